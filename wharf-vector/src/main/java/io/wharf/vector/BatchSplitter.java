@@ -53,15 +53,16 @@ public final class BatchSplitter {
       if (column instanceof FlatBytesColumn flat) {
         bytes += sumLengths(flat.starts(), flat.ends(), start, end);
       } else if (column instanceof DictionaryColumn encoded) {
-        bytes += estimateDictionaryBytes(encoded, start, end);
+        bytes += estimateDictionaryBytes(encoded, start, end, batch.columns().length);
       }
     }
     return bytes;
   }
 
-  private static long estimateDictionaryBytes(DictionaryColumn column, int start, int end) {
+  private static long estimateDictionaryBytes(
+      DictionaryColumn column, int start, int end, int columnCount) {
     long bound = (long) column.dictionary().getMaxEntryLength() * (end - start);
-    if (bound <= Batch.MAX_STRING_BYTES / 8) {
+    if (bound <= Batch.MAX_STRING_BYTES / Math.min(8, columnCount)) {
       return bound;
     }
     long bytes = 0;

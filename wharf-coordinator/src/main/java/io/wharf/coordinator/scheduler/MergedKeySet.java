@@ -26,12 +26,16 @@ public record MergedKeySet(KeySet keys, byte[] serialized, @Nullable String obje
     }
   }
 
-  /** Returns this set in its stored format, and with an object name unless it has one or is small enough without. */
+  /**
+   * Returns this set in its stored format, and with an object name unless it has one or is small
+   * enough without.
+   */
   public MergedKeySet storeIfLarge(ObjectStore store, long tableId, long startSequence) {
     if (!KeySet.isStorable(serialized)) {
- return new MergedKeySet(keys, keys.serialize(), null).storeIfLarge(store, tableId, startSequence);
- }
- // Nodes cache the chunks of a stored set under its name.
+      return new MergedKeySet(keys, keys.serialize(), null)
+          .storeIfLarge(store, tableId, startSequence);
+    }
+    // Nodes cache the chunks of a stored set under its name.
     return objectName != null || (serialized.length <= MAX_INLINE_BYTES && !keys.isStored())
         ? this
         : new MergedKeySet(

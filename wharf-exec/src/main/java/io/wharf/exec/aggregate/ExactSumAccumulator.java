@@ -212,6 +212,9 @@ final class ExactSumAccumulator implements InvertibleAccumulator {
     long[] highs = column.high();
     long[] lows = column.low();
     int rowCount = groups.getRowCount();
+    if (groups.isConstant() && tryAddAll(groups.getConstantGroup(), highs, lows, rowCount)) {
+      return;
+    }
     long excessBits = 0;
     for (int row = 0; row < rowCount; row++) {
       excessBits |= highs[row] ^ (lows[row] >> 63);
@@ -220,9 +223,7 @@ final class ExactSumAccumulator implements InvertibleAccumulator {
       addNarrowValues(groups, new LongColumn(lows, null, Long.MIN_VALUE, Long.MAX_VALUE));
       return;
     }
-    if (groups.isConstant() && tryAddAll(groups.getConstantGroup(), highs, lows, rowCount)) {
-      return;
-    }
+
     int[] ids = groups.getIds();
     for (int row = 0; row < rowCount; row++) {
       addWide(ids[row], highs[row], lows[row], 1);

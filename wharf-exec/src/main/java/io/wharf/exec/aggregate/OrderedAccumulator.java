@@ -65,8 +65,8 @@ final class OrderedAccumulator extends RowListAccumulator {
     Arrays.fill(leastPrefixes, oldLength, leastPrefixes.length, Long.MAX_VALUE);
     int[] ids = groups.getIds();
     long[] prefixes = new long[batch.rowCount()];
+    comparator.computePrefixes(batch, prefixes);
     for (int row = 0; row < prefixes.length; row++) {
-      prefixes[row] = comparator.computePrefix(batch, row);
       leastPrefixes[ids[row]] = Math.min(leastPrefixes[ids[row]], prefixes[row]);
     }
     int[] selectedRows = new int[prefixes.length];

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class PartialAggregation implements Producer {
   private static final int MAX_GROUP_COUNT = 1 << 21;
   private static final int CACHED_GROUP_COUNT = 1 << 15;
+  private static final int CLUSTERED_GROUP_COUNT = Batch.MAX_ROWS;
   private static final int REVISIT_SAMPLE_ROW_COUNT = 4 * Batch.MAX_ROWS;
   private static final double MIN_REVISIT_FRACTION = 0.005;
   private static final double MIN_REDUCTION = 1.1;
@@ -85,6 +86,12 @@ public final class PartialAggregation implements Producer {
     private int revisitCount;
     private boolean needsInput = true;
     private int sampleCount;
+
+    /**
+     * The rows for each group at the last flush of a full table, or 0 once a small table did worse.
+     */
+    private double clusteredReduction;
+
     private GroupCountEstimator estimator = new GroupCountEstimator();
 
     /** Null until a bypass starts, or if rows cannot be states, so that each batch is grouped. */
@@ -120,7 +127,17 @@ public final class PartialAggregation implements Producer {
           || !lease.tryResize(aggregator.getRetainedBytes())) {
         if (bufferedRowCount < MIN_REDUCTION * groupCount) {
           startBypass((long) BYPASSED_ROWS_PER_GROUP * groupCount);
+        } else {
+          clusteredReduction = (double) bufferedRowCount / groupCount;
         }
+        flushGroups();
+        aggregator = new GroupedAggregator(node);
+      } else if (clusteredReduction > 0 && groupCount >= CLUSTERED_GROUP_COUNT) {
+        // A smaller table is faster, as long as it reduces the rows as much.
+        clusteredReduction =
+            MIN_REDUCTION * bufferedRowCount >= clusteredReduction * groupCount
+                ? clusteredReduction
+                : 0;
         flushGroups();
       } else if (sampleCount < SAMPLE_COUNT) {
         sampleGroups(groupCount);
@@ -196,14 +213,12 @@ public final class PartialAggregation implements Producer {
       sampledRowCount = 0;
       revisitCount = 0;
       emitGroups();
-      // A recycled aggregator keeps its size, so it needs room to spare.
-      aggregator =
-          lease.tryResize(2 * aggregator.getRetainedBytes())
-              ? aggregator.recycle()
-              : new GroupedAggregator(node);
+      // A recycled aggregator keeps its size, which a bypass would not use.
+      boolean recycles = bypassRowCount <= 0 && lease.tryResize(2 * aggregator.getRetainedBytes());
+      aggregator = recycles ? aggregator.recycle() : new GroupedAggregator(node);
       estimator = new GroupCountEstimator();
       bufferedRowCount = 0;
-      lease.release();
+      boolean _ = lease.tryResize(aggregator.getRetainedBytes());
     }
 
     private void emitGroups() {

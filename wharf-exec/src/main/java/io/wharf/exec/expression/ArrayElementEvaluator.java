@@ -59,12 +59,14 @@ final class ArrayElementEvaluator implements Evaluator {
     boolean[] operandNulls = buffers.mergeNulls(column, subscripts, rowCount);
     int[] codes = buffers.getStarts(rowCount);
     boolean[] nulls = buffers.getNulls(rowCount);
+    int[] arrayCodes = column.codes();
+    long[] subscriptValues = subscripts.values();
     boolean hasNulls = false;
     for (int row = 0; row < rowCount; row++) {
       int code = 0;
       if (operandNulls == null || !operandNulls[row]) {
-        int arrayCode = column.codes()[row];
-        long subscript = subscripts.values()[row];
+        int arrayCode = arrayCodes[row];
+        long subscript = subscriptValues[row];
         if (subscript >= 1 && subscript <= firstCodes[arrayCode + 1] - firstCodes[arrayCode]) {
           code = firstCodes[arrayCode] + (int) subscript - 1;
         }

@@ -199,6 +199,10 @@ public final class ExpressionCompiler {
           ? new ArrayElementEvaluator(arguments[0], arguments[1], members)
           : members;
     }
+    Evaluator substring = UnaryEvaluators.findSubstring(call, arguments);
+    if (substring != null) {
+      return substring;
+    }
     Evaluator like = UnaryEvaluators.findLike(call, arguments);
     if (like != null) {
       return like;

@@ -4,9 +4,12 @@ import io.wharf.exec.function.LikePattern;
 import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.plan.Expression.Call;
 import io.wharf.sql.plan.Expression.Constant;
+import io.wharf.text.Utf8;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
+import io.wharf.vector.ByteRanges;
 import io.wharf.vector.BytesColumn;
+import io.wharf.vector.FlatBytesColumn;
 import io.wharf.vector.LongColumn;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +64,36 @@ final class UnaryEvaluators {
       long[] mask = buffers.getLongs(batch.rowCount());
       matcher.matchRows(column, batch.rowCount(), mask);
       return Masks.toColumn(mask, column.nulls());
+    };
+  }
+
+  /**
+   * Returns null unless {@code call} is a substring of text between constant, positive positions.
+   * It copies no bytes.
+   */
+  static @Nullable Evaluator findSubstring(Call call, Evaluator[] arguments) {
+    if (call.function() != ScalarFunction.SUBSTRING
+        || !call.type().isString()
+        || arguments.length != 3
+        || !(call.arguments().get(1) instanceof Constant(var _, Value.LongValue(long first))
+            && first > 0)
+        || !(call.arguments().get(2) instanceof Constant(var _, Value.LongValue(long length))
+            && length >= 0)) {
+      return null;
+    }
+    ResultBuffers buffers = new ResultBuffers();
+    return batch -> {
+      BytesColumn column = (BytesColumn) arguments[0].evaluate(batch);
+      ByteRanges ranges = new ByteRanges(column);
+      byte[] data = column.data();
+      int[] starts = buffers.getStarts(batch.rowCount());
+      int[] ends = buffers.getEnds(batch.rowCount());
+      for (int row = 0; row < batch.rowCount(); row++) {
+        starts[row] =
+            Utf8.skipCharacters(data, ranges.getStart(row), ranges.getEnd(row), first - 1);
+        ends[row] = Utf8.skipCharacters(data, starts[row], ranges.getEnd(row), length);
+      }
+      return new FlatBytesColumn(data, starts, ends, column.nulls());
     };
   }
 }

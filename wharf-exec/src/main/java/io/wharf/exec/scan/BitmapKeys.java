@@ -1,23 +1,23 @@
 package io.wharf.exec.scan;
 
 import com.google.protobuf.CodedInputStream;
-import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.RoaringBitmap;
-import java.util.ArrayList;
 import com.google.protobuf.CodedOutputStream;
-import io.wharf.statistics.Domain;
-import java.nio.ByteBuffer;
 import io.wharf.memory.HeapGuard;
-import java.util.Arrays;
+import io.wharf.statistics.Domain;
 import io.wharf.type.Value;
-import java.util.List;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.BatchIterator;
+import org.roaringbitmap.RoaringBitmap;
 import org.roaringbitmap.RoaringBitmapWriter;
 
 /**
- * Many keys in [0, 2^31), as a compressed bitmap. A query waits while one thread unites, encodes and
- * decodes its keys, and in this form those steps copy blocks instead of visiting each key.
+ * Many keys in [0, 2^31), as a compressed bitmap. A query waits while one thread unites, encodes
+ * and decodes its keys, and in this form those steps copy blocks instead of visiting each key.
  */
 final class BitmapKeys implements SortedKeys {
   private static final int MIN_KEY_COUNT = 4096;
@@ -40,14 +40,18 @@ final class BitmapKeys implements SortedKeys {
     return bitmap == null ? keys : new BitmapKeys(bitmap);
   }
 
-  /** Returns the union of two nonempty sets, or null unless one is a bitmap and the other can be. */
+  /**
+   * Returns the union of two nonempty sets, or null unless one is a bitmap and the other can be.
+   */
   static @Nullable BitmapKeys tryUnite(SortedKeys left, SortedKeys right) {
     if (!(left instanceof BitmapKeys || right instanceof BitmapKeys)) {
       return null;
     }
     RoaringBitmap leftBits = findBitmap(left);
     RoaringBitmap rightBits = findBitmap(right);
-    return leftBits == null || rightBits == null ? null : new BitmapKeys(RoaringBitmap.or(leftBits, rightBits));
+    return leftBits == null || rightBits == null
+        ? null
+        : new BitmapKeys(RoaringBitmap.or(leftBits, rightBits));
   }
 
   private static @Nullable RoaringBitmap findBitmap(SortedKeys keys) {
@@ -104,7 +108,8 @@ final class BitmapKeys implements SortedKeys {
   @Override
   public int selectContained(long[] values, int valueCount, int[] selectedRows, boolean exact) {
     LongLookup current = lookup;
-    return (current != null ? current : buildLookup()).selectContained(values, valueCount, selectedRows);
+    return (current != null ? current : buildLookup())
+        .selectContained(values, valueCount, selectedRows);
   }
 
   @Override
@@ -116,7 +121,10 @@ final class BitmapKeys implements SortedKeys {
   private synchronized LongLookup buildLookup() {
     LongLookup result = lookup;
     if (result == null) {
-      result = LongLookup.usesBitmap(count, bitmap.last() - (long) bitmap.first()) ? new LongLookup.Bitmap(bitmap) : LongLookup.create(toArray());
+      result =
+          LongLookup.usesBitmap(count, bitmap.last() - (long) bitmap.first())
+              ? new LongLookup.Bitmap(bitmap)
+              : LongLookup.create(toArray());
       lookup = result;
     }
     return result;

@@ -1,6 +1,5 @@
 package io.wharf.exec.scan;
 
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import io.wharf.error.SqlState;
@@ -24,6 +23,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The join keys of a set of rows: a runtime filter, and a part of a read set. Immutable and
@@ -38,9 +38,9 @@ import java.util.List;
  */
 public final class KeySet {
   /** Takes the place of a version in messages between nodes, and is never stored. */
- private static final int BITMAP_FORMAT_TAG = 0;
+  private static final int BITMAP_FORMAT_TAG = 0;
 
- private static final int RESIDENT_FORMAT_VERSION = 1;
+  private static final int RESIDENT_FORMAT_VERSION = 1;
   private static final int STORED_FORMAT_VERSION = 2;
 
   /** The parts, their union, and the serialized forms of both. */
@@ -83,7 +83,11 @@ public final class KeySet {
     }
     MorselScheduler.yieldIfPreempted();
     SortedKeys united = BitmapKeys.tryUnite(left.keys, right.keys);
-    return new KeySet(left.types, united != null ? united : new ResidentKeys(ResidentKeys.mergeKeys(left.keys.toArray(), right.keys.toArray())),
+    return new KeySet(
+        left.types,
+        united != null
+            ? united
+            : new ResidentKeys(ResidentKeys.mergeKeys(left.keys.toArray(), right.keys.toArray())),
         spanBounds(List.of(left, right)));
   }
 
@@ -220,7 +224,10 @@ public final class KeySet {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream(sizeEstimate);
     CodedOutputStream output = CodedOutputStream.newInstance(bytes, Math.min(4096, sizeEstimate));
     try {
-      output.writeUInt32NoTag(bitmap != null ? BITMAP_FORMAT_TAG : isStored() ? STORED_FORMAT_VERSION : RESIDENT_FORMAT_VERSION);
+      output.writeUInt32NoTag(
+          bitmap != null
+              ? BITMAP_FORMAT_TAG
+              : isStored() ? STORED_FORMAT_VERSION : RESIDENT_FORMAT_VERSION);
       output.writeUInt32NoTag(types.size());
       output.writeUInt64NoTag(getSize());
       for (int i = 0; i < types.size(); i++) {
@@ -233,8 +240,9 @@ public final class KeySet {
         }
       }
       if (bitmap != null) {
- bitmap.write(output);
- } else if (isStored()) { getDirectory().write(output);
+        bitmap.write(output);
+      } else if (isStored()) {
+        getDirectory().write(output);
       } else {
         long[] values = keys.toArray();
         ResidentKeys.writeDeltas(output, values, 0, values.length);
@@ -246,7 +254,10 @@ public final class KeySet {
     return bytes.toByteArray();
   }
 
-  /** Returns a form for {@link #deserialize} that may be faster than {@link #serialize()}, but must not be stored. */
+  /**
+   * Returns a form for {@link #deserialize} that may be faster than {@link #serialize()}, but must
+   * not be stored.
+   */
   public byte[] serializeForMessage() {
     return serialize(keys instanceof BitmapKeys bitmap ? bitmap : null);
   }
@@ -288,7 +299,9 @@ public final class KeySet {
     CodedInputStream input = CodedInputStream.newInstance(serialized);
     try {
       int version = input.readUInt32();
-      if (version != BITMAP_FORMAT_TAG && version != RESIDENT_FORMAT_VERSION && version != STORED_FORMAT_VERSION) {
+      if (version != BITMAP_FORMAT_TAG
+          && version != RESIDENT_FORMAT_VERSION
+          && version != STORED_FORMAT_VERSION) {
         throw WharfException.format(
             SqlState.FEATURE_NOT_SUPPORTED,
             "key set has format version %d, but this node reads only versions up to %d",
@@ -313,9 +326,9 @@ public final class KeySet {
         }
       }
       if (version == BITMAP_FORMAT_TAG) {
- return new KeySet(types, BitmapKeys.read(input), bounds);
- }
- if (version == STORED_FORMAT_VERSION) {
+        return new KeySet(types, BitmapKeys.read(input), bounds);
+      }
+      if (version == STORED_FORMAT_VERSION) {
         return new KeySet(types, ChunkDirectory.read(input), bounds);
       }
       HeapGuard.requireSpace(Long.BYTES * keyCount);

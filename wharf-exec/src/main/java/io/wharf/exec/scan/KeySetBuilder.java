@@ -107,7 +107,7 @@ public final class KeySetBuilder implements AutoCloseable {
     private final List<Domain.Range> bounds = new ArrayList<>();
     private long[] keys = {};
     private int keyCount;
- private SortedKeys result = new ResidentKeys(keys);
+    private SortedKeys result = new ResidentKeys(keys);
     private int[] rows = {};
     private long[] hashes = {};
 
@@ -148,9 +148,9 @@ public final class KeySetBuilder implements AutoCloseable {
     public void finish() {
       sortDistinct();
       result = new ResidentKeys(Arrays.copyOf(keys, keyCount));
- result = runConsumer == null ? BitmapKeys.convertIfLarge(result) : result;
- keys = new long[0];
- // The union takes as much again.
+      result = runConsumer == null ? BitmapKeys.convertIfLarge(result) : result;
+      keys = new long[0];
+      // The union takes as much again.
       reservation.resize(Math.min(reservation.getBytes(), 2L * Long.BYTES * keyCount));
     }
 

@@ -1,10 +1,10 @@
 package io.wharf.exec.scan;
 
-import io.wharf.vector.Batch;
-import org.roaringbitmap.RoaringBitmap;
-import org.roaringbitmap.BatchIterator;
 import io.wharf.exec.pipeline.Selections;
+import io.wharf.vector.Batch;
 import java.util.Arrays;
+import org.roaringbitmap.BatchIterator;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Tests membership in a fixed set of longs, a batch at a time. Immutable and thread-safe. */
 sealed interface LongLookup {
@@ -32,10 +32,10 @@ sealed interface LongLookup {
   /** Returns whether the lookup of the nonempty {@code keys} is a {@link Bitmap}. */
   static boolean usesBitmap(long[] keys) {
     return usesBitmap(keys.length, keys[keys.length - 1] - keys[0]);
- }
+  }
 
- static boolean usesBitmap(long keyCount, long span) {
- long maxSpan = Math.clamp(keyCount * MAX_BITMAP_BITS_PER_KEY, SMALL_RANGE, MAX_BITMAP_BITS);
+  static boolean usesBitmap(long keyCount, long span) {
+    long maxSpan = Math.clamp(keyCount * MAX_BITMAP_BITS_PER_KEY, SMALL_RANGE, MAX_BITMAP_BITS);
     return span >= 0 && span < maxSpan;
   }
 

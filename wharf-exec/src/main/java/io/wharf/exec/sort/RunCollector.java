@@ -12,11 +12,14 @@ import io.wharf.vector.BatchBuilder;
 import io.wharf.vector.BatchCodec;
 import io.wharf.vector.BatchSink;
 import io.wharf.vector.CompactBatch;
+import io.wharf.vector.Hashing;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +32,8 @@ final class RunCollector {
 
   /** A small limit takes its first threshold from one in this many rows of a batch. */
   private static final int SAMPLE_RATIO = 8;
+
+  private static final int CUTOFF_SAMPLE_COUNT = 1024;
 
   /**
    * A large limit is applied once the drivers hold one in this many bytes of the task's memory.
@@ -154,11 +159,32 @@ final class RunCollector {
       residentRowCount = 0;
       residentBytes = 0;
       expandedBytes = 0;
-      Batch rows = buffer.getView();
+      Batch rows = selectCandidates(buffer.getView());
       int[] order = RowSorter.sort(rows, keys);
       buffer = new BatchBuilder(types);
       buffer.appendSelected(rows, order, 0, (int) rowLimit);
       threshold = Batches.copy(Batches.gather(rows, order, (int) rowLimit - 1, 1));
+    }
+
+    /**
+     * Drops most of the rows beyond the limit by a sample of their prefixes, to save sorting them.
+     */
+    private Batch selectCandidates(Batch rows) {
+      int rowCount = rows.rowCount();
+      if (rowCount < Math.max(4 * rowLimit, 4 * Batch.MAX_ROWS)) {
+        return rows;
+      }
+      long[] allPrefixes = new long[rowCount];
+      comparator.computePrefixes(rows, allPrefixes);
+      long[] sample = new long[CUTOFF_SAMPLE_COUNT];
+      Arrays.setAll(sample, i -> allPrefixes[Hashing.toBucket(Hashing.mix(i), rowCount)]);
+      Arrays.sort(sample);
+      long cutoff = sample[(int) (sample.length * rowLimit / rowCount) + sample.length / 32];
+      int[] candidates =
+          IntStream.range(0, rowCount).filter(row -> allPrefixes[row] <= cutoff).toArray();
+      return candidates.length < rowLimit
+          ? rows
+          : Batches.gather(rows, candidates, 0, candidates.length);
     }
 
     private void finishRun(boolean mustSpill) {

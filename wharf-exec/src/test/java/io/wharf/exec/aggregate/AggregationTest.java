@@ -39,6 +39,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -100,6 +101,21 @@ class AggregationTest extends OperatorTestBase {
             .toList();
     assertThat(calls).extracting(AggregateCall::function).contains(COUNT, SUM, MIN, MAX);
     checkAgainstReference(group(input, 1, calls), rows, true, PlanFixture.AMPLE_BYTES);
+  }
+
+  @Test
+  void matchesReferenceWhenClusteredKeysTurnRandom() {
+    List<List<Value>> rows =
+        IntStream.range(0, 900_000)
+            .mapToObj(
+                row -> List.<Value>of(Value.of(row < 800_000 ? row / 2 : random.nextInt(9000))))
+            .toList();
+    PlanNode input = fixture.createInput(List.of(Type.BIGINT), rows, random);
+    checkAgainstReference(
+        group(input, 1, List.of(createCall(COUNT, input, 0, false))),
+        rows,
+        true,
+        PlanFixture.AMPLE_BYTES);
   }
 
   @Test

@@ -107,21 +107,36 @@ final class KeySetTest {
       KeySet array = KeySet.deserialize(bitmap.serialize());
       assertThat(KeySet.isStorable(bitmap.serializeForMessage())).isFalse();
       assertThat(KeySet.isStorable(bitmap.serialize())).isTrue();
-      assertThat(array.getKeys().toArray()).isEqualTo(LongStream.concat(Arrays.stream(keys), LongStream.of(0, bound - 1)).sorted().distinct().toArray());
+      assertThat(array.getKeys().toArray())
+          .isEqualTo(
+              LongStream.concat(Arrays.stream(keys), LongStream.of(0, bound - 1))
+                  .sorted()
+                  .distinct()
+                  .toArray());
       assertThat(bitmap.getDomain(0)).isEqualTo(array.getDomain(0));
-      assertThat(KeySet.union(List.of(bitmap, buildNumbers(-1))).getSize()).isEqualTo(array.getSize() + 1);
-      long[] probes = IntStream.range(0, 2000).mapToLong(i -> keys[i] + (random.nextLong(-1, 2) << (i % 2 * 32))).toArray();
+      assertThat(KeySet.union(List.of(bitmap, buildNumbers(-1))).getSize())
+          .isEqualTo(array.getSize() + 1);
+      long[] probes =
+          IntStream.range(0, 2000)
+              .mapToLong(i -> keys[i] + (random.nextLong(-1, 2) << (i % 2 * 32)))
+              .toArray();
       for (long probe : probes) {
-        assertThat(bitmap.getKeys().mayContainBetween(probe, probe + 9)).isEqualTo(array.getKeys().mayContainBetween(probe, probe + 9));
+        assertThat(bitmap.getKeys().mayContainBetween(probe, probe + 9))
+            .isEqualTo(array.getKeys().mayContainBetween(probe, probe + 9));
       }
       int[] rows = new int[probes.length];
-      assertThat(Arrays.copyOf(rows, bitmap.getKeys().selectContained(probes, probes.length, rows, true)))
-          .isEqualTo(IntStream.range(0, probes.length).filter(i -> array.getKeys().mayContainBetween(probes[i], probes[i])).toArray());
+      assertThat(
+              Arrays.copyOf(
+                  rows, bitmap.getKeys().selectContained(probes, probes.length, rows, true)))
+          .isEqualTo(
+              IntStream.range(0, probes.length)
+                  .filter(i -> array.getKeys().mayContainBetween(probes[i], probes[i]))
+                  .toArray());
     }
   }
 
   @Test
- void refusesNewerFormat() {
+  void refusesNewerFormat() {
     byte[] serialized = buildNumbers(1).serialize();
     serialized[0] = 3;
 

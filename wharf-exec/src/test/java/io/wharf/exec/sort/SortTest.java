@@ -56,6 +56,14 @@ class SortTest extends OperatorTestBase {
   }
 
   @Test
+  void truncatesLargeLimitBeforeItSpills() {
+    for (int round = 0; round < 3; round++) {
+      checkRandomSort(200_000, 100, 17_000, 32 << 20);
+    }
+    assertThat(fixture.getSpillFileCount()).isZero();
+  }
+
+  @Test
   void sortsSpilledRuns() {
     checkRandomSort(100_000, Long.MAX_VALUE, 1, 64 << 10);
     checkRandomSort(100_000, 100, 60_000, 64 << 10);

@@ -67,7 +67,7 @@ final class SkewedPartitionSplitter {
             new SizedAssignment(
                 assignment.withSlice(
                     new SplitAssignment.Slice(
-                        exchangeId, sliceCount, taskIndex -> taskIndex % sliceCount == remainder)),
+                        exchangeId, sliceCount, task -> task.index % sliceCount == remainder)),
                 dividedBytes / sliceCount + repeatedBytes));
       }
     }

@@ -10,7 +10,7 @@ import io.wharf.storage.file.FileVersion;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,13 +33,13 @@ record SplitAssignment(
   /**
    * One of {@code count} parts of the producers of an exchange.
    *
-   * @param producers accepts the task indexes of the part
+   * @param producers accepts the tasks of the part
    */
-  record Slice(int exchangeId, int count, IntPredicate producers) {
+  record Slice(int exchangeId, int count, Predicate<Task> producers) {
     static final Slice WHOLE = new Slice(-1, 1, _ -> true);
 
-    boolean contains(int inputExchangeId, int producerIndex) {
-      return inputExchangeId != exchangeId || producers.test(producerIndex);
+    boolean contains(int inputExchangeId, Task producer) {
+      return inputExchangeId != exchangeId || producers.test(producer);
     }
   }
 

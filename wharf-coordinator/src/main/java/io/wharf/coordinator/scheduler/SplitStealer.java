@@ -111,6 +111,7 @@ final class SplitStealer {
       Task helper =
           new Task(task.stage, task.index, assignment.withNode(node).withSplits(scan, part));
       helper.isStolen = true;
+      helper.readerRow = task.readerRow;
       helpers.add(helper);
     }
     return helpers;

@@ -282,7 +282,7 @@ final class Stage {
     int[] endPages = new int[tasks.size()];
     long[] byteCounts = new long[tasks.size()];
     for (Task task : tasks) {
-      if (!assignment.slice().contains(exchangeId, task.index)) {
+      if (!assignment.slice().contains(exchangeId, task)) {
         continue;
       }
       ExchangeOutput output = task.getOutput(exchangeId);

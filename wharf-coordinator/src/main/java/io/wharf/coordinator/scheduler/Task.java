@@ -59,6 +59,12 @@ final class Task {
   /** Whether an idle worker took this share from a slow one. */
   boolean isStolen;
 
+  /**
+   * The row of a {@link TwoLevelExchange} that reads this task, or -1 until its readers exist. The
+   * tasks that take over a part of this one inherit it.
+   */
+  int readerRow = -1;
+
   int attemptCount;
   int hedgeCount;
   int inputLossCount;
@@ -96,6 +102,7 @@ final class Task {
     Task subtask = new Task(stage, index, part);
     subtask.failedNodes.addAll(failedNodes);
     subtask.failedNodes.remove(part.node());
+    subtask.readerRow = readerRow;
     subtask.attemptCount = attemptCount;
     subtask.inputLossCount = inputLossCount;
     subtask.exitCount = exitCount;

@@ -115,7 +115,7 @@ final class TaskFactory {
     stage.bucketCount =
         stage.twoLevelExchange == null
             ? chooseBucketCount(stage, stage.tasks)
-            : stage.twoLevelExchange.startStage(stage);
+            : stage.twoLevelExchange.getBucketCount(stage);
     stage.startNanos = scheduler.getClock().getNanos();
     stage.stealingRoundNanos = stage.startNanos;
   }

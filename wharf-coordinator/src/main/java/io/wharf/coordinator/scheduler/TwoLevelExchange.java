@@ -34,9 +34,6 @@ final class TwoLevelExchange {
   /** By row, the node of each column. */
   private final List<List<NodeAddress>> nodesByRow = new ArrayList<>();
 
-  /** By task index of the scan, the row of the task's first node. */
-  private int[] producerRows = {};
-
   private TwoLevelExchange(Stage scan, Exchange exchange, NodeSelector nodes) {
     this.scan = scan;
     this.exchange = exchange;
@@ -86,14 +83,9 @@ final class TwoLevelExchange {
     return stage.equals(scan);
   }
 
-  /** Takes note of the new tasks of the scan or the intermediate stage, and returns its buckets. */
-  int startStage(Stage stage) {
-    if (!isScan(stage)) {
-      return grid.getColumnCount() * grid.getRowCount();
-    }
-    producerRows =
-        stage.tasks.stream().mapToInt(task -> grid.findRow(task.getAssignment().node())).toArray();
-    return grid.getColumnCount();
+  /** Returns the bucket count of the scan or the intermediate {@code stage}. */
+  int getBucketCount(Stage stage) {
+    return grid.getColumnCount() * (isScan(stage) ? 1 : grid.getRowCount());
   }
 
   /** Returns the fragment of the intermediate stage. It reads and writes the same exchange id. */
@@ -115,12 +107,14 @@ final class TwoLevelExchange {
    */
   List<SplitAssignment> divideOutput(Stage producer, SplitAssignment whole) {
     int rowCount = grid.getRowCount();
-    int[] rows = producerRows;
+    if (isScan(producer)) {
+      producer.tasks.forEach(task -> task.readerRow = findReaderRow(task));
+    }
     List<SplitAssignment> assignments = new ArrayList<>();
     for (int row = 0; row < rowCount; row++) {
       int sliceRow = row;
       SplitAssignment.Slice slice =
-          new SplitAssignment.Slice(exchange.id(), rowCount, index -> rows[index] == sliceRow);
+          new SplitAssignment.Slice(exchange.id(), rowCount, task -> task.readerRow == sliceRow);
       for (int column = 0; column < grid.getColumnCount(); column++) {
         SplitAssignment assignment = whole.withNode(nodesByRow.get(row).get(column));
         int bucket = column * rowCount + row;
@@ -136,7 +130,7 @@ final class TwoLevelExchange {
   /** Returns the nodes that will read the output of a scanning or an intermediate {@code task}. */
   PushTargets getPushTargets(Task task) {
     if (isScan(task.stage)) {
-      return new PushTargets(0, nodesByRow.get(producerRows[task.index]));
+      return new PushTargets(0, nodesByRow.get(findReaderRow(task)));
     }
     // A bucket is a range of hashes, so a column's rows fall into consecutive finer buckets.
     int column = task.getAssignment().firstBucket();
@@ -156,6 +150,10 @@ final class TwoLevelExchange {
         new ArrayList<>(isScan(producer) ? row : listColumn(row.indexOf(reader)));
     Collections.rotate(readers, -readers.indexOf(reader));
     return readers.subList(1, readers.size());
+  }
+
+  private int findReaderRow(Task task) {
+    return task.readerRow >= 0 ? task.readerRow : grid.findRow(task.getAssignment().node());
   }
 
   private List<NodeAddress> listColumn(int column) {

@@ -15,6 +15,7 @@ public final class CpuAccount {
 
   private static final long[] LEVEL_LIMIT_NANOS = {80_000_000L, 500_000_000L, 3_000_000_000L};
   private static final int FIRST_BACKGROUND_LEVEL = 2;
+  private static final long MIN_BULK_NANOS = 1_500_000_000L;
 
   /** The threads that are blocked or preempted in a job of this account. */
   final AtomicInteger suspendedThreadCount = new AtomicInteger();
@@ -40,6 +41,13 @@ public final class CpuAccount {
   /** Returns whether the statement has used more CPU time than a short one, whatever its level. */
   public boolean isLong() {
     return usedNanos.get() >= LEVEL_LIMIT_NANOS[0];
+  }
+
+  /**
+   * Returns whether the statement has a lowered priority, or is too long for a user to wait for.
+   */
+  boolean isBulk() {
+    return firstLevel > 0 || usedNanos.get() >= MIN_BULK_NANOS;
   }
 
   public void charge(long nanos) {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Jobs of short statements and of long ones have separate slots, so a short query never waits
  * for a long job, not even for one that is slow to reach {@link #yieldIfPreempted}. While short
- * statements arrive beside long jobs, those get fewer slots, which leaves cores for the network
+ * statements arrive beside bulk work, long jobs get fewer slots, which leaves cores for the network
  * threads, the JIT compiler and the short statements themselves. If both lanes together still have
  * more jobs than one has slots, as on a machine with one core, long jobs pause. Each lane is shared
  * fairly among users.
@@ -54,6 +54,7 @@ public final class MorselScheduler implements AutoCloseable {
   private static final long MIN_RUN_NANOS = 4_000_000;
   private static final long MAX_CHARGE_NANOS = 10_000_000;
   private static final long CONTENTION_NANOS = 300_000_000;
+  private static final long BULK_NANOS = 50_000_000;
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final long STACK_BYTES = 8L << 20;
   private static final int MAX_PREEMPTED_THREADS_PER_SLOT = 4;
@@ -79,6 +80,9 @@ public final class MorselScheduler implements AutoCloseable {
   private final AtomicInteger pausedCount = new AtomicInteger();
 
   private volatile long contentionEndNanos = System.nanoTime();
+
+  /** Until then, a {@link CpuAccount#isBulk bulk} statement counts as running. */
+  private volatile long bulkEndNanos = System.nanoTime();
 
   /** The last one that ended beside long jobs; null before the first. */
   private volatile @Nullable ShortStatement lastShortStatement;
@@ -243,9 +247,7 @@ public final class MorselScheduler implements AutoCloseable {
   }
 
   private int getSlotLimit(Lane lane) {
-    return lane.equals(longLane) && System.nanoTime() - contentionEndNanos < 0
-        ? contendedSlotCount
-        : slotCount;
+    return lane.equals(longLane) && isContended(System.nanoTime()) ? contendedSlotCount : slotCount;
   }
 
   /** Returns the jobs that compute beyond one for each core. */
@@ -275,7 +277,18 @@ public final class MorselScheduler implements AutoCloseable {
     }
   }
 
+  private boolean isContended(long nowNanos) {
+    return nowNanos - contentionEndNanos < 0 && nowNanos - bulkEndNanos < 0;
+  }
+
+  private void recordActivity(CpuAccount account) {
+    if (account.isBulk()) {
+      bulkEndNanos = System.nanoTime() + BULK_NANOS;
+    }
+  }
+
   private void enqueue(Job job, @Nullable PoolThread thread, boolean goesFirst) {
+    recordActivity(job.account());
     int level = job.account().getLevel();
     Lane lane = getLane(level);
     PoolThread assignee;
@@ -481,6 +494,7 @@ public final class MorselScheduler implements AutoCloseable {
       turnNanos += nowNanos - chargedNanos;
       long cpuNanos = THREADS.getCurrentThreadCpuTime();
       current.account().charge(cpuNanos - chargedCpuNanos);
+      recordActivity(current.account());
       chargedCpuNanos = cpuNanos;
       chargedNanos = nowNanos;
     }

@@ -139,6 +139,23 @@ public class MorselSchedulerTest {
   }
 
   @Test
+  void restrictsNoLongJobsWithoutBulkWork() {
+    try (MorselScheduler wide = new MorselScheduler(3, 1)) {
+      CpuAccount account = new CpuAccount("analyst", Priority.INTERACTIVE);
+      account.charge(TimeUnit.MILLISECONDS.toNanos(100));
+      CountDownLatch released = new CountDownLatch(1);
+      for (int i = 0; i < 3; i++) {
+        wide.schedule(account, () -> awaitLatch(released));
+        wide.recordShortTask(UUID.randomUUID());
+        wide.recordShortTask(UUID.randomUUID());
+      }
+
+      assertThat(wide.isSaturated(account)).isFalse();
+      released.countDown();
+    }
+  }
+
+  @Test
   void laneNeverComputesOnMoreThreadsThanSlots() {
     AtomicInteger runningCount = new AtomicInteger();
     IntSupplier measureConcurrency =

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.wharf.type.Type;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Constructor;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
 import java.util.Arrays;
@@ -17,6 +18,8 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamWriteConstraints;
+import tools.jackson.databind.BeanDescription;
+import tools.jackson.databind.DeserializationConfig;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.MapperFeature;
@@ -25,11 +28,15 @@ import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.ValueSerializer;
 import tools.jackson.databind.cfg.MapperConfig;
+import tools.jackson.databind.deser.ValueInstantiator;
+import tools.jackson.databind.deser.std.StdValueInstantiator;
 import tools.jackson.databind.introspect.Annotated;
 import tools.jackson.databind.introspect.AnnotatedClass;
+import tools.jackson.databind.introspect.AnnotatedConstructor;
 import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import tools.jackson.databind.jsontype.NamedType;
 import tools.jackson.databind.module.SimpleModule;
+import tools.jackson.databind.module.SimpleValueInstantiators;
 import tools.jackson.dataformat.smile.SmileFactory;
 import tools.jackson.dataformat.smile.SmileMapper;
 import tools.jackson.dataformat.smile.SmileWriteFeature;
@@ -59,6 +66,7 @@ public final class MessageCodec {
           .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
           .addModule(
               new SimpleModule()
+                  .setValueInstantiators(new RecordInstantiators())
                   .addSerializer(long[].class, new LongArraySerializer())
                   .addDeserializer(long[].class, new LongArrayDeserializer())
                   .addDeserializer(Type.Member.class, new MemberDeserializer())
@@ -128,6 +136,34 @@ public final class MessageCodec {
 
     private static boolean isSealedInterface(Class<?> type) {
       return type.isInterface() && type.isSealed();
+    }
+  }
+
+  /** Jackson adapts a method handle in each call of a constructor, which is half of decoding. */
+  private static final class RecordInstantiators extends SimpleValueInstantiators {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public ValueInstantiator modifyValueInstantiator(
+        DeserializationConfig config,
+        BeanDescription.Supplier description,
+        ValueInstantiator original) {
+      if (!(original instanceof StdValueInstantiator standard
+          && standard.getWithArgsCreator() instanceof AnnotatedConstructor creator)) {
+        return original;
+      }
+      Constructor<?> constructor = creator.getAnnotated();
+      constructor.setAccessible(true);
+      return new StdValueInstantiator(standard) {
+        @Override
+        public Object createFromObjectWith(DeserializationContext context, Object[] arguments) {
+          try {
+            return constructor.newInstance(arguments);
+          } catch (ReflectiveOperationException e) {
+            throw rewrapCtorProblem(context, e);
+          }
+        }
+      };
     }
   }
 

@@ -1,5 +1,7 @@
 package io.wharf.worker;
 
+import java.util.concurrent.atomic.LongAdder;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.wharf.error.SqlState;
@@ -48,6 +50,7 @@ final class AttemptRegistry implements AutoCloseable {
           .build();
 
   private volatile boolean refusesAttempts;
+private final LongAdder startedCount = new LongAdder();
 
   AttemptRegistry(RpcNode rpc) {
     this(rpc, CHECK_INTERVAL);
@@ -59,7 +62,8 @@ final class AttemptRegistry implements AutoCloseable {
         PeriodicTask.start("attempt expiry", checkInterval, this::releaseAbandonedAttempts);
   }
 
-  void add(AttemptId id, Attempt attempt) {
+  void add(AttemptId id, Attempt attempt) { startedCount.increment();
+
     // In this order, either drain() sees the attempt or the attempt sees the refusal.
     attempts.put(id, attempt);
     if (earlyReleases.getIfPresent(id) != null) {
@@ -107,7 +111,9 @@ final class AttemptRegistry implements AutoCloseable {
             .count();
   }
 
-  int getAttemptCount() {
+  TaskActivity getActivity() { return new TaskActivity(startedCount.sum(), attempts.size()); }
+
+int getAttemptCount() {
     return attempts.size();
   }
 

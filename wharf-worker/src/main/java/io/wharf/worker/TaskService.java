@@ -352,7 +352,9 @@ public final class TaskService implements AutoCloseable {
     }
   }
 
-  NodeReport.Usage getUsage() {
+  public TaskActivity getActivity() { return attempts.getActivity(); }
+
+NodeReport.Usage getUsage() {
     return new NodeReport.Usage(
         scanService.getCachedBytes(),
         operatorMemory.getReservedBytes() + exchangeMemory.getReservedBytes(),

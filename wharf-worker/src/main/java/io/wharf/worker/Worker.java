@@ -60,7 +60,9 @@ public final class Worker implements AutoCloseable {
     return membership.isProbed();
   }
 
-  UUID getWarehouseId() {
+  TaskActivity getActivity() { return node.tasks().getActivity(); }
+
+UUID getWarehouseId() {
     return node.rpc().getWarehouseId();
   }
 

@@ -43,7 +43,9 @@ public final class WorkerSupervisor implements AutoCloseable {
     this.checks = PeriodicTask.start("warehouse check", CHECK_INTERVAL, this::followStore);
   }
 
-  /** See {@link Worker#drain}. */
+  public synchronized TaskActivity getActivity() { return worker.getActivity(); }
+
+/** See {@link Worker#drain}. */
   public int drain(Duration timeout) throws InterruptedException {
     return stopFollowing().drain(timeout);
   }

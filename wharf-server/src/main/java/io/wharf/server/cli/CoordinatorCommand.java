@@ -32,6 +32,10 @@ final class CoordinatorCommand extends NodeCommand {
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorCommand.class);
   private static final int DEFAULT_CACHE_PERCENT = 20;
 
+/** A coordinator's code is compiled by many statements, not by many rows. */
+private static final int WARM_UP_ROW_COUNT = 12_000;
+
+
   /** The default distance from the SQL port to the HTTP port. */
   static final int HTTP_PORT_OFFSET = 50;
 
@@ -84,7 +88,7 @@ final class CoordinatorCommand extends NodeCommand {
             coordinator::findRole,
             listRoutes(coordinator));
     LOG.info("coordinator {} accepts clients on {}:{}", address, clientOptions.host, port);
-    Thread.ofPlatform().daemon().name("warm-up").start(() -> warmUp(configuration));
+    startWarmUp(configuration, WARM_UP_ROW_COUNT).continueWhileIdle(node.tasks()::getActivity);
     NodeLifecycle lifecycle = new NodeLifecycle();
     lifecycle.registerHandler(node.rpc());
     return lifecycle.run(

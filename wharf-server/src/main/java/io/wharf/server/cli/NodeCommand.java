@@ -111,7 +111,6 @@ abstract class NodeCommand implements Callable<Integer> {
     HeapGuard.start();
   }
 
-  final void warmUp(NodeConfiguration configuration) {
-    CompilerWarmUp.run(configuration, Duration.ofSeconds(options.warmUpSeconds));
-  }
+  final CompilerWarmUp startWarmUp(NodeConfiguration configuration, int rowCount) {
+ return CompilerWarmUp.start(configuration, Duration.ofSeconds(options.warmUpSeconds), rowCount); }
 }

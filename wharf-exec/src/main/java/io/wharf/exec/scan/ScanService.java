@@ -32,6 +32,8 @@ import org.roaringbitmap.RoaringBitmap;
 /** A node's access to table data, through its caches. Thread-safe. */
 public final class ScanService {
 
+  private static final int MAX_FILES_WARMED_BY_FIELD = 4;
+
   private final DataCache cache;
   private final LoadingCache<Long, HotFields> hotFieldsByTableId =
       Caffeine.newBuilder()
@@ -120,13 +122,22 @@ public final class ScanService {
 
   /**
    * Loads the footers, key indexes, deleted rows and {@code fields} of {@code files}, in one job
-   * per file.
+   * per file, or per field if the files are few.
    */
   public CompletableFuture<Void> warm(
       List<FileVersion> files, List<Field> fields, Executor executor) {
+    List<List<Field>> fieldGroups =
+        files.size() > MAX_FILES_WARMED_BY_FIELD || fields.isEmpty()
+            ? List.of(fields)
+            : fields.stream().map(List::of).toList();
     return CompletableFuture.allOf(
         files.stream()
-            .map(file -> CompletableFuture.runAsync(() -> warmFile(file, fields), executor))
+            .flatMap(
+                file ->
+                    fieldGroups.stream()
+                        .map(
+                            group ->
+                                CompletableFuture.runAsync(() -> warmFile(file, group), executor)))
             .toArray(CompletableFuture<?>[]::new));
   }
 

@@ -44,6 +44,9 @@ public final class DataFileWriter implements AutoCloseable {
 
   private static final int MIN_IDLE_FILE_ROWS = 1 << 16;
 
+  /** Cores that the last files leave idle encode row groups of at least this many rows. */
+  private static final int MIN_PARALLEL_PART_ROWS = 1 << 15;
+
   /** More than the CPU slots, since a file that is being put occupies none. */
   private static final int MAX_CONCURRENT_FILES = 64;
 
@@ -122,11 +125,14 @@ public final class DataFileWriter implements AutoCloseable {
     partitions.values().forEach(partition -> partition.detachRows(detached));
     detached.sort(Comparator.comparingLong(PendingFile::bytes).reversed());
     Queue<PendingFile> remaining = new ConcurrentLinkedQueue<>(detached);
+    int coresPerFile = Runtime.getRuntime().availableProcessors() / Math.max(1, detached.size());
     CompletableFuture<?>[] jobs =
         new CompletableFuture<?>[Math.min(detached.size(), MAX_CONCURRENT_FILES)];
     Arrays.setAll(
         jobs,
-        _ -> CompletableFuture.runAsync(() -> writeQueuedFiles(remaining), context.executor()));
+        _ ->
+            CompletableFuture.runAsync(
+                () -> writeQueuedFiles(remaining, coresPerFile), context.executor()));
     return CompletableFuture.allOf(jobs).thenApply(_ -> List.copyOf(files));
   }
 
@@ -136,10 +142,10 @@ public final class DataFileWriter implements AutoCloseable {
     memory.close();
   }
 
-  private void writeQueuedFiles(Queue<PendingFile> queue) {
+  private void writeQueuedFiles(Queue<PendingFile> queue, int coresPerFile) {
     try {
       for (PendingFile file = queue.poll(); file != null; file = queue.poll()) {
-        writeFile(file);
+        writeFile(file, coresPerFile);
       }
     } finally {
       // After a failure, the other jobs stop too.
@@ -148,6 +154,12 @@ public final class DataFileWriter implements AutoCloseable {
   }
 
   private void writeFile(PendingFile file) {
+    writeFile(file, 1);
+  }
+
+  private void writeFile(PendingFile file, int coreCount) {
+    int partCount =
+        Math.max(1, Math.min(coreCount, file.rows().getRowCount() / MIN_PARALLEL_PART_ROWS));
     memory.startWrite(file.bytes());
     try (DataFileEncoder encoder =
         new DataFileEncoder(
@@ -158,7 +170,7 @@ public final class DataFileWriter implements AutoCloseable {
             context)) {
       memory.reserveDescriptor(
           DESCRIPTOR_BYTES + (long) DESCRIPTOR_BYTES_PER_FIELD * fields.size());
-      int[] _ = file.rows().writeSorted(encoder);
+      int[] _ = file.rows().writeSorted(encoder, partCount);
       files.addAll(encoder.finish());
     } finally {
       memory.finishWrite(file.bytes());

@@ -117,7 +117,7 @@ public final class FileRewriter {
           reservation.resize(RowBuffer.WRITE_MEMORY_FACTOR * buffer.getRetainedBytes());
           MorselScheduler.yieldIfPreempted();
         });
-    return buffer.writeSorted(encoder);
+    return buffer.writeSorted(encoder, 1);
   }
 
   private void readRows(List<FileVersion> inputs, Consumer<Batch> consumer) {

@@ -117,15 +117,17 @@ final class RowBuffer {
   /**
    * Passes the rows to {@code encoder} in the layout's order, and discards them.
    *
+   * @param minPartCount the row groups to encode in parallel, at least 1
    * @return for each written row, its index among the rows as they were appended by one producer;
    *     null if the order did not change
    */
-  int @Nullable [] writeSorted(DataFileEncoder encoder) {
+  int @Nullable [] writeSorted(DataFileEncoder encoder, int minPartCount) {
     encodeStagedRows(new Producer(layout, Integer.MAX_VALUE));
     chunks.sort(Comparator.comparingInt(Chunk::producerIndex));
     int[] order = computeOrder();
     int partRowCount =
-        Math.ceilDiv(chunkRowCount, Math.max(1, Math.ceilDiv(chunkRowCount, MAX_PART_ROWS)));
+        Math.ceilDiv(
+            chunkRowCount, Math.max(minPartCount, Math.ceilDiv(chunkRowCount, MAX_PART_ROWS)));
     encoder.appendParts(
         order == null ? divideChunks(partRowCount) : divideOrder(order, partRowCount),
         chunkRowCount);

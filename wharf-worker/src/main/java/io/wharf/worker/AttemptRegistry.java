@@ -1,7 +1,5 @@
 package io.wharf.worker;
 
-import java.util.concurrent.atomic.LongAdder;
-
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.wharf.error.SqlState;
@@ -24,6 +22,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,7 +49,7 @@ final class AttemptRegistry implements AutoCloseable {
           .build();
 
   private volatile boolean refusesAttempts;
-private final LongAdder startedCount = new LongAdder();
+  private final LongAdder startedCount = new LongAdder();
 
   AttemptRegistry(RpcNode rpc) {
     this(rpc, CHECK_INTERVAL);
@@ -62,7 +61,8 @@ private final LongAdder startedCount = new LongAdder();
         PeriodicTask.start("attempt expiry", checkInterval, this::releaseAbandonedAttempts);
   }
 
-  void add(AttemptId id, Attempt attempt) { startedCount.increment();
+  void add(AttemptId id, Attempt attempt) {
+    startedCount.increment();
 
     // In this order, either drain() sees the attempt or the attempt sees the refusal.
     attempts.put(id, attempt);
@@ -111,9 +111,11 @@ private final LongAdder startedCount = new LongAdder();
             .count();
   }
 
-  TaskActivity getActivity() { return new TaskActivity(startedCount.sum(), attempts.size()); }
+  TaskActivity getActivity() {
+    return new TaskActivity(startedCount.sum(), attempts.size());
+  }
 
-int getAttemptCount() {
+  int getAttemptCount() {
     return attempts.size();
   }
 

@@ -352,9 +352,11 @@ public final class TaskService implements AutoCloseable {
     }
   }
 
-  public TaskActivity getActivity() { return attempts.getActivity(); }
+  public TaskActivity getActivity() {
+    return attempts.getActivity();
+  }
 
-NodeReport.Usage getUsage() {
+  NodeReport.Usage getUsage() {
     return new NodeReport.Usage(
         scanService.getCachedBytes(),
         operatorMemory.getReservedBytes() + exchangeMemory.getReservedBytes(),

@@ -60,9 +60,11 @@ public final class Worker implements AutoCloseable {
     return membership.isProbed();
   }
 
-  TaskActivity getActivity() { return node.tasks().getActivity(); }
+  TaskActivity getActivity() {
+    return node.tasks().getActivity();
+  }
 
-UUID getWarehouseId() {
+  UUID getWarehouseId() {
     return node.rpc().getWarehouseId();
   }
 

@@ -43,9 +43,11 @@ public final class WorkerSupervisor implements AutoCloseable {
     this.checks = PeriodicTask.start("warehouse check", CHECK_INTERVAL, this::followStore);
   }
 
-  public synchronized TaskActivity getActivity() { return worker.getActivity(); }
+  public synchronized TaskActivity getActivity() {
+    return worker.getActivity();
+  }
 
-/** See {@link Worker#drain}. */
+  /** See {@link Worker#drain}. */
   public int drain(Duration timeout) throws InterruptedException {
     return stopFollowing().drain(timeout);
   }

@@ -48,6 +48,7 @@ record RollupPlan(PlanNode.Aggregate aggregate, PlanNode.Aggregate extended, Pla
     if (!(fragment.distribution() == Fragment.Distribution.SOURCE
         && fragment.root() instanceof PlanNode.Aggregate aggregate
         && aggregate.step() == PlanNode.Step.PARTIAL
+        && !aggregate.keepsValues()
         && fragment.destination() instanceof Fragment.ToExchanges destination
         && destination.exchanges().size() == 1
         && destination.dynamicFilterSources().isEmpty())) {

@@ -63,10 +63,10 @@ public final class Accumulators {
   }
 
   private static Accumulator createOrdered(AggregateCall call) {
-    if (PercentileAccumulator.supports(call)) {
+    if (call.isPercentileOfWords()) {
       return new PercentileAccumulator(
           call.function(),
-          call.arguments().getFirst().type(),
+          call.argumentTypes().getFirst(),
           call.ordering().getFirst().descending());
     }
     return call.function().isOrderSensitive() && !call.ordering().isEmpty()

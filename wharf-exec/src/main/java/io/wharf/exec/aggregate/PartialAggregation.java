@@ -39,11 +39,15 @@ public final class PartialAggregation implements Producer {
   /** A group in a table that exceeds the CPU cache costs as much as passing this many rows on. */
   private static final int UNCACHED_GROUP_COST_IN_ROWS = 3;
 
+  /** The states of percentiles grow with their rows, and are emitted at this size. */
+  private static final long MAX_KEPT_VALUE_BYTES = 8 << 20;
+
   private final TaskRuntime runtime;
   private final PlanNode.Aggregate node;
   private final Producer input;
 
   private final boolean mergesStates;
+  private final boolean keepsValues;
 
   public PartialAggregation(TaskRuntime runtime, PlanNode.Aggregate node, Producer input) {
     this(runtime, node, input, false);
@@ -55,6 +59,7 @@ public final class PartialAggregation implements Producer {
     this.node = node;
     this.input = input;
     this.mergesStates = mergesStates;
+    this.keepsValues = node.keepsValues();
   }
 
   /** Returns a step whose input is keys and states of {@code node}, instead of its rows. */
@@ -123,6 +128,7 @@ public final class PartialAggregation implements Producer {
         bypassRowCount -= batch.rowCount();
         flushGroups();
       } else if (groupCount > MAX_GROUP_COUNT
+          || (keepsValues && aggregator.getRetainedBytes() > MAX_KEPT_VALUE_BYTES)
           || areGroupsAbandoned(batch)
           || !lease.tryResize(aggregator.getRetainedBytes())) {
         if (bufferedRowCount < MIN_REDUCTION * groupCount) {

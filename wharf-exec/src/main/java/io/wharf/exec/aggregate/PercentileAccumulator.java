@@ -3,8 +3,6 @@ package io.wharf.exec.aggregate;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.function.AggregateFunction;
-import io.wharf.sql.plan.AggregateCall;
-import io.wharf.sql.plan.Variable;
 import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
 import io.wharf.vector.Batch;
@@ -45,18 +43,6 @@ final class PercentileAccumulator implements Accumulator {
     this.function = function;
     this.holdsDoubles = type.getPhysicalType() == PhysicalType.DOUBLE;
     this.inversion = descending ? -1 : 0;
-  }
-
-  static boolean supports(AggregateCall call) {
-    if (call.function() != AggregateFunction.PERCENTILE_CONT
-        && call.function() != AggregateFunction.PERCENTILE_DISC) {
-      return false;
-    }
-    Variable value = call.arguments().getFirst();
-    PhysicalType type = value.type().getPhysicalType();
-    return (type == PhysicalType.LONG || type == PhysicalType.DOUBLE)
-        && call.ordering().size() == 1
-        && call.ordering().getFirst().variable().equals(value);
   }
 
   /** Returns the index, among {@code count} sorted values, of the discrete percentile. */

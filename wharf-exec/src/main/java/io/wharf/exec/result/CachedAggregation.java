@@ -89,7 +89,9 @@ public final class CachedAggregation implements Producer {
    */
   public static @Nullable CachedAggregation tryCreate(
       TaskRuntime runtime, PlanNode.Aggregate node) {
-    if (!runtime.getContext().usesResultCache() || !PlanKeys.isReproducible(node)) {
+    if (!runtime.getContext().usesResultCache()
+        || !PlanKeys.isReproducible(node)
+        || node.keepsValues()) {
       return null;
     }
     EvaluationContext evaluation = runtime.getContext().getEvaluationContext();

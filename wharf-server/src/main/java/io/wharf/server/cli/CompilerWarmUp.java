@@ -1,10 +1,5 @@
 package io.wharf.server.cli;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
-import java.util.function.Supplier;
-import io.wharf.worker.TaskActivity;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -19,6 +14,7 @@ import io.wharf.sql.parser.Parser;
 import io.wharf.sql.parser.SourceStatement;
 import io.wharf.worker.Node;
 import io.wharf.worker.NodeConfiguration;
+import io.wharf.worker.TaskActivity;
 import io.wharf.worker.Worker;
 import java.io.IOException;
 import java.io.InputStream;
@@ -33,7 +29,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,71 +44,72 @@ import org.slf4j.LoggerFactory;
  * engine before clients wait for it. Until they are compiled, the Vector API kernels allocate for
  * every operation.
  *
- * <p>The request path needs about a thousand statements, which no start should wait for. So after a first period,
- * they continue while the node is idle.
+ * <p>The request path needs about a thousand statements, which no start should wait for. So after a
+ * first period, they continue while the node is idle.
  */
 final class CompilerWarmUp implements ClientChannel {
   private static final Logger LOG = LoggerFactory.getLogger(CompilerWarmUp.class);
   private static final long CACHE_BYTES = 32 << 20;
   private static final int THREAD_COUNT = 2;
-private static final int MAX_STATEMENT_COUNT = 3000;
+  private static final int MAX_STATEMENT_COUNT = 3000;
 
-/** The whole warm-up lasts at most this many times its first period. */
-private static final int MAX_DURATION_RATIO = 8;
+  /** The whole warm-up lasts at most this many times its first period. */
+  private static final int MAX_DURATION_RATIO = 8;
 
-/** A node that has run this many tasks is in use, and its real statements compile the rest. */
-private static final int MAX_REAL_TASK_COUNT = 100;
+  /** A node that has run this many tasks is in use, and its real statements compile the rest. */
+  private static final int MAX_REAL_TASK_COUNT = 100;
 
-private static final Duration IDLE_CHECK_INTERVAL = Duration.ofMillis(200);
+  private static final Duration IDLE_CHECK_INTERVAL = Duration.ofMillis(200);
 
   private final NodeConfiguration node;
   private final Path directory;
   private final String secret = UUID.randomUUID().toString();
   private final Duration firstPeriod;
-private final int rowCount;
-private final CountDownLatch firstPeriodEnd = new CountDownLatch(1);
-private final CompletableFuture<Supplier<TaskActivity>> activitySource = new CompletableFuture<>();
+  private final int rowCount;
+  private final CountDownLatch firstPeriodEnd = new CountDownLatch(1);
+  private final CompletableFuture<Supplier<TaskActivity>> activitySource =
+      new CompletableFuture<>();
 
-private CompilerWarmUp(NodeConfiguration node, Duration firstPeriod, int rowCount) {
-  this.node = node;
-  this.directory = node.localDirectory().resolve("warm-up");
-  this.firstPeriod = firstPeriod;
-  this.rowCount = rowCount;
-}
-
-/** Starts statements on a table of {@code rowCount} rows, unless {@code firstPeriod} is zero. */
-static CompilerWarmUp start(NodeConfiguration node, Duration firstPeriod, int rowCount) {
-  CompilerWarmUp warmUp = new CompilerWarmUp(node, firstPeriod, rowCount);
-  Thread.ofPlatform().daemon().name("warm-up").start(warmUp::run);
-  return warmUp;
-}
-
-void awaitFirstPeriod() throws InterruptedException {
-  firstPeriodEnd.await();
-}
-
-/** Lets statements run after the first period, while {@code activity} shows no real task. */
-void continueWhileIdle(Supplier<TaskActivity> activity) {
-  activitySource.complete(activity);
-}
-
-/** A failure only leaves the node slower, so it is logged. */
-private void run() {
-  try {
-    if (firstPeriod.isPositive()) {
-      LOG.info("warmed up with {} statements", runStatements());
-    }
-  } catch (IOException | InterruptedException | RuntimeException e) {
-    LOG.warn("the warm-up failed", e);
-  } finally {
-    firstPeriodEnd.countDown();
+  private CompilerWarmUp(NodeConfiguration node, Duration firstPeriod, int rowCount) {
+    this.node = node;
+    this.directory = node.localDirectory().resolve("warm-up");
+    this.firstPeriod = firstPeriod;
+    this.rowCount = rowCount;
   }
-}
 
-private int runStatements() throws IOException, InterruptedException {
-  deleteDirectory();
-  NodeAddress coordinatorAddress = findFreeAddress();
-  NodeConfiguration configuration = configure(coordinatorAddress, coordinatorAddress);
+  /** Starts statements on a table of {@code rowCount} rows, unless {@code firstPeriod} is zero. */
+  static CompilerWarmUp start(NodeConfiguration node, Duration firstPeriod, int rowCount) {
+    CompilerWarmUp warmUp = new CompilerWarmUp(node, firstPeriod, rowCount);
+    Thread.ofPlatform().daemon().name("warm-up").start(warmUp::run);
+    return warmUp;
+  }
+
+  void awaitFirstPeriod() throws InterruptedException {
+    firstPeriodEnd.await();
+  }
+
+  /** Lets statements run after the first period, while {@code activity} shows no real task. */
+  void continueWhileIdle(Supplier<TaskActivity> activity) {
+    activitySource.complete(activity);
+  }
+
+  /** A failure only leaves the node slower, so it is logged. */
+  private void run() {
+    try {
+      if (firstPeriod.isPositive()) {
+        LOG.info("warmed up with {} statements", runStatements());
+      }
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      LOG.warn("the warm-up failed", e);
+    } finally {
+      firstPeriodEnd.countDown();
+    }
+  }
+
+  private int runStatements() throws IOException, InterruptedException {
+    deleteDirectory();
+    NodeAddress coordinatorAddress = findFreeAddress();
+    NodeConfiguration configuration = configure(coordinatorAddress, coordinatorAddress);
     int statementCount;
     try (Coordinator coordinator =
             Coordinator.start(
@@ -121,38 +121,43 @@ private int runStatements() throws IOException, InterruptedException {
         Worker _ = Worker.start(configure(findFreeAddress(), coordinatorAddress));
         ClientSession session = coordinator.openSession("wharf", Map.of(), this)) {
       execute(session, readScript("warm-up-setup.sql"));
-statementCount = repeatRound(session);
-}
-deleteDirectory();
-return statementCount;
-}
-
-private int repeatRound(ClientSession session) throws IOException, InterruptedException {
-  List<String> round = Pattern.compile(";\n").splitAsStream(readScript("warm-up-round.sql")).toList();
-  long startNanos = System.nanoTime();
-  int count = 0;
-  while (System.nanoTime() - startNanos < firstPeriod.toNanos()) {
-    execute(session, round.get(count++ % round.size()));
-  }
-  firstPeriodEnd.countDown();
-  Supplier<TaskActivity> activity = activitySource.join();
-  TaskActivity earlier = activity.get();
-  while (count < MAX_STATEMENT_COUNT && earlier.startedCount() < MAX_REAL_TASK_COUNT
-      && System.nanoTime() - startNanos < MAX_DURATION_RATIO * firstPeriod.toNanos()) {
-    TaskActivity current = activity.get();
-    if (current.isIdleSince(earlier)) {
-      execute(session, round.get(count++ % round.size()));
-    } else {
-      Thread.sleep(IDLE_CHECK_INTERVAL);
+      statementCount = repeatRound(session);
     }
-    earlier = current;
+    deleteDirectory();
+    return statementCount;
   }
-  return count;
-}
 
-private void execute(ClientSession session, String template) {
-  String script = Pattern.compile(":n\\b").matcher(template.replace(":rows", Integer.toString(rowCount))).replaceAll(_ -> Integer.toString(ThreadLocalRandom.current().nextInt(100)));
-  for (SourceStatement statement : Parser.parseWithSources(script)) {
+  private int repeatRound(ClientSession session) throws IOException, InterruptedException {
+    List<String> round =
+        Pattern.compile(";\n").splitAsStream(readScript("warm-up-round.sql")).toList();
+    long startNanos = System.nanoTime();
+    int count = 0;
+    while (System.nanoTime() - startNanos < firstPeriod.toNanos()) {
+      execute(session, round.get(count++ % round.size()));
+    }
+    firstPeriodEnd.countDown();
+    Supplier<TaskActivity> activity = activitySource.join();
+    TaskActivity earlier = activity.get();
+    while (count < MAX_STATEMENT_COUNT
+        && earlier.startedCount() < MAX_REAL_TASK_COUNT
+        && System.nanoTime() - startNanos < MAX_DURATION_RATIO * firstPeriod.toNanos()) {
+      TaskActivity current = activity.get();
+      if (current.isIdleSince(earlier)) {
+        execute(session, round.get(count++ % round.size()));
+      } else {
+        Thread.sleep(IDLE_CHECK_INTERVAL);
+      }
+      earlier = current;
+    }
+    return count;
+  }
+
+  private void execute(ClientSession session, String template) {
+    String script =
+        Pattern.compile(":n\\b")
+            .matcher(template.replace(":rows", Integer.toString(rowCount)))
+            .replaceAll(_ -> Integer.toString(ThreadLocalRandom.current().nextInt(100)));
+    for (SourceStatement statement : Parser.parseWithSources(script)) {
       try (StatementResult result = session.execute(statement, "warm-up")) {
         while (result.nextBatch() != null) {
           // Only the work matters.
@@ -160,7 +165,6 @@ private void execute(ClientSession session, String template) {
       }
       session.commitImplicitTransaction();
     }
-    
   }
 
   private NodeConfiguration configure(NodeAddress address, NodeAddress coordinatorAddress) {

@@ -32,9 +32,8 @@ final class CoordinatorCommand extends NodeCommand {
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorCommand.class);
   private static final int DEFAULT_CACHE_PERCENT = 20;
 
-/** A coordinator's code is compiled by many statements, not by many rows. */
-private static final int WARM_UP_ROW_COUNT = 12_000;
-
+  /** A coordinator's code is compiled by many statements, not by many rows. */
+  private static final int WARM_UP_ROW_COUNT = 12_000;
 
   /** The default distance from the SQL port to the HTTP port. */
   static final int HTTP_PORT_OFFSET = 50;

@@ -112,5 +112,6 @@ abstract class NodeCommand implements Callable<Integer> {
   }
 
   final CompilerWarmUp startWarmUp(NodeConfiguration configuration, int rowCount) {
- return CompilerWarmUp.start(configuration, Duration.ofSeconds(options.warmUpSeconds), rowCount); }
+    return CompilerWarmUp.start(configuration, Duration.ofSeconds(options.warmUpSeconds), rowCount);
+  }
 }

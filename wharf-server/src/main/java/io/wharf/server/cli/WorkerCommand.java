@@ -12,7 +12,8 @@ import picocli.CommandLine.Command;
 @Command(name = "worker", description = "Runs one worker.")
 final class WorkerCommand extends NodeCommand {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerCommand.class);
-  private static final int DEFAULT_CACHE_PERCENT = 45; private static final int WARM_UP_ROW_COUNT = 80_000;
+  private static final int DEFAULT_CACHE_PERCENT = 45;
+  private static final int WARM_UP_ROW_COUNT = 80_000;
 
   /** With more cores, long jobs leave some to short statements. */
   private static final int MAX_SHARED_CORE_COUNT = 2;
@@ -24,13 +25,15 @@ final class WorkerCommand extends NodeCommand {
       return 0;
     }
     prepareHeap();
-    CompilerWarmUp warmUp = startWarmUp(configuration, WARM_UP_ROW_COUNT); warmUp.awaitFirstPeriod();
+    CompilerWarmUp warmUp = startWarmUp(configuration, WARM_UP_ROW_COUNT);
+    warmUp.awaitFirstPeriod();
     NodeLifecycle lifecycle = new NodeLifecycle();
     if (Runtime.getRuntime().availableProcessors() <= MAX_SHARED_CORE_COUNT) {
       BackgroundThreads.enable();
     }
     WorkerSupervisor worker = new WorkerSupervisor(configuration, lifecycle::registerHandler);
-    warmUp.continueWhileIdle(worker::getActivity); LOG.info("worker {} started", address);
+    warmUp.continueWhileIdle(worker::getActivity);
+    LOG.info("worker {} started", address);
     return lifecycle.run(localDirectory, () -> worker.drain(getDrainTimeout()), worker::close);
   }
 }

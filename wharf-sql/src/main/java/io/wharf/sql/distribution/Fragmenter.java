@@ -54,6 +54,7 @@ final class Fragmenter {
   /** A group with a sketch has the bytes of this many others. */
   private static final int GROUPS_PER_SKETCH = 100;
 
+  private static final int MIN_VALUES_PER_PERCENTILE_STATE = 256;
   private static final double MIN_PARTITIONED_SERIES_LENGTH = 100_000;
 
   private static final double MIN_SHUFFLED_GROUPS_PER_WORKER = 48;
@@ -155,9 +156,7 @@ final class Fragmenter {
     List<Variable> keys = aggregate.keys();
     if (isGroupedBy(inputs, keys)
         || hasIrreducibleStates(aggregate)
-        || !aggregate.calls().stream()
-            .allMatch(
-                call -> call.function().isDecomposable(call.argumentTypes(), call.distinct()))) {
+        || !aggregate.calls().stream().allMatch(call -> hasPartialStep(aggregate, call))) {
       return groupRows(inputs, keys).append(aggregate);
     }
     boolean hasSketch =
@@ -201,6 +200,22 @@ final class Fragmenter {
                         && rowsPerGroup <= estimator.multiplyDistinctCounts(call.arguments())
                         && (call.distinct()
                             || rowsPerGroup <= MAX_SPARSE_SKETCH_VALUE_COUNT * workerCount));
+  }
+
+  /** A percentile's state has all of its values, so it saves only the keys of their rows. */
+  private boolean hasPartialStep(Aggregate aggregate, AggregateCall call) {
+    if (call.distinct() || !call.isPercentileOfWords()) {
+      return call.function().isDecomposable(call.argumentTypes(), call.distinct());
+    }
+    CardinalityEstimator estimator = context.getEstimator();
+    double rowCount = estimator.estimateRowCount(aggregate.input());
+    // A computed key is estimated by its operands, but is usually a bucket of many of their values.
+    List<Variable> storedKeys =
+        aggregate.keys().stream().filter(estimator::isStoredColumn).toList();
+    return estimator.multiplyDistinctCounts(storedKeys)
+            * MIN_VALUES_PER_PERCENTILE_STATE
+            * workerCount
+        <= rowCount;
   }
 
   private Branch aggregateInTwoSteps(Aggregate aggregate, List<Branch> inputs, boolean gathers) {

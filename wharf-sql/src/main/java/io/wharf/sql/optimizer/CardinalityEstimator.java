@@ -158,6 +158,11 @@ public final class CardinalityEstimator {
         && range <= MAX_DENSE_RANGE_PER_ROW * estimate.sourceRowCount();
   }
 
+  /** Returns whether a scan produces the values of {@code column}. */
+  public boolean isStoredColumn(Variable column) {
+    return getColumn(column).sourceId() >= 0;
+  }
+
   /** Returns false for strings without a sketch, such as those of adopted files. */
   public boolean hasDistinctCount(Variable column) {
     ColumnEstimate estimate = getColumn(column);

@@ -1,6 +1,7 @@
 package io.wharf.sql.plan;
 
 import io.wharf.sql.function.AggregateFunction;
+import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +32,27 @@ public record AggregateCall(
   /** Returns the call of a step that reads the column {@code state} instead of the arguments. */
   public AggregateCall withState(Variable state) {
     return new AggregateCall(
-        output, function, List.of(state), argumentTypes, distinct, null, ordering);
+        output,
+        function,
+        List.of(state),
+        argumentTypes,
+        distinct,
+        null,
+        ordering.stream()
+            .map(key -> new SortKey(state, key.descending(), key.nullsFirst()))
+            .toList());
+  }
+
+  /** Returns whether this is a percentile of 64-bit values, whose state is the array of them. */
+  public boolean isPercentileOfWords() {
+    if (function != AggregateFunction.PERCENTILE_CONT
+        && function != AggregateFunction.PERCENTILE_DISC) {
+      return false;
+    }
+    PhysicalType type = argumentTypes.getFirst().getPhysicalType();
+    return (type == PhysicalType.LONG || type == PhysicalType.DOUBLE)
+        && ordering.size() == 1
+        && ordering.getFirst().variable().equals(arguments.getFirst());
   }
 
   /** Returns whether a group's state grows with its values, up to at least a few KiB. */

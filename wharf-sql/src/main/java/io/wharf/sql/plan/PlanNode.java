@@ -175,6 +175,11 @@ public sealed interface PlanNode {
       return new Aggregate(
           states, keys, mapAll(calls, call -> call.withState(call.output())), Step.INTERMEDIATE);
     }
+
+    /** Returns whether a call's state holds all of its values, so that it is not worth caching. */
+    public boolean keepsValues() {
+      return calls.stream().anyMatch(AggregateCall::isPercentileOfWords);
+    }
   }
 
   /**

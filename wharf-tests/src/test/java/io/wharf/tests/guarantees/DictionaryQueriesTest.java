@@ -22,6 +22,7 @@ class DictionaryQueriesTest {
           "SELECT sum(CASE WHEN kind <> 'k0' THEN length(route) % substr(kind, 2)::int END) FROM lines",
           "SELECT CASE WHEN id % 5 = 0 THEN 'a' WHEN kind = 'k1' THEN '' WHEN id < 999 THEN NULL ELSE 'a' END, count(*) FROM lines GROUP BY 1",
           "SELECT (id - id % 700) * 1000000000::bigint, kind, count(*) FROM lines GROUP BY 1, 2",
+          "SELECT kind, (percentile_cont(0.5) WITHIN GROUP (ORDER BY id) * 2)::bigint, percentile_disc(0.75) WITHIN GROUP (ORDER BY id % 977 DESC) FILTER (WHERE route > 'r2'), count(*) FROM lines GROUP BY ROLLUP (1)",
           "SELECT (id - id % 9000)::numeric(30), route, count(*) FROM lines GROUP BY 1, 2");
 
   private static final List<String> WRITES =

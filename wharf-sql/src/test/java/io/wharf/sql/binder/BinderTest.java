@@ -71,7 +71,7 @@ class BinderTest {
             "CREATE TABLE x (a integer CHECK (a > 0))",
             "CREATE TABLE x (a integer REFERENCES t)",
             "CREATE TABLE x (a serial)",
-            "ALTER TABLE s ADD PRIMARY KEY (a)",
+            "ALTER TABLE s ADD FOREIGN KEY (a) REFERENCES t",
             "ALTER TABLE s ADD COLUMN y integer DEFAULT random()",
             "ALTER TABLE t ALTER a TYPE date",
             "INSERT INTO s VALUES (1) ON CONFLICT DO NOTHING",

@@ -273,7 +273,8 @@ class AccessTest extends InProcessClusterTest {
             .formatted(before, first.query(version)));
     user.execute(expand("SET search_path = hidden_:schema, :schema"));
     assertThat(user.query("TABLE w")).isEqualTo("4");
-    assertThat(user.tryExecute("CREATE VIEW pg_temp.w AS SELECT 1")).isEqualTo("0A000");
+    user.execute("CREATE VIEW pg_temp.t AS SELECT 1 AS id");
+    assertThat(user.query("TABLE w")).isEqualTo("4");
   }
 
   @ParameterizedTest

@@ -8,6 +8,7 @@ import uuid
 import pandas
 import psycopg
 import psycopg.types
+import psycopg.types.json
 import psycopg.types.numeric
 import sqlalchemy
 
@@ -29,6 +30,19 @@ class PsycopgTest(unittest.TestCase):
         texts = ["a b", "", "NULL", None, '"\\{,}']
         self.assertEqual(
             (texts,), self.connection.execute("SELECT %b::text[]", [texts], binary=True).fetchone())
+
+    def test_json_and_arrays_pass_as_text_and_binary(self):
+        cursor = self.connection.cursor()
+        jsonb = psycopg.types.json.Jsonb
+        instant = datetime.datetime(2026, 1, 2, 3, 4, 5, 6, datetime.UTC)
+        row = (jsonb({"é": [1.5]}), psycopg.types.json.Json([1]), [jsonb("a"), None], [instant])
+        cursor.execute("CREATE TEMP TABLE nested (a jsonb, b json, c jsonb[], d timestamptz[])")
+        cursor.execute("INSERT INTO nested VALUES (%t, %t, %t, %t), (%b, %b, %b, %b)", row + row)
+        with cursor.copy("COPY nested FROM STDIN (FORMAT binary)") as copy:
+            copy.write_row(row)
+        for binary in (False, True):
+            self.assertEqual(cursor.execute("TABLE nested", binary=binary).fetchall(),
+                             3 * [({"é": [1.5]}, [1], ["a", None], [instant])])
 
     def test_binary_copy_preserves_values(self):
         cursor = self.connection.cursor()

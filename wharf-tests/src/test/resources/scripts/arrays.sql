@@ -67,3 +67,7 @@ SELECT id, e, ordinality FROM t LEFT JOIN LATERAL unnest(x) WITH ORDINALITY e ON
 SELECT * FROM unnest(ARRAY[1, 2], ARRAY['a']) WITH ORDINALITY u(a, b, c); -- rows: 1|a|1 2|NULL|2
 SELECT array_agg(DISTINCT e) FROM t, unnest(i) e; -- rows: {1,2,4,5,NULL}
 SELECT i @> x FROM t; -- error: 42883
+SELECT '{a\,b, c\ , NUL\L , null }'::text[]; -- rows: {"a,b","c ","NULL",NULL}
+SELECT id, e FROM t, unnest((SELECT array_agg(u.id) FROM t u WHERE u.id < t.id)) e ORDER BY 1, 2; -- rows: 2|1 3|1 3|2 4|1 4|2 4|3
+SELECT count(*), sum(e) FROM unnest((SELECT array_agg(g) FROM generate_series(1, 300000) g)) e WHERE e > 3; -- rows: 299997|45000149994
+SELECT count(*), sum(e) FROM (SELECT unnest((SELECT array_agg(g) FROM generate_series(1, 300) g)) AS e) s; -- rows: 300|45150

@@ -49,6 +49,9 @@ SELECT min(id) FROM t GROUP BY ROLLUP (b) HAVING count(*) > 1 ORDER BY b; -- row
 SELECT count(*) FROM (SELECT b FROM t INTERSECT SELECT '1.000'::jsonb) s; -- rows: 1
 SELECT count(*) FROM (SELECT b FROM t EXCEPT ALL SELECT '1.000'::jsonb) s; -- rows: 17
 SELECT count(*) FROM (SELECT DISTINCT ON (b) id FROM t ORDER BY b, id) s; -- rows: 16
+SELECT jsonb_array_length(jsonb_agg(DISTINCT b)), cardinality(array_agg(DISTINCT b ORDER BY b DESC)) FROM t; -- rows: 16|16
+SELECT jsonb_array_length(jsonb_agg(DISTINCT b)) FROM t; -- rows: 16
+SELECT array_agg(DISTINCT floor(random() * 2)), jsonb_agg(DISTINCT floor(random() * 2)) FROM generate_series(1, 500); -- rows: {0,1}|[0, 1]
 SELECT count(*) FROM t a JOIN t c USING (b); -- rows: 22
 SELECT (SELECT count(*) FROM t c WHERE length(c.b::text) < length(t.b::text)) FROM t WHERE id < 3 ORDER BY id; -- rows: 6 9
 
@@ -73,6 +76,7 @@ OPTIMIZE t;
 CREATE TABLE copy AS SELECT * FROM t;
 SELECT (address).zip + 1, (address)."City", (address).seen, (address).codes, counts, items, grid FROM copy ORDER BY id; -- rows: 8|Kiel|2026-01-01 01:00:00+01|{1,NULL}|{"9": null, "10": 1.0}|[{"n": 9007199254740993, "sku": "a"}, null]|[[1], [], null] NULL|Bern|NULL|NULL|{}|[]|NULL
 SELECT sum((item).n), count(item), count(*) FROM t, unnest(items) item; -- rows: 9007199254740993|1|2
+SELECT address.zip, t.address."City" FROM t WHERE id = 1; -- rows: 7|Kiel
 SELECT unnest(grid) FROM t; -- rows: {1} {} NULL
 UPDATE t SET address = '{"zap": 1}'; -- error: 22023
 UPDATE t SET address = '{"zip": 1.5}'; -- error: 22P02

@@ -139,12 +139,19 @@ public final class ArrayElements {
   /** Returns the index after the element and its trailing spaces, or -1 if it is empty. */
   private int readBare(byte[] data, int start, int end) {
     int position = start;
-    while (position < end && !isSyntax(data[position])) {
-      position++;
-    }
-    int trimmedEnd = trimSpaces(data, start, position);
-    content.append(data, start, trimmedEnd);
-    finishElement(isNullKeyword(data, start, trimmedEnd));
+    byte[] output = content.getData();
+int length = content.getLength();
+int trimmedEnd = start;
+while (position < end && (!isSyntax(data[position]) || (data[position] == '\\' && position + 1 < end))) {
+  boolean isSignificant = !isSpace(data[position]);
+  position += data[position] == '\\' ? 1 : 0;
+  output[length++] = data[position++];
+  if (isSignificant) {
+    content.setLength(length);
+    trimmedEnd = position;
+  }
+}
+finishElement(isNullKeyword(data, start, trimmedEnd));
     return position > start ? position : -1;
   }
 

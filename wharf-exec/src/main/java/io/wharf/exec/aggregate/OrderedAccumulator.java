@@ -28,6 +28,7 @@ final class OrderedAccumulator extends RowListAccumulator {
   private final List<SortColumn> ordering;
   private final RowComparator comparator;
   private final TypeKind kind;
+private final boolean skipsPeers;
   private final BatchBuilder rows;
 
   /**
@@ -35,8 +36,7 @@ final class OrderedAccumulator extends RowListAccumulator {
    */
   private long[] leastPrefixes = {};
 
-  OrderedAccumulator(AggregateFunction function, List<Type> inputTypes, List<SortColumn> ordering) {
-    super(inputTypes.size());
+  OrderedAccumulator(AggregateFunction function, List<Type> inputTypes, List<SortColumn> ordering, boolean skipsPeers) { super(inputTypes.size()); this.skipsPeers = skipsPeers;
     this.ordering = ordering;
     this.function = function;
     comparator = new RowComparator(ordering);
@@ -145,12 +145,14 @@ final class OrderedAccumulator extends RowListAccumulator {
     return indexes;
   }
 
-  private static void appendConcatenation(Batch allRows, int[] sorted, ColumnBuilder output) {
+  private void appendConcatenation(Batch allRows, int[] sorted, ColumnBuilder output) {
     BytesColumn values = (BytesColumn) allRows.getColumn(0);
     BytesColumn delimiters = (BytesColumn) allRows.getColumn(1);
     TextBuffer text = new TextBuffer();
-    for (int row : sorted) {
-      if (row != sorted[0] && !delimiters.isNull(row)) {
+    for (int index = 0; index < sorted.length; index++) {
+int row = sorted[index];
+if (skipsPeers && index > 0 && comparator.compare(allRows, sorted[index - 1], allRows, row) == 0) { continue; }
+if (index > 0 && !delimiters.isNull(row)) {
         text.append(delimiters.data(), delimiters.getStart(row), delimiters.getEnd(row));
       }
       text.append(values.data(), values.getStart(row), values.getEnd(row));

@@ -1,5 +1,6 @@
 package io.wharf.exec.compiler;
 
+import java.util.Set;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.aggregate.CompleteAggregation;
@@ -64,8 +65,9 @@ final class PlanCompiler {
           sinks -> runtime.run(runtime.getContext().openSource(node), sinks);
       case PlanNode.Values values ->
           sinks -> runtime.runInOrder(new ValuesSource(values, evaluationContext), sinks);
-      case PlanNode.Series series -> new SeriesOperator(runtime, series, compile(series.input()));
-      case PlanNode.Filter _, PlanNode.Project _, PlanNode.Expand _ ->
+      case PlanNode.Series series -> new SeriesOperator(runtime, series, compile(series.input()), Set.of());
+case PlanNode.Project project -> compileRowOperator(project, compileExpansion(project.input(), IndexedLists.findColumns(project)));
+case PlanNode.Filter _, PlanNode.Expand _ ->
           compileRowOperator(node, compile(PlanNodes.getChildren(node).getFirst()));
       case PlanNode.Aggregate aggregate ->
           switch (aggregate.step()) {
@@ -120,7 +122,18 @@ final class PlanCompiler {
     };
   }
 
-  private Producer compileRowOperator(PlanNode node, Producer input) {
+  /** Compiles filters of a Series that repeats {@code indexedColumns}, or any node if there are none. */
+private Producer compileExpansion(PlanNode node, Set<Variable> indexedColumns) {
+  if (indexedColumns.isEmpty()) {
+    return compile(node);
+  }
+  PlanNode input = PlanNodes.getChildren(node).getFirst();
+  return compileMeasured(node, compiler -> node instanceof PlanNode.Series series
+      ? new SeriesOperator(compiler.runtime, series, compiler.compile(input), indexedColumns)
+      : compiler.compileRowOperator(node, compiler.compileExpansion(input, indexedColumns)));
+}
+
+private Producer compileRowOperator(PlanNode node, Producer input) {
     UnaryOperator<BatchSink> operator = RowOperators.compile(node, evaluationContext);
     return sinks -> input.produce(() -> operator.apply(sinks.get()));
   }

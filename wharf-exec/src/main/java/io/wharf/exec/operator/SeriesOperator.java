@@ -1,5 +1,7 @@
 package io.wharf.exec.operator;
 
+import java.util.Set;
+import io.wharf.sql.plan.Variable;
 import io.wharf.exec.morsel.MorselSource;
 import io.wharf.exec.pipeline.Batches;
 import io.wharf.exec.pipeline.Buffers;
@@ -37,12 +39,15 @@ public final class SeriesOperator implements Producer {
   private final PlanNode.Series node;
   private final Producer input;
   private final int[] argumentColumns;
+private final int[] copiedColumns;
   private final BlockingQueue<Segment> deferred = new ArrayBlockingQueue<>(MAX_DEFERRED_COUNT);
 
   /** The values at indexes [start, end) of the series of the only row of {@code row}. */
   private record Segment(Batch row, Progression progression, long start, long end) {}
 
-  public SeriesOperator(TaskRuntime runtime, PlanNode.Series node, Producer input) {
+  /** Consumers do not copy {@code indexedColumns}, so their repeated values do not shorten the batches. */
+public SeriesOperator(TaskRuntime runtime, PlanNode.Series node, Producer input, Set<Variable> indexedColumns) {
+copiedColumns = Batches.findIndexes(node.outputs().stream().filter(column -> !indexedColumns.contains(column)).toList(), node.outputs());
     this.runtime = runtime;
     this.node = node;
     this.input = input;
@@ -173,7 +178,8 @@ public final class SeriesOperator implements Producer {
         start = findShareStart(progression.count(), context.getTaskIndex());
         end = findShareStart(progression.count(), context.getTaskIndex() + 1);
       }
-      if (end - start > MIN_MORSEL_LENGTH
+      // A source slices its batches by the bytes of all columns.
+if (end - start > MIN_MORSEL_LENGTH && copiedColumns.length == node.outputs().size()
           && deferred.offer(
               new Segment(
                   Batches.copy(Batches.slice(batch, row, row + 1)), progression, start, end))) {
@@ -200,7 +206,7 @@ public final class SeriesOperator implements Producer {
       runtime.checkpoint();
       Batch inputs = Gatherer.gatherBatch(gatherers, batch, inputRows, 0, values.getRowCount());
       boolean needsInput =
-          BatchSplitter.emitSlices(Batches.appendColumns(inputs, values.getView()), downstream);
+          BatchSplitter.emitSlices(Batches.appendColumns(inputs, values.getView()), copiedColumns, downstream);
       values.reset();
       return needsInput;
     }

@@ -59,20 +59,19 @@ record BoundAggregate(
    * in PostgreSQL.
    */
   BoundAggregate toStringAggregate(Expression text, String delimiter) {
-    boolean sortsArguments =
-        distinct
-            && ordering.isEmpty()
-            && arguments.stream().noneMatch(argument -> argument.type().equals(Type.JSON));
-    return new BoundAggregate(
-        AggregateFunction.STRING_AGG,
-        List.of(text, PlanBuilders.createText(delimiter)),
-        distinct,
-        filter,
-        sortsArguments
-            ? Lists.mapAll(arguments, argument -> new SortExpression(argument, false, false))
-            : ordering,
-        Type.TEXT);
+    List<SortExpression> keys = new ArrayList<>(ordering);
+for (Expression argument : distinct ? arguments : List.<Expression>of()) {
+  if (keys.stream().noneMatch(key -> key.expression().equals(argument))) {
+    keys.add(new SortExpression(argument, false, false));
   }
+}
+return new BoundAggregate(AggregateFunction.STRING_AGG, List.of(text, PlanBuilders.createText(delimiter)), distinct, filter, keys, Type.TEXT);
+}
+
+/** Returns an equivalent whose arguments are evaluated once, although DISTINCT also sorts by them. */
+BoundAggregate shareDistinctArguments(BindState state) {
+  return distinct ? withArguments(Lists.mapAll(arguments, argument -> state.getSharedOperands().share(argument, 2))) : this;
+}
 
   BoundAggregate withFilter(Expression newFilter) {
     return new BoundAggregate(function, arguments, distinct, newFilter, ordering, resultType);

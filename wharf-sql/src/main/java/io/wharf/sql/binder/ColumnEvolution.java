@@ -94,7 +94,7 @@ final class ColumnEvolution {
             ? constant.value()
             : state.getContext().getConstantEvaluator().evaluate(bound);
     if (field.type().isNested() && !value.isNull()) {
-      throw createDefaultError(field, "is an array");
+      throw createDefaultError(field, "is an array, a row or a map");
     }
     if (value instanceof Value.DoubleValue(double number) && !Double.isFinite(number)) {
       throw createDefaultError(field, "is not finite");

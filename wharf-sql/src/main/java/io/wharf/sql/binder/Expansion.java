@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import io.wharf.sql.plan.Expressions;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Expr;
@@ -42,11 +43,12 @@ record Expansion(Expression rowCount, List<UnaryOperator<Expression>> columns) {
     return FUNCTION_NAMES.contains(JsonCalls.getJsonName(call.name()));
   }
 
-  static Expansion bind(Expr.FunctionCall call, Scope scope) {
+  /** {@code sharer} returns an equivalent of an argument that may occur several times. */
+static Expansion bind(Expr.FunctionCall call, Scope scope, UnaryOperator<Expression> sharer) {
     List<Expression> arguments =
         Lists.mapAll(
             scope.bindAll(call.arguments()),
-            argument -> scope.state().getSharedOperands().share(argument, 3));
+            sharer);
     String name = call.name();
     if (name.equals("unnest")
         ? arguments.isEmpty()
@@ -142,12 +144,12 @@ record Expansion(Expression rowCount, List<UnaryOperator<Expression>> columns) {
     return number -> new Expression.Call(function, List.of(json, number), type);
   }
 
-  /** Returns the rows, with their numbers as a last column if {@code hasOrdinality}. */
-  PlanNode createPlan(boolean hasOrdinality, BindState state) {
+  /** Returns the rows for the only row of {@code input}, with their numbers as a last column if {@code hasOrdinality}. */
+  PlanNode createPlan(PlanNode input, boolean hasOrdinality, BindState state) {
     Variable number = state.allocateVariable("subscript", Type.INTEGER);
     Projection projection =
         new Projection(
-            SeriesCall.countTo(rowCount).createPlan(PlanBuilders.ONE_ROW, number, state), state);
+            SeriesCall.countTo(rowCount).createPlan(input, number, state), state);
     for (UnaryOperator<Expression> column : columns) {
       Variable _ = projection.append("element", column.apply(number));
     }

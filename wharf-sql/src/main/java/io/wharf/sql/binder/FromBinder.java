@@ -114,8 +114,8 @@ final class FromBinder {
   }
 
   private Source bindExpansion(FromItem.FunctionTable function, String name, Scope scope) {
-    Expansion expansion = Expansion.bind(function.call(), scope);
-    PlanNode plan = expansion.createPlan(function.hasOrdinality(), state);
+    Projection arguments = new Projection(PlanBuilders.ONE_ROW, state);
+Expansion expansion = Expansion.bind(function.call(), scope, argument -> state.getSharedOperands().needsInput(argument) ? arguments.define(argument) : state.getSharedOperands().share(argument, 3)); PlanNode plan = expansion.createPlan(arguments.build(), function.hasOrdinality(), state);
     List<String> columnNames =
         Lists.concatenate(expansion.listColumnNames(function.call(), name), List.of("ordinality"));
     List<NamedValue> columns =

@@ -112,7 +112,7 @@ final class JsonBinder {
             call,
             arguments,
             types -> new ResolvedSignature(types, Type.TEXT),
-            inputScope);
+            inputScope).shareDistinctArguments(scope.state());
     Expr first = call.arguments().getFirst();
     boolean breaksLines =
         arguments.getFirst().type().isArray()

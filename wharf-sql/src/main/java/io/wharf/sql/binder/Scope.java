@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import io.wharf.sql.resolution.JsonCalls;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Expr;
@@ -109,6 +110,8 @@ record Scope(
 
   Expression resolveColumn(List<String> qualifiers, String name) {
     if (!qualifiers.isEmpty()) {
+Expression row = findRow(qualifiers);
+if (row != null) { return JsonCalls.getField(row, name); }
       Expression value = NamedValue.find(resolveTable(qualifiers).columns(), name);
       if (value == null) {
         throw WharfException.format(
@@ -116,12 +119,8 @@ record Scope(
       }
       return state.getAccess().checkColumn(value);
     }
-    for (Scope level = this; level != null; level = level.parent) {
-      Expression value = NamedValue.find(level.namespace.columns(), name);
-      if (value != null) {
-        return state.getAccess().checkColumn(value);
-      }
-    }
+    Expression value = findColumn(name);
+if (value != null) { return state.getAccess().checkColumn(value); }
     Namespace.Table table = findTableAsValue(name);
     if (table != null && table.rowValue() == Namespace.RowValue.ONLY_COLUMN) {
       return table.columns().getFirst().value();
@@ -137,28 +136,43 @@ record Scope(
    * Returns the FROM entry called {@code name}, or null if there is none or a column has that name.
    */
   Namespace.@Nullable Table findTableAsValue(String name) {
-    Namespace.Table table = null;
-    for (Scope level = this; level != null; level = level.parent) {
-      if (NamedValue.find(level.namespace.columns(), name) != null) {
-        return null;
-      }
-      table = table == null ? level.namespace.findTable(List.of(name)) : table;
-    }
-    return table;
-  }
+    return findColumn(name) == null ? findTable(List.of(name)) : null; }
 
-  Namespace.Table resolveTable(List<String> qualifiers) {
+  /** Returns the column or field of a row type that {@code path} names, or null. The name of a FROM entry has precedence. */
+private @Nullable Expression findRow(List<String> path) {
+  if (findTable(path) != null) {
+    return null;
+  }
+  Namespace.Table table = path.size() > 1 ? findTable(path.subList(0, 1)) : null;
+  Expression value = table == null ? findColumn(path.getFirst()) : NamedValue.find(table.columns(), path.get(1));
+  if (value == null || value.type().variant() != Type.Variant.ROW) {
+    return null;
+  }
+  value = state.getAccess().checkColumn(value);
+  for (String field : path.subList(table == null ? 1 : 2, path.size())) {
+    value = JsonCalls.getField(value, field);
+  }
+  return value;
+}
+
+private @Nullable Expression findColumn(String name) {
+  Expression value = NamedValue.find(namespace.columns(), name);
+  return value != null || parent == null ? value : parent.findColumn(name);
+}
+
+private Namespace.@Nullable Table findTable(List<String> qualifiers) {
+  Namespace.Table table = namespace.findTable(qualifiers);
+  return table != null || parent == null ? table : parent.findTable(qualifiers);
+}
+
+Namespace.Table resolveTable(List<String> qualifiers) {
     if (qualifiers.size() > 2) {
       state
           .getRelations()
           .checkDatabase(String.join(".", qualifiers.subList(0, qualifiers.size() - 2)));
     }
-    for (Scope level = this; level != null; level = level.parent) {
-      Namespace.Table table = level.namespace.findTable(qualifiers);
-      if (table != null) {
-        return table;
-      }
-    }
+    Namespace.Table table = findTable(qualifiers);
+if (table != null) { return table; }
     throw WharfException.format(
         SqlState.UNDEFINED_TABLE,
         "missing FROM-clause entry for table \"%s\"",

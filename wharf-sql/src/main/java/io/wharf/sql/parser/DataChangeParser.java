@@ -143,7 +143,8 @@ final class DataChangeParser {
     boolean parenthesized = tokens.isAt("(");
     List<String> columnNames =
         parenthesized ? tokens.parseColumnNames() : List.of(tokens.expectIdentifier());
-    if (tokens.isAt(".")) {
+    tokens.refuse("[", "an assignment to an element");
+if (tokens.isAt(".")) {
       throw tokens.createError(
           SqlState.UNDEFINED_COLUMN,
           "SET target columns cannot be qualified with the relation name");

@@ -108,7 +108,7 @@ public final class JsonCalls {
   /** Returns the field {@code name} of a row type's value, in its declared type. */
   public static Expression getField(Expression row, String name) {
     for (Type.Member field : row.type().members()) {
-      if (field.name().equals(name)) {
+      if (row.type().variant() == Type.Variant.ROW && field.name().equals(name)) {
         return new Call(
             ScalarFunction.JSON_MEMBER,
             List.of(row, new Constant(Type.TEXT, Value.of(name))),

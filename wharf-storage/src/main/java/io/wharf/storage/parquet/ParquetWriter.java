@@ -50,7 +50,7 @@ public final class ParquetWriter {
   private static final String CREATED_BY = "wharf version 0.1.0";
   private static final ColumnOrder TYPE_ORDER = ColumnOrder.TYPE_ORDER(new TypeDefinedOrder());
 
-  private final PageEncoder encoder = new PageEncoder();
+  private final PageEncoder encoder;
   private final FileOutput file = new FileOutput();
   private final List<FieldWriter> columns = new ArrayList<>();
   private final List<ColumnWriter> leaves = new ArrayList<>();
@@ -71,10 +71,10 @@ public final class ParquetWriter {
 
   /** Creates a writer for batches that have one column for each of {@code fields}. */
   public ParquetWriter(List<Field> fields) {
-    this(fields, ColumnFormat::of);
+    this(fields, ColumnFormat::of, new PageEncoder(/* usesPlainStrings= */ false));
   }
 
-  private ParquetWriter(List<Field> fields, Function<Type, ColumnFormat> formatSelector) {
+  private ParquetWriter(List<Field> fields, Function<Type, ColumnFormat> formatSelector, PageEncoder encoder) { this.encoder = encoder;
     for (Field field : fields) {
       columns.add(
           field.type().isNested()
@@ -94,7 +94,8 @@ public final class ParquetWriter {
 
   /** Creates a writer for a file that other engines read, and that belongs to no table. */
   public static ParquetWriter createForExport(List<Field> fields) {
-    return new ParquetWriter(fields, ColumnFormat::ofExport);
+    // The vectorized reader of Spark 3.5 fails on some pages in DELTA_LENGTH_BYTE_ARRAY.
+return new ParquetWriter(fields, ColumnFormat::ofExport, new PageEncoder(/* usesPlainStrings= */ true));
   }
 
   /** Appends any number of rows. A NULL in a field that is not nullable fails with 23502. */

@@ -133,7 +133,7 @@ final class StringValues implements PageValues {
 
   private Summary encodeFlatValues(PageEncoder encoder, ByteOutput output) {
     Encoding encoding = Encoding.PLAIN;
-    if (valueCount < PageEncoder.MIN_DELTA_VALUES) {
+    if (valueCount < PageEncoder.MIN_DELTA_VALUES || encoder.usesPlainStrings()) {
       flatValues.writePlain(output);
     } else {
       encoding = Encoding.DELTA_LENGTH_BYTE_ARRAY;

@@ -1,5 +1,7 @@
 package io.wharf.storage.parquet;
 
+import io.wharf.vector.ColumnBuilder;
+import org.apache.parquet.format.Encoding;
 import static io.wharf.storage.SqlStateAssertions.assertFailsWith;
 import static io.wharf.storage.parquet.ParquetAssertions.assertSameValues;
 import static io.wharf.storage.parquet.ParquetAssertions.load;
@@ -207,6 +209,18 @@ class ParquetInteroperabilityTest {
   }
 
   @Test
+void exportsDistinctStringsAsPlain() {
+  ColumnBuilder strings = new ColumnBuilder(Type.TEXT);
+  IntStream.range(0, 1000).forEach(index -> strings.appendValue(Value.of("value " + index)));
+  ParquetWriter writer = ParquetWriter.createForExport(List.of(Field.create(1, "c", Type.TEXT, true)));
+  writer.append(new Batch(1000, strings.getView()));
+  ParquetFooter footer = ParquetFooter.read(ParquetAssertions.load(writer.finish()));
+  LeafChunk chunk = (LeafChunk) footer.getRowGroups().getFirst().getChunk(footer.findColumn("c"));
+
+  assertThat(chunk.allowsEncoding(Encoding.DELTA_LENGTH_BYTE_ARRAY)).isFalse();
+}
+
+@Test
   void refusesMapsWithNestedKeysByNameAndReadsTheOthers() throws Exception {
     RangeReader input =
         writeQuery("SELECT MAP {[1]: 2} AS tags, {'a': 1, 'b': MAP {[2]: 3}} AS address, 7 AS id");

@@ -94,3 +94,18 @@ SELECT count(*), count(e), sum(e::int) FROM t, jsonb_array_elements_text(to_json
 SELECT count(e), count(DISTINCT e), sum(length(e)) FROM t, unnest(x) e; -- rows: 15000|5003|48891
 SELECT count(e), count(DISTINCT e), sum(length(e)) FROM t, jsonb_array_elements_text(to_jsonb(x)) e; -- rows: 15000|5003|48891
 SELECT sum(cardinality(i)), sum(cardinality(x)), sum(i[2]), sum(i[7 - n % 9]), count(x[2]) FROM t; -- rows: 23996|20000|7144|3491|0
+
+-- Wharf-only case: fields of rows that scans read as columns follow changes
+CREATE TABLE t (id int, part int) WITH (partitioning = 'part');
+INSERT INTO t VALUES (0, 0);
+ALTER TABLE t ADD r row(a row(n int), b row(n int), name text);
+INSERT INTO t SELECT g, g % 2, CASE WHEN g % 10 > 0 THEN jsonb_build_object('a', CASE WHEN g % 10 > 1 THEN '{"n": 1}'::jsonb END, 'b', jsonb_build_object('n', g), 'name', 'x') END FROM generate_series(1, 20000) g;
+SELECT r.name, count(*), count(r.a.n), sum(r.b.n) FROM t GROUP BY 1 ORDER BY 1; -- rows: x|18000|16000|180000000 NULL|2001|0|NULL
+SELECT r.name, count(*), count(r.a.n), sum(r.b.n) FROM t GROUP BY 1 ORDER BY 1; -- rows: x|18000|16000|180000000 NULL|2001|0|NULL
+SELECT r.name, count(*), count(r.a.n), sum(r.b.n) FROM t GROUP BY 1 ORDER BY 1; -- rows: x|18000|16000|180000000 NULL|2001|0|NULL
+DELETE FROM t WHERE r.b.n = 2; -- count: 1
+UPDATE t SET r = r || '{"name": "y"}' WHERE r.b.n IN (1, 3); -- count: 2
+SELECT r.name, count(*), count(r.a.n), sum(r.b.n) FROM t GROUP BY 1 ORDER BY 1; -- rows: x|17997|15998|179999994 y|2|1|4 NULL|2001|0|NULL
+SELECT count(*), min(r.b.n) FROM t WHERE r.a.n IS NULL; -- rows: 4001|1
+SELECT r.b.n FROM t WHERE r ->> 'name' = 'x' ORDER BY 1 DESC LIMIT 2; -- rows: 19999 19998
+SELECT count(*) FROM (SELECT r.b.n FROM t) s JOIN (SELECT id FROM t WHERE id < 12) k ON k.id = s.n; -- rows: 9

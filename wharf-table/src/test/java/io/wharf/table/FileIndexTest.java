@@ -119,7 +119,7 @@ class FileIndexTest {
             "s",
             "t",
             1,
-            List.of(new Field(1, "x", type, true, null, Value.NULL, List.of())),
+            List.of(new Field(1, "x", type, true, null, Value.NULL, List.of(), List.of())),
             1,
             PartitionSpecs.UNPARTITIONED,
             List.of(),

@@ -19,7 +19,7 @@ public final class TableKeys {
 
   /** The only column of a table of {@link TableKind#KEY_TOMBSTONES}. */
   public static final Field KEY_HASH =
-      new Field(1, "key_hash", Type.UUID, false, null, Value.NULL, List.of());
+      new Field(1, "key_hash", Type.UUID, false, null, Value.NULL, List.of(), List.of());
 
   private TableKeys() {}
 

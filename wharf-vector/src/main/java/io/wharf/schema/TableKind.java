@@ -57,7 +57,7 @@ public enum TableKind {
           case USER -> throw new IllegalStateException("a user's table has no fixed definition");
           case KEY_TOMBSTONES -> TableKeys.KEY_HASH;
           case ROW_TOMBSTONES ->
-              new Field(1, "row_id", Type.BIGINT, false, null, Value.NULL, List.of());
+              new Field(1, "row_id", Type.BIGINT, false, null, Value.NULL, List.of(), List.of());
         };
     List<Integer> fieldIds = List.of(field.id());
     return new TableDefinition(

@@ -125,7 +125,7 @@ public final class FileFinder {
       KeySet keys = keySets.get(filter.filterId());
       for (PlanNode.ScanColumn column : scan.columns()) {
         int keyIndex = filter.keys().indexOf(column.variable());
-        if (keys != null && keyIndex >= 0) {
+        if (keys != null && keyIndex >= 0 && column.field().ancestors().isEmpty()) {
           domains.computeIfAbsent(column.field().id(), _ -> keys.getDomain(keyIndex));
         }
       }

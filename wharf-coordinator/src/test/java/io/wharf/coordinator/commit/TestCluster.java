@@ -46,7 +46,7 @@ final class TestCluster implements AutoCloseable {
           "public",
           "t",
           1,
-          List.of(new Field(1, "key", Type.BIGINT, false, null, Value.NULL, List.of())),
+          List.of(new Field(1, "key", Type.BIGINT, false, null, Value.NULL, List.of(), List.of())),
           1,
           PartitionSpecs.UNPARTITIONED,
           List.of(),

@@ -42,9 +42,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class CopyTest {
   private static final Field ID =
-      new Field(1, "id", Type.BIGINT, true, null, Value.NULL, List.of());
+      new Field(1, "id", Type.BIGINT, true, null, Value.NULL, List.of(), List.of());
   private static final Field NAME =
-      new Field(2, "full_name", Type.TEXT, true, null, Value.NULL, List.of());
+      new Field(2, "full_name", Type.TEXT, true, null, Value.NULL, List.of(), List.of());
   private static final List<Field> FIELDS = List.of(ID, NAME);
   private static final MemoryPool POOL = new MemoryPool("test", 1L << 30);
   private static final List<List<Value>> EXPECTED =
@@ -136,7 +136,7 @@ class CopyTest {
   @Test
   void skipsEmptyRowsThatCannotBeData() {
     List<Field> fields =
-        List.of(new Field(1, "id", Type.BIGINT, false, null, Value.NULL, List.of()), NAME);
+        List.of(new Field(1, "id", Type.BIGINT, false, null, Value.NULL, List.of(), List.of()), NAME);
     assertThat(read("1,Zoë\n,\n2,b\n,\n".getBytes(UTF_8), fields, "format=csv"))
         .isEqualTo(EXPECTED);
     assertThat(read("1,Zoë\n,\n2,b\n", "format=csv empty_rows=skip")).isEqualTo(EXPECTED);

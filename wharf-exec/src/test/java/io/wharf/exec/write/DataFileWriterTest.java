@@ -150,7 +150,7 @@ final class DataFileWriterTest {
   @Test
   void refusesNullInRequiredColumn() {
     List<Field> fields =
-        List.of(new Field(1, "id", Type.BIGINT, false, null, Value.NULL, List.of()));
+        List.of(new Field(1, "id", Type.BIGINT, false, null, Value.NULL, List.of(), List.of()));
     TestWarehouse warehouse =
         new TestWarehouse(
             TestWarehouse.createTable(fields, List.of(), List.of(), List.of(), 10), 1 << 20);

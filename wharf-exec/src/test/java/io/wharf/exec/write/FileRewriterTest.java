@@ -47,7 +47,7 @@ final class FileRewriterTest {
           List.of(
               WRITTEN_FIELDS.get(0),
               WRITTEN_FIELDS.get(1),
-              new Field(4, "added", Type.DOUBLE, true, null, Value.NULL, List.of())),
+              new Field(4, "added", Type.DOUBLE, true, null, Value.NULL, List.of(), List.of())),
           List.of(),
           List.of(1),
           List.of(1),

@@ -92,7 +92,7 @@ final class RelationBinder {
                         true,
                         field.defaultExpression(),
                         Value.NULL,
-                        field.nestedIds()))
+                        field.nestedIds(), List.of()))
             : table.fields();
     List<PlanNode.ScanColumn> columns =
         Lists.mapAll(

@@ -116,7 +116,7 @@ final class DataPage {
       }
       convertLevels();
     } else {
-      decodeLevels(encodedValues.readSlice(encodedValues.readInt()));
+      decodeLevels(chunk, encodedValues.readSlice(encodedValues.readInt()));
     }
   }
 
@@ -126,7 +126,7 @@ final class DataPage {
     ByteInput repetitionLevels = body.readSlice(header.getRepetition_levels_byte_length());
     ByteInput definitionLevels = body.readSlice(header.getDefinition_levels_byte_length());
     if (chunk.isNullable()) {
-      decodeLevels(definitionLevels);
+      decodeLevels(chunk, definitionLevels);
     }
     if (chunk.isWrittenByWharf()) {
       PageContent.requireConsumed(repetitionLevels);
@@ -141,8 +141,17 @@ final class DataPage {
             length - (body.getPosition() - bodyStart));
   }
 
-  private void decodeLevels(ByteInput levels) {
-    if (!HybridEncoding.consumeAllOnes(levels, rowCount)) {
+  private void decodeLevels(LeafChunk chunk, ByteInput levels) {
+int valueLevel = chunk.getLevels().definition();
+if (valueLevel > 1) {
+  // A field is also NULL where a struct that contains it is.
+  valueIndexes = ByteArrays.reserve(valueIndexes, rowCount);
+  HybridEncoding.decode(levels, BitPacking.computeWidth(valueLevel), valueIndexes, rowCount);
+  for (int row = 0; row < rowCount; row++) {
+    valueIndexes[row] = valueIndexes[row] == valueLevel ? 1 : 0;
+  }
+  convertLevels();
+} else if (!HybridEncoding.consumeAllOnes(levels, rowCount)) {
       valueIndexes = ByteArrays.reserve(valueIndexes, rowCount);
       HybridEncoding.decode(levels, 1, valueIndexes, rowCount);
       convertLevels();

@@ -13,7 +13,13 @@ record NestedChunk(ParquetColumn column, List<LeafChunk> leaves) implements Colu
   /** About the text of a number, or the punctuation of a string, without its field's name. */
   private static final int ENTRY_TEXT_BYTES = 8;
 
-  @Override
+  /** Leaves of different structs can be equal, so this compares identities. */
+@SuppressWarnings("ReferenceEquality")
+LeafChunk getLeaf(ParquetColumn leafColumn) {
+  return leaves.stream().filter(leaf -> leaf.getColumn() == leafColumn).findFirst().orElseThrow();
+}
+
+@Override
   public ColumnStatistics getStatistics() {
     return column.createStatistics(null, null, ColumnStatistics.UNKNOWN_COUNT, 0);
   }

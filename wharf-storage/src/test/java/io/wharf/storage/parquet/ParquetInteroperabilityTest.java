@@ -104,7 +104,7 @@ class ParquetInteroperabilityTest {
     Path path =
         save(
             new RandomTable(
-                List.of(new Field(1, "name", Type.TEXT, false, null, Value.NULL, List.of())),
+                List.of(new Field(1, "name", Type.TEXT, false, null, Value.NULL, List.of(), List.of())),
                 List.of(values),
                 values.size()));
 

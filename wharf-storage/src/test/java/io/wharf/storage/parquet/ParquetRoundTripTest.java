@@ -70,7 +70,7 @@ class ParquetRoundTripTest {
     for (String value : List.of("first", "second", "first", "third")) {
       ParquetWriter writer =
           new ParquetWriter(
-              List.of(new Field(1, "word", Type.TEXT, false, null, Value.NULL, List.of())));
+              List.of(new Field(1, "word", Type.TEXT, false, null, Value.NULL, List.of(), List.of())));
       writer.append(
           new Batch(
               50, new DictionaryColumn(Dictionary.of(value.getBytes(UTF_8)), new int[50], null)));
@@ -95,8 +95,8 @@ class ParquetRoundTripTest {
     ParquetWriter writer =
         new ParquetWriter(
             List.of(
-                new Field(1, "id", Type.BIGINT, false, null, Value.NULL, List.of()),
-                new Field(2, "status", Type.TEXT, false, null, Value.NULL, List.of())));
+                new Field(1, "id", Type.BIGINT, false, null, Value.NULL, List.of(), List.of()),
+                new Field(2, "status", Type.TEXT, false, null, Value.NULL, List.of(), List.of())));
     Dictionary statuses = new Dictionary("newsent".getBytes(UTF_8), new int[] {0, 3, 7}, 2);
     writer.append(
         new Batch(
@@ -133,7 +133,7 @@ class ParquetRoundTripTest {
     byte[] value = new byte[5000];
     ParquetWriter writer =
         new ParquetWriter(
-            List.of(new Field(1, "photo", Type.BYTEA, false, null, Value.NULL, List.of())));
+            List.of(new Field(1, "photo", Type.BYTEA, false, null, Value.NULL, List.of(), List.of())));
     for (int row = 0; row < 2000; row++) {
       ByteArrays.putInt(value, 0, row);
       writer.append(new Batch(1, Dictionary.of(value).toColumn()));
@@ -158,7 +158,7 @@ class ParquetRoundTripTest {
     long[] values = new SplittableRandom(1).longs(10L * ParquetWriter.PAGE_ROWS).toArray();
     ParquetWriter writer =
         new ParquetWriter(
-            List.of(new Field(1, "id", Type.BIGINT, false, null, Value.NULL, List.of())));
+            List.of(new Field(1, "id", Type.BIGINT, false, null, Value.NULL, List.of(), List.of())));
     writer.append(new Batch(values.length, LongColumn.ofUnbounded(values, null)));
     byte[] content = Ranges.concatenate(writer.finish().parts());
     Arrays.fill(content, content.length / 4, content.length * 3 / 4, (byte) 0);
@@ -197,7 +197,7 @@ class ParquetRoundTripTest {
             load(
                 new ParquetWriter(
                         List.of(
-                            new Field(1, "id", Type.BIGINT, false, null, Value.NULL, List.of())))
+                            new Field(1, "id", Type.BIGINT, false, null, Value.NULL, List.of(), List.of())))
                     .finish()));
 
     assertThat(footer.getRowGroups()).isEmpty();
@@ -209,7 +209,7 @@ class ParquetRoundTripTest {
   void refusesNullInARequiredField() {
     ParquetWriter writer =
         new ParquetWriter(
-            List.of(new Field(1, "id", Type.BIGINT, false, null, Value.NULL, List.of())));
+            List.of(new Field(1, "id", Type.BIGINT, false, null, Value.NULL, List.of(), List.of())));
 
     assertFailsWith(
         SqlState.NOT_NULL_VIOLATION,

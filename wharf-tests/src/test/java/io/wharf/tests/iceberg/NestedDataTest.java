@@ -1,5 +1,6 @@
 package io.wharf.tests.iceberg;
 
+import java.util.ArrayList;
 import static io.wharf.tests.iceberg.Warehouse.executeInDuckDb;
 import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.apache.iceberg.types.Types.NestedField.required;
@@ -161,7 +162,22 @@ class NestedDataTest {
     assertThat(readRows(warehouse.loadTable("imported"))).hasSize(6).isEqualTo(readRows(source));
   }
 
-  private Path writeDuckDbFile() throws SQLException {
+  @Test
+void readsOneFieldOfAnAdoptedStruct() throws Exception {
+  warehouse.execute("CREATE TABLE structs " + COLUMNS, "ALTER TABLE structs ADD FILES '" + writeDuckDbFile() + "'");
+  String query = "SELECT count(parcel.total), max(parcel.total) FROM structs";
+
+  assertThat(warehouse.queryRow(query)).isEqualTo("17142 19998.0000000001");
+  try (var connection = warehouse.cluster.connect(0); var plan = connection.createStatement().executeQuery("EXPLAIN " + query)) {
+    List<String> lines = new ArrayList<>();
+    while (plan.next()) {
+      lines.add(plan.getString(1).strip());
+    }
+    assertThat(lines).contains("Scan structs: parcel.total");
+  }
+}
+
+private Path writeDuckDbFile() throws SQLException {
     Path file = directory.resolve("source.parquet");
     executeInDuckDb("COPY (" + DUCKDB_ROWS + ") TO '" + file + "'");
     return file;

@@ -148,7 +148,8 @@ public final class IcebergImporter implements TableImporter {
                 + new TextCodec(ZoneOffset.UTC).format(type, writeDefault).replace("'", "''")
                 + "'",
         IcebergTypes.importValue(type, column.initialDefault()),
-        IcebergTypes.streamDescendants(column).map(Types.NestedField::fieldId).toList(), List.of());
+        IcebergTypes.streamDescendants(column).map(Types.NestedField::fieldId).toList(),
+        List.of());
   }
 
   /** Returns the current spec and those of the live files. */

@@ -149,7 +149,8 @@ class ChangeEncodingTest {
                 "s",
                 "t",
                 2,
-                List.of(new Field(1, "c", Type.BIGINT, false, null, Value.of(5), List.of(), List.of())),
+                List.of(
+                    new Field(1, "c", Type.BIGINT, false, null, Value.of(5), List.of(), List.of())),
                 1,
                 PartitionSpecs.UNPARTITIONED.withCurrent(
                     List.of(new PartitionField(1, PartitionField.Transform.BUCKET, 4))),

@@ -140,18 +140,19 @@ public final class ArrayElements {
   private int readBare(byte[] data, int start, int end) {
     int position = start;
     byte[] output = content.getData();
-int length = content.getLength();
-int trimmedEnd = start;
-while (position < end && (!isSyntax(data[position]) || (data[position] == '\\' && position + 1 < end))) {
-  boolean isSignificant = !isSpace(data[position]);
-  position += data[position] == '\\' ? 1 : 0;
-  output[length++] = data[position++];
-  if (isSignificant) {
-    content.setLength(length);
-    trimmedEnd = position;
-  }
-}
-finishElement(isNullKeyword(data, start, trimmedEnd));
+    int length = content.getLength();
+    int trimmedEnd = start;
+    while (position < end
+        && (!isSyntax(data[position]) || (data[position] == '\\' && position + 1 < end))) {
+      boolean isSignificant = !isSpace(data[position]);
+      position += data[position] == '\\' ? 1 : 0;
+      output[length++] = data[position++];
+      if (isSignificant) {
+        content.setLength(length);
+        trimmedEnd = position;
+      }
+    }
+    finishElement(isNullKeyword(data, start, trimmedEnd));
     return position > start ? position : -1;
   }
 

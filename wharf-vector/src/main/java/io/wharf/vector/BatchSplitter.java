@@ -16,17 +16,19 @@ public final class BatchSplitter {
    * @return false if the sink needs no more input
    */
   public static boolean emitSlices(Batch batch, BatchSink sink) {
-return emitSlices(batch, batch, sink);
-}
+    return emitSlices(batch, batch, sink);
+  }
 
-/** Like {@link #emitSlices(Batch, BatchSink)}, for a sink that copies only {@code copiedColumns}. */
-public static boolean emitSlices(Batch batch, int[] copiedColumns, BatchSink sink) {
-  ColumnVector[] columns = new ColumnVector[copiedColumns.length];
-  Arrays.setAll(columns, index -> batch.getColumn(copiedColumns[index]));
-  return emitSlices(batch, new Batch(batch.rowCount(), columns), sink);
-}
+  /**
+   * Like {@link #emitSlices(Batch, BatchSink)}, for a sink that copies only {@code copiedColumns}.
+   */
+  public static boolean emitSlices(Batch batch, int[] copiedColumns, BatchSink sink) {
+    ColumnVector[] columns = new ColumnVector[copiedColumns.length];
+    Arrays.setAll(columns, index -> batch.getColumn(copiedColumns[index]));
+    return emitSlices(batch, new Batch(batch.rowCount(), columns), sink);
+  }
 
-private static boolean emitSlices(Batch batch, Batch measured, BatchSink sink) {
+  private static boolean emitSlices(Batch batch, Batch measured, BatchSink sink) {
     for (int start = 0; start < batch.rowCount(); ) {
       int end = findSliceEnd(measured, start, batch.rowCount());
       if (!sink.accept(sliceBatch(batch, start, end))) {

@@ -348,7 +348,9 @@ final class CatalogTables {
   private static List<Field> toFields(List<ResultColumn> columns) {
     return columns.stream()
         .map(
-            column -> new Field(0, column.name(), column.type(), true, null, Value.NULL, List.of(), List.of()))
+            column ->
+                new Field(
+                    0, column.name(), column.type(), true, null, Value.NULL, List.of(), List.of()))
         .toList();
   }
 

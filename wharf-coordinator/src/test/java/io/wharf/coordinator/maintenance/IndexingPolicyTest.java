@@ -46,7 +46,9 @@ class IndexingPolicyTest {
                 "public",
                 "t",
                 0,
-                List.of(new Field(1, "key", Type.BIGINT, false, null, Value.NULL, List.of(), List.of())),
+                List.of(
+                    new Field(
+                        1, "key", Type.BIGINT, false, null, Value.NULL, List.of(), List.of())),
                 1,
                 PartitionSpecs.UNPARTITIONED,
                 List.of(),

@@ -24,8 +24,10 @@ final class SimulatedTables {
   static final int DAY_COUNT = 4;
   static final int KIND_COUNT = 3;
 
-  static final Field DAY = new Field(1, "day", Type.BIGINT, false, null, Value.NULL, List.of(), List.of());
-  static final Field KIND = new Field(2, "kind", Type.BIGINT, false, null, Value.NULL, List.of(), List.of());
+  static final Field DAY =
+      new Field(1, "day", Type.BIGINT, false, null, Value.NULL, List.of(), List.of());
+  static final Field KIND =
+      new Field(2, "kind", Type.BIGINT, false, null, Value.NULL, List.of(), List.of());
   static final Field AMOUNT =
       new Field(3, "amount", Type.BIGINT, false, null, Value.NULL, List.of(), List.of());
 

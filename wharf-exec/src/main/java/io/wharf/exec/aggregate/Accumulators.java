@@ -73,7 +73,8 @@ public final class Accumulators {
         ? new OrderedAccumulator(
             call.function(),
             getInputTypes(call),
-            SortColumn.resolve(call.ordering(), getInputs(call)), call.isDistinctByOrdering())
+            SortColumn.resolve(call.ordering(), getInputs(call)),
+            call.isDistinctByOrdering())
         : createUnordered(call.function(), call.argumentTypes());
   }
 

@@ -28,7 +28,7 @@ final class OrderedAccumulator extends RowListAccumulator {
   private final List<SortColumn> ordering;
   private final RowComparator comparator;
   private final TypeKind kind;
-private final boolean skipsPeers;
+  private final boolean skipsPeers;
   private final BatchBuilder rows;
 
   /**
@@ -36,7 +36,13 @@ private final boolean skipsPeers;
    */
   private long[] leastPrefixes = {};
 
-  OrderedAccumulator(AggregateFunction function, List<Type> inputTypes, List<SortColumn> ordering, boolean skipsPeers) { super(inputTypes.size()); this.skipsPeers = skipsPeers;
+  OrderedAccumulator(
+      AggregateFunction function,
+      List<Type> inputTypes,
+      List<SortColumn> ordering,
+      boolean skipsPeers) {
+    super(inputTypes.size());
+    this.skipsPeers = skipsPeers;
     this.ordering = ordering;
     this.function = function;
     comparator = new RowComparator(ordering);
@@ -150,9 +156,13 @@ private final boolean skipsPeers;
     BytesColumn delimiters = (BytesColumn) allRows.getColumn(1);
     TextBuffer text = new TextBuffer();
     for (int index = 0; index < sorted.length; index++) {
-int row = sorted[index];
-if (skipsPeers && index > 0 && comparator.compare(allRows, sorted[index - 1], allRows, row) == 0) { continue; }
-if (index > 0 && !delimiters.isNull(row)) {
+      int row = sorted[index];
+      if (skipsPeers
+          && index > 0
+          && comparator.compare(allRows, sorted[index - 1], allRows, row) == 0) {
+        continue;
+      }
+      if (index > 0 && !delimiters.isNull(row)) {
         text.append(delimiters.data(), delimiters.getStart(row), delimiters.getEnd(row));
       }
       text.append(values.data(), values.getStart(row), values.getEnd(row));

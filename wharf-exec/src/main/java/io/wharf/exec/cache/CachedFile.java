@@ -75,7 +75,7 @@ public record CachedFile(
   /** Returns null if the file lacks {@code field}: see {@link DataFile#getConstant}. */
   public @Nullable ColumnChunk findChunk(Segment segment, Field field) {
     ParquetColumn outermost = findColumn(field.getColumnId());
-ParquetColumn column = outermost == null ? null : outermost.findPart(field);
+    ParquetColumn column = outermost == null ? null : outermost.findPart(field);
     if (column == null) {
       return null;
     }

@@ -1,19 +1,25 @@
 package io.wharf.exec.compiler;
 
-import io.wharf.sql.resolution.ComparisonKeys;
-import java.util.ArrayList;
+import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
-import java.util.HashSet;
-import java.util.List;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
-import io.wharf.sql.function.ScalarFunction;
-import java.util.Set;
 import io.wharf.sql.plan.Variable;
-/** Finds the lists of an {@code unnest}, which every row of its Series repeats, and from which only single members are read. */
+import io.wharf.sql.resolution.ComparisonKeys;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Finds the lists of an {@code unnest}, which every row of its Series repeats, and from which only
+ * single members are read.
+ */
 final class IndexedLists {
-  private static final Set<ScalarFunction> LOOKUPS = Set.of(ScalarFunction.ARRAY_ELEMENT, ScalarFunction.JSON_KEY_AT, ScalarFunction.JSON_VALUE_AT);
+  private static final Set<ScalarFunction> LOOKUPS =
+      Set.of(
+          ScalarFunction.ARRAY_ELEMENT, ScalarFunction.JSON_KEY_AT, ScalarFunction.JSON_VALUE_AT);
 
   private IndexedLists() {}
 
@@ -29,15 +35,20 @@ final class IndexedLists {
       return Set.of();
     }
     Set<Variable> columns = new HashSet<>(input.outputs());
-columns.removeIf(column -> !ComparisonKeys.isHeldAsText(column.type()));
-    consumers.forEach(node -> PlanNodes.getExpressions(node).forEach(expression -> removeOtherUses(expression, columns)));
+    columns.removeIf(column -> !ComparisonKeys.isHeldAsText(column.type()));
+    consumers.forEach(
+        node ->
+            PlanNodes.getExpressions(node)
+                .forEach(expression -> removeOtherUses(expression, columns)));
     return columns;
   }
 
   private static void removeOtherUses(Expression expression, Set<Variable> columns) {
     if (expression instanceof Variable variable) {
       columns.remove(variable);
-    } else if (expression instanceof Expression.Call call && LOOKUPS.contains(call.function()) && call.arguments().getFirst() instanceof Variable) {
+    } else if (expression instanceof Expression.Call call
+        && LOOKUPS.contains(call.function())
+        && call.arguments().getFirst() instanceof Variable) {
       removeOtherUses(call.arguments().getLast(), columns);
     } else {
       Expressions.getChildren(expression).forEach(child -> removeOtherUses(child, columns));

@@ -1,6 +1,5 @@
 package io.wharf.exec.compiler;
 
-import java.util.Set;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.aggregate.CompleteAggregation;
@@ -29,6 +28,7 @@ import io.wharf.type.Value;
 import io.wharf.vector.BatchSink;
 import io.wharf.vector.BatchSource;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -65,9 +65,12 @@ final class PlanCompiler {
           sinks -> runtime.run(runtime.getContext().openSource(node), sinks);
       case PlanNode.Values values ->
           sinks -> runtime.runInOrder(new ValuesSource(values, evaluationContext), sinks);
-      case PlanNode.Series series -> new SeriesOperator(runtime, series, compile(series.input()), Set.of());
-case PlanNode.Project project -> compileRowOperator(project, compileExpansion(project.input(), IndexedLists.findColumns(project)));
-case PlanNode.Filter _, PlanNode.Expand _ ->
+      case PlanNode.Series series ->
+          new SeriesOperator(runtime, series, compile(series.input()), Set.of());
+      case PlanNode.Project project ->
+          compileRowOperator(
+              project, compileExpansion(project.input(), IndexedLists.findColumns(project)));
+      case PlanNode.Filter _, PlanNode.Expand _ ->
           compileRowOperator(node, compile(PlanNodes.getChildren(node).getFirst()));
       case PlanNode.Aggregate aggregate ->
           switch (aggregate.step()) {
@@ -122,18 +125,26 @@ case PlanNode.Filter _, PlanNode.Expand _ ->
     };
   }
 
-  /** Compiles filters of a Series that repeats {@code indexedColumns}, or any node if there are none. */
-private Producer compileExpansion(PlanNode node, Set<Variable> indexedColumns) {
-  if (indexedColumns.isEmpty()) {
-    return compile(node);
+  /**
+   * Compiles filters of a Series that repeats {@code indexedColumns}, or any node if there are
+   * none.
+   */
+  private Producer compileExpansion(PlanNode node, Set<Variable> indexedColumns) {
+    if (indexedColumns.isEmpty()) {
+      return compile(node);
+    }
+    PlanNode input = PlanNodes.getChildren(node).getFirst();
+    return compileMeasured(
+        node,
+        compiler ->
+            node instanceof PlanNode.Series series
+                ? new SeriesOperator(
+                    compiler.runtime, series, compiler.compile(input), indexedColumns)
+                : compiler.compileRowOperator(
+                    node, compiler.compileExpansion(input, indexedColumns)));
   }
-  PlanNode input = PlanNodes.getChildren(node).getFirst();
-  return compileMeasured(node, compiler -> node instanceof PlanNode.Series series
-      ? new SeriesOperator(compiler.runtime, series, compiler.compile(input), indexedColumns)
-      : compiler.compileRowOperator(node, compiler.compileExpansion(input, indexedColumns)));
-}
 
-private Producer compileRowOperator(PlanNode node, Producer input) {
+  private Producer compileRowOperator(PlanNode node, Producer input) {
     UnaryOperator<BatchSink> operator = RowOperators.compile(node, evaluationContext);
     return sinks -> input.produce(() -> operator.apply(sinks.get()));
   }

@@ -1,7 +1,5 @@
 package io.wharf.exec.operator;
 
-import java.util.Set;
-import io.wharf.sql.plan.Variable;
 import io.wharf.exec.morsel.MorselSource;
 import io.wharf.exec.pipeline.Batches;
 import io.wharf.exec.pipeline.Buffers;
@@ -10,6 +8,7 @@ import io.wharf.exec.pipeline.StreamingSink;
 import io.wharf.exec.pipeline.TaskContext;
 import io.wharf.exec.pipeline.TaskRuntime;
 import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.Variable;
 import io.wharf.type.Value;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSink;
@@ -21,6 +20,7 @@ import io.wharf.vector.Gatherer;
 import io.wharf.vector.LongColumn;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -39,15 +39,22 @@ public final class SeriesOperator implements Producer {
   private final PlanNode.Series node;
   private final Producer input;
   private final int[] argumentColumns;
-private final int[] copiedColumns;
+  private final int[] copiedColumns;
   private final BlockingQueue<Segment> deferred = new ArrayBlockingQueue<>(MAX_DEFERRED_COUNT);
 
   /** The values at indexes [start, end) of the series of the only row of {@code row}. */
   private record Segment(Batch row, Progression progression, long start, long end) {}
 
-  /** Consumers do not copy {@code indexedColumns}, so their repeated values do not shorten the batches. */
-public SeriesOperator(TaskRuntime runtime, PlanNode.Series node, Producer input, Set<Variable> indexedColumns) {
-copiedColumns = Batches.findIndexes(node.outputs().stream().filter(column -> !indexedColumns.contains(column)).toList(), node.outputs());
+  /**
+   * Consumers do not copy {@code indexedColumns}, so their repeated values do not shorten the
+   * batches.
+   */
+  public SeriesOperator(
+      TaskRuntime runtime, PlanNode.Series node, Producer input, Set<Variable> indexedColumns) {
+    copiedColumns =
+        Batches.findIndexes(
+            node.outputs().stream().filter(column -> !indexedColumns.contains(column)).toList(),
+            node.outputs());
     this.runtime = runtime;
     this.node = node;
     this.input = input;
@@ -179,7 +186,8 @@ copiedColumns = Batches.findIndexes(node.outputs().stream().filter(column -> !in
         end = findShareStart(progression.count(), context.getTaskIndex() + 1);
       }
       // A source slices its batches by the bytes of all columns.
-if (end - start > MIN_MORSEL_LENGTH && copiedColumns.length == node.outputs().size()
+      if (end - start > MIN_MORSEL_LENGTH
+          && copiedColumns.length == node.outputs().size()
           && deferred.offer(
               new Segment(
                   Batches.copy(Batches.slice(batch, row, row + 1)), progression, start, end))) {
@@ -206,7 +214,8 @@ if (end - start > MIN_MORSEL_LENGTH && copiedColumns.length == node.outputs().si
       runtime.checkpoint();
       Batch inputs = Gatherer.gatherBatch(gatherers, batch, inputRows, 0, values.getRowCount());
       boolean needsInput =
-          BatchSplitter.emitSlices(Batches.appendColumns(inputs, values.getView()), copiedColumns, downstream);
+          BatchSplitter.emitSlices(
+              Batches.appendColumns(inputs, values.getView()), copiedColumns, downstream);
       values.reset();
       return needsInput;
     }

@@ -136,7 +136,8 @@ class CopyTest {
   @Test
   void skipsEmptyRowsThatCannotBeData() {
     List<Field> fields =
-        List.of(new Field(1, "id", Type.BIGINT, false, null, Value.NULL, List.of(), List.of()), NAME);
+        List.of(
+            new Field(1, "id", Type.BIGINT, false, null, Value.NULL, List.of(), List.of()), NAME);
     assertThat(read("1,Zoë\n,\n2,b\n,\n".getBytes(UTF_8), fields, "format=csv"))
         .isEqualTo(EXPECTED);
     assertThat(read("1,Zoë\n,\n2,b\n", "format=csv empty_rows=skip")).isEqualTo(EXPECTED);

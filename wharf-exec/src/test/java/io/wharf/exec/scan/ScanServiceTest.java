@@ -276,13 +276,15 @@ final class ScanServiceTest {
 
     assertThat(
             importColumn.apply(
-                new Field(9, "C1", Type.decimal(6, 2), true, null, Value.NULL, List.of(), List.of())))
+                new Field(
+                    9, "C1", Type.decimal(6, 2), true, null, Value.NULL, List.of(), List.of())))
         .hasSize(3000)
         .endsWith(List.of(Value.of(299_900)));
     assertThatThrownBy(
             () ->
                 importColumn.apply(
-                    new Field(9, "c1", Type.decimal(3, 0), true, null, Value.NULL, List.of(), List.of())))
+                    new Field(
+                        9, "c1", Type.decimal(3, 0), true, null, Value.NULL, List.of(), List.of())))
         .hasFieldOrPropertyWithValue("sqlState", SqlState.NUMERIC_VALUE_OUT_OF_RANGE)
         .hasMessageContainingAll("\"c1\"", file.objectName());
     assertThatThrownBy(

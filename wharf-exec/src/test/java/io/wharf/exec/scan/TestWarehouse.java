@@ -53,7 +53,10 @@ public final class TestWarehouse extends SingleTaskContext {
   /** Creates nullable fields with the ids 1, 2 and so on. */
   public static List<Field> createFields(Type... types) {
     return IntStream.range(0, types.length)
-        .mapToObj(i -> new Field(i + 1, "c" + (i + 1), types[i], true, null, Value.NULL, List.of(), List.of()))
+        .mapToObj(
+            i ->
+                new Field(
+                    i + 1, "c" + (i + 1), types[i], true, null, Value.NULL, List.of(), List.of()))
         .toList();
   }
 

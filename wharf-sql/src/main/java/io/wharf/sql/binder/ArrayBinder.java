@@ -123,7 +123,8 @@ final class ArrayBinder {
           "array_agg takes one argument, and neither OVER nor WITHIN GROUP");
     }
     return AggregateBinder.bindCall(
-        AggregateFunction.ANY_VALUE, call, scope.withClause(Clause.AGGREGATE)).shareDistinctArguments(scope.state());
+            AggregateFunction.ANY_VALUE, call, scope.withClause(Clause.AGGREGATE))
+        .shareDistinctArguments(scope.state());
   }
 
   private static Expression addArrayAggregate(BoundAggregate elements, Scope scope) {

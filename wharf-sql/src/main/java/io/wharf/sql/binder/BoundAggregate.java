@@ -60,18 +60,29 @@ record BoundAggregate(
    */
   BoundAggregate toStringAggregate(Expression text, String delimiter) {
     List<SortExpression> keys = new ArrayList<>(ordering);
-for (Expression argument : distinct ? arguments : List.<Expression>of()) {
-  if (keys.stream().noneMatch(key -> key.expression().equals(argument))) {
-    keys.add(new SortExpression(argument, false, false));
+    for (Expression argument : distinct ? arguments : List.<Expression>of()) {
+      if (keys.stream().noneMatch(key -> key.expression().equals(argument))) {
+        keys.add(new SortExpression(argument, false, false));
+      }
+    }
+    return new BoundAggregate(
+        AggregateFunction.STRING_AGG,
+        List.of(text, PlanBuilders.createText(delimiter)),
+        distinct,
+        filter,
+        keys,
+        Type.TEXT);
   }
-}
-return new BoundAggregate(AggregateFunction.STRING_AGG, List.of(text, PlanBuilders.createText(delimiter)), distinct, filter, keys, Type.TEXT);
-}
 
-/** Returns an equivalent whose arguments are evaluated once, although DISTINCT also sorts by them. */
-BoundAggregate shareDistinctArguments(BindState state) {
-  return distinct ? withArguments(Lists.mapAll(arguments, argument -> state.getSharedOperands().share(argument, 2))) : this;
-}
+  /**
+   * Returns an equivalent whose arguments are evaluated once, although DISTINCT also sorts by them.
+   */
+  BoundAggregate shareDistinctArguments(BindState state) {
+    return distinct
+        ? withArguments(
+            Lists.mapAll(arguments, argument -> state.getSharedOperands().share(argument, 2)))
+        : this;
+  }
 
   BoundAggregate withFilter(Expression newFilter) {
     return new BoundAggregate(function, arguments, distinct, newFilter, ordering, resultType);

@@ -1,6 +1,5 @@
 package io.wharf.sql.binder;
 
-import java.util.function.UnaryOperator;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Expr;
@@ -162,7 +161,11 @@ final class CallBinder {
 
   private static Expression bindExpansion(Expr.FunctionCall call, Scope scope) {
     SelectCalls owner = getSeriesOwner(scope);
-    Expansion expansion = Expansion.bind(call, scope.withClause(Clause.SERIES), argument -> scope.state().getSharedOperands().share(argument, 2));
+    Expansion expansion =
+        Expansion.bind(
+            call,
+            scope.withClause(Clause.SERIES),
+            argument -> scope.state().getSharedOperands().share(argument, 2));
     if (expansion.columns().size() > 1) {
       throw WharfException.format(
           SqlState.FEATURE_NOT_SUPPORTED,

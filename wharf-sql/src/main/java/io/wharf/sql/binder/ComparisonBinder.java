@@ -138,7 +138,9 @@ final class ComparisonBinder {
     Expression array =
         sharedOperands.share(
             ArrayCalls.resolveQuantifiedArray(operand, scope.bind(quantified.array())), 3);
-    PlanNode plan = scope.internSubquery(Expansion.unnest(array).createPlan(PlanBuilders.ONE_ROW, false, scope.state()));
+    PlanNode plan =
+        scope.internSubquery(
+            Expansion.unnest(array).createPlan(PlanBuilders.ONE_ROW, false, scope.state()));
     Expression test =
         requireBoolean(
             FunctionCatalog.resolveOperator(

@@ -144,7 +144,15 @@ final class EraseBinder {
     }
     return TargetColumns.convertValue(
         key,
-        new Field(field.id(), field.name(), getKeyType(field), true, null, Value.NULL, List.of(), List.of()),
+        new Field(
+            field.id(),
+            field.name(),
+            getKeyType(field),
+            true,
+            null,
+            Value.NULL,
+            List.of(),
+            List.of()),
         state);
   }
 

@@ -1,6 +1,5 @@
 package io.wharf.sql.binder;
 
-import io.wharf.sql.plan.Expressions;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Expr;
@@ -44,11 +43,8 @@ record Expansion(Expression rowCount, List<UnaryOperator<Expression>> columns) {
   }
 
   /** {@code sharer} returns an equivalent of an argument that may occur several times. */
-static Expansion bind(Expr.FunctionCall call, Scope scope, UnaryOperator<Expression> sharer) {
-    List<Expression> arguments =
-        Lists.mapAll(
-            scope.bindAll(call.arguments()),
-            sharer);
+  static Expansion bind(Expr.FunctionCall call, Scope scope, UnaryOperator<Expression> sharer) {
+    List<Expression> arguments = Lists.mapAll(scope.bindAll(call.arguments()), sharer);
     String name = call.name();
     if (name.equals("unnest")
         ? arguments.isEmpty()
@@ -144,12 +140,14 @@ static Expansion bind(Expr.FunctionCall call, Scope scope, UnaryOperator<Express
     return number -> new Expression.Call(function, List.of(json, number), type);
   }
 
-  /** Returns the rows for the only row of {@code input}, with their numbers as a last column if {@code hasOrdinality}. */
+  /**
+   * Returns the rows for the only row of {@code input}, with their numbers as a last column if
+   * {@code hasOrdinality}.
+   */
   PlanNode createPlan(PlanNode input, boolean hasOrdinality, BindState state) {
     Variable number = state.allocateVariable("subscript", Type.INTEGER);
     Projection projection =
-        new Projection(
-            SeriesCall.countTo(rowCount).createPlan(input, number, state), state);
+        new Projection(SeriesCall.countTo(rowCount).createPlan(input, number, state), state);
     for (UnaryOperator<Expression> column : columns) {
       Variable _ = projection.append("element", column.apply(number));
     }

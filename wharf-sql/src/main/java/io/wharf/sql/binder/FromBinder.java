@@ -115,7 +115,15 @@ final class FromBinder {
 
   private Source bindExpansion(FromItem.FunctionTable function, String name, Scope scope) {
     Projection arguments = new Projection(PlanBuilders.ONE_ROW, state);
-Expansion expansion = Expansion.bind(function.call(), scope, argument -> state.getSharedOperands().needsInput(argument) ? arguments.define(argument) : state.getSharedOperands().share(argument, 3)); PlanNode plan = expansion.createPlan(arguments.build(), function.hasOrdinality(), state);
+    Expansion expansion =
+        Expansion.bind(
+            function.call(),
+            scope,
+            argument ->
+                state.getSharedOperands().needsInput(argument)
+                    ? arguments.define(argument)
+                    : state.getSharedOperands().share(argument, 3));
+    PlanNode plan = expansion.createPlan(arguments.build(), function.hasOrdinality(), state);
     List<String> columnNames =
         Lists.concatenate(expansion.listColumnNames(function.call(), name), List.of("ordinality"));
     List<NamedValue> columns =

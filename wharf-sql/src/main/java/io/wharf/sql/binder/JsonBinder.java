@@ -108,11 +108,12 @@ final class JsonBinder {
         Lists.mapAll(bindArguments(call, inputScope), scope.state()::resolveUnknown);
     BoundAggregate inputs =
         AggregateBinder.bindClauses(
-            AggregateFunction.STRING_AGG,
-            call,
-            arguments,
-            types -> new ResolvedSignature(types, Type.TEXT),
-            inputScope).shareDistinctArguments(scope.state());
+                AggregateFunction.STRING_AGG,
+                call,
+                arguments,
+                types -> new ResolvedSignature(types, Type.TEXT),
+                inputScope)
+            .shareDistinctArguments(scope.state());
     Expr first = call.arguments().getFirst();
     boolean breaksLines =
         arguments.getFirst().type().isArray()

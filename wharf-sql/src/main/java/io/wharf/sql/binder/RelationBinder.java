@@ -92,7 +92,8 @@ final class RelationBinder {
                         true,
                         field.defaultExpression(),
                         Value.NULL,
-                        field.nestedIds(), List.of()))
+                        field.nestedIds(),
+                        List.of()))
             : table.fields();
     List<PlanNode.ScanColumn> columns =
         Lists.mapAll(

@@ -1,6 +1,5 @@
 package io.wharf.sql.binder;
 
-import io.wharf.sql.resolution.JsonCalls;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Expr;
@@ -10,6 +9,7 @@ import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.Variable;
 import io.wharf.sql.resolution.CastContext;
 import io.wharf.sql.resolution.Coercions;
+import io.wharf.sql.resolution.JsonCalls;
 import io.wharf.type.Type;
 import java.util.HashSet;
 import java.util.List;
@@ -110,8 +110,10 @@ record Scope(
 
   Expression resolveColumn(List<String> qualifiers, String name) {
     if (!qualifiers.isEmpty()) {
-Expression row = findRow(qualifiers);
-if (row != null) { return JsonCalls.getField(row, name); }
+      Expression row = findRow(qualifiers);
+      if (row != null) {
+        return JsonCalls.getField(row, name);
+      }
       Expression value = NamedValue.find(resolveTable(qualifiers).columns(), name);
       if (value == null) {
         throw WharfException.format(
@@ -120,7 +122,9 @@ if (row != null) { return JsonCalls.getField(row, name); }
       return state.getAccess().checkColumn(value);
     }
     Expression value = findColumn(name);
-if (value != null) { return state.getAccess().checkColumn(value); }
+    if (value != null) {
+      return state.getAccess().checkColumn(value);
+    }
     Namespace.Table table = findTableAsValue(name);
     if (table != null && table.rowValue() == Namespace.RowValue.ONLY_COLUMN) {
       return table.columns().getFirst().value();
@@ -136,43 +140,50 @@ if (value != null) { return state.getAccess().checkColumn(value); }
    * Returns the FROM entry called {@code name}, or null if there is none or a column has that name.
    */
   Namespace.@Nullable Table findTableAsValue(String name) {
-    return findColumn(name) == null ? findTable(List.of(name)) : null; }
-
-  /** Returns the column or field of a row type that {@code path} names, or null. The name of a FROM entry has precedence. */
-private @Nullable Expression findRow(List<String> path) {
-  if (findTable(path) != null) {
-    return null;
+    return findColumn(name) == null ? findTable(List.of(name)) : null;
   }
-  Namespace.Table table = path.size() > 1 ? findTable(path.subList(0, 1)) : null;
-  Expression value = table == null ? findColumn(path.getFirst()) : NamedValue.find(table.columns(), path.get(1));
-  if (value == null || value.type().variant() != Type.Variant.ROW) {
-    return null;
+
+  /**
+   * Returns the column or field of a row type that {@code path} names, or null. The name of a FROM
+   * entry has precedence.
+   */
+  private @Nullable Expression findRow(List<String> path) {
+    if (findTable(path) != null) {
+      return null;
+    }
+    Namespace.Table table = path.size() > 1 ? findTable(path.subList(0, 1)) : null;
+    Expression value =
+        table == null ? findColumn(path.getFirst()) : NamedValue.find(table.columns(), path.get(1));
+    if (value == null || value.type().variant() != Type.Variant.ROW) {
+      return null;
+    }
+    value = state.getAccess().checkColumn(value);
+    for (String field : path.subList(table == null ? 1 : 2, path.size())) {
+      value = JsonCalls.getField(value, field);
+    }
+    return value;
   }
-  value = state.getAccess().checkColumn(value);
-  for (String field : path.subList(table == null ? 1 : 2, path.size())) {
-    value = JsonCalls.getField(value, field);
+
+  private @Nullable Expression findColumn(String name) {
+    Expression value = NamedValue.find(namespace.columns(), name);
+    return value != null || parent == null ? value : parent.findColumn(name);
   }
-  return value;
-}
 
-private @Nullable Expression findColumn(String name) {
-  Expression value = NamedValue.find(namespace.columns(), name);
-  return value != null || parent == null ? value : parent.findColumn(name);
-}
+  private Namespace.@Nullable Table findTable(List<String> qualifiers) {
+    Namespace.Table table = namespace.findTable(qualifiers);
+    return table != null || parent == null ? table : parent.findTable(qualifiers);
+  }
 
-private Namespace.@Nullable Table findTable(List<String> qualifiers) {
-  Namespace.Table table = namespace.findTable(qualifiers);
-  return table != null || parent == null ? table : parent.findTable(qualifiers);
-}
-
-Namespace.Table resolveTable(List<String> qualifiers) {
+  Namespace.Table resolveTable(List<String> qualifiers) {
     if (qualifiers.size() > 2) {
       state
           .getRelations()
           .checkDatabase(String.join(".", qualifiers.subList(0, qualifiers.size() - 2)));
     }
     Namespace.Table table = findTable(qualifiers);
-if (table != null) { return table; }
+    if (table != null) {
+      return table;
+    }
     throw WharfException.format(
         SqlState.UNDEFINED_TABLE,
         "missing FROM-clause entry for table \"%s\"",

@@ -186,7 +186,8 @@ final class TableDefinitionBuilder {
             field.nullable(),
             field.defaultExpression(),
             initialDefault,
-            field.nestedIds(), List.of()));
+            field.nestedIds(),
+            List.of()));
   }
 
   /** Sets the default of {@code field} to the SQL {@code text}, or to NULL if that is null. */
@@ -309,7 +310,8 @@ final class TableDefinitionBuilder {
             nullable,
             defaultText,
             field.initialDefault(),
-            field.nestedIds(), List.of()));
+            field.nestedIds(),
+            List.of()));
   }
 
   private void checkNameAvailable(String columnName) {

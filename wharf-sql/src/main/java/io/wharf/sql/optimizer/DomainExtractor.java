@@ -43,7 +43,9 @@ public final class DomainExtractor {
     Map<Integer, Domain> domainsByFieldId = new LinkedHashMap<>();
     for (ScanColumn column : scan.columns()) {
       Domain domain = domains.get(column.variable());
-      if (domain != null && !SYSTEM_FIELDS.contains(column.field()) && column.field().ancestors().isEmpty()) {
+      if (domain != null
+          && !SYSTEM_FIELDS.contains(column.field())
+          && column.field().ancestors().isEmpty()) {
         domainsByFieldId.merge(column.field().id(), domain, Domains::intersect);
       }
     }

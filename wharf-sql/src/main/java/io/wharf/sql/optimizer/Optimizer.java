@@ -101,7 +101,7 @@ public final class Optimizer {
               plan -> DisjunctiveJoinRewriter.rewrite(plan, context));
     }
     root = runPass("RowFieldPushdown", root, plan -> RowFieldPushdown.rewrite(plan, context));
-root = runPass("UnnestedArrayReuse", root, plan -> UnnestedArrayReuse.rewrite(plan, context));
+    root = runPass("UnnestedArrayReuse", root, plan -> UnnestedArrayReuse.rewrite(plan, context));
     // The passes above read only a join's condition, so keys are extracted last.
     return runPass(
         "HashJoinPlanner", root, plan -> HashJoinPlanner.rewrite(plan, context, targetScanId));

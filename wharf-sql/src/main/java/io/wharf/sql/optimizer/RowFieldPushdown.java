@@ -1,20 +1,24 @@
 package io.wharf.sql.optimizer;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
+import io.wharf.schema.Field;
+import io.wharf.sql.collection.Lists;
+import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
-import io.wharf.schema.Field;
-import java.util.List;
-import io.wharf.sql.collection.Lists;
-import org.jspecify.annotations.Nullable;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
-import io.wharf.sql.function.ScalarFunction;
+import io.wharf.sql.plan.Variable;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
-import io.wharf.sql.plan.Variable;
-/** Makes a scan read the scalar fields of rows as columns, for its filter and a projection directly above it. An instance rewrites one scan. */
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a scan read the scalar fields of rows as columns, for its filter and a projection directly
+ * above it. An instance rewrites one scan.
+ */
 final class RowFieldPushdown {
   private final OptimizerContext context;
   private final PlanNode.Scan scan;
@@ -28,7 +32,9 @@ final class RowFieldPushdown {
 
   static PlanNode rewrite(PlanNode node, OptimizerContext context) {
     PlanNode source = node instanceof PlanNode.Project project ? project.input() : node;
-    if (source instanceof PlanNode.Scan scan && scan.columns().stream().anyMatch(column -> column.field().type().variant() == Type.Variant.ROW)) {
+    if (source instanceof PlanNode.Scan scan
+        && scan.columns().stream()
+            .anyMatch(column -> column.field().type().variant() == Type.Variant.ROW)) {
       return new RowFieldPushdown(scan, context).rewriteNode(node);
     }
     return PlanNodes.mapChildren(node, child -> rewrite(child, context));
@@ -39,12 +45,22 @@ final class RowFieldPushdown {
       return createScan(scan.outputs());
     }
     PlanNode project = PlanNodes.mapExpressions(node, this::replaceLookups);
-    return PlanNodes.mapChildren(project, _ -> createScan(Lists.mapAll(columns, PlanNode.ScanColumn::variable)));
+    return PlanNodes.mapChildren(
+        project, _ -> createScan(Lists.mapAll(columns, PlanNode.ScanColumn::variable)));
   }
 
   private PlanNode createScan(List<Variable> outputs) {
     Expression filter = replaceLookups(scan.filter());
-    return new PlanNode.Scan(scan.scanId(), scan.tableId(), scan.tableName(), scan.version(), List.copyOf(columns), filter, scan.dynamicFilters(), scan.replicated(), outputs);
+    return new PlanNode.Scan(
+        scan.scanId(),
+        scan.tableId(),
+        scan.tableName(),
+        scan.version(),
+        List.copyOf(columns),
+        filter,
+        scan.dynamicFilters(),
+        scan.replicated(),
+        outputs);
   }
 
   private Expression replaceLookups(Expression expression) {
@@ -57,7 +73,9 @@ final class RowFieldPushdown {
         return column.variable();
       }
     }
-    String name = field.ancestors().stream().map(row -> row.name() + ".").collect(Collectors.joining()) + field.name();
+    String name =
+        field.ancestors().stream().map(row -> row.name() + ".").collect(Collectors.joining())
+            + field.name();
     columns.add(new PlanNode.ScanColumn(context.allocate(name, field.type()), field));
     return columns.getLast().variable();
   }
@@ -65,11 +83,16 @@ final class RowFieldPushdown {
   /** Returns the column, or the field of a row in one, that {@code expression} reads; else null. */
   private @Nullable Field findField(Expression expression) {
     if (expression instanceof Expression.Call call
-        && (call.function() == ScalarFunction.JSON_MEMBER || call.function() == ScalarFunction.JSON_MEMBER_TEXT)
+        && (call.function() == ScalarFunction.JSON_MEMBER
+            || call.function() == ScalarFunction.JSON_MEMBER_TEXT)
         && call.arguments().getLast() instanceof Expression.Constant(_, Value.BytesValue name)) {
       Field row = findField(call.arguments().getFirst());
       return row == null ? null : row.findRowField(name.toString());
     }
-    return scan.columns().stream().filter(column -> column.variable().equals(expression)).map(PlanNode.ScanColumn::field).findFirst().orElse(null);
+    return scan.columns().stream()
+        .filter(column -> column.variable().equals(expression))
+        .map(PlanNode.ScanColumn::field)
+        .findFirst()
+        .orElse(null);
   }
 }

@@ -144,7 +144,7 @@ final class DataChangeParser {
     List<String> columnNames =
         parenthesized ? tokens.parseColumnNames() : List.of(tokens.expectIdentifier());
     tokens.refuse("[", "an assignment to an element");
-if (tokens.isAt(".")) {
+    if (tokens.isAt(".")) {
       throw tokens.createError(
           SqlState.UNDEFINED_COLUMN,
           "SET target columns cannot be qualified with the relation name");

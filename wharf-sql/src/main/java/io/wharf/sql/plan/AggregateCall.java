@@ -24,12 +24,17 @@ public record AggregateCall(
     boolean distinct,
     @Nullable Variable filter,
     List<SortKey> ordering) {
-  /** Returns whether DISTINCT compares the sort keys, of which the argument is only the text, as for {@code array_agg}. */
-public boolean isDistinctByOrdering() {
-  return distinct && !ordering.isEmpty() && ordering.stream().noneMatch(key -> arguments.contains(key.variable()));
-}
+  /**
+   * Returns whether DISTINCT compares the sort keys, of which the argument is only the text, as for
+   * {@code array_agg}.
+   */
+  public boolean isDistinctByOrdering() {
+    return distinct
+        && !ordering.isEmpty()
+        && ordering.stream().noneMatch(key -> arguments.contains(key.variable()));
+  }
 
-public AggregateCall withOutput(Variable newOutput) {
+  public AggregateCall withOutput(Variable newOutput) {
     return new AggregateCall(
         newOutput, function, arguments, argumentTypes, distinct, filter, ordering);
   }

@@ -142,16 +142,16 @@ final class DataPage {
   }
 
   private void decodeLevels(LeafChunk chunk, ByteInput levels) {
-int valueLevel = chunk.getLevels().definition();
-if (valueLevel > 1) {
-  // A field is also NULL where a struct that contains it is.
-  valueIndexes = ByteArrays.reserve(valueIndexes, rowCount);
-  HybridEncoding.decode(levels, BitPacking.computeWidth(valueLevel), valueIndexes, rowCount);
-  for (int row = 0; row < rowCount; row++) {
-    valueIndexes[row] = valueIndexes[row] == valueLevel ? 1 : 0;
-  }
-  convertLevels();
-} else if (!HybridEncoding.consumeAllOnes(levels, rowCount)) {
+    int valueLevel = chunk.getLevels().definition();
+    if (valueLevel > 1) {
+      // A field is also NULL where a struct that contains it is.
+      valueIndexes = ByteArrays.reserve(valueIndexes, rowCount);
+      HybridEncoding.decode(levels, BitPacking.computeWidth(valueLevel), valueIndexes, rowCount);
+      for (int row = 0; row < rowCount; row++) {
+        valueIndexes[row] = valueIndexes[row] == valueLevel ? 1 : 0;
+      }
+      convertLevels();
+    } else if (!HybridEncoding.consumeAllOnes(levels, rowCount)) {
       valueIndexes = ByteArrays.reserve(valueIndexes, rowCount);
       HybridEncoding.decode(levels, 1, valueIndexes, rowCount);
       convertLevels();

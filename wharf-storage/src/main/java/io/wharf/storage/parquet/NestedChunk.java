@@ -14,12 +14,12 @@ record NestedChunk(ParquetColumn column, List<LeafChunk> leaves) implements Colu
   private static final int ENTRY_TEXT_BYTES = 8;
 
   /** Leaves of different structs can be equal, so this compares identities. */
-@SuppressWarnings("ReferenceEquality")
-LeafChunk getLeaf(ParquetColumn leafColumn) {
-  return leaves.stream().filter(leaf -> leaf.getColumn() == leafColumn).findFirst().orElseThrow();
-}
+  @SuppressWarnings("ReferenceEquality")
+  LeafChunk getLeaf(ParquetColumn leafColumn) {
+    return leaves.stream().filter(leaf -> leaf.getColumn() == leafColumn).findFirst().orElseThrow();
+  }
 
-@Override
+  @Override
   public ColumnStatistics getStatistics() {
     return column.createStatistics(null, null, ColumnStatistics.UNKNOWN_COUNT, 0);
   }

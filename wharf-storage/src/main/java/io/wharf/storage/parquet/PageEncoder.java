@@ -22,17 +22,21 @@ final class PageEncoder {
   private final ByteOutput compressedBody = new ByteOutput();
   private final ByteOutput header = new ByteOutput();
   private final boolean usesPlainStrings;
-private long[] deltas = {};
+  private long[] deltas = {};
 
   /** A page with its header. */
   record EncodedPage(byte[] bytes, int uncompressedSize, boolean compressed) {}
 
-  PageEncoder(boolean usesPlainStrings) { this.usesPlainStrings = usesPlainStrings; }
+  PageEncoder(boolean usesPlainStrings) {
+    this.usesPlainStrings = usesPlainStrings;
+  }
 
-/** Returns whether strings without a dictionary are always PLAIN. */
-boolean usesPlainStrings() { return usesPlainStrings; }
+  /** Returns whether strings without a dictionary are always PLAIN. */
+  boolean usesPlainStrings() {
+    return usesPlainStrings;
+  }
 
-/** Returns the empty buffer for the levels and values of the next page. */
+  /** Returns the empty buffer for the levels and values of the next page. */
   ByteOutput startPage() {
     body.truncate(0);
     return body;

@@ -168,22 +168,30 @@ public final class ParquetColumn {
         .orElse(null);
   }
 
-  /** Returns this column, or its descendant for a field of a row; null if the file has no values of that field. */
-public @Nullable ParquetColumn findPart(Field field) {
-  int childDepth = levels.depth() + 1;
-  if (childDepth > field.ancestors().size()) {
-    return hasNullType && levels.isNested() ? null : this;
-  }
-  Field.Ancestor step = childDepth < field.ancestors().size() ? field.ancestors().get(childDepth) : new Field.Ancestor(field.id(), field.name());
-  for (ParquetColumn child : children) {
-    if (child.fieldId == NO_FIELD_ID ? child.name.equals(step.name()) : child.fieldId == step.id()) {
-      return child.findPart(field);
+  /**
+   * Returns this column, or its descendant for a field of a row; null if the file has no values of
+   * that field.
+   */
+  public @Nullable ParquetColumn findPart(Field field) {
+    int childDepth = levels.depth() + 1;
+    if (childDepth > field.ancestors().size()) {
+      return hasNullType && levels.isNested() ? null : this;
     }
+    Field.Ancestor step =
+        childDepth < field.ancestors().size()
+            ? field.ancestors().get(childDepth)
+            : new Field.Ancestor(field.id(), field.name());
+    for (ParquetColumn child : children) {
+      if (child.fieldId == NO_FIELD_ID
+          ? child.name.equals(step.name())
+          : child.fieldId == step.id()) {
+        return child.findPart(field);
+      }
+    }
+    return null;
   }
-  return null;
-}
 
-private boolean matchesById(Field field) {
+  private boolean matchesById(Field field) {
     return fieldId != NO_FIELD_ID && field.id() != NO_FIELD_ID;
   }
 
@@ -196,7 +204,8 @@ private boolean matchesById(Field field) {
         true,
         null,
         Value.NULL,
-        Collections.nCopies(type.countDescendants(), NO_FIELD_ID), List.of());
+        Collections.nCopies(type.countDescendants(), NO_FIELD_ID),
+        List.of());
   }
 
   /** Returns whether the column is a decimal that {@code target} holds once it has 128 bits. */
@@ -316,10 +325,16 @@ private boolean matchesById(Field field) {
   ColumnStatistics createStatistics(
       byte @Nullable [] minimum, byte @Nullable [] maximum, long nullCount, long nanCount) {
     long unknown = ColumnStatistics.UNKNOWN_COUNT;
-// Adoption does not verify the statistics of leaves.
-if (levels.isNested()) {
-  return new ColumnStatistics(fieldId, Value.NULL, Value.NULL, unknown, getType().getPhysicalType() == PhysicalType.DOUBLE ? unknown : 0, null);
-}
+    // Adoption does not verify the statistics of leaves.
+    if (levels.isNested()) {
+      return new ColumnStatistics(
+          fieldId,
+          Value.NULL,
+          Value.NULL,
+          unknown,
+          getType().getPhysicalType() == PhysicalType.DOUBLE ? unknown : 0,
+          null);
+    }
     Value lower = decodeBound(minimum);
     Value upper = decodeBound(maximum);
     // Reversed bounds prove that the writer used another order, such as the wrong signedness.

@@ -74,7 +74,9 @@ public final class ParquetWriter {
     this(fields, ColumnFormat::of, new PageEncoder(/* usesPlainStrings= */ false));
   }
 
-  private ParquetWriter(List<Field> fields, Function<Type, ColumnFormat> formatSelector, PageEncoder encoder) { this.encoder = encoder;
+  private ParquetWriter(
+      List<Field> fields, Function<Type, ColumnFormat> formatSelector, PageEncoder encoder) {
+    this.encoder = encoder;
     for (Field field : fields) {
       columns.add(
           field.type().isNested()
@@ -95,7 +97,8 @@ public final class ParquetWriter {
   /** Creates a writer for a file that other engines read, and that belongs to no table. */
   public static ParquetWriter createForExport(List<Field> fields) {
     // The vectorized reader of Spark 3.5 fails on some pages in DELTA_LENGTH_BYTE_ARRAY.
-return new ParquetWriter(fields, ColumnFormat::ofExport, new PageEncoder(/* usesPlainStrings= */ true));
+    return new ParquetWriter(
+        fields, ColumnFormat::ofExport, new PageEncoder(/* usesPlainStrings= */ true));
   }
 
   /** Appends any number of rows. A NULL in a field that is not nullable fails with 23502. */

@@ -25,13 +25,19 @@ public final class RowGroup {
     return rowCount;
   }
 
-  /** Returns the chunk of a top-level column, or of a leaf outside lists and maps. Fails with 0A000 for an unsupported column. */
+  /**
+   * Returns the chunk of a top-level column, or of a leaf outside lists and maps. Fails with 0A000
+   * for an unsupported column.
+   */
   public ColumnChunk getChunk(ParquetColumn column) {
     ColumnChunk chunk = chunks[column.getIndex()];
     if (chunk == null) {
       throw column.createUnsupportedError();
     }
-    return chunk instanceof NestedChunk nested && column.getLevels().isNested() ? nested.getLeaf(column) : chunk; }
+    return chunk instanceof NestedChunk nested && column.getLevels().isNested()
+        ? nested.getLeaf(column)
+        : chunk;
+  }
 
   /** Returns the sum of {@link ColumnChunk#getStringBytes}. */
   public long getStringBytes() {

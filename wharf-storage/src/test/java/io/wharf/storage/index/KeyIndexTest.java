@@ -30,7 +30,8 @@ import org.roaringbitmap.RoaringBitmap;
 
 class KeyIndexTest {
   private static final List<Field> CUSTOMER =
-      List.of(new Field(2, "customer_id", Type.BIGINT, false, null, Value.NULL, List.of(), List.of()));
+      List.of(
+          new Field(2, "customer_id", Type.BIGINT, false, null, Value.NULL, List.of(), List.of()));
 
   private static DataFile describe(List<Field> fields, int rowCount) {
     return new DataFile(

@@ -39,7 +39,8 @@ class ParquetCorruptionTest {
             .toList();
     RandomTable table =
         new RandomTable(
-            List.of(new Field(1, "status", Type.TEXT, true, null, Value.NULL, List.of(), List.of())),
+            List.of(
+                new Field(1, "status", Type.TEXT, true, null, Value.NULL, List.of(), List.of())),
             List.of(values),
             values.size());
     assertDetectsFlippedBits(table.write(new SplittableRandom(0)), table.columns());

@@ -1,7 +1,5 @@
 package io.wharf.storage.parquet;
 
-import io.wharf.vector.ColumnBuilder;
-import org.apache.parquet.format.Encoding;
 import static io.wharf.storage.SqlStateAssertions.assertFailsWith;
 import static io.wharf.storage.parquet.ParquetAssertions.assertSameValues;
 import static io.wharf.storage.parquet.ParquetAssertions.load;
@@ -17,6 +15,7 @@ import io.wharf.type.Intervals;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import io.wharf.vector.Batch;
+import io.wharf.vector.ColumnBuilder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.apache.parquet.column.ParquetProperties.WriterVersion;
+import org.apache.parquet.format.Encoding;
 import org.apache.parquet.hadoop.ParquetFileReader;
 import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
 import org.apache.parquet.hadoop.metadata.CompressionCodecName;
@@ -104,7 +104,8 @@ class ParquetInteroperabilityTest {
     Path path =
         save(
             new RandomTable(
-                List.of(new Field(1, "name", Type.TEXT, false, null, Value.NULL, List.of(), List.of())),
+                List.of(
+                    new Field(1, "name", Type.TEXT, false, null, Value.NULL, List.of(), List.of())),
                 List.of(values),
                 values.size()));
 
@@ -209,18 +210,19 @@ class ParquetInteroperabilityTest {
   }
 
   @Test
-void exportsDistinctStringsAsPlain() {
-  ColumnBuilder strings = new ColumnBuilder(Type.TEXT);
-  IntStream.range(0, 1000).forEach(index -> strings.appendValue(Value.of("value " + index)));
-  ParquetWriter writer = ParquetWriter.createForExport(List.of(Field.create(1, "c", Type.TEXT, true)));
-  writer.append(new Batch(1000, strings.getView()));
-  ParquetFooter footer = ParquetFooter.read(ParquetAssertions.load(writer.finish()));
-  LeafChunk chunk = (LeafChunk) footer.getRowGroups().getFirst().getChunk(footer.findColumn("c"));
+  void exportsDistinctStringsAsPlain() {
+    ColumnBuilder strings = new ColumnBuilder(Type.TEXT);
+    IntStream.range(0, 1000).forEach(index -> strings.appendValue(Value.of("value " + index)));
+    ParquetWriter writer =
+        ParquetWriter.createForExport(List.of(Field.create(1, "c", Type.TEXT, true)));
+    writer.append(new Batch(1000, strings.getView()));
+    ParquetFooter footer = ParquetFooter.read(ParquetAssertions.load(writer.finish()));
+    LeafChunk chunk = (LeafChunk) footer.getRowGroups().getFirst().getChunk(footer.findColumn("c"));
 
-  assertThat(chunk.allowsEncoding(Encoding.DELTA_LENGTH_BYTE_ARRAY)).isFalse();
-}
+    assertThat(chunk.allowsEncoding(Encoding.DELTA_LENGTH_BYTE_ARRAY)).isFalse();
+  }
 
-@Test
+  @Test
   void refusesMapsWithNestedKeysByNameAndReadsTheOthers() throws Exception {
     RangeReader input =
         writeQuery("SELECT MAP {[1]: 2} AS tags, {'a': 1, 'b': MAP {[2]: 3}} AS address, 7 AS id");

@@ -91,7 +91,8 @@ class ParquetNestedTest {
             Value.of(
                 "[{\"f0\": 0.1, \"f1\": [1, 2], \"f2\": \"a\"}, null, {\"f0\": null, \"f1\": [], \"f2\": \"b\"}]")));
     Type evolved = createRow(List.of(Type.TEXT, Type.BOOLEAN, Type.DOUBLE)).getListType();
-    Field field = new Field(1, "c", evolved, true, null, Value.NULL, List.of(2, 6, 7, 3), List.of());
+    Field field =
+        new Field(1, "c", evolved, true, null, Value.NULL, List.of(2, 6, 7, 3), List.of());
     RangeReader input = ParquetAssertions.load(path);
     ParquetFooter footer = ParquetFooter.read(input);
     ParquetColumn column = footer.findColumn("c");

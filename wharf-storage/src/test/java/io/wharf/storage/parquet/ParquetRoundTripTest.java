@@ -70,7 +70,8 @@ class ParquetRoundTripTest {
     for (String value : List.of("first", "second", "first", "third")) {
       ParquetWriter writer =
           new ParquetWriter(
-              List.of(new Field(1, "word", Type.TEXT, false, null, Value.NULL, List.of(), List.of())));
+              List.of(
+                  new Field(1, "word", Type.TEXT, false, null, Value.NULL, List.of(), List.of())));
       writer.append(
           new Batch(
               50, new DictionaryColumn(Dictionary.of(value.getBytes(UTF_8)), new int[50], null)));
@@ -133,7 +134,8 @@ class ParquetRoundTripTest {
     byte[] value = new byte[5000];
     ParquetWriter writer =
         new ParquetWriter(
-            List.of(new Field(1, "photo", Type.BYTEA, false, null, Value.NULL, List.of(), List.of())));
+            List.of(
+                new Field(1, "photo", Type.BYTEA, false, null, Value.NULL, List.of(), List.of())));
     for (int row = 0; row < 2000; row++) {
       ByteArrays.putInt(value, 0, row);
       writer.append(new Batch(1, Dictionary.of(value).toColumn()));
@@ -158,7 +160,8 @@ class ParquetRoundTripTest {
     long[] values = new SplittableRandom(1).longs(10L * ParquetWriter.PAGE_ROWS).toArray();
     ParquetWriter writer =
         new ParquetWriter(
-            List.of(new Field(1, "id", Type.BIGINT, false, null, Value.NULL, List.of(), List.of())));
+            List.of(
+                new Field(1, "id", Type.BIGINT, false, null, Value.NULL, List.of(), List.of())));
     writer.append(new Batch(values.length, LongColumn.ofUnbounded(values, null)));
     byte[] content = Ranges.concatenate(writer.finish().parts());
     Arrays.fill(content, content.length / 4, content.length * 3 / 4, (byte) 0);
@@ -197,7 +200,15 @@ class ParquetRoundTripTest {
             load(
                 new ParquetWriter(
                         List.of(
-                            new Field(1, "id", Type.BIGINT, false, null, Value.NULL, List.of(), List.of())))
+                            new Field(
+                                1,
+                                "id",
+                                Type.BIGINT,
+                                false,
+                                null,
+                                Value.NULL,
+                                List.of(),
+                                List.of())))
                     .finish()));
 
     assertThat(footer.getRowGroups()).isEmpty();
@@ -209,7 +220,8 @@ class ParquetRoundTripTest {
   void refusesNullInARequiredField() {
     ParquetWriter writer =
         new ParquetWriter(
-            List.of(new Field(1, "id", Type.BIGINT, false, null, Value.NULL, List.of(), List.of())));
+            List.of(
+                new Field(1, "id", Type.BIGINT, false, null, Value.NULL, List.of(), List.of())));
 
     assertFailsWith(
         SqlState.NOT_NULL_VIOLATION,

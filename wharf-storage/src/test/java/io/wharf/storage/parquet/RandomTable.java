@@ -71,7 +71,8 @@ public record RandomTable(List<Field> fields, List<List<Value>> columns, int row
               nullable,
               null,
               Value.NULL,
-              List.of(), List.of()));
+              List.of(),
+              List.of()));
       columns.add(createColumn(random, type, nullable, rowCount));
     }
     return new RandomTable(fields, columns, rowCount);

@@ -59,7 +59,8 @@ public final class DefinitionCodec {
                     field.hasInitialDefault()
                         ? ValueCodec.decodeValue(field.getInitialDefault())
                         : Value.NULL,
-                    List.copyOf(field.getNestedIdsList()), List.of())),
+                    List.copyOf(field.getNestedIdsList()),
+                    List.of())),
         table.getLastFieldId(),
         decodeSpecs(table),
         List.copyOf(table.getSortFieldIdsList()),

@@ -56,8 +56,10 @@ public final class FakeEngine implements PredicateEvaluator {
         name,
         schemaVersion,
         List.of(
-            new Field(Row.ID_FIELD, "id", Type.BIGINT, false, null, Value.NULL, List.of(), List.of()),
-            new Field(Row.VALUE_FIELD, "v", Type.BIGINT, true, "0", Value.NULL, List.of(), List.of())),
+            new Field(
+                Row.ID_FIELD, "id", Type.BIGINT, false, null, Value.NULL, List.of(), List.of()),
+            new Field(
+                Row.VALUE_FIELD, "v", Type.BIGINT, true, "0", Value.NULL, List.of(), List.of())),
         Row.VALUE_FIELD,
         PartitionSpecs.UNPARTITIONED,
         List.of(),

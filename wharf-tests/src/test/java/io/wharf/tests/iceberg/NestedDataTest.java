@@ -1,6 +1,5 @@
 package io.wharf.tests.iceberg;
 
-import java.util.ArrayList;
 import static io.wharf.tests.iceberg.Warehouse.executeInDuckDb;
 import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.apache.iceberg.types.Types.NestedField.required;
@@ -11,6 +10,7 @@ import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.OffsetDateTime;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -163,21 +163,24 @@ class NestedDataTest {
   }
 
   @Test
-void readsOneFieldOfAnAdoptedStruct() throws Exception {
-  warehouse.execute("CREATE TABLE structs " + COLUMNS, "ALTER TABLE structs ADD FILES '" + writeDuckDbFile() + "'");
-  String query = "SELECT count(parcel.total), max(parcel.total) FROM structs";
+  void readsOneFieldOfAnAdoptedStruct() throws Exception {
+    warehouse.execute(
+        "CREATE TABLE structs " + COLUMNS,
+        "ALTER TABLE structs ADD FILES '" + writeDuckDbFile() + "'");
+    String query = "SELECT count(parcel.total), max(parcel.total) FROM structs";
 
-  assertThat(warehouse.queryRow(query)).isEqualTo("17142 19998.0000000001");
-  try (var connection = warehouse.cluster.connect(0); var plan = connection.createStatement().executeQuery("EXPLAIN " + query)) {
-    List<String> lines = new ArrayList<>();
-    while (plan.next()) {
-      lines.add(plan.getString(1).strip());
+    assertThat(warehouse.queryRow(query)).isEqualTo("17142 19998.0000000001");
+    try (var connection = warehouse.cluster.connect(0);
+        var plan = connection.createStatement().executeQuery("EXPLAIN " + query)) {
+      List<String> lines = new ArrayList<>();
+      while (plan.next()) {
+        lines.add(plan.getString(1).strip());
+      }
+      assertThat(lines).contains("Scan structs: parcel.total");
     }
-    assertThat(lines).contains("Scan structs: parcel.total");
   }
-}
 
-private Path writeDuckDbFile() throws SQLException {
+  private Path writeDuckDbFile() throws SQLException {
     Path file = directory.resolve("source.parquet");
     executeInDuckDb("COPY (" + DUCKDB_ROWS + ") TO '" + file + "'");
     return file;

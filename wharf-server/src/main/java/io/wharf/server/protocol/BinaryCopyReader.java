@@ -1,16 +1,14 @@
 package io.wharf.server.protocol;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.plan.Expression.Constant;
 import io.wharf.text.DateOrder;
+import io.wharf.text.TextBuffer;
 import io.wharf.text.TextCodec;
 import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
 import io.wharf.vector.ColumnBuilder;
-import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -33,6 +31,8 @@ final class BinaryCopyReader extends InputStream {
   private final RowCodec codec;
   private final TextCodec textCodec;
   private final Map<PhysicalType, ColumnBuilder> builders = new EnumMap<>(PhysicalType.class);
+  private final TextBuffer rowText = new TextBuffer();
+  private final TextBuffer fieldText = new TextBuffer();
   private ByteBuffer row = ByteBuffer.allocate(0);
   private long rowCount;
   private boolean isFinished;
@@ -73,7 +73,7 @@ final class BinaryCopyReader extends InputStream {
       int fieldCount = firstByte < 0 ? -1 : (short) ((firstByte << 8) | input.readUnsignedByte());
       isFinished = fieldCount == -1;
       if (!isFinished) {
-        row = ByteBuffer.wrap(readRow(fieldCount));
+        row = readRow(fieldCount);
       } else if (input.read() >= 0) {
         throw createFormatError("data follows the trailer");
       }
@@ -95,43 +95,54 @@ final class BinaryCopyReader extends InputStream {
     input.skipNBytes(Integer.toUnsignedLong(input.readInt()));
   }
 
-  private byte[] readRow(int fieldCount) throws IOException {
+  private ByteBuffer readRow(int fieldCount) throws IOException {
     if (fieldCount != types.size()) {
       throw createFormatError(
           "it has %d fields, but %d are expected".formatted(fieldCount, types.size()));
     }
-    ByteArrayOutputStream text = new ByteArrayOutputStream();
+    rowText.reset();
     for (int index = 0; index < fieldCount; index++) {
       int length = input.readInt();
-      if (length < -1 || length > MAX_ROW_BYTES - text.size()) {
+      if (length < -1 || length > MAX_ROW_BYTES - rowText.getLength()) {
         throw createFormatError(
             "field %d has length %d, but a row has 0 to %d bytes"
                 .formatted(index + 1, length, MAX_ROW_BYTES));
       }
       if (length == -1) {
-        text.writeBytes("\\N".getBytes(UTF_8));
+        rowText.append("\\N");
       } else {
         byte[] data = new byte[length];
         input.readFully(data);
         Constant value = codec.decodeParameter(types.get(index), true, data, 0, length, builders);
-        appendEscaped(textCodec.format(value.type(), value.value()), text);
+        formatField(value);
+        appendEscapedField();
       }
-      text.write(index == fieldCount - 1 ? '\n' : '\t');
+      rowText.appendByte(index == fieldCount - 1 ? '\n' : '\t');
     }
-    return text.toByteArray();
+    return ByteBuffer.wrap(rowText.getData(), 0, rowText.getLength());
+  }
+
+  private void formatField(Constant value) {
+    ColumnBuilder builder =
+        builders.computeIfAbsent(
+            value.type().getPhysicalType(), _ -> new ColumnBuilder(value.type()));
+    builder.reset();
+    builder.appendValue(value.value());
+    fieldText.reset();
+    textCodec.format(value.type(), builder.getView(), 0, fieldText);
   }
 
   /** The stream's first byte is escaped too, so that it cannot be taken for a byte order mark. */
-  private void appendEscaped(String value, ByteArrayOutputStream text) {
-    for (byte signed : value.getBytes(UTF_8)) {
-      int octet = signed & 0xFF;
-      if (octet < ' ' || octet == '\\' || (rowCount == 1 && text.size() == 0)) {
-        text.write('\\');
+  private void appendEscapedField() {
+    for (int index = 0; index < fieldText.getLength(); index++) {
+      int octet = fieldText.getData()[index] & 0xFF;
+      if (octet < ' ' || octet == '\\' || (rowCount == 1 && rowText.getLength() == 0)) {
+        rowText.appendByte('\\');
         for (int shift = 6; shift >= 0; shift -= 3) {
-          text.write('0' + ((octet >> shift) & 7));
+          rowText.appendByte('0' + ((octet >> shift) & 7));
         }
       } else {
-        text.write(octet);
+        rowText.appendByte(octet);
       }
     }
   }

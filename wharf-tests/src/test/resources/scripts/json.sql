@@ -13,6 +13,10 @@ SELECT '"\u0000"'::jsonb; -- error: 22P05
 SELECT '"\ud83d"'::jsonb; -- error: 22P02
 SELECT '1e1000000'::jsonb; -- error: 22003
 SELECT repeat('[', 1000000)::jsonb; -- error: 54001
+SELECT id, e FROM t LEFT JOIN LATERAL json_array_elements_text(j->'a') e ON true ORDER BY 1, 2; -- rows: -3|NULL -2|NULL -1|-0.0 -1|1E-2 -1|1e2
+SELECT id, (SELECT count(*) FROM json_array_elements(j->'a')) FROM t ORDER BY 1; -- rows: -3|0 -2|0 -1|3
+SELECT id FROM t WHERE jsonb_typeof(b) = 'object' AND EXISTS (SELECT 1 FROM jsonb_each(b) WHERE key = 'a'); -- rows: -1
+SELECT id, k FROM t LEFT JOIN LATERAL jsonb_object_keys(b) k ON k = 'a' WHERE jsonb_typeof(b) = 'object'; -- rows: -1|a
 SELECT j = j FROM t; -- error: 42883
 SELECT DISTINCT j FROM t; -- error: 42883
 SELECT j FROM t ORDER BY 1; -- error: 42883

@@ -1,5 +1,7 @@
 package io.wharf.sql.binder;
 
+import io.wharf.sql.resolution.ArrayCalls;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.ast.TypeName;
 import io.wharf.sql.collection.Lists;
@@ -20,7 +22,7 @@ final class ArrayOperands {
   static @Nullable List<Expression> bindElements(Expr array, Scope scope) {
     return switch (array) {
       case Expr.ArrayConstructor constructor ->
-          Coercions.coerceToCommonType("ARRAY", scope.bindAll(constructor.elements()));
+          Expressions.getChildren(ArrayCalls.construct(scope.bindAll(constructor.elements())));
       case Expr.Literal literal when literal.kind() == Expr.LiteralKind.STRING ->
           splitLiteral(literal, scope.state());
       case Expr.Literal literal when literal.kind() == Expr.LiteralKind.NULL ->

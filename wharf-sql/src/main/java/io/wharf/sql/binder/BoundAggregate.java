@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import io.wharf.sql.resolution.ComparisonKeys;
 import io.wharf.sql.collection.Lists;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.plan.AggregateCall;
@@ -62,7 +63,7 @@ record BoundAggregate(
     List<SortExpression> keys = new ArrayList<>(ordering);
     for (Expression argument : distinct ? arguments : List.<Expression>of()) {
       if (keys.stream().noneMatch(key -> key.expression().equals(argument))) {
-        keys.add(new SortExpression(argument, false, false));
+        keys.add(new SortExpression(ComparisonKeys.requireComparable(argument), false, false));
       }
     }
     return new BoundAggregate(

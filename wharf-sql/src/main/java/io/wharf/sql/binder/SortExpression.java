@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import io.wharf.sql.resolution.ComparisonKeys;
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.ast.OrderItem;
 import io.wharf.sql.collection.Lists;
@@ -15,7 +16,7 @@ record SortExpression(Expression expression, boolean descending, boolean nullsFi
         items,
         item ->
             new SortExpression(
-                binder.apply(item.expression()), item.descending(), item.nullsFirst()));
+                ComparisonKeys.requireComparable(binder.apply(item.expression())), item.descending(), item.nullsFirst()));
   }
 
   static List<SortExpression> mapAll(List<SortExpression> keys, UnaryOperator<Expression> mapper) {

@@ -282,7 +282,7 @@ public enum ScalarFunction {
           FORMAT,
           ARRAY,
           ARRAY_CAT,
-          ARRAY_TO_STRING,
+          ARRAY_TO_STRING, ARRAY_POSITION,
           JSON_BUILD_ARRAY,
           JSON_BUILD_OBJECT,
           ROW_TO_JSON,

@@ -40,7 +40,8 @@ public final class Optimizer {
 
   private PlanNode runPasses(LogicalStatement statement, List<Variable> outputs) {
 
-    PlanNode root = normalize(CteResolver.rewrite(statement.root(), context, this::normalize));
+    ComparisonKeyRewriter.checkGroupings(statement.root());
+PlanNode root = normalize(CteResolver.rewrite(statement.root(), context, this::normalize));
     List<PlanNode> sharedPlans = context.getSharedPlans();
     OptionalInt targetScanId = findTargetScanId(statement);
     sharedPlans.replaceAll(plan -> restructure(plan, false, targetScanId));

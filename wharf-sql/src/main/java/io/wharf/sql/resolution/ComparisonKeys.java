@@ -27,8 +27,9 @@ public final class ComparisonKeys {
         : value;
   }
 
-  static Expression requireComparable(Expression value) {
-    if (value.type().kind() == TypeKind.JSON || value.type().kind() == TypeKind.JSON_ARRAY) {
+  public static boolean isComparable(Type type) { return type.kind() != TypeKind.JSON && type.kind() != TypeKind.JSON_ARRAY; }
+
+public static Expression requireComparable(Expression value) { if (!isComparable(value.type())) {
       throw new WharfException(
           SqlState.UNDEFINED_FUNCTION,
           "values of type json cannot be compared: cast them to jsonb");

@@ -26,7 +26,7 @@ final class Templates {
       * CASE WHEN {b} THEN {*} ELSE {*} END; CASE {=} WHEN {=} THEN {*} WHEN {=} THEN {*} END; coalesce({*}, {*}); nullif({*}, {*}); greatest({*}, {*}); least({*}, {*})
       b {=} = {=}; {=} <> {=}; {=} < {=}; {=} >= {=}; {=} IS NULL; {=} IS NOT NULL; {=} IS DISTINCT FROM {=}; {=} IS NOT DISTINCT FROM {=}
       b {b} AND {b}; {b} OR {b}; {b} OR {b}; {b} OR {b} AND {b}; NOT {b}; NOT ({b} OR {b}); {b} IS TRUE; {b} IS NOT FALSE; {b} IS UNKNOWN
-      b {=} BETWEEN {=} AND {=}; {=} NOT BETWEEN SYMMETRIC {=} AND {=}; {=} IN ({=}, {=}, {=}); {=} NOT IN ({=}, {=}); {=} <= ANY (ARRAY[{=}, {=}])
+      b {=} BETWEEN {=} AND {=}; {=} NOT BETWEEN SYMMETRIC {=} AND {=}; {=} IN ({=}, {=}, {=}); {=} NOT IN ({=}, {=}); {silnwrf} <= ANY (ARRAY[{silnw}, {silnw}]); {dpz} <= ANY (ARRAY[{dpz}, {dpz}]); {t} <= ANY (ARRAY[{t}, {t}])
       b {silnwrf} = {silnwrf}; {silnwrf} <= {silnwrf}; {dpz} > {dpz}; {dpz} = {dpz}; ({i}, {=}) < ({i}, {=}); ({i}, {=}) IN (({i}, {=}), ({i}, {=}))
       b {t} LIKE 'a%'; {t} NOT LIKE '%b_'; {t} ILIKE '%B%'; {t} ~ '^[ak].'; starts_with({t}, {t}); {p}::date <= {d}; {i} + 1 > {i}; {n}::int = {i}
       b {b} AND random() < 2; random() > 2 OR {b}
@@ -102,7 +102,7 @@ final class Templates {
       to_char({dpz}, 'YYYY-MM-DD HH12:MI:SS.US AM Dy FMMonth DDth IW Q J'); to_char({z}, 'HH24 TZ OF'); to_char({in}, 'FM9,990.00'); to_char({in}, 'S9999.9'); to_date({d}::text, 'YYYY-MM-DD'); to_timestamp({i})
           {j} -> {ti}; {j} #>> {x}; {j} <@ {j}; {j} < {j}; {j} = {j}; {j} || {j}; {j} - {tix}; {j} #- {x}; jsonb_set({j}, {x}, {j}, {b}); jsonb_insert({j}, {x}, {j}, {b}); jsonb_exists_all({j}, {x}); jsonb_array_length({j}); jsonb_pretty({j})
           {j}::int4; {j}::numeric; {j}::float8; {j}::bool; {t}::jsonb; {j}::json -> {ti}; to_jsonb({=}); to_json(ARRAY[{silrftyudmpzv}]); json_build_object({bsfdpzt}, {=}); ARRAY(SELECT jsonb_array_elements_text({j})); (SELECT jsonb_object_agg(key, value) FROM jsonb_each_text({j}))
-          {a} <= {a}; {x} > {x}; ({ax})[{si}:{si}]; {a} <@ {a}; {i} < ALL ({a}); {t} >= ANY ({x}); {a}::int2[]; {x}::int4[]; array_position({a}, {i}, {s}); ARRAY[{f}] < ARRAY[{f}]; ARRAY[{w}] <= ARRAY[{w}]; ARRAY[{v}] = ARRAY[{v}]
+          {a} <= {a}; {x} > {x}; ({ax})[{si}:{si}]; {a} <@ {a}; {i} < ALL ({a}); {t} >= ANY ({x}); {a}::int2[]; {x}::int4[]; array_position({a}, coalesce({i}, 0), {s}); ARRAY[{f}] < ARRAY[{f}]; ARRAY[{w}] <= ARRAY[{w}]; ARRAY[{v}] = ARRAY[{v}]
       """);
 
   private Templates() {}

@@ -117,13 +117,14 @@ final class ArraySearch {
   }
 
   void findPosition(Invocation call) {
-if (call.isNull(0) || searched.getValue(call).elements.getCount() == 0) {
-  call.returnNull();
-  return;
-}
-if (call.getArgumentCount() == 3 && call.isNull(2)) {
-  throw new WharfException(SqlState.NULL_VALUE_NOT_ALLOWED, "initial position must not be null");
-}
+    if (call.isNull(0) || searched.getValue(call).elements.getCount() == 0) {
+      call.returnNull();
+      return;
+    }
+    if (call.getArgumentCount() == 3 && call.isNull(2)) {
+      throw new WharfException(
+          SqlState.NULL_VALUE_NOT_ALLOWED, "initial position must not be null");
+    }
     int startIndex = call.getArgumentCount() == 3 ? Math.max(call.getInt(2), 1) - 1 : 0;
     int index = searched.getValue(call).findIndex(startIndex, sought.getValue(call), 0);
     if (index < 0) {

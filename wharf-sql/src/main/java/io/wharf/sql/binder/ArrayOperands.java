@@ -1,12 +1,11 @@
 package io.wharf.sql.binder;
 
-import io.wharf.sql.resolution.ArrayCalls;
-import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.ast.TypeName;
 import io.wharf.sql.collection.Lists;
 import io.wharf.sql.plan.Expression;
-import io.wharf.sql.resolution.Coercions;
+import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.resolution.ArrayCalls;
 import io.wharf.text.ArrayText;
 import io.wharf.type.Type;
 import io.wharf.type.Value;

@@ -1,6 +1,5 @@
 package io.wharf.sql.binder;
 
-import io.wharf.sql.resolution.ComparisonKeys;
 import io.wharf.sql.collection.Lists;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.plan.AggregateCall;
@@ -8,6 +7,7 @@ import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.Variable;
+import io.wharf.sql.resolution.ComparisonKeys;
 import io.wharf.type.Type;
 import java.util.ArrayList;
 import java.util.List;

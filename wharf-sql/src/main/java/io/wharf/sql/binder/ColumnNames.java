@@ -19,7 +19,14 @@ final class ColumnNames {
     if (name != null) {
       return name;
     }
-    return switch (item.expression()) {
+    return deriveFallbackName(item.expression());
+  }
+
+  private static String deriveFallbackName(Expr expression) {
+    return switch (expression) {
+      case Expr.Subscript subscript -> deriveFallbackName(subscript.array());
+      case Expr.FunctionCall slice when slice.name().equals("array_slice") ->
+          deriveFallbackName(slice.arguments().getFirst());
       case Expr.Cast cast -> cast.type().name();
       case Expr.Case _ -> "case";
       default -> ANONYMOUS;

@@ -1,10 +1,10 @@
 package io.wharf.sql.binder;
 
-import io.wharf.sql.resolution.ComparisonKeys;
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.ast.OrderItem;
 import io.wharf.sql.collection.Lists;
 import io.wharf.sql.plan.Expression;
+import io.wharf.sql.resolution.ComparisonKeys;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -16,7 +16,9 @@ record SortExpression(Expression expression, boolean descending, boolean nullsFi
         items,
         item ->
             new SortExpression(
-                ComparisonKeys.requireComparable(binder.apply(item.expression())), item.descending(), item.nullsFirst()));
+                ComparisonKeys.requireComparable(binder.apply(item.expression())),
+                item.descending(),
+                item.nullsFirst()));
   }
 
   static List<SortExpression> mapAll(List<SortExpression> keys, UnaryOperator<Expression> mapper) {

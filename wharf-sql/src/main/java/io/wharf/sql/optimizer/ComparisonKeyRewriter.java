@@ -28,19 +28,26 @@ final class ComparisonKeyRewriter {
     this.context = context;
   }
 
-  /** Refuses the statement's own groupings by json. Later passes may group and sort json by its text. */
-static void checkGroupings(PlanNode root) {
-  PlanVariables.visitAll(root, node -> {
-    if (node instanceof PlanNode.Aggregate aggregate) {
-      aggregate.keys().forEach(ComparisonKeys::requireComparable);
-      aggregate.calls().stream().filter(AggregateCall::distinct).forEach(call -> call.arguments().forEach(ComparisonKeys::requireComparable));
-    } else if (node instanceof PlanNode.Window window) {
-      window.partitionKeys().forEach(ComparisonKeys::requireComparable);
-    }
-  });
-}
+  /**
+   * Refuses the statement's own groupings by json. Later passes may group and sort json by its
+   * text.
+   */
+  static void checkGroupings(PlanNode root) {
+    PlanVariables.visitAll(
+        root,
+        node -> {
+          if (node instanceof PlanNode.Aggregate aggregate) {
+            aggregate.keys().forEach(ComparisonKeys::requireComparable);
+            aggregate.calls().stream()
+                .filter(AggregateCall::distinct)
+                .forEach(call -> call.arguments().forEach(ComparisonKeys::requireComparable));
+          } else if (node instanceof PlanNode.Window window) {
+            window.partitionKeys().forEach(ComparisonKeys::requireComparable);
+          }
+        });
+  }
 
-static PlanNode rewrite(PlanNode node, OptimizerContext context) {
+  static PlanNode rewrite(PlanNode node, OptimizerContext context) {
     ComparisonKeyRewriter rewriter = new ComparisonKeyRewriter(context);
     PlanNode rewritten = rewriter.rewriteNode(node);
     return rewriter.variablesByKey.isEmpty()
@@ -158,7 +165,10 @@ static PlanNode rewrite(PlanNode node, OptimizerContext context) {
   }
 
   private Variable defineKey(Variable value, boolean needsOrder) {
-    Expression key = ComparisonKeys.isComparable(value.type()) ? ComparisonKeys.createKey(value, needsOrder) : value;
+    Expression key =
+        ComparisonKeys.isComparable(value.type())
+            ? ComparisonKeys.createKey(value, needsOrder)
+            : value;
     return key.equals(value)
         ? value
         : variablesByKey.computeIfAbsent(key, _ -> context.allocate("sort_key", key.type()));

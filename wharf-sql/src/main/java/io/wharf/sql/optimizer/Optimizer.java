@@ -41,7 +41,7 @@ public final class Optimizer {
   private PlanNode runPasses(LogicalStatement statement, List<Variable> outputs) {
 
     ComparisonKeyRewriter.checkGroupings(statement.root());
-PlanNode root = normalize(CteResolver.rewrite(statement.root(), context, this::normalize));
+    PlanNode root = normalize(CteResolver.rewrite(statement.root(), context, this::normalize));
     List<PlanNode> sharedPlans = context.getSharedPlans();
     OptionalInt targetScanId = findTargetScanId(statement);
     sharedPlans.replaceAll(plan -> restructure(plan, false, targetScanId));

@@ -27,9 +27,12 @@ public final class ComparisonKeys {
         : value;
   }
 
-  public static boolean isComparable(Type type) { return type.kind() != TypeKind.JSON && type.kind() != TypeKind.JSON_ARRAY; }
+  public static boolean isComparable(Type type) {
+    return type.kind() != TypeKind.JSON && type.kind() != TypeKind.JSON_ARRAY;
+  }
 
-public static Expression requireComparable(Expression value) { if (!isComparable(value.type())) {
+  public static Expression requireComparable(Expression value) {
+    if (!isComparable(value.type())) {
       throw new WharfException(
           SqlState.UNDEFINED_FUNCTION,
           "values of type json cannot be compared: cast them to jsonb");

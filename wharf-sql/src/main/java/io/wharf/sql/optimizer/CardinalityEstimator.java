@@ -16,6 +16,7 @@ import io.wharf.sql.plan.Expression.Constant;
 import io.wharf.sql.plan.Expression.IsNull;
 import io.wharf.sql.plan.Expression.Not;
 import io.wharf.sql.plan.Expression.Or;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
 import io.wharf.sql.plan.PlanNode.Barrier;
@@ -326,7 +327,25 @@ public final class CardinalityEstimator {
     }
     return isVolatile(expression)
         ? ColumnEstimate.UNKNOWN
-        : ColumnEstimate.ofDistinctCount(multiplyDistinctCounts(collectVariables(expression)));
+        : ColumnEstimate.ofDistinctCount(
+            Math.min(
+                multiplyDistinctCounts(collectVariables(expression)),
+                multiplyOperandCounts(expression)));
+  }
+
+  /** An expression has no more values than its operands have combinations. */
+  private double multiplyOperandCounts(Expression expression) {
+    if (expression instanceof Variable variable) {
+      return getColumn(variable).distinctCount();
+    }
+    if (expression.type().kind() == TypeKind.BOOLEAN) {
+      return 2;
+    }
+    double product = 1;
+    for (Expression operand : Expressions.getChildren(expression)) {
+      product *= multiplyOperandCounts(operand);
+    }
+    return Math.min(product, BucketEstimator.estimateBucketCount(expression, this::getColumn));
   }
 
   /** Returns an upper estimate of the distinct combinations of {@code variables}. */

@@ -110,11 +110,16 @@ record ColumnEstimate(
     boolean onlyPoints = domain.ranges().stream().allMatch(ColumnEstimate::isPoint);
     double remaining =
         onlyPoints ? domain.ranges().size() : distinctCount * estimateSelectivity(domain);
+    // The bounds of a key must keep describing its whole table.
+    boolean narrowsBounds =
+        BucketEstimator.isTimestamp(domain.type()) && !domain.ranges().isEmpty();
+    double low = narrowsBounds ? toNumber(domain.ranges().getFirst().low(), minimum) : minimum;
+    double high = narrowsBounds ? toNumber(domain.ranges().getLast().high(), maximum) : maximum;
     return new ColumnEstimate(
         Math.max(1, Math.min(distinctCount, remaining)),
         isCounted,
-        minimum,
-        maximum,
+        Math.min(Math.max(minimum, low), maximum),
+        Math.max(Math.min(maximum, high), minimum),
         nullFraction,
         sourceId,
         sourceRowCount);

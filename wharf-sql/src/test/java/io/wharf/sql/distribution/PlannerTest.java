@@ -28,6 +28,7 @@ import io.wharf.sql.plan.PlanNode.Series;
 import io.wharf.sql.plan.PlanNode.Sort;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.Statistics;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -142,6 +143,33 @@ class PlannerTest {
                 explain(
                     "SELECT tag FROM shipments, unnest(string_to_array(note, ',')) tag WHERE tag <> ''")))
         .containsOnlyOnce("string_to_array");
+  }
+
+  @Test
+  void gathersTimeBucketsOnlyIfTheyAreFew() {
+    long microsecondsPerYear = Duration.ofDays(365).toNanos() / 1000;
+    FakeStatistics statistics =
+        new FakeStatistics(
+            Map.of("shipments", 100_000_000L), Map.of("created_at", microsecondsPerYear), 3);
+    Map.of(
+            "created_at::date, count(*) FROM shipments", 2,
+            "date_trunc('hour', created_at), count(*) FROM shipments", 2,
+            "CASE WHEN id < 5 THEN 'low' ELSE 'high' END, count(*) FROM shipments", 2,
+            "floor(extract(epoch FROM created_at) / 20) * 20, count(*) FROM shipments WHERE created_at < '1970-01-02'",
+                2,
+            "floor(extract(epoch FROM created_at) / 20) * 20, count(*) FROM shipments", 3)
+        .forEach(
+            (query, fragmentCount) ->
+                assertThat(
+                        Planner.plan(
+                                session.bindLogical("SELECT " + query + " GROUP BY 1 ORDER BY 1"),
+                                List.of(),
+                                ExpressionInterpreter::evaluateConstant,
+                                statistics,
+                                () -> {})
+                            .fragments())
+                    .as(query)
+                    .hasSize(fragmentCount));
   }
 
   @Test

@@ -510,8 +510,11 @@ public final class DataCache implements ManagedCache {
             .get(key, _ -> new AtomicInteger())
             .getAndAdd(Math.min(readCount, FULL_READ_COST));
     return earlierCost >= ADMISSION_COST_WHEN_FULL
-        || (earlierCost >= ADMISSION_COST_WITH_FREE_SPACE
-            && cache.getRetainedBytes() < cache.getMaxBytes() / 2);
+        || (earlierCost >= ADMISSION_COST_WITH_FREE_SPACE && isHalfEmpty());
+  }
+
+  public boolean isHalfEmpty() {
+    return cache.getRetainedBytes() < cache.getMaxBytes() / 2;
   }
 
   private RangeReader loadObject(ObjectVersion object, LongAdder storeBytes) {

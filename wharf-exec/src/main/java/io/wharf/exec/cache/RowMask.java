@@ -132,6 +132,13 @@ public final class RowMask {
     }
   }
 
+  /** Removes the rows whose bit is set in {@code rowWords}, which covers the segment. */
+  public void removeRows(long[] rowWords) {
+    for (int word = startWord; word < endWord; word++) {
+      words[word] &= ~rowWords[word];
+    }
+  }
+
   /** Returns true only if no row is selected, without counting them. */
   public boolean isKnownEmpty() {
     return startWord == endWord;

@@ -140,6 +140,11 @@ final class SegmentFilter {
       if (column instanceof PackedColumn.Codes codes) {
         return tryApplyToCodes(codes, workspace, rowCount);
       }
+      if (column instanceof PackedColumn.Strings strings
+          && strings.nullWords() != null
+          && rejectsNull(workspace)) {
+        workspace.mask.removeRows(strings.nullWords());
+      }
       if (conjunct instanceof ScanFilter.DomainConjunct exact
           && tryApplyEquality(column, exact.domain(), workspace)) {
         return true;
@@ -164,9 +169,7 @@ final class SegmentFilter {
         PackedColumn.Codes column, ScanWorkspace workspace, int rowCount) {
       Dictionary dictionary = column.dictionary();
       if (accepted == null || !accepted.dictionary().equals(dictionary)) {
-        if (dictionary.getSize() > rowCount / MIN_ROWS_PER_ENTRY
-            || (conjunct instanceof ScanFilter.ResidualConjunct residual
-                && !residual.deterministic())) {
+        if (dictionary.getSize() > rowCount / MIN_ROWS_PER_ENTRY || !isDeterministic()) {
           return false;
         }
         accepted = tryEvaluateEntries(dictionary, workspace);
@@ -201,15 +204,33 @@ final class SegmentFilter {
             acceptedCodes[start + workspace.selectedRows[i]] = 1;
           }
         }
-        nullAllowed =
-            selectRows(new Batch(1, ColumnCursor.Absent.of(PhysicalType.BYTES).nulls()), workspace)
-                == 1;
+        nullAllowed = acceptsNull(workspace);
       } catch (WharfException _) {
         // The failing value may be in no selected row. If it is, the filter of the rows fails too.
         compiledFilter = null;
         return null;
       }
       return new AcceptedCodes(dictionary, acceptedCodes, nullAllowed);
+    }
+
+    private boolean isDeterministic() {
+      return !(conjunct instanceof ScanFilter.ResidualConjunct residual)
+          || residual.deterministic();
+    }
+
+    private boolean acceptsNull(ScanWorkspace workspace) {
+      return selectRows(new Batch(1, ColumnCursor.Absent.of(PhysicalType.BYTES).nulls()), workspace)
+          == 1;
+    }
+
+    private boolean rejectsNull(ScanWorkspace workspace) {
+      try {
+        return isDeterministic() && !acceptsNull(workspace);
+      } catch (WharfException _) {
+        // If a selected row is NULL, the filter of the rows fails too.
+        compiledFilter = null;
+        return false;
+      }
     }
 
     private int selectRows(Batch batch, ScanWorkspace workspace) {

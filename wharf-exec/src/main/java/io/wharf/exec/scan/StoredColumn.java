@@ -26,6 +26,9 @@ final class StoredColumn implements ColumnCursor {
   /** A column is cached at once if a scan needs at least one in this many of its rows. */
   private static final int DENSE_ROW_RATIO = 4;
 
+  /** So many rows usually decode every page, and are cached at once while that evicts nothing. */
+  private static final int MIN_ROWS_IN_ALL_PAGES = 512;
+
   /**
    * Loading this many packed bytes from disk costs about as much as decoding one compressed byte.
    */
@@ -160,6 +163,7 @@ final class StoredColumn implements ColumnCursor {
 
   private boolean shouldCache(int rowCount) {
     return rowCount >= owner.segment.rowCount() / DENSE_ROW_RATIO
+        || (rowCount >= MIN_ROWS_IN_ALL_PAGES && owner.scan.cache.isHalfEmpty())
         || (owner.scan.cache.recordPartialRead(key, rowCount)
             && (rowCount >= DataCache.FULL_READ_COST || owner.scan.tryAcquireLookupAdmission()));
   }

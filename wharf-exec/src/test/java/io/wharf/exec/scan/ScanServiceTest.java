@@ -227,6 +227,19 @@ final class ScanServiceTest {
   }
 
   @Test
+  void cachesColumnAtOnceIfAllOfItsPagesAreDecoded() {
+    FileVersion file = writeFile(50_000, row -> "text " + Hashing.mix(row));
+    Expression filter =
+        new Comparison(
+            ComparisonOperator.LESS,
+            TestWarehouse.toVariable(CUSTOMER),
+            new Constant(Type.BIGINT, Value.of(1000)));
+
+    assertThat(runScan(file, filter, TEXT).outputRowCount()).isBetween(512L, 12_000L);
+    assertThat(runScan(file, filter, TEXT).storeBytes()).isZero();
+  }
+
+  @Test
   void readsNothingAfterWarming() {
     FileVersion file = writeFile(50_000, row -> "text " + Hashing.mix(row));
 

@@ -18,6 +18,8 @@ class DictionaryQueriesTest {
           "SELECT kind, count(*) FROM lines l WHERE NOT EXISTS (SELECT 1 FROM products p WHERE p.sku = l.sku) GROUP BY 1",
           "SELECT category, count(*) FROM lines l JOIN products p ON l.sku IS NOT DISTINCT FROM p.sku GROUP BY 1",
           "SELECT kind || '/' || route, concat(route, kind), count(*) FROM lines GROUP BY 1, 2",
+          "SELECT count(*), count(note) FROM lines WHERE note ILIKE '%E 1%'",
+          "SELECT count(*), count(note) FROM lines WHERE coalesce(note, '7') LIKE '%7%'",
           "SELECT count(*) FROM lines WHERE upper(route) LIKE '%1' AND (kind = 'k2' OR route > 'r3')",
           "SELECT sum(CASE WHEN kind <> 'k0' THEN length(route) % substr(kind, 2)::int END) FROM lines",
           "SELECT CASE WHEN id % 5 = 0 THEN 'a' WHEN kind = 'k1' THEN '' WHEN id < 999 THEN NULL ELSE 'a' END, count(*) FROM lines GROUP BY 1",
@@ -40,7 +42,7 @@ class DictionaryQueriesTest {
       SqlClient client = cluster.connect(0);
       for (SqlClient engine : List.of(client, oracle)) {
         engine.execute(
-            "CREATE TABLE lines (id bigint, sku text, kind text, route text)",
+            "CREATE TABLE lines (id bigint, sku text, kind text, route text, note text)",
             formatInsert(0),
             """
             CREATE TABLE products AS
@@ -68,7 +70,8 @@ class DictionaryQueriesTest {
   private static String formatInsert(int fileIndex) {
     return """
         INSERT INTO lines
-        SELECT i, 's' || nullif(i * i %% 9001 %% (1 + i %% 8999), 5), 'k' || nullif((i + %1$d) %% 5, 4), 'r' || nullif(i %% (41 + %1$d), 9)
+        SELECT i, 's' || nullif(i * i %% 9001 %% (1 + i %% 8999), 5), 'k' || nullif((i + %1$d) %% 5, 4), 'r' || nullif(i %% (41 + %1$d), 9),
+          CASE WHEN i %% 20 = 0 THEN 'note ' || i END
         FROM generate_series(1::bigint, 140000) s(i)
         """
         .formatted(fileIndex);

@@ -67,6 +67,15 @@ final class FragmentRunner {
         execute(() -> List.of(writer.createSink()));
         yield new TaskOutput.Marked(writer.finish(), rowCount.sum());
       }
+      case Fragment.ToUpdates(var positionDeletes, var files) -> {
+        PositionDeleteWriter deleteWriter =
+            new PositionDeleteWriter(positionDeletes, columns, writeContext);
+        try (DataFileWriter fileWriter = new DataFileWriter(files, columns, writeContext)) {
+          execute(() -> List.of(deleteWriter.createSink(), fileWriter.createSink()));
+          yield new TaskOutput.Updated(
+              deleteWriter.finish(), fileWriter.finish().join(), rowCount.sum());
+        }
+      }
     };
   }
 

@@ -89,6 +89,7 @@ final class ProgressPublisher {
       case Fragment.ToClient _ -> steps.add("return rows");
       case Fragment.ToDataFiles _ -> steps.add("write files");
       case Fragment.ToPositionDeletes _ -> steps.add("mark deleted rows");
+      case Fragment.ToUpdates _ -> steps.addAll(List.of("mark deleted rows", "write files"));
       case Fragment.ToExchanges _ -> {}
     }
     return steps.isEmpty() ? "compute" : String.join(", ", steps);

@@ -29,9 +29,13 @@ record WrittenRows(
    * rows that reached the writers.
    */
   static WrittenRows collect(Execution execution) {
-    return collect(
-        execution.getOutputs(TaskOutput.Written.class),
-        execution.getOutputs(TaskOutput.Marked.class));
+    List<TaskOutput.Written> written = new ArrayList<>(execution.getOutputs(TaskOutput.Written.class));
+    List<TaskOutput.Marked> marked = new ArrayList<>(execution.getOutputs(TaskOutput.Marked.class));
+    for (TaskOutput.Updated updated : execution.getOutputs(TaskOutput.Updated.class)) {
+      written.add(new TaskOutput.Written(updated.files(), updated.rowCount()));
+      marked.add(new TaskOutput.Marked(updated.positionDeletes(), updated.rowCount()));
+    }
+    return collect(written, marked);
   }
 
   static WrittenRows collect(
@@ -47,7 +51,7 @@ record WrittenRows(
     long updatedRowCount = 0;
     long deletedRowCount = 0;
     for (TaskOutput.Marked marked : positionDeleteOutputs) {
-      positionDeletes.putAll(marked.positionDeletes().positionDeletes());
+      marked.positionDeletes().positionDeletes().forEach((fileId, positions) -> positionDeletes.merge(fileId, positions, DeletionVector::union));
       unchangedPositions.putAll(marked.positionDeletes().unchangedPositions());
       updatedRowCount += marked.positionDeletes().updatedRowCount();
       deletedRowCount += marked.positionDeletes().deletedRowCount();

@@ -1,5 +1,6 @@
 package io.wharf.coordinator.statement;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,6 +20,15 @@ class WrittenRowsTest {
   @Test
   void countsInsertedUpdatedAndDeletedRows() {
     assertThat(collectRows(5, 5, 3, 2, 1).rowCount()).isEqualTo(6);
+  }
+
+  @Test
+  void unitesPositionsOfTasksThatShareFile() {
+    List<TaskOutput.Marked> outputs = Stream.of(3, 9).map(position -> new TaskOutput.Marked(
+        new PositionDeleteResult(Map.of(2L, DeletionVector.of(RoaringBitmap.bitmapOf(position))), Map.of(), 0, 1), 1)).toList();
+
+    assertThat(WrittenRows.collect(List.of(), outputs).positionDeletes())
+        .isEqualTo(Map.of(2L, DeletionVector.of(RoaringBitmap.bitmapOf(3, 9))));
   }
 
   @ParameterizedTest

@@ -18,7 +18,7 @@ public sealed interface TaskOutput {
       case Exchanged exchanged ->
           exchanged.exchanges().values().stream().anyMatch(ExchangeOutput::isRetained);
       case Results results -> !results.finished();
-      case Written _, Marked _ -> false;
+      case Written _, Marked _, Updated _ -> false;
     };
   }
 
@@ -58,4 +58,8 @@ public sealed interface TaskOutput {
 
   /** Position deletes. */
   record Marked(PositionDeleteResult positionDeletes, long rowCount) implements TaskOutput {}
+
+  /** The old positions and the new versions of the same rows. */
+  record Updated(PositionDeleteResult positionDeletes, List<DataFile> files, long rowCount)
+      implements TaskOutput {}
 }

@@ -1,5 +1,9 @@
 package io.wharf.sql.distribution;
 
+import io.wharf.schema.Field;
+import io.wharf.schema.PartitionField;
+import io.wharf.schema.PartitionSpecs;
+import io.wharf.schema.TableDefinition;
 import static io.wharf.sql.collection.Lists.concatenate;
 import static io.wharf.sql.collection.Lists.mapAll;
 import static io.wharf.sql.optimizer.ExpressionAnalysis.substitute;
@@ -43,6 +47,7 @@ import java.util.Set;
 final class ModificationPlanner {
   private static final double MAX_COORDINATOR_WRITTEN_ROW_COUNT = 100_000;
   private static final double MIN_UNSHUFFLED_ROW_COUNT = 1_000_000;
+  private static final double MIN_UNSHUFFLED_FRACTION = 0.5;
 
   private final Modification statement;
   private final PlanNode root;
@@ -88,6 +93,10 @@ final class ModificationPlanner {
       graph.emit(changes, new ToDataFiles(statement.table(), newRows));
       return;
     }
+    if (positionDeletes != null && newRows != null && canUpdateInPlace(changes, positionDeletes, newRows)) {
+      graph.emit(changes, new Fragment.ToUpdates(createDestination(positionDeletes), new ToDataFiles(statement.table(), newRows)));
+      return;
+    }
     // Every exchange is added before the first consumer is emitted, which finishes the producer.
     FragmentGraph.Producer producer = graph.addProducer(changes);
     List<Map.Entry<PlanNode, Destination>> consumers = new ArrayList<>();
@@ -110,14 +119,7 @@ final class ModificationPlanner {
               selectOperations(RowOperation.NONE, RowOperation.UPDATE, RowOperation.DELETE),
               List.of(statement.operation(), positionDeletes.fileId(), positionDeletes.position()),
               List.of(positionDeletes.fileId()));
-      consumers.add(
-          Map.entry(
-              input,
-              new ToPositionDeletes(
-                  statement.table(),
-                  statement.operation(),
-                  positionDeletes.fileId(),
-                  positionDeletes.position())));
+      consumers.add(Map.entry(input, createDestination(positionDeletes)));
     }
     if (newRows != null) {
       Exchange.Kind kind =
@@ -155,6 +157,45 @@ final class ModificationPlanner {
     return changes.isSingle()
         ? rowCount <= MAX_COORDINATOR_WRITTEN_ROW_COUNT
         : newRows.partitionValues().isEmpty() && rowCount >= MIN_UNSHUFFLED_ROW_COUNT;
+  }
+
+  /**
+   * Returns whether the tasks that scan the target can write its updated rows into large files. They
+   * can if they update most of the rows that they scan, and each row stays in its partition.
+   */
+  private boolean canUpdateInPlace(Branch changes, PositionDeleteColumns positionDeletes, RowColumns newRows) {
+    if (!statement.returning().isEmpty()
+        || statement.eraseGuard() != null
+        || !selectOperations(RowOperation.UPDATE).equals(Expression.TRUE)) {
+      return false;
+    }
+    double rowCount = context.getEstimator().estimateRowCount(root);
+    return rowCount >= MIN_UNSHUFFLED_ROW_COUNT
+        && PlanNodes.collect(changes.root(), PlanNode.Scan.class).stream()
+            .anyMatch(scan -> scan.scanId() == positionDeletes.targetScanId()
+                && !scan.replicated()
+                && rowCount >= MIN_UNSHUFFLED_FRACTION * context.getEstimator().estimateScannedRowCount(scan)
+                && keepsPartitions(scan, newRows));
+  }
+
+  /** A file of an earlier partitioning could hold rows of every current partition. */
+  private boolean keepsPartitions(PlanNode.Scan target, RowColumns newRows) {
+    TableDefinition table = statement.table();
+    PartitionSpecs specs = table.partitionSpecs();
+    for (PartitionField partitionField : specs.getSpec(specs.currentId())) {
+      Field field = table.getField(partitionField.fieldId());
+      Variable value = newRows.values().get(table.fields().indexOf(field));
+      if (specs.specs().size() > 1
+          || !(findDefinition(root, value) instanceof Variable source
+              && target.columns().stream().anyMatch(column -> column.field().id() == field.id() && column.variable().equals(source)))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private ToPositionDeletes createDestination(PositionDeleteColumns columns) {
+    return new ToPositionDeletes(statement.table(), statement.operation(), columns.fileId(), columns.position());
   }
 
   /** Returns the exchange filter for {@code operations}, which is constant if the operation is. */

@@ -81,6 +81,8 @@ public final class PlanPrinter {
       case Fragment.ToDataFiles files -> List.of("To data files of " + files.table().name());
       case Fragment.ToPositionDeletes positionDeletes ->
           List.of("To deletion vectors of " + positionDeletes.table().name());
+      case Fragment.ToUpdates updates ->
+          List.of("To deletion vectors and data files of " + updates.files().table().name());
       case Fragment.ToExchanges(var exchanges, var dynamicFilterSources) -> {
         List<String> destinations = mapAll(exchanges, this::describeExchange);
         if (exchanges.isEmpty() && dynamicFilterSources.isEmpty()) {

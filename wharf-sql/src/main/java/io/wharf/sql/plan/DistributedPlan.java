@@ -14,7 +14,7 @@ public record DistributedPlan(List<Fragment> fragments, List<TableRead> reads) {
    * dynamic filters cannot change the statement's effect. The filter is deterministic.
    *
    * @param coveredByDeletes whether every row of the read set reaches the statement's
-   *     ToPositionDeletes fragment
+   *     ToPositionDeletes destination
    */
   public record TableRead(PlanNode.Scan scan, boolean coveredByDeletes) {}
 }

@@ -9,7 +9,10 @@ import java.util.List;
  */
 public record Fragment(int id, PlanNode root, Distribution distribution, Destination destination) {
   public boolean writesTable() {
-    return destination instanceof ToDataFiles || destination instanceof ToPositionDeletes;
+    return switch (destination) {
+      case ToDataFiles _, ToPositionDeletes _, ToUpdates _ -> true;
+      case ToExchanges _, ToClient _ -> false;
+    };
   }
 
   /** How a fragment is divided into tasks. */
@@ -71,5 +74,12 @@ public record Fragment(int id, PlanNode root, Distribution distribution, Destina
    */
   public record ToPositionDeletes(
       TableDefinition table, Variable operation, Variable fileId, Variable position)
+      implements Destination {}
+
+  /**
+   * Every row to both destinations, in the task that scanned it. The tasks that share a file mark
+   * disjoint positions, and all matches of one row are in one task.
+   */
+  public record ToUpdates(ToPositionDeletes positionDeletes, ToDataFiles files)
       implements Destination {}
 }

@@ -137,9 +137,10 @@ final class ClusterSimulator {
     switch (fragment.destination()) {
       case ToClient _ -> effects.add(expressions.evaluateAll(fragment.root().outputs(), row));
       case ToDataFiles files -> addEffect("row", files.columns().values(), row);
-      case ToPositionDeletes positionDeletes -> {
-        addEffect("marker", List.of(positionDeletes.operation(), positionDeletes.position()), row);
-        markedPositions.add(expressions.evaluate(positionDeletes.position(), row));
+      case ToPositionDeletes positionDeletes -> markRow(positionDeletes, row);
+      case Fragment.ToUpdates(var positionDeletes, var files) -> {
+        markRow(positionDeletes, row);
+        addEffect("row", files.columns().values(), row);
       }
       case ToExchanges(var exchanges, var dynamicFilterSources) -> {
         exchanges.stream()
@@ -153,6 +154,11 @@ final class ClusterSimulator {
         }
       }
     }
+  }
+
+  private void markRow(ToPositionDeletes positionDeletes, Map<Variable, Value> row) {
+        addEffect("marker", List.of(positionDeletes.operation(), positionDeletes.position()), row);
+        markedPositions.add(expressions.evaluate(positionDeletes.position(), row));
   }
 
   private void writeExchange(Exchange exchange, Map<Variable, Value> row) {

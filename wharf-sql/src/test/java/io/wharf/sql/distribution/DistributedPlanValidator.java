@@ -89,6 +89,11 @@ final class DistributedPlanValidator {
                   positionDeletes.position()));
       case ToDataFiles files ->
           used.addAll(concatenate(files.columns().values(), files.columns().partitionValues()));
+      case Fragment.ToUpdates(var positionDeletes, var files) -> {
+        assertThat(fragment.distribution()).isEqualTo(Distribution.SOURCE);
+        used.addAll(List.of(positionDeletes.operation(), positionDeletes.fileId(), positionDeletes.position()));
+        used.addAll(concatenate(files.columns().values(), files.columns().partitionValues()));
+      }
       case ToExchanges(var exchanges, var sources) -> {
         for (Exchange exchange : exchanges) {
           used.addAll(

@@ -114,6 +114,24 @@ class LargeChangeTest extends InProcessClusterTest {
         .isEqualTo("8, 1099999");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"sorted_by = 'id'", "partitioning = 'part'"})
+  void scanningTasksWriteUpdateOfMostRows(String option) {
+    String update = "UPDATE t SET v = v + part + 1";
+    first.execute(
+        "CREATE TABLE t (id bigint, part integer, v integer) WITH (%s, auto_compaction = false)".formatted(option),
+        "INSERT INTO t SELECT n, n % 2, 0 FROM generate_series(1, 1200000) n",
+        "DELETE FROM t WHERE id = 2");
+    assertThat(first.query("EXPLAIN " + update)).contains("To deletion vectors and data files");
+
+    first.execute("BEGIN", update);
+    second.execute("OPTIMIZE t");
+    first.execute("COMMIT", "UPDATE t SET v = v + 10");
+
+    assertThat(first.tryExecute("UPDATE t SET v = 1 / (id - 1100000)")).isEqualTo("22012");
+    assertDurableResult(SUMMARY, "1199999 1199999 13799989");
+  }
+
   /** {@code t} has the ids 1 to 100,000, and {@code s} the even ids to 600,000 in six files. */
   private void createTables(String keyType) {
     first.execute(

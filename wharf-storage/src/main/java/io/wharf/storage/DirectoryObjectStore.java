@@ -84,10 +84,11 @@ public final class DirectoryObjectStore implements ObjectStore {
   @Override
   public void put(String name, List<ByteBuffer> parts) throws IOException {
     Path path = resolve(name);
+    String prefix = getStagingPrefix(name);
     Path temporaryFile;
     do {
-      temporaryFile = stage(getStagingPrefix(name) + "put-", path, parts);
-      abortStagedWrites(getStagingPrefix(name) + REPLACEMENT_TAG, null);
+      temporaryFile = stage(prefix + "put-", path, parts);
+      abortStagedWrites(prefix + REPLACEMENT_TAG, null);
     } while (!publish(temporaryFile, path));
   }
 
@@ -122,7 +123,7 @@ public final class DirectoryObjectStore implements ObjectStore {
    * Deletes the staged files that start with {@code prefix}, except {@code ownFile} if not null.
    */
   private void abortStagedWrites(String prefix, @Nullable Path ownFile) throws IOException {
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(temporaryDirectory, prefix + "*")) {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(temporaryDirectory, file -> file.getFileName().toString().startsWith(prefix))) {
       for (Path file : files) {
         if (!file.equals(ownFile)) {
           Files.deleteIfExists(file);

@@ -1,5 +1,10 @@
 package io.wharf.worker;
 
+import io.wharf.table.log.LogStore;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.NoSuchFileException;
+import java.io.EOFException;
+import java.util.Arrays;
 import io.wharf.storage.ForwardingObjectStore;
 import io.wharf.storage.ObjectStore;
 import io.wharf.table.log.WarehouseIds;
@@ -13,7 +18,12 @@ import java.util.UUID;
  * restore into its path. Otherwise an acknowledged object would be in another place than the log.
  */
 final class WarehouseCheckingStore extends ForwardingObjectStore {
+  private static final String FIRST_ENTRY_NAME = LogStore.getSlotName(0);
+
   private final UUID warehouseId;
+
+  /** A first log entry that has {@link #warehouseId}; null until one is read. */
+  private volatile byte @Nullable [] firstEntry;
 
   WarehouseCheckingStore(ObjectStore directory, UUID warehouseId) {
     super(directory);
@@ -48,8 +58,23 @@ final class WarehouseCheckingStore extends ForwardingObjectStore {
   }
 
   private void requireWarehouse() throws IOException {
-    if (!warehouseId.equals(WarehouseIds.findId(this))) {
+    if (startsWithKnownEntry()) {
+      return;
+    }
+    byte[] entry = get(FIRST_ENTRY_NAME);
+    if (!warehouseId.equals(WarehouseIds.parseId(entry))) {
       throw new IOException("the store's directory no longer holds warehouse " + warehouseId);
+    }
+    firstEntry = entry;
+  }
+
+  /** Unlike {@link #get}, a range read does not sync the log's directory, which commits change. */
+  private boolean startsWithKnownEntry() throws IOException {
+    byte[] known = firstEntry;
+    try {
+      return known != null && Arrays.equals(known, getRange(FIRST_ENTRY_NAME, 0, known.length));
+    } catch (NoSuchFileException | EOFException _) {
+      return false;
     }
   }
 }

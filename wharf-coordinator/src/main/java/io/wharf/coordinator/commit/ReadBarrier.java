@@ -1,5 +1,6 @@
 package io.wharf.coordinator.commit;
 
+import java.util.concurrent.atomic.AtomicLong;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.rpc.Clock;
@@ -18,7 +19,12 @@ import java.util.stream.Collectors;
  * absent. Each later confirmation is a hedge for the earlier ones.
  */
 final class ReadBarrier {
-  private static final long PEER_HEDGE_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+  /** A barrier may wait for two rounds of reports, so it is hedged after this many average ones. */
+  private static final int ROUNDS_PER_PEER_HEDGE = 6;
+
+  private static final int AVERAGED_ROUND_COUNT = 16;
+  private static final long MIN_PEER_HEDGE_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+  private static final long MAX_PEER_HEDGE_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
   private static final long STORE_HEDGE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long BARRIER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(10_000);
 
@@ -27,6 +33,9 @@ final class ReadBarrier {
   private final Clock clock;
   private final RequestCoalescer peerReports = new RequestCoalescer(this::collectPeerReports);
   private final RequestCoalescer peerProbes = new RequestCoalescer(this::probeThroughPeers);
+
+  /** On a busy node every round is slow, and a probe of the store would only add to the load. */
+  private final AtomicLong averageRoundNanos = new AtomicLong();
 
   ReadBarrier(CommitLog log, LogFollower follower, Clock clock) {
     this.clock = clock;
@@ -62,7 +71,7 @@ final class ReadBarrier {
     }
     boolean asksPeersFirst = isListSettled && peers.stream().allMatch(follower::isResponsive);
     if (asksPeersFirst
-        && awaitConfirmation(confirmations, peerReports.requestRound(), PEER_HEDGE_NANOS)) {
+        && awaitConfirmation(confirmations, peerReports.requestRound(), Math.clamp(ROUNDS_PER_PEER_HEDGE * averageRoundNanos.get(), MIN_PEER_HEDGE_NANOS, MAX_PEER_HEDGE_NANOS))) {
       return log.getLatest();
     }
     if (awaitConfirmation(confirmations, follower.probeStore(), STORE_HEDGE_NANOS)) {
@@ -98,12 +107,15 @@ final class ReadBarrier {
   /** The reports prove freshness only if the coordinator list is the same after catching up. */
   private CompletableFuture<Void> collectPeerReports() {
     Snapshot known = log.getLatest();
+    long startNanos = clock.getNanos();
     return CompletableFuture.allOf(
             follower.getPeers(known).stream()
                 .map(follower::catchUpWith)
                 .toArray(CompletableFuture<?>[]::new))
         .thenRun(
             () -> {
+              long roundNanos = Math.min(clock.getNanos() - startNanos, MAX_PEER_HEDGE_NANOS);
+              averageRoundNanos.updateAndGet(average -> average + (roundNanos - average) / AVERAGED_ROUND_COUNT);
               Coordinators coordinators = log.getLatest().getCoordinators();
               if (!coordinators.proposed().isEmpty()
                   || !coordinators.equals(known.getCoordinators())) {

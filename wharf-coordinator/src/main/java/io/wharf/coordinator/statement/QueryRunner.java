@@ -1,5 +1,7 @@
 package io.wharf.coordinator.statement;
 
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.PlanNode;
 import io.wharf.coordinator.rollup.CachedQuery;
 import io.wharf.coordinator.rollup.PlanRunner;
 import io.wharf.coordinator.rollup.RollupCache;
@@ -124,9 +126,21 @@ public final class QueryRunner {
     }
   }
 
+  /** A client may set an idempotency key before each write, so constants run no task. */
+  private Results evaluateArguments(StatementScope scope, BoundStatement.Select arguments) {
+    DistributedPlan plan = scope.plan(arguments.query());
+    if (plan.fragments().getLast().root() instanceof PlanNode.Values values
+        && values.rows().size() == 1
+        && values.rows().getFirst().stream().allMatch(Expression.Constant.class::isInstance)) {
+      List<Value> row = values.rows().getFirst().stream().map(cell -> ((Expression.Constant) cell).value()).toList();
+      return Results.ofRows(arguments.resultColumns(), List.of(row), "");
+    }
+    return Results.ofExecution(arguments.resultColumns(), startQuery(scope, plan).execution(), _ -> "");
+  }
+
   Results runSetConfig(StatementScope scope, BoundStatement.SetConfig set) {
     List<List<Value>> results = new ArrayList<>();
-    try (Results calls = runSelect(scope, set.arguments())) {
+    try (Results calls = evaluateArguments(scope, set.arguments())) {
       calls.drain(
           batch -> {
             for (int row = 0; row < batch.rowCount(); row++) {

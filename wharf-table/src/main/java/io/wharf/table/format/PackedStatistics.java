@@ -83,7 +83,7 @@ public final class PackedStatistics extends AbstractList<ColumnStatistics> {
       List<ColumnStatistics> statistics, int fieldId) {
     for (ColumnStatistics column :
         statistics instanceof PackedStatistics packed
-            ? packed.decode(id -> id == fieldId)
+            ? packed.decode(id -> id == fieldId, 1)
             : statistics) {
       if (column.fieldId() == fieldId) {
         return column;
@@ -147,10 +147,14 @@ public final class PackedStatistics extends AbstractList<ColumnStatistics> {
   }
 
   private List<ColumnStatistics> decode(IntPredicate selectsFieldId) {
+    return decode(selectsFieldId, Integer.MAX_VALUE);
+  }
+
+  private List<ColumnStatistics> decode(IntPredicate selectsFieldId, int maxColumnCount) {
     List<ColumnStatistics> columns = new ArrayList<>();
     CodedInputStream input = CodedInputStream.newInstance(bytes);
     try {
-      while (!input.isAtEnd()) {
+      while (columns.size() < maxColumnCount && !input.isAtEnd()) {
         int fieldId = input.readInt32();
         int length = input.readRawVarint32();
         if (!selectsFieldId.test(fieldId)) {

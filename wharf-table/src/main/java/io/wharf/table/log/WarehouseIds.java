@@ -16,7 +16,11 @@ public final class WarehouseIds {
 
   /** Returns null if {@code store} is empty, or holds a backup or an unfinished restore. */
   public static @Nullable UUID findId(ObjectStore store) throws IOException {
-    byte[] bytes = store.get(LogStore.getSlotName(0));
+    return parseId(store.get(LogStore.getSlotName(0)));
+  }
+
+  /** Like {@link #findId}, for the content of the first log slot, which is null if it is absent. */
+  public static @Nullable UUID parseId(byte @Nullable [] bytes) {
     return bytes == null
             || Envelope.BACKUP_MARKER.hasMagic(bytes)
             || Envelope.RESTORE_MARKER.hasMagic(bytes)

@@ -50,7 +50,7 @@ RATE_SOURCES = {
 }
 KILLED_NODES = {"kill_worker": "worker-1", "kill_coordinator": "coordinator-0"}
 PRINTED_METRICS = re.compile(
-    r"(dashboard|(hot_)?commit)(_during_merge|_outside_merge)?_p(50|99)_ms|.*(seconds|debris_ratio.*|per_second)"
+    r"(dashboard|(hot_|warm_)?commit)(_during_merge|_outside_merge)?_p(50|99)_ms|.*(seconds|debris_ratio.*|per_second)"
     r"|max_query_rate|.*(answers|refusals|peak_gib)|[adw]\d_(p50|p99|fresh)_ms"
 )
 
@@ -101,9 +101,9 @@ class Cluster:
         return [int(file.read_text().split()[0]) for file in self.directory.glob(f"nodes/{pattern}/pid")]
 
 
-def run_driver(options, cores, arguments, result_file, killed_pids=()):
+def run_driver(options, cores, arguments, result_file, killed_pids=(), root=ROOT):
     """Returns the metrics, with the driver's peak memory before the oracle runs."""
-    command = ["taskset", "-c", cores, str(ROOT / "bin/wharf"), "bench", *arguments]
+    command = ["taskset", "-c", cores, str(root / "bin/wharf"), "bench", *arguments]
     command += [f"--scale={options.scale}", f"--data-directory={options.data_directory}", f"--json={result_file}"]
     environment = {**os.environ, "WHARF_JAVA_OPTIONS": f"-Xmx{options.driver_heap}"}
     peak_kib = 0
@@ -171,7 +171,8 @@ def run_baseline(options, case, result_file):
     try:
         cluster.start("")
         arguments = CASES[case][0].split() + cluster.get_url_arguments()
-        return run_driver(options, options.driver_cores, arguments, result_file)
+        # An older server may lack the settings that this checkout's driver needs to check answers.
+        return run_driver(options, options.driver_cores, arguments, result_file, root=options.baseline)
     finally:
         cluster.remove()
 
@@ -180,7 +181,8 @@ def run_duckdb(options, case, result_file):
     shared_arguments, _, duckdb_arguments = CASES[case]
     directory = options.directory / "duckdb"
     directory.mkdir(exist_ok=True)
-    url = f"jdbc:duckdb:{directory}/peer.duckdb;threads=16;memory_limit=40GB"
+    thread_count = int(subprocess.check_output(["taskset", "-c", options.engine_cores, "nproc"]))
+    url = f"jdbc:duckdb:{directory}/peer.duckdb;threads={thread_count};memory_limit={options.duckdb_memory}"
     arguments = f"{shared_arguments} {duckdb_arguments} --connections 32".split() + [f"--url={url}"]
     try:
         return run_driver(options, options.engine_cores, arguments, result_file)
@@ -217,6 +219,7 @@ def parse_options():
     parser.add_argument("--worker-heap", default="16g", help="of each worker")
     parser.add_argument("--coordinator-heap", default="4g", help="of each coordinator")
     parser.add_argument("--driver-heap", default="12g", help="of the driver and its oracle")
+    parser.add_argument("--duckdb-memory", default="40GB", help="DuckDB's memory_limit")
     parser.add_argument("--port", type=int, default=5433, help="of the first coordinator")
     parser.add_argument("--capacity", type=float, help="queries/s, instead of the result of an earlier capacity case")
     parser.add_argument("--timeout", type=int, default=600, help="seconds for one run")

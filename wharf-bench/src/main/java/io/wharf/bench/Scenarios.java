@@ -201,6 +201,9 @@ final class Scenarios {
     measureWriters("", trial, trial.generator::drawDisjointWrite);
     report.metrics.put("false_refusals", trial.client.refusalCount.sum());
     measureWriters("hot_", trial, trial.generator::drawHotWrite);
+    long refusalCount = trial.client.refusalCount.sum();
+    measureWriters("warm_", trial, trial.generator::drawDisjointWrite);
+    report.metrics.put("warm_false_refusals", trial.client.refusalCount.sum() - refusalCount);
     trial.verify(report);
   }
 

@@ -123,7 +123,9 @@ public final class DirectoryObjectStore implements ObjectStore {
    * Deletes the staged files that start with {@code prefix}, except {@code ownFile} if not null.
    */
   private void abortStagedWrites(String prefix, @Nullable Path ownFile) throws IOException {
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(temporaryDirectory, file -> file.getFileName().toString().startsWith(prefix))) {
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(
+            temporaryDirectory, file -> file.getFileName().toString().startsWith(prefix))) {
       for (Path file : files) {
         if (!file.equals(ownFile)) {
           Files.deleteIfExists(file);

@@ -1,17 +1,17 @@
 package io.wharf.worker;
 
-import io.wharf.table.log.LogStore;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.NoSuchFileException;
-import java.io.EOFException;
-import java.util.Arrays;
 import io.wharf.storage.ForwardingObjectStore;
 import io.wharf.storage.ObjectStore;
+import io.wharf.table.log.LogStore;
 import io.wharf.table.log.WarehouseIds;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fails a write to a directory that no longer holds this node's warehouse, as after an unmount or a

@@ -1,6 +1,5 @@
 package io.wharf.coordinator.commit;
 
-import java.util.concurrent.atomic.AtomicLong;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.rpc.Clock;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 
 /**
@@ -71,7 +71,13 @@ final class ReadBarrier {
     }
     boolean asksPeersFirst = isListSettled && peers.stream().allMatch(follower::isResponsive);
     if (asksPeersFirst
-        && awaitConfirmation(confirmations, peerReports.requestRound(), Math.clamp(ROUNDS_PER_PEER_HEDGE * averageRoundNanos.get(), MIN_PEER_HEDGE_NANOS, MAX_PEER_HEDGE_NANOS))) {
+        && awaitConfirmation(
+            confirmations,
+            peerReports.requestRound(),
+            Math.clamp(
+                ROUNDS_PER_PEER_HEDGE * averageRoundNanos.get(),
+                MIN_PEER_HEDGE_NANOS,
+                MAX_PEER_HEDGE_NANOS))) {
       return log.getLatest();
     }
     if (awaitConfirmation(confirmations, follower.probeStore(), STORE_HEDGE_NANOS)) {
@@ -115,7 +121,8 @@ final class ReadBarrier {
         .thenRun(
             () -> {
               long roundNanos = Math.min(clock.getNanos() - startNanos, MAX_PEER_HEDGE_NANOS);
-              averageRoundNanos.updateAndGet(average -> average + (roundNanos - average) / AVERAGED_ROUND_COUNT);
+              averageRoundNanos.updateAndGet(
+                  average -> average + (roundNanos - average) / AVERAGED_ROUND_COUNT);
               Coordinators coordinators = log.getLatest().getCoordinators();
               if (!coordinators.proposed().isEmpty()
                   || !coordinators.equals(known.getCoordinators())) {

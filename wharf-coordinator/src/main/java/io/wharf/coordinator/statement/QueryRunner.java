@@ -1,7 +1,5 @@
 package io.wharf.coordinator.statement;
 
-import io.wharf.sql.plan.Expression;
-import io.wharf.sql.plan.PlanNode;
 import io.wharf.coordinator.rollup.CachedQuery;
 import io.wharf.coordinator.rollup.PlanRunner;
 import io.wharf.coordinator.rollup.RollupCache;
@@ -16,7 +14,9 @@ import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.binder.ResultColumn;
 import io.wharf.sql.explain.PlanPrinter;
 import io.wharf.sql.plan.DistributedPlan;
+import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Fragment;
+import io.wharf.sql.plan.PlanNode;
 import io.wharf.storage.ExportFiles;
 import io.wharf.table.commit.Transaction;
 import io.wharf.type.Value;
@@ -132,10 +132,14 @@ public final class QueryRunner {
     if (plan.fragments().getLast().root() instanceof PlanNode.Values values
         && values.rows().size() == 1
         && values.rows().getFirst().stream().allMatch(Expression.Constant.class::isInstance)) {
-      List<Value> row = values.rows().getFirst().stream().map(cell -> ((Expression.Constant) cell).value()).toList();
+      List<Value> row =
+          values.rows().getFirst().stream()
+              .map(cell -> ((Expression.Constant) cell).value())
+              .toList();
       return Results.ofRows(arguments.resultColumns(), List.of(row), "");
     }
-    return Results.ofExecution(arguments.resultColumns(), startQuery(scope, plan).execution(), _ -> "");
+    return Results.ofExecution(
+        arguments.resultColumns(), startQuery(scope, plan).execution(), _ -> "");
   }
 
   Results runSetConfig(StatementScope scope, BoundStatement.SetConfig set) {

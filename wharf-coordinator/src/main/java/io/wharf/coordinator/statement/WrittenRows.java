@@ -29,7 +29,8 @@ record WrittenRows(
    * rows that reached the writers.
    */
   static WrittenRows collect(Execution execution) {
-    List<TaskOutput.Written> written = new ArrayList<>(execution.getOutputs(TaskOutput.Written.class));
+    List<TaskOutput.Written> written =
+        new ArrayList<>(execution.getOutputs(TaskOutput.Written.class));
     List<TaskOutput.Marked> marked = new ArrayList<>(execution.getOutputs(TaskOutput.Marked.class));
     for (TaskOutput.Updated updated : execution.getOutputs(TaskOutput.Updated.class)) {
       written.add(new TaskOutput.Written(updated.files(), updated.rowCount()));
@@ -51,7 +52,12 @@ record WrittenRows(
     long updatedRowCount = 0;
     long deletedRowCount = 0;
     for (TaskOutput.Marked marked : positionDeleteOutputs) {
-      marked.positionDeletes().positionDeletes().forEach((fileId, positions) -> positionDeletes.merge(fileId, positions, DeletionVector::union));
+      marked
+          .positionDeletes()
+          .positionDeletes()
+          .forEach(
+              (fileId, positions) ->
+                  positionDeletes.merge(fileId, positions, DeletionVector::union));
       unchangedPositions.putAll(marked.positionDeletes().unchangedPositions());
       updatedRowCount += marked.positionDeletes().updatedRowCount();
       deletedRowCount += marked.positionDeletes().deletedRowCount();

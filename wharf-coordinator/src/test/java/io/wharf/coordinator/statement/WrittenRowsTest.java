@@ -1,6 +1,5 @@
 package io.wharf.coordinator.statement;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +10,7 @@ import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.DeletionVector;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -24,8 +24,18 @@ class WrittenRowsTest {
 
   @Test
   void unitesPositionsOfTasksThatShareFile() {
-    List<TaskOutput.Marked> outputs = Stream.of(3, 9).map(position -> new TaskOutput.Marked(
-        new PositionDeleteResult(Map.of(2L, DeletionVector.of(RoaringBitmap.bitmapOf(position))), Map.of(), 0, 1), 1)).toList();
+    List<TaskOutput.Marked> outputs =
+        Stream.of(3, 9)
+            .map(
+                position ->
+                    new TaskOutput.Marked(
+                        new PositionDeleteResult(
+                            Map.of(2L, DeletionVector.of(RoaringBitmap.bitmapOf(position))),
+                            Map.of(),
+                            0,
+                            1),
+                        1))
+            .toList();
 
     assertThat(WrittenRows.collect(List.of(), outputs).positionDeletes())
         .isEqualTo(Map.of(2L, DeletionVector.of(RoaringBitmap.bitmapOf(3, 9))));

@@ -161,7 +161,11 @@ public final class Batches {
     }
     HeapGuard.requireSpace(length);
     if (column instanceof FlatBytesColumn flat && isContiguous(flat, rowCount)) {
-      return new FlatBytesColumn(Arrays.copyOf(flat.data(), (int) length), Arrays.copyOf(flat.starts(), rowCount), Arrays.copyOf(flat.ends(), rowCount), nulls);
+      return new FlatBytesColumn(
+          Arrays.copyOf(flat.data(), (int) length),
+          Arrays.copyOf(flat.starts(), rowCount),
+          Arrays.copyOf(flat.ends(), rowCount),
+          nulls);
     }
     byte[] data = new byte[(int) length];
     int[] starts = new int[rowCount];
@@ -176,7 +180,9 @@ public final class Batches {
 
   /** Returns whether the rows follow each other from the start of the column's data. */
   private static boolean isContiguous(FlatBytesColumn column, int rowCount) {
-    return rowCount > 0 && column.starts()[0] == 0 && Arrays.equals(column.ends(), 0, rowCount - 1, column.starts(), 1, rowCount);
+    return rowCount > 0
+        && column.starts()[0] == 0
+        && Arrays.equals(column.ends(), 0, rowCount - 1, column.starts(), 1, rowCount);
   }
 
   private static boolean containsTrue(boolean[] flags, int count) {

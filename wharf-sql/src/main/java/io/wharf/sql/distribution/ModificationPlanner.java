@@ -1,14 +1,14 @@
 package io.wharf.sql.distribution;
 
-import io.wharf.schema.Field;
-import io.wharf.schema.PartitionField;
-import io.wharf.schema.PartitionSpecs;
-import io.wharf.schema.TableDefinition;
 import static io.wharf.sql.collection.Lists.concatenate;
 import static io.wharf.sql.collection.Lists.mapAll;
 import static io.wharf.sql.optimizer.ExpressionAnalysis.substitute;
 import static io.wharf.sql.optimizer.Plans.selectColumns;
 
+import io.wharf.schema.Field;
+import io.wharf.schema.PartitionField;
+import io.wharf.schema.PartitionSpecs;
+import io.wharf.schema.TableDefinition;
 import io.wharf.sql.optimizer.OptimizerContext;
 import io.wharf.sql.optimizer.Plans;
 import io.wharf.sql.plan.Exchange;
@@ -93,8 +93,13 @@ final class ModificationPlanner {
       graph.emit(changes, new ToDataFiles(statement.table(), newRows));
       return;
     }
-    if (positionDeletes != null && newRows != null && canUpdateInPlace(changes, positionDeletes, newRows)) {
-      graph.emit(changes, new Fragment.ToUpdates(createDestination(positionDeletes), new ToDataFiles(statement.table(), newRows)));
+    if (positionDeletes != null
+        && newRows != null
+        && canUpdateInPlace(changes, positionDeletes, newRows)) {
+      graph.emit(
+          changes,
+          new Fragment.ToUpdates(
+              createDestination(positionDeletes), new ToDataFiles(statement.table(), newRows)));
       return;
     }
     // Every exchange is added before the first consumer is emitted, which finishes the producer.
@@ -160,10 +165,11 @@ final class ModificationPlanner {
   }
 
   /**
-   * Returns whether the tasks that scan the target can write its updated rows into large files. They
-   * can if they update most of the rows that they scan, and each row stays in its partition.
+   * Returns whether the tasks that scan the target can write its updated rows into large files.
+   * They can if they update most of the rows that they scan, and each row stays in its partition.
    */
-  private boolean canUpdateInPlace(Branch changes, PositionDeleteColumns positionDeletes, RowColumns newRows) {
+  private boolean canUpdateInPlace(
+      Branch changes, PositionDeleteColumns positionDeletes, RowColumns newRows) {
     if (!statement.returning().isEmpty()
         || statement.eraseGuard() != null
         || !selectOperations(RowOperation.UPDATE).equals(Expression.TRUE)) {
@@ -172,10 +178,14 @@ final class ModificationPlanner {
     double rowCount = context.getEstimator().estimateRowCount(root);
     return rowCount >= MIN_UNSHUFFLED_ROW_COUNT
         && PlanNodes.collect(changes.root(), PlanNode.Scan.class).stream()
-            .anyMatch(scan -> scan.scanId() == positionDeletes.targetScanId()
-                && !scan.replicated()
-                && rowCount >= MIN_UNSHUFFLED_FRACTION * context.getEstimator().estimateScannedRowCount(scan)
-                && keepsPartitions(scan, newRows));
+            .anyMatch(
+                scan ->
+                    scan.scanId() == positionDeletes.targetScanId()
+                        && !scan.replicated()
+                        && rowCount
+                            >= MIN_UNSHUFFLED_FRACTION
+                                * context.getEstimator().estimateScannedRowCount(scan)
+                        && keepsPartitions(scan, newRows));
   }
 
   /** A file of an earlier partitioning could hold rows of every current partition. */
@@ -187,7 +197,10 @@ final class ModificationPlanner {
       Variable value = newRows.values().get(table.fields().indexOf(field));
       if (specs.specs().size() > 1
           || !(findDefinition(root, value) instanceof Variable source
-              && target.columns().stream().anyMatch(column -> column.field().id() == field.id() && column.variable().equals(source)))) {
+              && target.columns().stream()
+                  .anyMatch(
+                      column ->
+                          column.field().id() == field.id() && column.variable().equals(source)))) {
         return false;
       }
     }
@@ -195,7 +208,8 @@ final class ModificationPlanner {
   }
 
   private ToPositionDeletes createDestination(PositionDeleteColumns columns) {
-    return new ToPositionDeletes(statement.table(), statement.operation(), columns.fileId(), columns.position());
+    return new ToPositionDeletes(
+        statement.table(), statement.operation(), columns.fileId(), columns.position());
   }
 
   /** Returns the exchange filter for {@code operations}, which is constant if the operation is. */

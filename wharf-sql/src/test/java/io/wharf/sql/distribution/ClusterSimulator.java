@@ -157,8 +157,8 @@ final class ClusterSimulator {
   }
 
   private void markRow(ToPositionDeletes positionDeletes, Map<Variable, Value> row) {
-        addEffect("marker", List.of(positionDeletes.operation(), positionDeletes.position()), row);
-        markedPositions.add(expressions.evaluate(positionDeletes.position(), row));
+    addEffect("marker", List.of(positionDeletes.operation(), positionDeletes.position()), row);
+    markedPositions.add(expressions.evaluate(positionDeletes.position(), row));
   }
 
   private void writeExchange(Exchange exchange, Map<Variable, Value> row) {

@@ -91,7 +91,9 @@ final class DistributedPlanValidator {
           used.addAll(concatenate(files.columns().values(), files.columns().partitionValues()));
       case Fragment.ToUpdates(var positionDeletes, var files) -> {
         assertThat(fragment.distribution()).isEqualTo(Distribution.SOURCE);
-        used.addAll(List.of(positionDeletes.operation(), positionDeletes.fileId(), positionDeletes.position()));
+        used.addAll(
+            List.of(
+                positionDeletes.operation(), positionDeletes.fileId(), positionDeletes.position()));
         used.addAll(concatenate(files.columns().values(), files.columns().partitionValues()));
       }
       case ToExchanges(var exchanges, var sources) -> {

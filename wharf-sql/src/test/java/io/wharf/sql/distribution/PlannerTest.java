@@ -296,13 +296,23 @@ class PlannerTest {
 
   @Test
   void updatesWithoutShuffleOnlyIfMostRowsChangeAndKeepTheirPartitions() {
-    for (String sql : List.of("UPDATE shipments SET charge = charge + 1", "UPDATE customers SET region = 1",
-        "UPDATE shipments SET charge = 0 WHERE hub_id IN (SELECT hub_id FROM hubs)")) {
-      assertThat(plan(sql).fragments().getLast().destination()).as(sql).isInstanceOf(Fragment.ToUpdates.class);
+    for (String sql :
+        List.of(
+            "UPDATE shipments SET charge = charge + 1",
+            "UPDATE customers SET region = 1",
+            "UPDATE shipments SET charge = 0 WHERE hub_id IN (SELECT hub_id FROM hubs)")) {
+      assertThat(plan(sql).fragments().getLast().destination())
+          .as(sql)
+          .isInstanceOf(Fragment.ToUpdates.class);
     }
-    for (String sql : List.of("UPDATE shipments SET ship_date = ship_date + 1", "UPDATE shipments SET charge = 0 WHERE hub_id IN (1, 2, 3, 4, 5)",
-        "UPDATE hubs SET region = 1")) {
-      assertThat(plan(sql).fragments().getLast().destination()).as(sql).isInstanceOf(Fragment.ToDataFiles.class);
+    for (String sql :
+        List.of(
+            "UPDATE shipments SET ship_date = ship_date + 1",
+            "UPDATE shipments SET charge = 0 WHERE hub_id IN (1, 2, 3, 4, 5)",
+            "UPDATE hubs SET region = 1")) {
+      assertThat(plan(sql).fragments().getLast().destination())
+          .as(sql)
+          .isInstanceOf(Fragment.ToDataFiles.class);
     }
   }
 

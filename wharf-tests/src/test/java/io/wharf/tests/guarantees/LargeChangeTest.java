@@ -119,7 +119,8 @@ class LargeChangeTest extends InProcessClusterTest {
   void scanningTasksWriteUpdateOfMostRows(String option) {
     String update = "UPDATE t SET v = v + part + 1";
     first.execute(
-        "CREATE TABLE t (id bigint, part integer, v integer) WITH (%s, auto_compaction = false)".formatted(option),
+        "CREATE TABLE t (id bigint, part integer, v integer) WITH (%s, auto_compaction = false)"
+            .formatted(option),
         "INSERT INTO t SELECT n, n % 2, 0 FROM generate_series(1, 1200000) n",
         "DELETE FROM t WHERE id = 2");
     assertThat(first.query("EXPLAIN " + update)).contains("To deletion vectors and data files");

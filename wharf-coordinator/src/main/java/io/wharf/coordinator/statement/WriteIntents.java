@@ -66,6 +66,7 @@ final class WriteIntents {
         !(executed instanceof BoundStatement.NoOperation)
             && !changesOnlyTemporaryMetadata(executed)
             && (targets.isEmpty() || !durableTargets.isEmpty()),
+        executed instanceof BoundStatement.Erase,
         executed instanceof BoundStatement.CopyFrom copy && copy.location() == null,
         delivery);
   }

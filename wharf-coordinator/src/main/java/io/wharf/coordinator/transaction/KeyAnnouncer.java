@@ -87,6 +87,10 @@ final class KeyAnnouncer {
    *     key
    */
   Change.@Nullable DeclareWrite declareWrite(Role owner, String keyName, WriteDigest digest) {
+    if (keyName.isEmpty() && digest.isIdempotent()) {
+      return null;
+    }
+
     KeyAnnouncements announcements = commits.getLastKnownSnapshot().getKeyAnnouncements();
     String ownerPrefix = IdempotencyKey.qualifyName(owner, "");
     if (script != null && keyName.isEmpty()) {

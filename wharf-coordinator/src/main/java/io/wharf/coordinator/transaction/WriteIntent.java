@@ -7,6 +7,7 @@ package io.wharf.coordinator.transaction;
  * @param argumentDigest of its parameters and its target
  * @param operation its command and target tables, which the statements of a batch share
  * @param isDurable false if it changes only temporary tables, or is DDL that found nothing to do
+ * @param isIdempotent whether a repetition can do no harm, as with ERASE
  * @param readsClientRows whether it is COPY FROM STDIN, whose rows are not yet known
  */
 public record WriteIntent(
@@ -14,6 +15,7 @@ public record WriteIntent(
     String argumentDigest,
     String operation,
     boolean isDurable,
+    boolean isIdempotent,
     boolean readsClientRows,
     Delivery delivery) {
   /** How the client sent a statement. */

@@ -44,7 +44,7 @@ class IdempotencyKeyStateTest {
 
   private IdempotencyKeyState addWrite(IdempotencyKeyState state, String text, String keyName) {
     return state.addWrite(
-        new WriteIntent(text, "", "INSERT", true, false, WriteIntent.Delivery.PREPARED),
+        new WriteIntent(text, "", "INSERT", true, false, false, WriteIntent.Delivery.PREPARED),
         keyName,
         committed,
         false);

@@ -268,6 +268,17 @@ class IdempotencyTest extends InProcessClusterTest {
   }
 
   @Test
+  void acceptsRepeatedEraseBesideAnotherSessionsRetry() {
+    second.execute("ALTER TABLE t SET (erase_key = 'id')");
+    for (int run = 0; run < 2; run++) {
+      first.execute(setKey(), "DISCARD ALL");
+      second.execute("ERASE FROM t WHERE id = 2");
+    }
+
+    assertDurableResult(ROWS, "1 0, 3 0");
+  }
+
+  @Test
   void refusesRetryIfPoolDiscardsTheKey() {
     first.execute(setKey(), "DISCARD ALL");
     second.execute(INCREMENT);

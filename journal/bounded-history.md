@@ -32,6 +32,14 @@ A second process collected beside it, with about 60,000 retained entries. No dat
 |---|--:|--:|--:|--:|
 | Reads and listings | 36 | 335 | 368 | 621 |
 
+The same was then run through SQL, on 2 coordinators and 2 workers with 1 GiB heaps and default options: 8 sessions sent 100,000 deletes, each of one row in 200 of
+100,000 real files, at 100 to 140 a second. Every row count was right. In 20 samples the coordinators' live heaps were between 224 and 302 MiB: 246 and 255 after 5,000
+deletes, and 256 and 280 at the end. They were about 30 MiB higher in the second half. A restart in the same heaps left 163 MiB. The log had 59,000 entries.
+
+| Deletes that expired, about | 0 | 1,000 | 1,000 | 2,000 | 4,000 | 8,000 |
+|---|--:|--:|--:|--:|--:|--:|
+| Reads and listings of `VACUUM`, on all nodes | 79 | 441 | 591 | 206 | 685 | 435 |
+
 Seed 2722 of the simulation showed that the writer of summaries failed when another collector expired its entries. It now
 continues from the new fence, and 5,000 seeds pass.
 

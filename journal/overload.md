@@ -47,5 +47,7 @@ aged, they conflicted, each retry logged a reservation, and every commit was che
 | 16 | 80 to 125 | 64 | 894 | 0.4 s |
 | 32 | 180 to 200 | 30 | 1,224 | 1.2 s |
 
+On an idle machine with 8 cores, `bench writers` committed 403 writes/s with 50 writers and 360 with 500, and 417 and 354 on hot keys.
+
 The loads differ too much to rank the limits. 32 was chosen so that 50 writers on two coordinators do not queue. Writers that wait for a reservation do not count, since they
 would otherwise block the writers of other rows for a whole MERGE.

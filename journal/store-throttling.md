@@ -13,5 +13,8 @@ A higher attempt count in the SDK's strategy was not tried: it would also delay 
 
 These are single runs against the simulated store, with two workers on a loaded machine.
 
+The SDK sleeps between attempts without regard to the task, so a canceled task retried for the whole 55 s. The strategy now sleeps itself, and polls the
+check that `CancellationScope` carries. Interrupting the thread was rejected, because that closes the file channels which tasks share.
+
 New names start with two random hexadecimal digits. They are not a directory, because S3 partitions by any key prefix, and a
 directory store would have to create and sync 256 directories for each table. The effect on Amazon S3 is not measured.

@@ -166,16 +166,13 @@ public final class CheckpointCodec {
             stored.getNextRowId(),
             Map.of());
     TableEditor editor = new TableEditor(empty, 0, 0);
-    stored
-        .getAdoptedLocationsList()
-        .forEach(digest -> editor.restoreAdoptedLocation(ValueCodec.decodeUuid(digest)));
     editor.restoreFiles(
         StreamSupport.stream(
                 stored.getFilesList().spliterator(),
                 stored.getFilesCount() >= TableEditor.MIN_PARALLEL_FILE_COUNT)
             .map(CheckpointCodec::decodeFileVersion)
             .toList(),
-        index -> stored.getFiles(index).getFirstDeleteMillis());
+        index -> stored.getFiles(index).getFirstDeleteMillis(), stored.getAdoptedLocationsList().stream().map(ValueCodec::decodeUuid).toList());
     stored
         .getDistinctSketchesMap()
         .forEach(

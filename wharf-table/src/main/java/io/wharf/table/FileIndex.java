@@ -1,5 +1,7 @@
 package io.wharf.table;
 
+import java.util.stream.LongStream;
+import java.util.function.IntToLongFunction;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.wharf.storage.file.DataFile;
@@ -50,6 +52,7 @@ final class FileIndex {
     long[] indexIds = new long[0];
 
     boolean ownsIndexIds;
+    boolean ownsFirstDeleteMillis;
 
     Chunk copy() {
       Chunk copy = new Chunk();
@@ -64,7 +67,10 @@ final class FileIndex {
     }
 
     void setFirstDeleteMillis(int slot, long millis) {
-      firstDeleteMillis = Arrays.copyOf(firstDeleteMillis, CHUNK_SLOTS);
+      if (!ownsFirstDeleteMillis) {
+        firstDeleteMillis = Arrays.copyOf(firstDeleteMillis, CHUNK_SLOTS);
+        ownsFirstDeleteMillis = true;
+      }
       firstDeleteMillis[slot] = millis;
     }
 
@@ -314,17 +320,30 @@ final class FileIndex {
     }
 
     void add(FileVersion version, long firstDeleteMillis) {
-      addWithoutLocation(version, firstDeleteMillis);
+      if (findSlot(slots, version.file().id()) >= 0) {
+        throw new IllegalArgumentException("file " + version.file().id() + " is already live");
+      }
+      slots = slots.plus(version.file().id(), occupySlot(version, firstDeleteMillis));
       if (version.file().adoption() != null) {
         addAdoptedLocation(digestLocation(version.file().objectName()));
       }
     }
 
-    /** For a checkpoint, which lists the digests of the adopted locations separately. */
-    void addWithoutLocation(FileVersion version, long firstDeleteMillis) {
-      if (findSlot(slots, version.file().id()) >= 0) {
-        throw new IllegalArgumentException("file " + version.file().id() + " is already live");
+    /** Fills an empty index with the distinct files and location digests of a checkpoint. */
+    void restoreFiles(List<FileVersion> versions, IntToLongFunction firstDeleteMillisByIndex, List<UUID> locationDigests) {
+      long[] idsAndSlots = new long[2 * versions.size()];
+      for (int index = 0; index < versions.size(); index++) {
+        idsAndSlots[2 * index] = versions.get(index).file().id();
+        idsAndSlots[2 * index + 1] = occupySlot(versions.get(index), firstDeleteMillisByIndex.applyAsLong(index));
       }
+      slots = LongPairSet.of(idsAndSlots);
+      LongStream.Builder halves = LongStream.builder();
+      locationDigests.forEach(digest -> halves.add(digest.getMostSignificantBits()).add(digest.getLeastSignificantBits()));
+      adoptedLocations = LongPairSet.of(halves.build().toArray());
+    }
+
+    /** Returns the slot's index among those of all chunks. */
+    private long occupySlot(FileVersion version, long firstDeleteMillis) {
       while (firstOpenChunk < chunks.length && chunks[firstOpenChunk].occupiedMask == -1L) {
         firstOpenChunk++;
       }
@@ -340,9 +359,9 @@ final class FileIndex {
       if (version.deleted().cardinality() > 0) {
         chunk.setFirstDeleteMillis(slot, firstDeleteMillis);
       }
-      slots = slots.plus(version.file().id(), (long) firstOpenChunk * CHUNK_SLOTS + slot);
       liveRowCount += version.getLiveRowCount();
       chunk.liveRowCount += version.getLiveRowCount();
+      return (long) firstOpenChunk * CHUNK_SLOTS + slot;
     }
 
     /** Returns false, and leaves this editor unusable, if another index covers one of the files. */

@@ -36,6 +36,39 @@ final class LongPairSet {
     return new LongPairSet(buckets, 0);
   }
 
+  /** Returns the set of distinct {@code pairs}, which alternate keys and values. */
+  static LongPairSet of(long[] pairs) {
+    if (pairs.length < FAN_OUT * FAN_OUT) {
+      // A small set shares its empty directories.
+      LongPairSet set = EMPTY;
+      for (int index = 0; index < pairs.length; index += 2) {
+        set = set.plus(pairs[index], pairs[index + 1]);
+      }
+      return set;
+    }
+    int[] lengths = new int[FAN_OUT * FAN_OUT];
+    for (int index = 0; index < pairs.length; index += 2) {
+      lengths[getBucketIndex(pairs[index])] += 2;
+    }
+    long[][][] buckets = new long[FAN_OUT][FAN_OUT][];
+    for (int index = 0; index < lengths.length; index++) {
+      buckets[index / FAN_OUT][index % FAN_OUT] = new long[lengths[index]];
+      lengths[index] = 0;
+    }
+    for (int index = 0; index < pairs.length; index += 2) {
+      int bucketIndex = getBucketIndex(pairs[index]);
+      long[] bucket = buckets[bucketIndex / FAN_OUT][bucketIndex % FAN_OUT];
+      int target = lengths[bucketIndex];
+      while (target > 0 && bucket[target - 2] > pairs[index]) {
+        target -= 2;
+      }
+      System.arraycopy(bucket, target, bucket, target + 2, lengths[bucketIndex] - target);
+      System.arraycopy(pairs, index, bucket, target, 2);
+      lengths[bucketIndex] += 2;
+    }
+    return new LongPairSet(buckets, pairs.length / 2);
+  }
+
   int getSize() {
     return size;
   }

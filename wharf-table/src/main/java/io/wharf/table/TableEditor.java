@@ -110,7 +110,7 @@ final class TableEditor {
    * Restores the files of a checkpoint, which have no sketches. Decoding their statistics is most
    * of a restart's work, so it runs in parallel.
    */
-  void restoreFiles(List<FileVersion> versions, IntToLongFunction firstDeleteMillisByIndex) {
+  void restoreFiles(List<FileVersion> versions, IntToLongFunction firstDeleteMillisByIndex, List<UUID> locationDigests) {
     TableState empty = new TableState(definition, FileIndex.EMPTY, 0, Map.of());
     CompletableFuture<TableEditor> statistics =
         CompletableFuture.supplyAsync(
@@ -121,9 +121,8 @@ final class TableEditor {
                         () -> new TableEditor(empty, 0, 0),
                         (editor, version) -> editor.mergeStatistics(version.file(), true),
                         TableEditor::mergeEditorStatistics));
-    for (int index = 0; index < versions.size(); index++) {
-      FileVersion version = versions.get(index);
-      files.addWithoutLocation(version, firstDeleteMillisByIndex.applyAsLong(index));
+    files.restoreFiles(versions, firstDeleteMillisByIndex, locationDigests);
+    for (FileVersion version : versions) {
       files.setTrusted(version.file().id(), version.file().isTrusted(definition));
     }
     mergeEditorStatistics(Completions.join(statistics));

@@ -172,7 +172,8 @@ public final class CheckpointCodec {
                 stored.getFilesCount() >= TableEditor.MIN_PARALLEL_FILE_COUNT)
             .map(CheckpointCodec::decodeFileVersion)
             .toList(),
-        index -> stored.getFiles(index).getFirstDeleteMillis(), stored.getAdoptedLocationsList().stream().map(ValueCodec::decodeUuid).toList());
+        index -> stored.getFiles(index).getFirstDeleteMillis(),
+        stored.getAdoptedLocationsList().stream().map(ValueCodec::decodeUuid).toList());
     stored
         .getDistinctSketchesMap()
         .forEach(

@@ -1,7 +1,5 @@
 package io.wharf.table;
 
-import java.util.stream.LongStream;
-import java.util.function.IntToLongFunction;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.wharf.storage.file.DataFile;
@@ -18,7 +16,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PMap;
 import org.pcollections.TreePMap;
@@ -330,15 +330,21 @@ final class FileIndex {
     }
 
     /** Fills an empty index with the distinct files and location digests of a checkpoint. */
-    void restoreFiles(List<FileVersion> versions, IntToLongFunction firstDeleteMillisByIndex, List<UUID> locationDigests) {
+    void restoreFiles(
+        List<FileVersion> versions,
+        IntToLongFunction firstDeleteMillisByIndex,
+        List<UUID> locationDigests) {
       long[] idsAndSlots = new long[2 * versions.size()];
       for (int index = 0; index < versions.size(); index++) {
         idsAndSlots[2 * index] = versions.get(index).file().id();
-        idsAndSlots[2 * index + 1] = occupySlot(versions.get(index), firstDeleteMillisByIndex.applyAsLong(index));
+        idsAndSlots[2 * index + 1] =
+            occupySlot(versions.get(index), firstDeleteMillisByIndex.applyAsLong(index));
       }
       slots = LongPairSet.of(idsAndSlots);
       LongStream.Builder halves = LongStream.builder();
-      locationDigests.forEach(digest -> halves.add(digest.getMostSignificantBits()).add(digest.getLeastSignificantBits()));
+      locationDigests.forEach(
+          digest ->
+              halves.add(digest.getMostSignificantBits()).add(digest.getLeastSignificantBits()));
       adoptedLocations = LongPairSet.of(halves.build().toArray());
     }
 

@@ -110,7 +110,10 @@ final class TableEditor {
    * Restores the files of a checkpoint, which have no sketches. Decoding their statistics is most
    * of a restart's work, so it runs in parallel.
    */
-  void restoreFiles(List<FileVersion> versions, IntToLongFunction firstDeleteMillisByIndex, List<UUID> locationDigests) {
+  void restoreFiles(
+      List<FileVersion> versions,
+      IntToLongFunction firstDeleteMillisByIndex,
+      List<UUID> locationDigests) {
     TableState empty = new TableState(definition, FileIndex.EMPTY, 0, Map.of());
     CompletableFuture<TableEditor> statistics =
         CompletableFuture.supplyAsync(

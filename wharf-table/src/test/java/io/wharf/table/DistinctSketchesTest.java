@@ -67,7 +67,9 @@ class DistinctSketchesTest {
         .isEqualTo(
             new ColumnStatistics(
                 FIELD_ID, Value.of(1), Value.of(fileCount + 1), fileCount, 0, null));
-    assertThat(table.getFiles()).isEqualTo(node.getTable().getFiles()).allMatch(file -> file.equals(table.findFile(file.file().id())));
+    assertThat(table.getFiles())
+        .isEqualTo(node.getTable().getFiles())
+        .allMatch(file -> file.equals(table.findFile(file.file().id())));
   }
 
   private TableState restoreTable() {

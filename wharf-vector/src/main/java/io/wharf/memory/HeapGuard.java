@@ -31,6 +31,10 @@ public final class HeapGuard {
   private static final long MAX_ALLOCATION_BYTES = 25 * PERCENT;
   private static final long MIN_CHECKED_BYTES = 1 << 20;
   private static final long MIN_REFUSED_BYTES = 8 << 20;
+
+  /** A smaller allocation is never refused, but waits this long for failed tasks to free memory. */
+  private static final int MAX_AWAITED_COLLECTION_COUNT = 3;
+
   private static final long POLL_NANOS = 10_000_000;
   private static final long MAX_POLL_NANOS = 200_000_000;
 
@@ -152,19 +156,32 @@ public final class HeapGuard {
         || (bytes < MIN_REFUSED_BYTES && !isNearlyFull())) {
       return;
     }
+    for (int round = 1; !tryAllocateAfterCollection(bytes); round++) {
+      if (bytes >= MIN_REFUSED_BYTES) {
+        throw WharfException.format(
+            SqlState.OUT_OF_MEMORY,
+            "out of memory: a buffer of %d bytes does not fit beside %d live bytes into a heap of %d",
+            bytes,
+            LIVE_BYTES.get(),
+            MAX_BYTES);
+      }
+      if (round == MAX_AWAITED_COLLECTION_COUNT) {
+        return;
+      }
+    }
+  }
+
+  private static boolean tryAllocateAfterCollection(long bytes) {
     long count = COLLECTION_COUNT.get();
     REQUESTED_BYTES.accumulateAndGet(bytes, Math::max);
     LockSupport.unpark(MONITOR);
     waitWhile(
         () -> isRunning && COLLECTION_COUNT.get() == count, CancellationScope::throwIfCanceled);
-    if (LIVE_BYTES.addAndGet(bytes) > ALLOCATION_LIVE_BYTES && bytes >= MIN_REFUSED_BYTES) {
-      throw WharfException.format(
-          SqlState.OUT_OF_MEMORY,
-          "out of memory: a buffer of %d bytes does not fit beside %d live bytes into a heap of %d",
-          bytes,
-          LIVE_BYTES.addAndGet(-bytes),
-          MAX_BYTES);
+    boolean fits = LIVE_BYTES.addAndGet(bytes) <= ALLOCATION_LIVE_BYTES;
+    if (!fits) {
+      LIVE_BYTES.addAndGet(-bytes);
     }
+    return fits;
   }
 
   private static void monitorHeap() {

@@ -3,6 +3,7 @@ package io.wharf.worker;
 import io.wharf.error.Completions;
 import io.wharf.exec.morsel.CpuAccount;
 import io.wharf.exec.morsel.MorselScheduler;
+import io.wharf.exec.scan.KeySet;
 import io.wharf.memory.HeapGuard;
 import io.wharf.protocol.task.ExchangePages;
 import io.wharf.protocol.task.RunTask;
@@ -31,9 +32,6 @@ final class TaskAdmission {
   private static final Duration BULK_LEASE = Duration.ofSeconds(10);
 
   private static final int MAX_MEMORY_RESTART_COUNT = 2;
-
-  /** Dense keys are serialized in one byte each. */
-  private static final int KEY_SET_EXPANSION = Long.BYTES;
 
   private final AttemptRegistry attempts;
   private final MorselScheduler scheduler;
@@ -151,7 +149,7 @@ final class TaskAdmission {
       bytes += Arrays.stream(input.byteCounts()).sum();
     }
     for (byte[] keySet : task.keySets().values()) {
-      bytes += (long) KEY_SET_EXPANSION * keySet.length;
+      bytes += Long.BYTES * KeySet.countInlineKeys(keySet);
     }
     return bytes;
   }

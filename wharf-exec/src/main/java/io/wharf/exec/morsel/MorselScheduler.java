@@ -365,29 +365,29 @@ public final class MorselScheduler implements AutoCloseable {
 
     /**
      * The thread may hold a lock, so it takes its slot back without queueing, and the lane exceeds
-     * its limit until the next checkpoint.
+     * its limit until the next checkpoint. A long job keeps its slot, or all others would start to
+     * allocate too.
      */
     @Override
     public void runWithoutSlot(Runnable wait) {
-      if (job == null) {
+      if (job == null || level > 0) {
         wait.run();
         return;
       }
-      addRunningThreads(-1);
+      addShortLaneThreads(-1);
       try {
         wait.run();
       } finally {
-        addRunningThreads(1);
+        addShortLaneThreads(1);
       }
     }
 
-    private void addRunningThreads(int delta) {
-      Lane lane = getLane(level);
+    private void addShortLaneThreads(int delta) {
       PoolThread assignee;
       lock.lock();
       try {
-        lane.runningCount.addAndGet(delta);
-        assignee = assignSlot(lane);
+        shortLane.runningCount.addAndGet(delta);
+        assignee = assignSlot(shortLane);
       } finally {
         lock.unlock();
       }

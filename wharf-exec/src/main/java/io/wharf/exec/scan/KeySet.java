@@ -262,6 +262,18 @@ public final class KeySet {
     return serialize(keys instanceof BitmapKeys bitmap ? bitmap : null);
   }
 
+  /** Returns the number of keys in the bytes of a serialized set, without decoding them. */
+  public static long countInlineKeys(byte[] serialized) {
+    CodedInputStream input = CodedInputStream.newInstance(serialized);
+    try {
+      int version = input.readUInt32();
+      int _ = input.readUInt32();
+      return version == STORED_FORMAT_VERSION ? 0 : input.readUInt64();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /** Returns whether {@code serialized} is a result of {@link #serialize()}. */
   public static boolean isStorable(byte[] serialized) {
     return serialized[0] != BITMAP_FORMAT_TAG;

@@ -15,6 +15,7 @@ import io.wharf.server.protocol.ServerOptions;
 import io.wharf.storage.ObjectStores;
 import io.wharf.worker.Node;
 import io.wharf.worker.NodeConfiguration;
+import io.wharf.worker.TaskActivity;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -87,7 +88,8 @@ final class CoordinatorCommand extends NodeCommand {
             coordinator::findRole,
             listRoutes(coordinator));
     LOG.info("coordinator {} accepts clients on {}:{}", address, clientOptions.host, port);
-    startWarmUp(configuration, WARM_UP_ROW_COUNT).continueWhileIdle(node.tasks()::getActivity);
+    startWarmUp(configuration, WARM_UP_ROW_COUNT)
+        .continueWhileIdle(() -> getActivity(node, coordinator));
     NodeLifecycle lifecycle = new NodeLifecycle();
     lifecycle.registerHandler(node.rpc());
     return lifecycle.run(
@@ -127,5 +129,12 @@ final class CoordinatorCommand extends NodeCommand {
             route ->
                 route.requireConnectPrivilege(user -> coordinator.getAuthorizer(user).canConnect()))
         .toList();
+  }
+
+  /** A long change runs no task on a coordinator, but its workers may share this node's cores. */
+  private static TaskActivity getActivity(Node node, Coordinator coordinator) {
+    TaskActivity tasks = node.tasks().getActivity();
+    int changeCount = coordinator.getCommits().getLastKnownSnapshot().getReservations().size();
+    return new TaskActivity(tasks.startedCount(), tasks.runningCount() + changeCount);
   }
 }

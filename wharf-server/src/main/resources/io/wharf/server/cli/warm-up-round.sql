@@ -32,3 +32,7 @@ UPDATE facts SET amount = amount + 1 WHERE id = :n * :rows / 103;
 MERGE INTO facts f USING (SELECT i FROM generate_series(:n::bigint, :rows, 293) AS s(i)) s ON f.id = s.i
 WHEN MATCHED AND s.i % 31 = 0 THEN DELETE
 WHEN MATCHED THEN UPDATE SET few = 'f1', amount = f.amount + 1;
+BEGIN; MERGE INTO facts f USING changes c ON f.id = c.id
+WHEN MATCHED AND c.few = 'f0' THEN DELETE
+WHEN MATCHED THEN UPDATE SET few = c.few, amount = c.amount
+WHEN NOT MATCHED THEN INSERT VALUES (c.id, DATE '2020-01-01', 1, 1, c.id, c.amount, NULL, NULL, c.few, c.few, c.label); ROLLBACK;

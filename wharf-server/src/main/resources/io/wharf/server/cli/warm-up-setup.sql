@@ -14,3 +14,7 @@ SELECT i, DATE '2020-01-01' + (i * 4 / :rows)::integer, i * 7 % 5, small, i * 10
   random(), CASE WHEN i % 9 > 0 THEN TIMESTAMP '2020-01-01' + i * INTERVAL '61.000001 seconds' END,
   'f' || i * i % 11, 'm' || nullif(i * 13 % 401, 0), 'label ' || i * 2654435761, token
 FROM generate_series(0::bigint, :rows - 1) AS s(i) JOIN groups ON small = i * 7919 % 3011;
+
+CREATE TABLE changes AS
+SELECT i * 7919 % 99991 AS id, i * 0.01 AS amount, 'f' || i % 11 AS few, 'label ' || i * 40503 AS label
+FROM generate_series(0::bigint, 11999) AS s(i);

@@ -351,16 +351,27 @@ public final class MorselScheduler implements AutoCloseable {
 
     @Override
     public void run() {
-      for (Job next = awaitJob(); next != null; next = awaitJob()) {
-        turnNanos = 0;
-        startSlice();
-        try {
-          next.action().run();
-        } catch (RuntimeException | Error e) {
-          getUncaughtExceptionHandler().uncaughtException(this, e);
-        }
-        releaseSlot(true);
+      while (runNextJob()) {
+        // A local variable here would retain the last job, and its buffers, while the thread is
+        // idle.
       }
+    }
+
+    /** Returns false if the thread should exit. */
+    private boolean runNextJob() {
+      Job next = awaitJob();
+      if (next == null) {
+        return false;
+      }
+      turnNanos = 0;
+      startSlice();
+      try {
+        next.action().run();
+      } catch (RuntimeException | Error e) {
+        getUncaughtExceptionHandler().uncaughtException(this, e);
+      }
+      releaseSlot(true);
+      return true;
     }
 
     /**

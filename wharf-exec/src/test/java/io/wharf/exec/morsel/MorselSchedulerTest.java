@@ -3,6 +3,7 @@ package io.wharf.exec.morsel;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -204,6 +205,32 @@ public class MorselSchedulerTest {
 
     assertThat(CompletableFuture.supplyAsync(scheduler::hasMemoryForMoreJobs, executor).join())
         .isTrue();
+  }
+
+  @Test
+  void idleThreadDoesNotRetainItsLastJob() throws InterruptedException {
+    WeakReference<int[]> buffer = runJobWithBuffer();
+
+    for (int attempt = 0; attempt < 50 && !buffer.refersTo(null); attempt++) {
+      Thread.sleep(20);
+      System.gc();
+    }
+
+    assertThat(buffer.get()).isNull();
+  }
+
+  private WeakReference<int[]> runJobWithBuffer() {
+    int[] buffer = new int[1];
+    CountDownLatch finished = new CountDownLatch(1);
+    scheduler
+        .createExecutor(Priority.INTERACTIVE)
+        .execute(
+            () -> {
+              buffer[0]++;
+              finished.countDown();
+            });
+    awaitLatch(finished);
+    return new WeakReference<>(buffer);
   }
 
   @Test

@@ -16,3 +16,9 @@ BI tools and dbt failed on catalog queries, `DECLARE`, `COMMENT`, `PRIMARY KEY` 
   for an index of two columns. It is now sent as `int2vector`.
 - ADBC 0.11 lists a table's columns in the order in which its join returns them, which in Wharf is by type. We left that.
 - Superset 4.1 shows no primary key. We took that for a fault of the catalog, but Superset converts the list of columns to `None` itself.
+
+## Binary COPY FROM
+
+5 million rows took 13.7 s (13.7 to 13.9), and 1.7 s as CSV. Each field allocated a column builder and a string, and each byte
+passed through a synchronized stream. With reused buffers it takes 8.2 s (8.2 to 8.4); the two builds ran one after the other, three times each.
+The rows are still converted to text on one thread. Decoding them straight into columns was not tried.

@@ -209,6 +209,10 @@ public final class Coordinator implements SessionService, AutoCloseable {
     return Authorizer.of(user, commits.getLastKnownSnapshot());
   }
 
+  public SessionDirectory getSessions() {
+    return sessions;
+  }
+
   public Monitoring getMonitoring() {
     return monitoring;
   }

@@ -113,6 +113,20 @@ final class MonitoringEndpointsTest {
       assertThat(fetch("/console/state", "viewer").body())
           .contains("<insufficient privilege>")
           .doesNotContain("confidential");
+      String statementPath =
+          "/console/statements/"
+              + runPsql(
+                      cluster,
+                      "SELECT query_id FROM system.queries WHERE query LIKE 'COPY confidential%'")
+                  .getFirst();
+      assertThat(fetch(statementPath, "viewer").body())
+          .contains("<insufficient privilege>")
+          .doesNotContain("confidential");
+      assertThat(sendRequest("POST", statementPath + "/cancel", "viewer").statusCode())
+          .isEqualTo(403);
+      assertThat(sendRequest("POST", statementPath + "/terminate", "viewer").statusCode())
+          .isEqualTo(403);
+      assertThat(fetch(statementPath + "/cancel").statusCode()).isEqualTo(404);
       assertThat(fetch("/metrics", "viewer").statusCode()).isEqualTo(403);
       assertThat(fetch("/console/state", "nobody").statusCode()).isEqualTo(401);
       assertThat(fetch("/ready", "nobody").statusCode()).isEqualTo(200);
@@ -122,6 +136,8 @@ final class MonitoringEndpointsTest {
       assertThat(fetch("/console/state", "viewer").body()).contains("COPY confidential");
       assertThat(fetch("/metrics", "viewer").statusCode()).isEqualTo(200);
       copy.endCopy();
+      assertThat(sendRequest("POST", statementPath + "/cancel", "wharf").statusCode())
+          .isEqualTo(409);
     }
   }
 
@@ -179,9 +195,15 @@ final class MonitoringEndpointsTest {
   }
 
   private static HttpResponse<String> fetch(String path, String user) throws Exception {
+    return sendRequest("GET", path, user);
+  }
+
+  private static HttpResponse<String> sendRequest(String method, String path, String user)
+      throws Exception {
     try (HttpClient client = HttpClient.newHttpClient()) {
       return client.send(
           HttpRequest.newBuilder(URI.create(cluster.getHttpUrl(0) + path))
+              .method(method, HttpRequest.BodyPublishers.noBody())
               .header(
                   "Authorization",
                   "Basic " + Base64.getEncoder().encodeToString((user + ":").getBytes(UTF_8)))

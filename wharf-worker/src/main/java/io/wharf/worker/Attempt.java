@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
@@ -54,6 +55,8 @@ final class Attempt implements TaskContext {
   private final BiFunction<PlanNode, Attempt, BatchSource> sourceFactory;
   private final List<TableScan> scans = new CopyOnWriteArrayList<>();
   private final List<ExchangeSource> exchangeInputs = new CopyOnWriteArrayList<>();
+  private final AtomicInteger joinPartitionCount = new AtomicInteger();
+  private final AtomicInteger finishedJoinPartitionCount = new AtomicInteger();
   private volatile boolean released;
   private volatile boolean hasRun;
   private volatile boolean isOutOfMemory;
@@ -123,8 +126,32 @@ final class Attempt implements TaskContext {
         .reduce(ScanStatistics.ZERO, ScanStatistics::add);
   }
 
+  @Override
+  public void recordJoinPartitions(int addedCount, int finishedCount) {
+    joinPartitionCount.addAndGet(addedCount);
+    finishedJoinPartitionCount.addAndGet(finishedCount);
+  }
+
+  /** A spilled join reads all its input before it joins a row, so each phase counts for half. */
+  double estimateProgress() {
+    int partitionCount = joinPartitionCount.get();
+    return partitionCount == 0
+        ? estimateInputFraction()
+        : (estimateInputFraction() + (double) finishedJoinPartitionCount.get() / partitionCount)
+            / 2;
+  }
+
+  /** Returns the fraction that was read of the main input: the exchanges, or else the scans. */
+  private double estimateInputFraction() {
+    return Math.min(
+        1,
+        exchangeInputs.stream().anyMatch(ExchangeSource::isMainInput)
+            ? exchangeInputs.stream().mapToDouble(ExchangeSource::estimateTaskFraction).sum()
+            : (double) getScanStatistics().scannedRowCount() / Math.max(1, countRowsToScan()));
+  }
+
   /** Returns the live rows of the files that the opened scans did not prune. */
-  long countRowsToScan() {
+  private long countRowsToScan() {
     return scans.stream()
         .flatMap(scan -> scan.getFiles().stream())
         .mapToLong(FileVersion::getLiveRowCount)

@@ -126,7 +126,7 @@ final class AttemptRegistry implements AutoCloseable {
       if (attempt != null) {
         progress.add(
             new FetchScanProgress.Progress(
-                id, attempt.getScanStatistics().scannedRowCount(), attempt.countRowsToScan()));
+                id, attempt.getScanStatistics().scannedRowCount(), attempt.estimateProgress()));
       }
     }
     return progress;

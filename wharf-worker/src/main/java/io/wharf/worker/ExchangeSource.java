@@ -12,6 +12,8 @@ import io.wharf.protocol.task.FetchPages;
 import io.wharf.protocol.task.RunTask;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.RpcNode;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
 import io.wharf.vector.BatchCodec;
 import io.wharf.vector.BatchSource;
 import java.io.Reader;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.DoubleAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,6 +70,9 @@ final class ExchangeSource implements BatchSource {
 
   private record Fetch(NodeAddress node, FetchPages request, long estimatedBytes) {}
 
+  private final RunTask task;
+  private final ExchangePages input;
+  private final DoubleAdder readMorselCount = new DoubleAdder();
   private final RpcNode rpc;
   private final ProducerLosses losses;
   private final FetchBudget budget;
@@ -97,7 +103,8 @@ final class ExchangeSource implements BatchSource {
     this.budget = budget;
     this.rpc = rpc;
     this.losses = losses;
-    ExchangePages input = requireNonNull(task.inputs().get(exchangeId));
+    this.task = task;
+    this.input = requireNonNull(task.inputs().get(exchangeId));
     boolean isBulk = Arrays.stream(input.byteCounts()).sum() > READ_AHEAD_BYTES;
     this.maxReadAheadBytes = isBulk ? BULK_READ_AHEAD_BYTES : READ_AHEAD_BYTES;
     List<byte[]> inlinePages = new ArrayList<>(input.inlinePages());
@@ -144,16 +151,37 @@ final class ExchangeSource implements BatchSource {
   public Reader openReader() {
     BatchCodec codec = new BatchCodec();
     return (morselIndex, sink) -> {
-      for (byte[] page :
+      List<byte[]> pages =
           morselIndex < fetches.size()
               ? fetchPages(morselIndex)
-              : inlineMorsels.get(morselIndex - fetches.size())) {
+              : inlineMorsels.get(morselIndex - fetches.size());
+      for (byte[] page : pages) {
         if (!sink.accept(codec.decodeTransient(page))) {
           return false;
         }
+        readMorselCount.add(1.0 / pages.size());
       }
       return true;
     };
+  }
+
+  /** Returns false if the task scans its own part of a table, to which the exchange is joined. */
+  boolean isMainInput() {
+    return !PlanNodes.containsMatch(
+        task.fragment().root(), node -> node instanceof PlanNode.Scan scan && !scan.replicated());
+  }
+
+  /** Returns the bytes that were read, as a fraction of those of all the task's exchanges. */
+  double estimateTaskFraction() {
+    long taskBytes = task.inputs().values().stream().mapToLong(ExchangeSource::countBytes).sum();
+    return Math.min(1, readMorselCount.sum() / Math.max(1, getMorselCount()))
+        * countBytes(input)
+        / Math.max(1, taskBytes);
+  }
+
+  private static long countBytes(ExchangePages pages) {
+    return Arrays.stream(pages.byteCounts()).sum()
+        + pages.inlinePages().stream().mapToLong(page -> page.length).sum();
   }
 
   private static int computePagesPerMorsel(int pageCount, long byteCount) {

@@ -3,6 +3,8 @@ package io.wharf.coordinator.monitoring;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.coordinator.progress.StageProgress.TaskTime;
+import io.wharf.protocol.admin.CommandKind;
+import io.wharf.protocol.admin.FindQueries;
 import io.wharf.protocol.admin.ListQueries;
 import io.wharf.protocol.admin.QueryStatus;
 import io.wharf.protocol.admin.QueryStatus.Phase;
@@ -10,6 +12,7 @@ import io.wharf.protocol.admin.StageStatus;
 import io.wharf.protocol.task.AttemptId;
 import io.wharf.protocol.task.FetchScanProgress;
 import io.wharf.rpc.NodeAddress;
+import io.wharf.rpc.Request;
 import io.wharf.rpc.RpcNode;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,8 +21,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Lists the statements of all coordinators, with the progress that their workers report. */
 public final class QueryMonitor {
@@ -29,28 +37,53 @@ public final class QueryMonitor {
   /** Workers are not asked about younger tasks, which are too many and end too soon. */
   private static final long MIN_POLLED_TASK_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  private static final int MAX_STATEMENTS_PER_TRANSACTION = 10;
+
   private final QueryRegistry registry;
   private final Peers peers;
 
   QueryMonitor(QueryRegistry registry, RpcNode rpc, Peers peers) {
     this.registry = registry;
     this.peers = peers;
-    rpc.register(ListQueries.class, request -> listLocalQueries(request.endedLimit()));
+    rpc.register(
+        ListQueries.class,
+        request ->
+            mergeStatuses(
+                registry.listRunning(), history -> history.listLatest(request.endedLimit())));
+    rpc.register(
+        FindQueries.class,
+        request ->
+            request.queryId() == null
+                ? listLocalWrites(Set.copyOf(request.statementIds()))
+                : findLocalQuery(request.queryId()));
   }
 
   /**
-   * See {@link QueryRegistry#listEnded} for {@code endedLimit}, which holds for each coordinator.
+   * See {@link QueryHistory#listLatest} for {@code endedLimit}, which holds for each coordinator.
    */
   public QueryListing listQueries(int endedLimit) {
-    Map<NodeAddress, List<QueryStatus>> replies =
-        peers.callCoordinators(new ListQueries(endedLimit));
-    return new QueryListing(
+    return collectListing(new ListQueries(endedLimit));
+  }
+
+  /**
+   * Lists the statement with {@code queryId} and its full text, or nothing if it is not recorded.
+   */
+  public QueryListing findQuery(long queryId) {
+    return collectListing(new FindQueries(queryId, List.of()));
+  }
+
+  private QueryListing collectListing(Request<List<QueryStatus>> request) {
+    Map<NodeAddress, List<QueryStatus>> replies = peers.callCoordinators(request);
+    List<QueryStatus> queries =
         replies.values().stream()
             .flatMap(List::stream)
             .sorted(
                 Comparator.comparingLong(QueryStatus::startMillis)
                     .thenComparingLong(QueryStatus::id))
-            .toList(),
+            .toList();
+    return new QueryListing(
+        queries,
+        listOpposingWrites(queries, replies.keySet()),
         peers.getCoordinators().stream().filter(node -> !replies.containsKey(node)).toList());
   }
 
@@ -59,7 +92,7 @@ public final class QueryMonitor {
     QueryStatus status = measureQueries(List.of(query)).getFirst();
     String prefix = "running for " + TimeUnit.NANOSECONDS.toSeconds(status.elapsedNanos()) + " s";
     if (status.phase() == Phase.BLOCKED) {
-      Integer processId = listQueries(Integer.MAX_VALUE).findBlockingProcessId(status);
+      Integer processId = listQueries(0).findBlockingProcessId(status);
       return prefix
           + ": waiting for rows reserved by "
           + (processId == null ? "statement " + status.blockerId() : "pid " + processId);
@@ -90,11 +123,62 @@ public final class QueryMonitor {
     return String.join("; ", parts);
   }
 
-  /** A statement that ends meanwhile appears once, as ended. */
-  private List<QueryStatus> listLocalQueries(int endedLimit) {
-    Map<Long, QueryStatus> statusesById = new HashMap<>();
-    measureQueries(registry.listRunning()).forEach(status -> statusesById.put(status.id(), status));
-    registry.listEnded(endedLimit).forEach(status -> statusesById.put(status.id(), status));
+  private List<QueryStatus> listOpposingWrites(
+      List<QueryStatus> queries, Set<NodeAddress> coordinators) {
+    List<UUID> statementIds =
+        queries.stream()
+            .flatMap(query -> Stream.ofNullable(query.findOpposingId()))
+            .distinct()
+            .toList();
+    return statementIds.isEmpty()
+        ? List.of()
+        : peers
+            .callNodes(coordinators, _ -> new FindQueries(null, statementIds), Peers.TIMEOUT)
+            .values()
+            .stream()
+            .flatMap(List::stream)
+            .toList();
+  }
+
+  /** Returns the first writes of each transaction, in their order. */
+  private List<QueryStatus> listLocalWrites(Set<UUID> statementIds) {
+    return mergeStatuses(
+            registry.listRunning().stream()
+                .filter(query -> statementIds.contains(query.statementId))
+                .toList(),
+            history -> history.listMatching(status -> statementIds.contains(status.statementId())))
+        .stream()
+        .filter(status -> status.command() != CommandKind.SELECT)
+        .collect(Collectors.groupingBy(QueryStatus::statementId))
+        .values()
+        .stream()
+        .flatMap(writes -> writes.stream().limit(MAX_STATEMENTS_PER_TRANSACTION))
+        .toList();
+  }
+
+  private List<QueryStatus> findLocalQuery(long queryId) {
+    List<Query> running =
+        registry.listRunning().stream().filter(query -> query.id == queryId).toList();
+    return mergeStatuses(running, history -> history.listMatching(status -> status.id() == queryId))
+        .stream()
+        .map(
+            status ->
+                status.withContent(
+                    status.stages(),
+                    running.isEmpty()
+                        ? registry.getHistory().getFullText(status)
+                        : running.getFirst().text))
+        .toList();
+  }
+
+  /** Returns the statuses by id. A statement that ends meanwhile appears once, as ended. */
+  private List<QueryStatus> mergeStatuses(
+      List<Query> running, Function<QueryHistory, List<QueryStatus>> endedSelector) {
+    Map<Long, QueryStatus> statusesById = new TreeMap<>();
+    measureQueries(running).forEach(status -> statusesById.put(status.id(), status));
+    endedSelector
+        .apply(registry.getHistory())
+        .forEach(status -> statusesById.put(status.id(), status));
     return List.copyOf(statusesById.values());
   }
 

@@ -1,6 +1,5 @@
 package io.wharf.coordinator.monitoring;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.memory.ManagedCache;
@@ -14,8 +13,6 @@ import io.wharf.sql.ast.AccessCommand;
 import io.wharf.sql.ast.Command;
 import io.wharf.sql.ast.Statement;
 import io.wharf.text.UriCredentials;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -23,7 +20,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,8 +28,7 @@ import org.slf4j.spi.LoggingEventBuilder;
 /** The running and recently ended statements of one coordinator. Thread-safe. */
 public final class QueryRegistry implements ManagedCache {
   private static final Logger LOGGER = LoggerFactory.getLogger(QueryRegistry.class);
-  private static final int RECENT_HISTORY_LENGTH = 1000;
-  private static final int NOTABLE_HISTORY_LENGTH = 200;
+  private static final int MAX_FULL_TEXT_LENGTH = 1 << 20;
   private static final int MAX_TEXT_LENGTH = 4096;
   private static final long MIN_LOGGED_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -46,15 +41,7 @@ public final class QueryRegistry implements ManagedCache {
   private final int coordinatorCount;
   private final Map<Long, Query> runningQueries = new ConcurrentHashMap<>();
 
-  // Separate histories, so that fast queries do not displace the statements that matter.
-  @GuardedBy("this")
-  private final Deque<QueryStatus> recentHistory = new ArrayDeque<>();
-
-  @GuardedBy("this")
-  private final Deque<QueryStatus> slowHistory = new ArrayDeque<>();
-
-  @GuardedBy("this")
-  private final Deque<QueryStatus> conflictHistory = new ArrayDeque<>();
+  private final QueryHistory history = new QueryHistory();
 
   QueryRegistry(Peers peers, Consumer<QueryStatus> endListener) {
     this.address = peers.getLocalAddress();
@@ -82,16 +69,14 @@ public final class QueryRegistry implements ManagedCache {
   @Override
   public void invalidate(Invalidation invalidation) {
     switch (invalidation) {
-      case Purge _ -> clearHistory();
+      // The texts of ended statements may hold erased values.
+      case Purge _ -> history.clear();
       case Drop _ -> {}
     }
   }
 
-  /** Forgets the ended statements, whose texts may hold erased values. */
-  private synchronized void clearHistory() {
-    recentHistory.clear();
-    slowHistory.clear();
-    conflictHistory.clear();
+  public void endSession(int processId) {
+    history.removeSession(processId);
   }
 
   /** Records the start of {@code statement}, whose transaction has {@code statementId}. */
@@ -105,7 +90,7 @@ public final class QueryRegistry implements ManagedCache {
             user,
             statementId,
             CommandKind.classify(statement),
-            redactedText.substring(0, Math.min(redactedText.length(), MAX_TEXT_LENGTH)));
+            redactedText.substring(0, Math.min(redactedText.length(), MAX_FULL_TEXT_LENGTH)));
     runningQueries.put(query.id, query);
     return query;
   }
@@ -119,7 +104,7 @@ public final class QueryRegistry implements ManagedCache {
                 error.getSqlState(),
                 error.getSqlState() == SqlState.SERIALIZATION_FAILURE ? error.getMessage() : null);
     QueryStatus status = describe(query, Phase.ENDED, null, failure, Map.of());
-    addToHistory(status);
+    history.addStatement(status, query.text);
     runningQueries.remove(query.id);
     endListener.accept(status);
     if (error != null && error.getSqlState() == SqlState.INTERNAL_ERROR) {
@@ -133,14 +118,8 @@ public final class QueryRegistry implements ManagedCache {
     return List.copyOf(runningQueries.values());
   }
 
-  /**
-   * Returns the last {@code limit} of all ended statements, of the slow ones, and of those that
-   * lost a conflict. A statement may be listed more than once.
-   */
-  synchronized List<QueryStatus> listEnded(int limit) {
-    return Stream.of(recentHistory, slowHistory, conflictHistory)
-        .flatMap(history -> history.reversed().stream().limit(limit))
-        .toList();
+  QueryHistory getHistory() {
+    return history;
   }
 
   QueryStatus describeRunning(Query query, Map<AttemptId, FetchScanProgress.Progress> scans) {
@@ -174,24 +153,7 @@ public final class QueryRegistry implements ManagedCache {
         failure,
         StageSummaries.summarize(query.progress.listPlans(), scans),
         query.progress.isHiddenFromUser(),
-        query.text);
-  }
-
-  private synchronized void addToHistory(QueryStatus status) {
-    appendBounded(recentHistory, status, RECENT_HISTORY_LENGTH);
-    if (status.isSlow()) {
-      appendBounded(slowHistory, status, NOTABLE_HISTORY_LENGTH);
-    }
-    if (status.findConflictMessage() != null) {
-      appendBounded(conflictHistory, status, NOTABLE_HISTORY_LENGTH);
-    }
-  }
-
-  private static void appendBounded(Deque<QueryStatus> history, QueryStatus status, int maxLength) {
-    history.addLast(status);
-    if (history.size() > maxLength) {
-      history.removeFirst();
-    }
+        query.text.substring(0, Math.min(query.text.length(), MAX_TEXT_LENGTH)));
   }
 
   /** Logs outlive a purge, so they never hold a statement's text. */

@@ -37,11 +37,9 @@ final class StageSummaries {
     for (TaskTime task : stage.runningTasks()) {
       FetchScanProgress.Progress scan = scans.get(task.attempt());
       double taskProgress = 0;
-      if (scan != null && scan.totalRowCount() > 0) {
+      if (scan != null) {
         scannedRowCount += scan.scannedRowCount();
-        taskProgress =
-            MAX_RUNNING_TASK_PROGRESS
-                * Math.min(1, (double) scan.scannedRowCount() / scan.totalRowCount());
+        taskProgress = MAX_RUNNING_TASK_PROGRESS * scan.finishedFraction();
       }
       finishedTasks += taskProgress;
       if (taskProgress < leastProgress) {
@@ -53,6 +51,7 @@ final class StageSummaries {
         planNumber,
         stage.stageId(),
         stage.description(),
+        stage.plan(),
         stage.onCoordinator(),
         stage.taskCount(),
         stage.finishedTaskCount(),

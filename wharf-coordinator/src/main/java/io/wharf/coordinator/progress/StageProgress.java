@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public record StageProgress(
     int stageId,
     String description,
+    String plan,
     boolean onCoordinator,
     int taskCount,
     int finishedTaskCount,
@@ -28,6 +29,6 @@ public record StageProgress(
   /** Describes work that is no part of a plan. */
   public static StageProgress ofCounts(String description, int taskCount, int finishedTaskCount) {
     return new StageProgress(
-        0, description, false, taskCount, finishedTaskCount, 0, List.of(), null);
+        0, description, "", false, taskCount, finishedTaskCount, 0, List.of(), null);
   }
 }

@@ -1,5 +1,6 @@
 package io.wharf.coordinator.scheduler;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.coordinator.progress.StageProgress;
 import io.wharf.coordinator.progress.StageProgress.TaskTime;
 import io.wharf.coordinator.progress.StatementProgress;
@@ -7,6 +8,7 @@ import io.wharf.rpc.Clock;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.Variable;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -18,6 +20,8 @@ import java.util.concurrent.TimeUnit;
 final class ProgressPublisher {
   /** A shorter plan publishes nothing, and so pays nothing. */
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private static final int MAX_PLAN_LENGTH = 4096;
 
   private final UUID planId;
   private final List<Stage> stages;
@@ -73,6 +77,7 @@ final class ProgressPublisher {
     return new StageProgress(
         stage.fragment.id(),
         describeWork(stage),
+        appendOperators(stage.fragment.root(), 0, new StringBuilder()).toString(),
         stage.fragment.distribution() == Fragment.Distribution.SINGLE,
         stage.tasks.size(),
         finishedTaskCount,
@@ -93,6 +98,24 @@ final class ProgressPublisher {
       case Fragment.ToExchanges _ -> {}
     }
     return steps.isEmpty() ? "compute" : String.join(", ", steps);
+  }
+
+  /** Omits expressions, as {@link #describeWork} does. */
+  @CanIgnoreReturnValue
+  private static StringBuilder appendOperators(PlanNode node, int depth, StringBuilder text) {
+    if (text.length() < MAX_PLAN_LENGTH) {
+      text.repeat("  ", depth).append(node.getClass().getSimpleName());
+      if (node instanceof PlanNode.Scan scan) {
+        text.append(' ').append(scan.tableName());
+      } else if (node instanceof PlanNode.Join join) {
+        text.append(' ').append(join.kind());
+      }
+      text.append(' ')
+          .append(node.outputs().stream().map(Variable::name).distinct().toList())
+          .append('\n');
+      PlanNodes.getChildren(node).forEach(child -> appendOperators(child, depth + 1, text));
+    }
+    return text;
   }
 
   private static void collectSteps(PlanNode node, Set<String> steps) {

@@ -260,6 +260,7 @@ final class Session implements ClientSession, SessionDirectory.Member {
     directory.unregister(key);
     activity.finishUncommitted();
     transactions.close();
+    activity.endSession();
     context.objects().close();
   }
 }

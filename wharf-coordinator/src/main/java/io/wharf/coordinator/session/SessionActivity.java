@@ -109,6 +109,10 @@ final class SessionActivity {
     }
   }
 
+  void endSession() {
+    monitoring.registry().endSession(session.processId());
+  }
+
   private void setActive(boolean active) {
     isActive = active;
     transactions.setIdle(!active);

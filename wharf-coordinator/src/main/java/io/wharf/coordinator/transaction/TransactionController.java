@@ -348,6 +348,7 @@ public final class TransactionController {
   /** Rolls back, and ends the session. */
   public void close() {
     rollBack();
+    cursors.closeAll();
   }
 
   /** Handles an error of the current statement. */

@@ -177,6 +177,8 @@ public final class HashJoin implements Producer {
 
   private CompletableFuture<Void> joinPartitions(
       Producer probe, SpilledPartitions buildPartitions, int level, Supplier<BatchSink> sinks) {
+    int reportedCount = level == 0 ? 1 : 0;
+    runtime.getContext().recordJoinPartitions(reportedCount * Partitioning.PARTITION_COUNT, 0);
     SpilledPartitions probePartitions = new SpilledPartitions(runtime.createSpillFile());
     boolean divisible =
         level < Partitioning.MAX_LEVEL && buildPartitions.countNonEmptyPartitions() > 1;
@@ -186,11 +188,12 @@ public final class HashJoin implements Producer {
       joins.add(
           outputs ->
               joinPartition(
-                  probePartitions.openPartition(partition),
-                  buildPartitions.openPartition(partition),
-                  level + 1,
-                  divisible,
-                  outputs));
+                      probePartitions.openPartition(partition),
+                      buildPartitions.openPartition(partition),
+                      level + 1,
+                      divisible,
+                      outputs)
+                  .thenRun(() -> runtime.getContext().recordJoinPartitions(0, reportedCount)));
     }
     return probe
         .produce(

@@ -33,6 +33,9 @@ public interface TaskContext {
     return null;
   }
 
+  /** Adds to the counts of the partitions that spilled joins have to join, and have joined. */
+  default void recordJoinPartitions(int addedCount, int finishedCount) {}
+
   int getTaskIndex();
 
   int getTaskCount();

@@ -38,7 +38,8 @@ public record QueryStatus(
   /** A stage on the coordinator usually merges small results, so it counts for less. */
   private static final double COORDINATOR_STAGE_WEIGHT = 0.1;
 
-  private static final Pattern WINNER_ID = Pattern.compile("committed statement ([0-9a-f-]{36})");
+  private static final Pattern WINNER_ID =
+      Pattern.compile("committed statement (\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12})");
 
   /** What a statement is doing. */
   public enum Phase {
@@ -89,6 +90,12 @@ public record QueryStatus(
     return matcher.find() ? matcher.group(1) : null;
   }
 
+  /** Returns the id of the transaction that it waits for or lost to, or null. */
+  public @Nullable UUID findOpposingId() {
+    String winnerId = findWinnerId();
+    return winnerId == null ? blockerId : UUID.fromString(winnerId);
+  }
+
   /** Returns the estimated finished fraction of the current plan, or null if it is unknown. */
   public @Nullable Double estimateProgress() {
     if (phase == Phase.COMMITTING || (phase == Phase.ENDED && failure == null)) {
@@ -127,6 +134,11 @@ public record QueryStatus(
   /** Returns what {@code viewer}, a user who may not monitor, sees of it. */
   public QueryStatus restrictTo(String viewer) {
     boolean isOwn = user.equals(viewer);
+    return withContent(
+        isOwn && !hidesStages ? stages : List.of(), isOwn ? text : "<insufficient privilege>");
+  }
+
+  public QueryStatus withContent(List<StageStatus> newStages, String newText) {
     return new QueryStatus(
         id,
         coordinator,
@@ -139,8 +151,8 @@ public record QueryStatus(
         phase,
         blockerId,
         failure,
-        isOwn && !hidesStages ? stages : List.of(),
+        newStages,
         hidesStages,
-        isOwn ? text : "<insufficient privilege>");
+        newText);
   }
 }

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  * One stage of a statement, as {@code system.stages} shows it.
  *
  * @param planNumber from 1; a change may run further plans for its reservation and its keys
- * @param progress from 0 to 1: the finished tasks, and the scanned share of the running ones
+ * @param plan the tree of its operators, one on each line
+ * @param progress from 0 to 1: the finished tasks, and the consumed input of the running ones
  * @param slowestNode of the running task that has scanned least, or else of the longest task; null
  *     before the stage starts
  */
@@ -15,6 +16,7 @@ public record StageStatus(
     int planNumber,
     int stageId,
     String description,
+    String plan,
     boolean onCoordinator,
     int taskCount,
     int finishedTaskCount,

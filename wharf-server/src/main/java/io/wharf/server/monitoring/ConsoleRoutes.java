@@ -3,6 +3,11 @@ package io.wharf.server.monitoring;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.coordinator.Coordinator;
+import io.wharf.coordinator.access.Authorizer;
+import io.wharf.coordinator.monitoring.QueryListing;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.protocol.admin.QueryStatus;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.server.http.HttpCall;
 import io.wharf.server.http.HttpReply;
@@ -11,9 +16,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.function.BiFunction;
+import java.util.regex.Pattern;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.ser.std.ToStringSerializer;
@@ -21,7 +28,14 @@ import tools.jackson.databind.ser.std.ToStringSerializer;
 /** Serves the web console: the static files of this package, and its {@link ConsoleState}. */
 final class ConsoleRoutes {
   private static final List<String> SCRIPT_NAMES =
-      List.of("console.js", "chart.js", "elements.js", "format.js", "panels.js");
+      List.of(
+          "console.js",
+          "chart.js",
+          "elements.js",
+          "format.js",
+          "panels.js",
+          "requests.js",
+          "statement.js");
 
   /** The page loads nothing from another host, and runs no inline script. */
   private static final String CONTENT_SECURITY_POLICY =
@@ -33,6 +47,8 @@ final class ConsoleRoutes {
               new SimpleModule().addSerializer(NodeAddress.class, ToStringSerializer.instance))
           .build();
 
+  private static final Pattern NUMBER = Pattern.compile("[0-9]{1,15}");
+
   private ConsoleRoutes() {}
 
   static List<Route> listRoutes(Coordinator coordinator) {
@@ -43,19 +59,92 @@ final class ConsoleRoutes {
         name -> routes.add(createFileRoute("/console/" + name, name, "text/javascript")));
     routes.add(
         Route.ofAuthenticated("GET", "/console/state", call -> sendState(coordinator, call)));
+    routes.add(createStatementRoute("GET", "", coordinator, (_, query) -> encodeReply(query)));
+    routes.add(
+        createStatementRoute(
+            "POST",
+            "/cancel",
+            coordinator,
+            (user, query) ->
+                query.phase() == QueryStatus.Phase.ENDED
+                    ? HttpReply.ofText(409, "statement " + query.id() + " has already ended")
+                    : signalSession(coordinator, user, query.processId(), false)));
+    routes.add(
+        createStatementRoute(
+            "POST",
+            "/terminate",
+            coordinator,
+            (user, query) -> signalSession(coordinator, user, query.processId(), true)));
     return routes;
   }
 
   private static HttpReply sendState(Coordinator coordinator, HttpCall call) {
-    String after = Objects.requireNonNullElse(call.findQueryParameter("after"), "0");
-    if (!after.matches("\\d{1,18}")) {
-      return HttpReply.ofText(
-          400, "parameter \"after\" must be milliseconds since 1970, not \"" + after + "\"");
+    Map<String, Long> parameters = new HashMap<>();
+    for (String name : call.queryParameters().keySet()) {
+      String value = requireNonNull(call.findQueryParameter(name));
+      if (!NUMBER.matcher(value).matches()) {
+        return HttpReply.ofText(
+            400,
+            "parameter \"%s\" must be a number of up to 15 digits, not \"%s\""
+                .formatted(name, value));
+      }
+      parameters.put(name, Long.valueOf(value));
     }
-    return HttpReply.of(
-        200,
-        "application/json",
-        MAPPER.writeValueAsString(ConsoleState.collect(coordinator, call, Long.parseLong(after))));
+    return encodeReply(
+        ConsoleState.collect(
+            coordinator,
+            call,
+            parameters.getOrDefault("after", 0L),
+            name -> parameters.getOrDefault(name, 0L)));
+  }
+
+  /**
+   * Creates a route whose {@code handler} gets the statement that the path names, as the user may
+   * see it.
+   */
+  private static Route createStatementRoute(
+      String method,
+      String pathSuffix,
+      Coordinator coordinator,
+      BiFunction<Authorizer, ConsoleState.QueryRow, HttpReply> handler) {
+    return Route.ofAuthenticated(
+        method,
+        "/console/statements/*" + pathSuffix,
+        call -> {
+          String id = call.pathSegments().get(2);
+          if (!NUMBER.matcher(id).matches()) {
+            return HttpReply.ofText(400, "a statement's id must be a number, not \"" + id + "\"");
+          }
+          Authorizer user = coordinator.getAuthorizer(call.user());
+          QueryListing listing =
+              coordinator
+                  .getMonitoring()
+                  .queries()
+                  .findQuery(Long.parseLong(id))
+                  .restrictTo(call.user(), user.canMonitor());
+          return listing.queries().isEmpty()
+              ? HttpReply.ofText(404, "no reachable coordinator has a record of statement " + id)
+              : handler.apply(
+                  user, ConsoleState.QueryRow.of(listing.queries().getFirst(), listing));
+        });
+  }
+
+  private static HttpReply signalSession(
+      Coordinator coordinator, Authorizer user, int processId, boolean terminates) {
+    try {
+      return coordinator.getSessions().signal(processId, terminates, user)
+          ? encodeReply(true)
+          : HttpReply.ofText(404, "no reachable coordinator has a session with PID " + processId);
+    } catch (WharfException e) {
+      if (e.getSqlState() != SqlState.INSUFFICIENT_PRIVILEGE) {
+        throw e;
+      }
+      return HttpReply.ofText(403, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static HttpReply encodeReply(Object value) {
+    return HttpReply.of(200, "application/json", MAPPER.writeValueAsString(value));
   }
 
   private static Route createFileRoute(String path, String fileName, String mediaType) {

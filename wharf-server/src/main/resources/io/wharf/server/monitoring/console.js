@@ -1,12 +1,15 @@
 // Polls the coordinator, and redraws the page from each reply.
 
 import { createChart, createLinearScale, createLogarithmicScale } from './chart.js';
-import { createElement } from './elements.js';
+import { createElement, updateContent } from './elements.js';
 import { formatCount, formatDuration, formatTime } from './format.js';
-import { createConflictPanel, createNodePanel, createRunningPanel, createSlowPanel, createTablePanel } from './panels.js';
+import { createConflictPanel, createNodePanel, createRunningPanel, createHistoryPanel, createTablePanel } from './panels.js';
+import { sendRequest } from './requests.js';
+import { refreshStatement } from './statement.js';
 
 const POLL_INTERVAL_MILLIS = 1000;
-const REQUEST_TIMEOUT_MILLIS = 10_000;
+// A healthy coordinator waits one second for a node that does not answer.
+const STALE_REPLY_MILLIS = 2000;
 const MAX_POINT_COUNT = 150;
 // The last points are fetched again, because a coordinator's share of them may have been late.
 const REFETCHED_POINT_COUNT = 3;
@@ -14,18 +17,15 @@ const REFETCHED_POINT_COUNT = 3;
 const pauseButton = document.getElementById('pause');
 let isPaused = false;
 let points = [];
+let requestCount = 0;
+let updateMillis = Date.now();
+const pageIndexes = {};
 
 const getContent = sectionId => document.querySelector(`#${sectionId} .content`);
 
 async function fetchState() {
   const afterMillis = points.at(-REFETCHED_POINT_COUNT - 1)?.startMillis ?? 0;
-  // The page's own URL may hold credentials, which fetch refuses.
-  const url = new URL(`console/state?after=${afterMillis}`, location.origin + location.pathname);
-  const response = await fetch(url, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS) });
-  if (!response.ok) {
-    throw new Error(`HTTP ${response.status}: ${await response.text()}`);
-  }
-  const state = await response.json();
+  const state = await sendRequest(`state?${new URLSearchParams({ after: afterMillis, ...pageIndexes })}`);
   points = [...points.filter(point => point.startMillis <= afterMillis), ...state.points].slice(-MAX_POINT_COUNT);
   return state;
 }
@@ -35,10 +35,23 @@ function renderChart(sectionId, createScale, formatValue, seriesList) {
   content.replaceChildren(...createChart(points, content.clientWidth, createScale, formatValue, seriesList));
 }
 
-function renderPanel(sectionId, createPanel, { rows, totalCount }) {
-  getContent(sectionId).replaceChildren(
-    createPanel(rows),
-    totalCount > rows.length ? createElement('p', 'muted', `${rows.length} of ${totalCount} are shown.`) : '');
+function createPageButton(label, sectionId, pageIndex, isEnabled) {
+  const button = createElement('button', '', label);
+  button.disabled = !isEnabled;
+  button.addEventListener('click', () => {
+    pageIndexes[sectionId] = pageIndex;
+    refreshPage();
+  });
+  return button;
+}
+
+function renderPanel(sectionId, createPanel, { rows, index, hasNext }) {
+  updateContent(getContent(sectionId), createPanel(rows));
+  updateContent(document.querySelector(`#${sectionId} nav`), ...index === 0 && !hasNext ? [] : [
+    createPageButton('Previous', sectionId, index - 1, index > 0),
+    ` Page ${index + 1} `,
+    createPageButton('Next', sectionId, index + 1, hasNext),
+  ]);
 }
 
 function renderState(state) {
@@ -57,8 +70,9 @@ function renderState(state) {
   renderPanel('running', createRunningPanel, state.running);
   renderPanel('tables', createTablePanel, state.tables);
   renderPanel('nodes', createNodePanel, state.nodes);
-  renderPanel('slow', createSlowPanel, { rows: state.slow });
-  renderPanel('conflicts', createConflictPanel, { rows: state.conflicts });
+  renderPanel('slow', createHistoryPanel, state.slow);
+  renderPanel('recent', createHistoryPanel, state.recent);
+  renderPanel('conflicts', createConflictPanel, state.conflicts);
   document.getElementById('summary').textContent =
     `version ${state.sequence} · ${state.reachableNodeCount} of ${state.nodes.totalCount} nodes reachable`;
 }
@@ -79,29 +93,45 @@ function findWarning(state) {
     : null;
 }
 
+function renderStale(text) {
+  renderConnection(text, true);
+  document.body.classList.add('stale');
+}
+
+const renderPaused = () => renderStale(`Paused: showing ${formatTime(updateMillis)}`);
+
 async function refreshPage() {
-  const main = document.querySelector('main');
+  const requestNumber = ++requestCount;
+  const timer = setTimeout(() => renderStale(`No reply from the coordinator since ${formatTime(updateMillis)}`), STALE_REPLY_MILLIS);
   try {
-    const state = await fetchState();
-    if (!isPaused) {
+    const [state] = await Promise.all([fetchState(), refreshStatement()]);
+    if (requestNumber === requestCount) {
+      updateMillis = Date.now();
       renderState(state);
       const warning = findWarning(state);
-      renderConnection(warning ?? `Updated ${formatTime(Date.now())}`, warning !== null);
-      main.classList.remove('stale');
+      renderConnection(warning ?? `Updated ${formatTime(updateMillis)}`, warning !== null);
+      document.body.classList.remove('stale');
     }
   } catch (error) {
-    renderConnection(`No reply from the coordinator (${error.message})`, true);
-    main.classList.add('stale');
+    renderStale(`No reply from the coordinator (${error.message})`);
+  }
+  clearTimeout(timer);
+  if (isPaused) {
+    renderPaused();
   }
 }
 
 pauseButton.addEventListener('click', () => {
   isPaused = !isPaused;
   pauseButton.setAttribute('aria-pressed', isPaused);
+  requestCount++; // Discards the reply that is in flight.
+  renderPaused();
 });
 
 while (true) {
-  if (!isPaused && !document.hidden) {
+  if (isPaused || document.hidden) {
+    renderPaused();
+  } else {
     await refreshPage();
   }
   await new Promise(resolve => setTimeout(resolve, POLL_INTERVAL_MILLIS));

@@ -23,3 +23,12 @@ export function createTable(rows, emptyText, columns) {
     ...columns.map(([, className, getContent]) => createElement('td', className, ...[getContent(row)].flat())));
   return createElement('table', '', createElement('thead', '', header), createElement('tbody', '', ...rows.map(createRow)));
 }
+
+/** Keeps the present children if they are equal or being pressed, so that a refresh loses no selection or click. */
+export function updateContent(element, ...children) {
+  const updated = element.cloneNode();
+  updated.append(...children);
+  if (!updated.isEqualNode(element) && !element.matches(':active')) {
+    element.replaceChildren(...updated.childNodes);
+  }
+}

@@ -4,9 +4,9 @@ import { createBar, createElement, createTable } from './elements.js';
 import { formatBytes, formatCount, formatDuration, formatPercent, formatTime } from './format.js';
 
 function createStatementText(query) {
-  const code = createElement('code', '', query.text);
-  code.title = query.text;
-  return code;
+  const link = createElement('a', '', createElement('code', '', query.text));
+  link.href = `#statement-${query.id}`;
+  return link;
 }
 
 function createStages(stages) {
@@ -18,41 +18,45 @@ function createStages(stages) {
       createBar(stage.progress, stage.progress === 1 ? 'green' : 'blue'))));
 }
 
-function describePhase(query) {
-  if (query.phase === 'BLOCKED') {
-    return createElement('span', 'amber', query.blockedBy === null ? 'blocked' : `blocked by ${query.blockedBy}`);
+/** Names the transaction whose reservation the query waits for, or that won its conflict. */
+export function describeOpposingWrites({ phase, conflictMessage, opposingWrites }) {
+  if (phase !== 'BLOCKED' && conflictMessage === null) {
+    return '';
   }
-  return query.phase.toLowerCase();
+  const [write] = opposingWrites;
+  const owner = write === undefined ? 'an unrecorded statement' : `${write.user} (pid ${write.processId})`;
+  const isIdle = write !== undefined && !opposingWrites.some(other => other.running);
+  const cause = conflictMessage?.replace(/^.*?, which /, () => `Lost to ${owner}, which `)
+    ?? `Waits for a reservation of ${owner}${isIdle ? ', whose transaction is still open after' : ''}`;
+  return createElement('div', 'cause', createElement('span', 'amber', cause), ...opposingWrites.map(createStatementText));
 }
+
+export const describeProgress = ({ progress }) => progress === null ? '' : [formatPercent(progress), createBar(progress, 'blue')];
+
+export const describeResult = query => createElement('span', query.sqlState === null ? 'green' : 'red', query.sqlState ?? 'ok');
 
 export const createRunningPanel = queries => createTable(queries, 'No statement is running.', [
   ['pid', 'muted', query => query.processId],
   ['User', '', query => query.user],
-  ['Statement and stages', 'wide', query => [createStatementText(query), createStages(query.stages)]],
-  ['Phase', '', describePhase],
-  ['Progress', '', query => query.progress === null ? '' : [formatPercent(query.progress), createBar(query.progress, 'blue')]],
+  ['Statement and stages', 'wide', query => [createStatementText(query), createStages(query.stages), describeOpposingWrites(query)]],
+  ['Phase', '', query => query.phase.toLowerCase()],
+  ['Progress', '', describeProgress],
   ['Elapsed', 'number', query => formatDuration(query.elapsedMillis)],
   ['Slowest worker', 'muted', query => query.slowestWorker ?? ''],
 ]);
 
-export const createSlowPanel = queries => createTable(queries, 'None.', [
+export const createHistoryPanel = queries => createTable(queries, 'None.', [
   ['Ended', 'muted', query => formatTime(query.endMillis)],
   ['User', '', query => query.user],
   ['Statement', 'wide', createStatementText],
-  ['Result', '', query => createElement('span', query.sqlState === null ? 'green' : 'red', query.sqlState ?? 'ok')],
+  ['Result', '', describeResult],
   ['Elapsed', 'number', query => formatDuration(query.elapsedMillis)],
 ]);
-
-function describeConflict(query) {
-  const cause = createElement('span', 'muted', query.conflictMessage.replace(/^.*, which /, 'The winner '));
-  cause.title = query.conflictMessage;
-  return [createStatementText(query), cause];
-}
 
 export const createConflictPanel = queries => createTable(queries, 'None.', [
   ['Failed', 'muted', query => formatTime(query.endMillis)],
   ['User', '', query => query.user],
-  ['Statement and cause', 'wide', describeConflict],
+  ['Statement and cause', 'wide', query => [createStatementText(query), describeOpposingWrites(query)]],
 ]);
 
 function describeDeletedRows(table) {

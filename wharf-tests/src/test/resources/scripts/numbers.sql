@@ -96,6 +96,14 @@ SELECT exp(-200 * n) FROM t; -- error: 22003
 UPDATE t SET n = n / 3e9; -- error: 22003
 SELECT sum(n) FROM t; -- rows: 3
 
+-- case: a cent's share of 300 billion keeps its significant digits
+CREATE TABLE t (id int, declared numeric(14,2), plain numeric, cents bigint);
+INSERT INTO t VALUES (1, 0.01, 0.01, 1), (2, 299999999999.99, 299999999999.99, 29999999999999);
+SELECT round(min(p) * 1e14, 5) FROM (SELECT declared / sum(declared) OVER () p FROM t) s; -- rows: 3.33333
+SELECT round(min(p) * 1e14, 5) FROM (SELECT plain / sum(plain) OVER () p FROM t) s; -- rows: 3.33333
+SELECT round(min(p) * 1e14, 5) FROM (SELECT cents / (SELECT sum(cents) FROM t)::numeric(38,0) p FROM t) s; -- rows: 3.33333
+SELECT round(min(p) * 1e12, 5) FROM (SELECT 100.0 * sum(cents) / sum(sum(cents)) OVER () p FROM t GROUP BY id) s; -- rows: 3.33333
+
 -- case: a small result that is exact or explicitly rounded is not refused
 CREATE TABLE t AS SELECT 1e15::bigint AS big, 1e-20::float8 AS f;
 SELECT (1.0 / big)::float8, (0.0 / big)::float8, power(0.0, big)::float8 FROM t; -- rows: 1e-15|0|0

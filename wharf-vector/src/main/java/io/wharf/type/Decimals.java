@@ -28,6 +28,8 @@ public final class Decimals {
           .limit(Type.MAX_LONG_DECIMAL_PRECISION + 1)
           .toArray();
 
+  private static final int MAX_QUOTIENT_SCALE = 20;
+
   private Decimals() {}
 
   /** Returns 10 to the power of {@code exponent}, which is between 0 and 18. */
@@ -98,11 +100,19 @@ public final class Decimals {
 
   /**
    * Returns the type of a quotient of decimals. Its scale is 16, or an operand's if that is larger,
-   * up to 20.
+   * up to 20. A share of a sum can be tiny, so operands with the types of one always get 20.
    */
   public static Type getQuotientType(Type dividend, Type divisor) {
     int integerDigits = getIntegerDigits(dividend) + divisor.scale();
-    int scale = Math.clamp(Math.max(dividend.scale(), divisor.scale()), DEFAULT_TYPE.scale(), 20);
+    boolean mayBeShare =
+        divisor.precision() == Type.MAX_DECIMAL_PRECISION && dividend.scale() >= divisor.scale();
+    int scale =
+        mayBeShare
+            ? MAX_QUOTIENT_SCALE
+            : Math.clamp(
+                Math.max(dividend.scale(), divisor.scale()),
+                DEFAULT_TYPE.scale(),
+                MAX_QUOTIENT_SCALE);
     return createType(integerDigits, scale).withVariant(Type.Variant.INEXACT);
   }
 

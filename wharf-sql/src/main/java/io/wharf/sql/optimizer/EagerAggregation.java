@@ -37,7 +37,8 @@ import org.jspecify.annotations.Nullable;
  * is grouped by the columns that the join and the grouping keys read, and the aggregation above
  * combines the results.
  *
- * <p>Rows without a match are aggregated too, so only calls that cannot fail are moved.
+ * <p>Rows without a match are aggregated too, so a call is moved only if its argument cannot fail
+ * and its sum has digits to spare.
  */
 final class EagerAggregation {
   private static final double MIN_ROW_COUNT = 100_000;

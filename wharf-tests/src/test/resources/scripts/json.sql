@@ -113,3 +113,23 @@ SELECT r.name, count(*), count(r.a.n), sum(r.b.n) FROM t GROUP BY 1 ORDER BY 1; 
 SELECT count(*), min(r.b.n) FROM t WHERE r.a.n IS NULL; -- rows: 4001|1
 SELECT r.b.n FROM t WHERE r ->> 'name' = 'x' ORDER BY 1 DESC LIMIT 2; -- rows: 19999 19998
 SELECT count(*) FROM (SELECT r.b.n FROM t) s JOIN (SELECT id FROM t WHERE id < 12) k ON k.id = s.n; -- rows: 9
+
+-- case: an outer join distinguishes a row of NULLs from an absent row
+CREATE TABLE l (id int);
+CREATE TABLE r (v int);
+INSERT INTO l VALUES (1), (2);
+INSERT INTO r VALUES (NULL);
+SELECT jsonb_agg(r ORDER BY id) FROM l LEFT JOIN r ON id = 1; -- rows: [{"v": null}, null]
+SELECT jsonb_agg(r.* ORDER BY id) FROM r RIGHT JOIN l ON id = 2; -- rows: [null, {"v": null}]
+SELECT jsonb_agg(l ORDER BY id), jsonb_agg(r ORDER BY id) FROM l FULL JOIN r ON id = v; -- rows: [{"id": 1}, {"id": 2}, null]|[null, null, {"v": null}]
+SELECT jsonb_agg(r ORDER BY a.id) FROM l a LEFT JOIN (l b LEFT JOIN r ON true) ON a.id = b.id + 1; -- rows: [null, {"v": null}]
+SELECT jsonb_agg(s ORDER BY id) FROM l LEFT JOIN LATERAL (SELECT v FROM r WHERE id = 1 LIMIT 1) s ON true; -- rows: [{"v": null}, null]
+SELECT jsonb_agg(s ORDER BY id) FROM l LEFT JOIN LATERAL (SELECT max(v) FROM r WHERE v = id) s ON id = 1; -- rows: [{"max": null}, null]
+SELECT id FROM l LEFT JOIN r ON id = 1 WHERE (SELECT to_jsonb(r)) IS NULL; -- rows: 2
+SELECT to_jsonb(r) FROM l LEFT JOIN r ON id = 1 GROUP BY v; -- error: 42803
+SELECT count(*) FROM l LEFT JOIN r ON id = 1 GROUP BY to_jsonb(r); -- rows: 1 1
+CREATE VIEW joined AS SELECT id, to_jsonb(r) AS j FROM l LEFT JOIN r ON id = 1;
+CREATE TABLE copied AS SELECT * FROM joined;
+SELECT id FROM copied WHERE j IS NOT NULL; -- rows: 1
+PREPARE find_row AS SELECT jsonb_agg(r ORDER BY id) FROM l LEFT JOIN r ON id = $1;
+EXECUTE find_row(2); -- rows: [null, {"v": null}]

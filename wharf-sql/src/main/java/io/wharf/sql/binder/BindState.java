@@ -32,6 +32,7 @@ final class BindState {
   private int relationCount;
   private boolean reusable = true;
   private boolean explained;
+  private boolean needsRowPresence;
 
   /** Null unless the text being bound is about to be stored. */
   private @Nullable StoredText storedText;
@@ -57,6 +58,18 @@ final class BindState {
   /** Returns false if only the names and types of the bound text matter. */
   boolean executes() {
     return executes;
+  }
+
+  /**
+   * Makes each later outer join add a column that distinguishes an absent row from a row of NULLs.
+   * The joins that are already bound lack it, so {@link Binder} binds the statement again.
+   */
+  void requireRowPresence() {
+    needsRowPresence = true;
+  }
+
+  boolean needsRowPresence() {
+    return needsRowPresence;
   }
 
   BindContext getContext() {

@@ -37,15 +37,23 @@ public final class Binder {
 
   static BoundStatement bind(
       Statement statement, List<Type> declaredTypes, BindContext context, boolean explained) {
-    Function<List<Type>, BoundStatement> binder =
+    Function<List<Type>, BindState> stateFactory =
         parameterTypes -> {
           BindState state = new BindState(context, new ParameterTypes(parameterTypes));
           state.setExplained(explained);
-          return bindStatement(statement, state);
+          return state;
         };
-    BoundStatement bound = binder.apply(declaredTypes);
+    BindState firstPass = stateFactory.apply(declaredTypes);
+    BoundStatement bound = bindStatement(statement, firstPass);
     List<Type> types = bound.parameterTypes();
-    return types.isEmpty() || types.equals(declaredTypes) ? bound : binder.apply(types);
+    if ((types.isEmpty() || types.equals(declaredTypes)) && !firstPass.needsRowPresence()) {
+      return bound;
+    }
+    BindState secondPass = stateFactory.apply(types);
+    if (firstPass.needsRowPresence()) {
+      secondPass.requireRowPresence();
+    }
+    return bindStatement(statement, secondPass);
   }
 
   public static List<ResultColumn> describeView(ViewDefinition view, BindContext context) {

@@ -138,8 +138,8 @@ final class FromBinder {
                     name,
                     columns,
                     columns.size() == 1
-                        ? Namespace.RowValue.ONLY_COLUMN
-                        : Namespace.RowValue.RECORD)),
+                        ? new Namespace.OnlyColumn()
+                        : new Namespace.WholeRow())),
             columns));
   }
 
@@ -160,10 +160,13 @@ final class FromBinder {
     Source right =
         bindItem(
             join.right(), leftIsVisible ? lateralNames.combineWith(left.namespace) : lateralNames);
-    boolean hasRightRow = join.kind() == JoinKind.INNER || join.kind() == JoinKind.RIGHT;
-    Namespace names =
-        (leftIsVisible ? left.namespace : left.namespace.toNullable())
-            .combineWith(hasRightRow ? right.namespace : right.namespace.toNullable());
+    if (!leftIsVisible) {
+      left = makeNullable(left);
+    }
+    if (join.kind() == JoinKind.LEFT || join.kind() == JoinKind.FULL) {
+      right = makeNullable(right);
+    }
+    Namespace names = left.namespace.combineWith(right.namespace);
     List<Expression> conjuncts = new ArrayList<>();
     if (join.condition() != null) {
       conjuncts.add(
@@ -190,6 +193,16 @@ final class FromBinder {
         join.alias() == null
             ? new Namespace(names.tables(), columns)
             : Namespace.of(columns, join.alias()));
+  }
+
+  /** Returns {@code source} as the side of an outer join that may have no row. */
+  private Source makeNullable(Source source) {
+    if (!state.needsRowPresence()) {
+      return new Source(source.plan, source.namespace.toNullable(Expression.TRUE));
+    }
+    Projection projection = Projection.extend(source.plan, state);
+    Variable presence = projection.append("*", Expression.TRUE);
+    return new Source(projection.build(), source.namespace.toNullable(presence));
   }
 
   private static List<String> getUsingNames(FromItem.Joined join, Namespace left, Namespace right) {

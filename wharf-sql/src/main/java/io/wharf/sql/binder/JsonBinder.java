@@ -62,21 +62,16 @@ final class JsonBinder {
         argument instanceof Expr.ColumnReference column && column.qualifiers().isEmpty()
             ? scope.findTableAsValue(column.name())
             : null;
-    return table == null || table.rowValue() == Namespace.RowValue.ONLY_COLUMN ? null : table;
+    return table == null || table.rowValue() instanceof Namespace.OnlyColumn ? null : table;
   }
 
-  /**
-   * On the nullable side of an outer join, a row of only NULLs is taken to be one that the join
-   * added.
-   */
   private static Expression convertRow(Namespace.Table table, Scope scope) {
     Expression json = convertFields(table.columns(), scope);
-    if (table.rowValue() != Namespace.RowValue.NULLABLE_RECORD) {
+    if (!(table.rowValue() instanceof Namespace.NullableRow(Expression presence))) {
       return json;
     }
-    Expression isAdded =
-        Expressions.combineConjuncts(
-            Lists.mapAll(table.columns(), column -> new Expression.IsNull(column.value())));
+    scope.state().requireRowPresence();
+    Expression isAdded = new Expression.IsNull(presence);
     return PlanBuilders.createCase(
         List.of(new Expression.When(isAdded, PlanBuilders.createNull(Type.JSON))), json);
   }

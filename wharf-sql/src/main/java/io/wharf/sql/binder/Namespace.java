@@ -4,6 +4,7 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.ast.FromItem;
 import io.wharf.sql.collection.Lists;
+import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Variable;
 import java.util.List;
@@ -29,23 +30,30 @@ record Namespace(List<Table> tables, List<NamedValue> columns) {
       @Nullable String schemaName, String name, List<NamedValue> columns, RowValue rowValue) {}
 
   /** What the name of a FROM entry means as a value. */
-  enum RowValue {
-    RECORD,
-    /** A record, or NULL in the rows that an outer join adds. */
-    NULLABLE_RECORD,
-    /** The result of a function that returns scalars. */
-    ONLY_COLUMN
-  }
+  sealed interface RowValue {}
 
-  /** Returns this namespace as the side of an outer join that may have no row. */
-  Namespace toNullable() {
+  /** A record of all columns. */
+  record WholeRow() implements RowValue {}
+
+  /** The result of a function that returns scalars. */
+  record OnlyColumn() implements RowValue {}
+
+  /**
+   * A record, or NULL in the rows that an outer join adds.
+   *
+   * @param presence is NULL in exactly those rows
+   */
+  record NullableRow(Expression presence) implements RowValue {}
+
+  /** Returns this namespace as the side of an outer join that has no row if {@code presence} is NULL. */
+  Namespace toNullable(Expression presence) {
     return new Namespace(
         Lists.mapAll(
             tables,
             table ->
-                table.rowValue == RowValue.RECORD
+                table.rowValue instanceof WholeRow
                     ? new Table(
-                        table.schemaName, table.name, table.columns, RowValue.NULLABLE_RECORD)
+                        table.schemaName, table.name, table.columns, new NullableRow(presence))
                     : table),
         columns);
   }
@@ -58,12 +66,12 @@ record Namespace(List<Table> tables, List<NamedValue> columns) {
       FromItem.@Nullable Alias alias) {
     Table table =
         alias == null
-            ? new Table(schemaName, name, columns, RowValue.RECORD)
+            ? new Table(schemaName, name, columns, new WholeRow())
             : new Table(
                 null,
                 alias.name(),
                 NamedValue.rename(columns, alias.columnNames(), alias.name()),
-                RowValue.RECORD);
+                new WholeRow());
     return new Namespace(List.of(table), table.columns);
   }
 

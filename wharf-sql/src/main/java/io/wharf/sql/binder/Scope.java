@@ -126,7 +126,7 @@ record Scope(
       return state.getAccess().checkColumn(value);
     }
     Namespace.Table table = findTableAsValue(name);
-    if (table != null && table.rowValue() == Namespace.RowValue.ONLY_COLUMN) {
+    if (table != null && table.rowValue() instanceof Namespace.OnlyColumn) {
       return table.columns().getFirst().value();
     }
     if (table != null) {

@@ -38,3 +38,17 @@ SELECT 'é' ~ '\w' COLLATE "C"; -- error: 0A000
 SELECT 'é' COLLATE "C" ILIKE 'É'; -- error: 0A000
 SELECT regexp_replace('é' COLLATE "C", '[[:alpha:]]', ''); -- error: 0A000
 SELECT upper('é') COLLATE "C", 'a' COLLATE "C" ~ '^a', 'é' ~ '\w' COLLATE pg_catalog.default, 'a' COLLATE "C" < upper('é'); -- rows: É|t|t|t
+SELECT upper(v) FROM (SELECT 'é' COLLATE "C" AS v) s; -- error: 0A000
+SELECT v FROM (VALUES ('é' COLLATE "C")) s (v) WHERE v ~ '\w'; -- error: 0A000
+WITH s AS (SELECT 'é' COLLATE "C" AS v) SELECT upper(v) FROM s; -- error: 0A000
+CREATE TABLE t (v text COLLATE "C"); -- error: 0A000
+CREATE TABLE t AS SELECT 'é' COLLATE "C" AS v; -- error: 0A000
+CREATE VIEW w AS SELECT 'é' COLLATE "POSIX" AS v; -- error: 0A000
+CREATE TABLE t (v text COLLATE pg_c_utf8);
+ALTER TABLE t ADD COLUMN u text COLLATE "C"; -- error: 0A000
+
+-- case: COLLATE "C" in a comparison or a sort key does not reach the result
+CREATE VIEW w AS SELECT v FROM (VALUES ('é'), ('a')) s (v) WHERE v COLLATE "C" > 'A' ORDER BY v COLLATE "C";
+SELECT upper(string_agg(v, '' ORDER BY v COLLATE "C")) FROM w; -- rows: AÉ
+SELECT upper(v) FROM (SELECT v FROM w WHERE v > 'z' COLLATE "C") s; -- rows: É
+SELECT v FROM (SELECT v COLLATE "C" AS v FROM w) s ORDER BY v; -- rows: a é

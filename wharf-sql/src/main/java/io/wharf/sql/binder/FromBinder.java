@@ -137,9 +137,7 @@ final class FromBinder {
                     null,
                     name,
                     columns,
-                    columns.size() == 1
-                        ? new Namespace.OnlyColumn()
-                        : new Namespace.WholeRow())),
+                    columns.size() == 1 ? new Namespace.OnlyColumn() : new Namespace.WholeRow())),
             columns));
   }
 

@@ -8,7 +8,6 @@ import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.function.ResolvedSignature;
 import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.plan.Expression;
-import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.resolution.CastContext;
 import io.wharf.sql.resolution.Coercions;
 import io.wharf.sql.resolution.JsonCalls;

@@ -45,7 +45,10 @@ record Namespace(List<Table> tables, List<NamedValue> columns) {
    */
   record NullableRow(Expression presence) implements RowValue {}
 
-  /** Returns this namespace as the side of an outer join that has no row if {@code presence} is NULL. */
+  /**
+   * Returns this namespace as the side of an outer join that has no row if {@code presence} is
+   * NULL.
+   */
   Namespace toNullable(Expression presence) {
     return new Namespace(
         Lists.mapAll(

@@ -178,7 +178,7 @@ final class DefinitionParser {
     List<String> columnNames = tokens.parseColumnNames();
     TableHeader header = new TableHeader(name, temporary, ifNotExists, parseTableOptions());
     tokens.expect("as");
-    Query query = queries.parseQuery();
+    Query query = expressions.getCollations().parseStoredColumns(queries::parseQuery);
     boolean withData = true;
     if (tokens.accept("with")) {
       withData = !tokens.accept("no");
@@ -225,6 +225,10 @@ final class DefinitionParser {
   }
 
   private ColumnDefinition parseColumn(Consumer<Definition.AddIndex> keyConsumer) {
+    return expressions.getCollations().parseStoredColumns(() -> parseColumnClauses(keyConsumer));
+  }
+
+  private ColumnDefinition parseColumnClauses(Consumer<Definition.AddIndex> keyConsumer) {
     String name = tokens.expectIdentifier();
     TypeName type = new TypeParser(tokens).parseType();
     boolean declaredNull = false;
@@ -236,7 +240,7 @@ final class DefinitionParser {
       if (key != null) {
         keyConsumer.accept(key);
       } else if (tokens.isAt("collate")) {
-        expressions.skipCollation();
+        expressions.getCollations().skipCollation();
       } else if (!declaredNull && tokens.accept("not", "null")) {
         declaredNotNull = true;
       } else if (!declaredNotNull && tokens.accept("null")) {
@@ -261,7 +265,7 @@ final class DefinitionParser {
     tokens.refuse("with", "a view option");
     tokens.expect("as");
     Token first = tokens.peek();
-    Query query = queries.parseQuery();
+    Query query = expressions.getCollations().parseStoredColumns(queries::parseQuery);
     tokens.refuse("with", "WITH CHECK OPTION");
     return new Definition.CreateView(
         name,

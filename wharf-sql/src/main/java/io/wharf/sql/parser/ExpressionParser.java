@@ -36,23 +36,24 @@ final class ExpressionParser {
   private static final Set<String> MEMBERSHIP_KEYWORDS =
       Keywords.splitWords("between in like ilike similar");
   private static final Set<String> QUANTIFIERS = Keywords.splitWords("any some all");
-  private static final Set<String> BYTE_ORDER_COLLATIONS =
-      Keywords.splitWords("C POSIX default ucs_basic pg_c_utf8");
-  private static final Set<String> ASCII_COLLATIONS = Keywords.splitWords("C POSIX ucs_basic");
-  private static final Set<String> CLASS_OPERATORS = Set.of("~", "!~", "~*", "!~*", "~~*", "!~~*");
   private static final int MAX_PARAMETER_NUMBER = 65535;
 
   private final TokenStream tokens;
   private final QueryParser queries;
   private final TypeParser types;
   private final CallParser calls;
-  private int asciiCollationCount;
+  private final CollationChecker collations;
 
   ExpressionParser(TokenStream tokens, QueryParser queries) {
     this.tokens = tokens;
     this.queries = queries;
     this.types = new TypeParser(tokens);
     this.calls = new CallParser(tokens, this);
+    this.collations = new CollationChecker(tokens);
+  }
+
+  CollationChecker getCollations() {
+    return collations;
   }
 
   Expr parseExpression() {
@@ -83,7 +84,9 @@ final class ExpressionParser {
   }
 
   private OrderItem parseOrderItem() {
+    int collationCount = collations.getClauseCount();
     Expr expression = parseExpression();
+    collations.discardClauses(collationCount);
     tokens.refuse("using", "ORDER BY ... USING");
     boolean descending = !tokens.accept("asc") && tokens.accept("desc");
     boolean nullsFirst =
@@ -93,13 +96,16 @@ final class ExpressionParser {
 
   private Expr parseTighterThan(Precedence floor) {
     tokens.enterNesting();
-    int collationCount = asciiCollationCount;
+    int collationCount = collations.getClauseCount();
     Expr left = parsePrefix();
     Precedence precedence = getInfixPrecedence();
     while (precedence.compareTo(floor) > 0) {
       left = parseInfix(left, precedence);
       if (precedence != Precedence.COLLATE) {
-        left = checkCollation(left, collationCount);
+        left = collations.checkOperation(left, collationCount);
+      }
+      if (precedence.compareTo(Precedence.MEMBERSHIP) <= 0) {
+        collations.discardClauses(collationCount);
       }
       Precedence next = getInfixPrecedence();
       boolean chained = precedence == Precedence.COMPARISON && next == Precedence.COMPARISON;
@@ -160,7 +166,7 @@ final class ExpressionParser {
             "timezone", List.of(parseTighterThan(precedence), left), position);
       }
       case COLLATE -> {
-        skipCollation();
+        collations.skipCollation();
         yield left;
       }
       case CAST -> {
@@ -189,56 +195,6 @@ final class ExpressionParser {
     tokens.expect("]");
     tokens.refuse("[", "a multidimensional slice");
     return Expr.FunctionCall.ofScalar("array_slice", List.of(array, lower, upper), position);
-  }
-
-  /**
-   * Refuses {@code operation} if it depends on letter cases or character classes, and the text of
-   * its operands has an ASCII collation.
-   *
-   * @param previousCount the value of {@code asciiCollationCount} before its first operand
-   */
-  private Expr checkCollation(Expr operation, int previousCount) {
-    if (asciiCollationCount > previousCount && usesCharacterClasses(operation)) {
-      throw tokens.createUnsupportedError(
-          "a case conversion or a character class under COLLATE \"C\"");
-    }
-    return operation;
-  }
-
-  private static boolean usesCharacterClasses(Expr operation) {
-    if (operation instanceof Expr.FunctionCall call) {
-      return call.name().matches("upper|lower|initcap")
-          || (call.name().startsWith("regexp_")
-              && !call.arguments().stream().skip(1).allMatch(ExpressionParser::isPlainPattern))
-          || (call.name().equals("substring")
-              && call.arguments().stream()
-                  .skip(1)
-                  .anyMatch(pattern -> pattern instanceof Literal && !isPlainPattern(pattern)));
-    }
-    return (operation instanceof Expr.Binary binary
-            && CLASS_OPERATORS.contains(binary.symbol())
-            && !isPlainPattern(binary.right()))
-        || (operation instanceof Expr.QuantifiedArray array
-            && CLASS_OPERATORS.contains(array.symbol()))
-        || (operation instanceof Expr.QuantifiedSubquery subquery
-            && CLASS_OPERATORS.contains(subquery.symbol()));
-  }
-
-  /** Returns whether {@code pattern} is an ASCII literal without escapes and named classes. */
-  private static boolean isPlainPattern(Expr pattern) {
-    return pattern instanceof Literal literal
-        && literal.text().chars().allMatch(character -> character < 0x80 && character != '\\')
-        && !literal.text().contains("[:");
-  }
-
-  /** Consumes COLLATE with one of the collations that order by bytes, which is the only order. */
-  void skipCollation() {
-    tokens.expect("collate");
-    tokens.accept("pg_catalog", ".");
-    if (tokens.peek().isLabel() && !BYTE_ORDER_COLLATIONS.contains(tokens.peek().text())) {
-      throw tokens.createUnsupportedError("collation \"" + tokens.peek().text() + "\"");
-    }
-    asciiCollationCount += ASCII_COLLATIONS.contains(tokens.expectLabel()) ? 1 : 0;
   }
 
   private String parseOperatorSymbol() {
@@ -423,8 +379,8 @@ final class ExpressionParser {
       return types.parseTypedLiteral();
     }
     if (calls.isAtCall()) {
-      int collationCount = asciiCollationCount;
-      return checkCollation(calls.parseCall(), collationCount);
+      int collationCount = collations.getClauseCount();
+      return collations.checkOperation(calls.parseCall(), collationCount);
     }
     int position = tokens.peek().position();
     String name = tokens.expectIdentifier();

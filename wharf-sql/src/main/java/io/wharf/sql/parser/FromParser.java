@@ -75,6 +75,10 @@ final class FromParser {
   }
 
   private FromItem parsePrimary() {
+    return expressions.getCollations().parseRelation(this::parseRelation);
+  }
+
+  private FromItem parseRelation() {
     boolean lateral = tokens.accept("lateral");
     if (lateral && tokens.isAt("(")) {
       return new FromItem.Derived(queries.parseParenthesizedQuery(), true, parseAlias());

@@ -79,6 +79,7 @@ public final class Parser {
     do {
       if (!tokens.isAtStatementEnd()) {
         Token first = tokens.peek();
+        queries.getExpressionParser().getCollations().startStatement();
         statements.add(new SourceStatement(parseStatement(), tokens.getTextFrom(first)));
       }
     } while (tokens.accept(";"));

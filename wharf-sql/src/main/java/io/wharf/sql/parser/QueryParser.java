@@ -91,8 +91,8 @@ final class QueryParser {
     if (!materialized) {
       tokens.accept("not", "materialized");
     }
-    return new CommonTable(
-        name, columnNames, parseParenthesizedQuery(), recursive, materialized, position);
+    Query query = expressions.getCollations().parseRelation(this::parseParenthesizedQuery);
+    return new CommonTable(name, columnNames, query, recursive, materialized, position);
   }
 
   Query parseQueryAfter(List<CommonTable> with) {

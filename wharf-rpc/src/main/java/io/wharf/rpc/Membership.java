@@ -142,7 +142,7 @@ public final class Membership implements AutoCloseable {
       // A coordinator that reaches no worker is probably cut off, so that time is no absence.
       boolean countsTick =
           !reachableMembers.isEmpty() || worker.missedHeartbeatCount.get() < SUSPICION_TICKS;
-      worker.decayLateness();
+      worker.advanceTick();
       int missedHeartbeatCount = worker.missedHeartbeatCount.addAndGet(countsTick ? 1 : 0);
       if (missedHeartbeatCount > FORGET_TICKS && !roster.workers().contains(worker.getProcess())) {
         workers.remove(worker.getAddress());

@@ -18,7 +18,11 @@ public final class WorkerState {
   /** A worker whose tasks are all late counts as this much slower. */
   private static final double MAX_EXTRA_COST = 5;
 
+  /** Ten seconds. */
+  private static final int NEW_WORKER_TICKS = 100;
+
   private final Roster.Entry process;
+  private final AtomicInteger ageTicks = new AtomicInteger();
 
   /** The recent fraction of its tasks that were stragglers. A race only loses a sample. */
   private volatile double lateness;
@@ -53,6 +57,11 @@ public final class WorkerState {
   /** Returns whether the worker has stopped answering. */
   public boolean isSuspected() {
     return suspected;
+  }
+
+  /** Returns whether the worker is probably still compiling, and connecting to its peers. */
+  public boolean isNew() {
+    return ageTicks.get() < NEW_WORKER_TICKS;
   }
 
   /** Returns whether the worker should get new tasks. */
@@ -92,7 +101,8 @@ public final class WorkerState {
     lateness = previous + LATENESS_WEIGHT * ((wasLate ? 1 : 0) - previous);
   }
 
-  void decayLateness() {
+  void advanceTick() {
+    ageTicks.updateAndGet(ticks -> Math.min(ticks + 1, NEW_WORKER_TICKS));
     double previous = lateness;
     lateness = previous * LATENESS_DECAY;
   }

@@ -1,10 +1,12 @@
 package io.wharf.worker;
 
+import io.wharf.protocol.task.ReleaseAttempts;
 import io.wharf.rpc.MembershipAgent;
 import io.wharf.rpc.PeriodicTask;
 import io.wharf.rpc.SystemClock;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -16,6 +18,7 @@ public final class Worker implements AutoCloseable {
   private final Node node;
   private final MembershipAgent membership;
   private final PeriodicTask replication;
+  private final PeriodicTask peerConnection;
 
   private Worker(NodeConfiguration configuration, Node node) {
     this.node = node;
@@ -28,6 +31,13 @@ public final class Worker implements AutoCloseable {
         configuration.threadCount(),
         node.reporter()::isDraining,
         replicator::getReplication);
+    PeerConnector connector =
+        new PeerConnector(peer -> node.rpc().notify(peer, new ReleaseAttempts(List.of())));
+    this.peerConnection =
+        PeriodicTask.start(
+            "peer connection",
+            Duration.ofSeconds(1),
+            () -> connector.connectToNewWorkers(membership.getRoster().workers()));
     this.replication =
         PeriodicTask.start(
             "cache replication",
@@ -72,6 +82,7 @@ public final class Worker implements AutoCloseable {
   public void close() {
     membership.close();
     replication.close();
+    peerConnection.close();
     node.close();
   }
 }

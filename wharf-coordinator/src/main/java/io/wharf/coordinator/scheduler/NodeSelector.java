@@ -43,9 +43,15 @@ final class NodeSelector {
     return membership.getReachableMembers();
   }
 
-  /** Returns at least {@code count} workers, if there are that many, without the slowest fifth. */
+  /**
+   * Returns at least {@code count} workers, if there are that many, without the slowest fifth. New
+   * workers are left out, whatever the count, unless they exceed a fifth.
+   */
   List<Membership.Member> listFastWorkers(int count) {
-    List<Membership.Member> workers = listWorkers();
+    List<Membership.Member> all = listWorkers();
+    List<Membership.Member> established = all.stream().filter(member -> !isNew(member)).toList();
+    List<Membership.Member> workers =
+        established.size() >= all.size() - all.size() / 5 ? established : all;
     return workers.stream()
         .map(
             member -> {
@@ -57,6 +63,11 @@ final class NodeSelector {
         .limit(Math.max(count, workers.size() - workers.size() / 5))
         .map(Map.Entry::getKey)
         .toList();
+  }
+
+  private boolean isNew(Membership.Member member) {
+    WorkerState worker = findWorker(member.address());
+    return worker != null && worker.isNew();
   }
 
   /** Returns null for the coordinator, and for an unknown node. */

@@ -340,10 +340,9 @@ final class TaskFactory {
     }
     long inputBytes = stage.sumInputBytes(0, bucketCount);
     long producerCount = countProducerTasks(stage);
-    List<Membership.Member> workers = scheduler.getNodes().listWorkers();
-    int assignmentCount =
-        Math.min(chooseConsumerCount(inputBytes, producerCount, bucketCount), workers.size());
-    List<Membership.Member> consumers = scheduler.getNodes().listFastWorkers(assignmentCount);
+    int consumerCount = chooseConsumerCount(inputBytes, producerCount, bucketCount);
+    List<Membership.Member> consumers = scheduler.getNodes().listFastWorkers(consumerCount);
+    int assignmentCount = Math.min(consumerCount, consumers.size());
     List<SplitAssignment> assignments = new ArrayList<>();
     for (int index = 0; index < assignmentCount && !consumers.isEmpty(); index++) {
       NodeAddress worker =

@@ -115,8 +115,8 @@ final class MomentsAccumulator implements Accumulator {
         (addend[ORIGIN_Y] - moments[offset + ORIGIN_Y])
             + (addend[MEAN_Y] - moments[offset + MEAN_Y]);
     moments[offset + COUNT] = count;
-    moments[offset + MEAN_X] += deltaX * fraction;
-    moments[offset + MEAN_Y] += deltaY * fraction;
+    shiftMean(offset, ORIGIN_X, MEAN_X, deltaX * fraction);
+    shiftMean(offset, ORIGIN_Y, MEAN_Y, deltaY * fraction);
     moments[offset + SUM_XX] += addend[SUM_XX] + deltaX * deltaX * weight;
     moments[offset + SUM_YY] += addend[SUM_YY] + deltaY * deltaY * weight;
     moments[offset + SUM_XY] += addend[SUM_XY] + deltaX * deltaY * weight;
@@ -124,6 +124,15 @@ final class MomentsAccumulator implements Accumulator {
     if (Double.isInfinite(moments[offset + SUM_XX])
         || Double.isInfinite(moments[offset + SUM_YY])) {
       throw States.createOverflowError(Type.DOUBLE);
+    }
+  }
+
+  /** An origin absorbs the values that are not finite, whose differences would be NaN. */
+  private void shiftMean(int offset, int originIndex, int meanIndex, double shift) {
+    if (Double.isFinite(moments[offset + originIndex]) && Double.isFinite(addend[originIndex])) {
+      moments[offset + meanIndex] += shift;
+    } else {
+      moments[offset + originIndex] += addend[originIndex];
     }
   }
 

@@ -60,6 +60,9 @@ final class DateTimeTemplate {
           value.appendNumber(element, result);
         } else {
           result.append(value.formatText(element));
+          if (element.keyword().equals("Y,YYY")) {
+            appendOrdinalSuffix(element, toYearOfEra(value.getDate().getYear()), result);
+          }
         }
       }
       call.returnBuffer();
@@ -74,6 +77,10 @@ final class DateTimeTemplate {
     long magnitude = Math.abs(number);
     result.appendPadded(
         magnitude, element.unpadded() && !element.isFraction() ? 1 : element.getWidth());
+    appendOrdinalSuffix(element, magnitude, result);
+  }
+
+  private static void appendOrdinalSuffix(TemplateElement element, long magnitude, TextBuffer result) {
     if (!element.ordinalSuffix().isEmpty()) {
       String suffix =
           magnitude / 10 % 10 == 1 || magnitude % 10 > 3

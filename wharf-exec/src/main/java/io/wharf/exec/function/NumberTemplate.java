@@ -2,15 +2,16 @@ package io.wharf.exec.function;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.type.Decimals;
 import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A {@code to_char} template for numbers: digits (9 and 0), separators (. , D G), FM, a sign (S or
@@ -27,15 +28,12 @@ final class NumberTemplate {
   private final String prefix;
   private final boolean leadingSign;
   private final String integerPattern;
-
-  /** Null if the template has no decimal point. */
-  private final @Nullable String fractionPattern;
-
+  private final String fractionPattern;
   private final String trailingSign;
   private final String suffix;
 
   private NumberTemplate(String template) {
-    String withoutFillMode = template.replaceFirst("(?i)FM", "");
+    String withoutFillMode = template.replaceFirst("(?i)^((?:\"[^\"]*\"|[^\"F])*+)FM", "$1");
     unpadded = !withoutFillMode.equals(template);
     Matcher parts = SYNTAX.matcher(withoutFillMode);
     if (!parts.matches()) {
@@ -47,7 +45,7 @@ final class NumberTemplate {
     prefix = parts.group("prefix").replace("\"", "");
     leadingSign = !parts.group("leadingSign").isEmpty();
     integerPattern = parts.group("integer").replaceAll("[Gg]", ",");
-    fractionPattern = parts.group("fraction");
+    fractionPattern = Objects.requireNonNullElse(parts.group("fraction"), "");
     trailingSign = parts.group("trailingSign").toUpperCase(Locale.ROOT);
     suffix = parts.group("suffix").replace("\"", "");
   }
@@ -61,38 +59,54 @@ final class NumberTemplate {
   static RowFunction createFormatter() {
     ParsedArgument<NumberTemplate> template = new ParsedArgument<>(1, NumberTemplate::new);
     return call -> {
-      if (call.getType(0).getPhysicalType() != PhysicalType.DOUBLE) {
-        call.returnString(
-            template.getValue(call).format(call.getBigDecimal(0), RoundingMode.HALF_UP));
-      } else if (Double.isFinite(call.getDouble(0))) {
-        call.returnString(
-            template
-                .getValue(call)
-                .format(new BigDecimal(call.getDouble(0)), RoundingMode.HALF_EVEN));
-      } else {
-        call.returnString(Double.toString(call.getDouble(0)));
-      }
+      NumberTemplate parsed = template.getValue(call);
+      call.returnString(
+          call.getType(0).getPhysicalType() == PhysicalType.DOUBLE
+              ? parsed.formatFloat(call.getDouble(0), Decimals.getSignificantDigits(call.getType(0)))
+              : parsed.formatRounded(
+                  call.getBigDecimal(0).setScale(parsed.fractionPattern.length(), RoundingMode.HALF_UP)));
     };
   }
 
-  private String format(BigDecimal value, RoundingMode mode) {
-    if (integerPattern.isEmpty() && fractionPattern == null) {
+  /** Omits the fractional digits beyond {@code significantDigits}. */
+  private String formatFloat(double value, int significantDigits) {
+    if (!Double.isFinite(value)) {
+      // PostgreSQL lays out the name as it would the digits of an integer part.
+      String name = Double.toString(Math.abs(value));
+      int scale =
+          name.length() <= countIntegerDigits()
+              ? 0
+              : Math.clamp(significantDigits - name.length(), 0, fractionPattern.length());
+      return formatDigits(value < 0, name, "0".repeat(scale));
+    }
+    BigDecimal exact = new BigDecimal(value);
+    int integerDigitCount = exact.setScale(0, RoundingMode.HALF_EVEN).precision();
+    int scale = Math.clamp(significantDigits - integerDigitCount, 0, fractionPattern.length());
+    return formatRounded(exact.setScale(scale, RoundingMode.HALF_EVEN));
+  }
+
+  private String formatRounded(BigDecimal value) {
+    String[] parts = value.abs().toPlainString().split("\\.", 2);
+    return formatDigits(value.signum() < 0, parts[0], parts.length == 1 ? "" : parts[1]);
+  }
+
+  private int countIntegerDigits() {
+    return integerPattern.replace(",", "").length();
+  }
+
+  private String formatDigits(boolean isNegative, String integerPart, String fractionPart) {
+    if (integerPattern.isEmpty() && fractionPattern.isEmpty()) {
       return prefix + suffix;
     }
-    int scale = fractionPattern == null ? 0 : fractionPattern.length();
-    BigDecimal rounded = value.setScale(scale, mode);
-    String digits = rounded.abs().toPlainString();
-    String integerDigits = scale == 0 ? digits : digits.substring(0, digits.length() - scale - 1);
-    if (integerDigits.equals("0") && fractionPattern != null) {
-      integerDigits = "";
-    }
-    boolean overflows = integerDigits.length() > integerPattern.replace(",", "").length();
+    int scale = fractionPart.length();
+    String integerDigits = integerPart.equals("0") && scale > 0 ? "" : integerPart;
+    boolean overflows = integerDigits.length() > countIntegerDigits();
     String number =
         overflows ? integerPattern.replaceAll("[90]", "#") : formatIntegerPart(integerDigits);
     String padding = unpadded ? "" : " ".repeat(integerPattern.length() - number.length());
-    if (fractionPattern != null) {
+    if (scale > 0) {
       int length = scale;
-      String fraction = overflows ? "#".repeat(scale) : digits.substring(digits.length() - scale);
+      String fraction = overflows ? "#".repeat(scale) : fractionPart;
       while (unpadded
           && length > fractionPattern.lastIndexOf('0') + 1
           && fraction.charAt(length - 1) == '0') {
@@ -101,7 +115,7 @@ final class NumberTemplate {
       number += (number.isEmpty() && length == 0 ? "0." : ".") + fraction.substring(0, length);
     }
     String sign =
-        rounded.signum() < 0
+        isNegative
             ? "-"
             : leadingSign || trailingSign.equals("S") ? "+" : unpadded ? "" : " ";
     return prefix + padding + (trailingSign.isEmpty() ? sign + number : number + sign) + suffix;

@@ -33,12 +33,24 @@ final class PatternSyntax {
     StringBuilder result = new StringBuilder("^(?:");
     boolean escaped = false;
     int bracketDepth = 0;
+    // The index in result of the first member of the open bracket expression, which may be "]".
+    int membersStart = 0;
     for (int character : pattern.codePoints().toArray()) {
-      if (escaped) {
+      if (escaped && character == '"' && bracketDepth == 0) {
+        // The separators of substring(... SIMILAR ...) only divide the pattern into groups.
+        result.append(")(?:");
+      } else if (escaped) {
         result.append('\\').appendCodePoint(character);
       } else if (character != escape) {
-        bracketDepth =
-            Math.max(bracketDepth + (character == '[' ? 1 : character == ']' ? -1 : 0), 0);
+        if (character == '[' && bracketDepth++ == 0) {
+          membersStart = result.length() + 1;
+        } else if (character == '^'
+            && result.length() == membersStart
+            && result.charAt(membersStart - 1) == '[') {
+          membersStart++;
+        } else if (character == ']' && bracketDepth > 0 && result.length() > membersStart) {
+          bracketDepth--;
+        }
         result.append(
             bracketDepth > 0 && character != '\\'
                 ? Character.toString(character)

@@ -4,6 +4,7 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.regex.Pattern;
 
 /**
  * Rewrites a PostgreSQL regular expression for a library. Character classes and word boundaries
@@ -20,6 +21,7 @@ final class RegexTranslator {
   }
 
   private static final int MAX_TRANSLATED_LENGTH = 4 << 20;
+  private static final Pattern COLLATING_ELEMENT = Pattern.compile("\\[([.=])(?:.|[\\w-]+)\\1\\]");
   private static final String JDK_WORD = "[\\p{IsAlphabetic}0-9_]";
   private static final String JDK_BOUNDARY = "(?:(?<=W)(?!W)|(?<!W)(?=W))".replace("W", JDK_WORD);
 
@@ -63,13 +65,22 @@ final class RegexTranslator {
     StringBuilder result = new StringBuilder();
     // The index of the first member of the open bracket expression, or -1 outside of one.
     int membersStart = -1;
+    boolean excludesNewline = false;
     for (int index = 0; index < pattern.length(); ) {
       boolean inBrackets = membersStart >= 0;
       String token = pattern.substring(index, findTokenEnd(pattern, index, inBrackets));
       if (inBrackets && token.equals("]") && index > membersStart) {
         membersStart = -1;
-        result.append(token);
+        result.append(excludesNewline ? "\\n]" : token);
+      } else if (inBrackets && pattern.startsWith("-]", index)) {
+        // The hyphen must not form a range with the newline that may be appended.
+        result.append("\\-");
+      } else if (inBrackets && COLLATING_ELEMENT.matcher(pattern).region(index, pattern.length()).lookingAt()) {
+        throw new WharfException(
+            SqlState.INVALID_REGULAR_EXPRESSION,
+            "invalid regular expression: collating elements and equivalence classes are not supported");
       } else if (!inBrackets && token.startsWith("[")) {
+        excludesNewline = multiline && token.equals("[^");
         membersStart = index + token.length();
         result.append(token);
       } else {

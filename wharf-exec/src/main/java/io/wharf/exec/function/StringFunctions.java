@@ -99,7 +99,7 @@ final class StringFunctions {
     for (int character : call.getString(0).codePoints().toArray()) {
       result.appendCodePoint(
           inWord ? Character.toLowerCase(character) : Character.toUpperCase(character));
-      inWord = Character.isLetterOrDigit(character);
+      inWord = Character.isAlphabetic(character) || (character >= '0' && character <= '9');
     }
     call.returnString(result.toString());
   }

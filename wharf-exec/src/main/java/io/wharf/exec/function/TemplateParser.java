@@ -17,6 +17,7 @@ import java.util.List;
  */
 final class TemplateParser {
   private static final int MAX_DIGITS = 9;
+  private static final int MAX_OFFSET_HOURS = 15;
 
   private final String text;
   private int index;
@@ -118,7 +119,10 @@ final class TemplateParser {
           secondMicroseconds +=
               Decimals.divideRounded(
                   number * DateTimes.MICROSECONDS_PER_SECOND, Decimals.getPowerOfTen(digitCount));
-      case "TZM" -> offsetMinutes += number;
+      case "TZM" -> {
+        offsetSign = offsetSign == 0 ? 1 : offsetSign;
+        offsetMinutes += requireOffsetField(number, 59);
+      }
       case "D", "Q" -> {}
       default -> throw createUnsupportedError(element);
     }
@@ -155,14 +159,24 @@ final class TemplateParser {
         }
         // A separator in the template may have consumed the sign.
         offsetSign = index > 0 && text.charAt(index - 1) == '-' ? -1 : 1;
-        offsetMinutes += readDigits(element, 2) * 60;
+        offsetMinutes += requireOffsetField(readDigits(element, 2), MAX_OFFSET_HOURS) * 60;
         if (element.keyword().equals("OF") && text.startsWith(":", index)) {
           index++;
-          offsetMinutes += readDigits(element, 2);
+          offsetMinutes += requireOffsetField(readDigits(element, 2), 59);
         }
       }
       default -> throw createUnsupportedError(element);
     }
+  }
+
+  private int requireOffsetField(int value, int maximum) {
+    if (value > maximum) {
+      throw WharfException.format(
+          SqlState.INVALID_TIME_ZONE_DISPLACEMENT_VALUE,
+          "time zone displacement out of range: \"%s\"",
+          text);
+    }
+    return value;
   }
 
   private static List<String> listNames(Enum<?>[] values, boolean abbreviated) {
@@ -187,7 +201,7 @@ final class TemplateParser {
       throw WharfException.format(
           SqlState.INVALID_DATETIME_FORMAT, "hour \"%d\" is invalid for the 12-hour clock", hour);
     }
-    int prolepticYear = beforeCommonEra ? 1 - year : year;
+    int prolepticYear = beforeCommonEra && year != 0 ? 1 - year : year;
     long date = DateTimes.createDate(prolepticYear, month, day);
     if (hour > 23
         || secondMicroseconds >= DateTimes.MICROSECONDS_PER_MINUTE

@@ -1,7 +1,8 @@
 package io.wharf.exec.function;
 
 import ch.obermuhlner.math.big.BigDecimalMath;
-import io.wharf.error.WharfException;
+import io.wharf.error.CancellationScope;
+import io.wharf.error.Completions;
 import io.wharf.exec.morsel.MorselScheduler;
 import io.wharf.schema.PartitionField;
 import io.wharf.sql.plan.Expression.Call;
@@ -18,6 +19,7 @@ import java.math.RoundingMode;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** Pairs each {@link ScalarFunction} with its implementation. The switch is exhaustive. */
@@ -282,12 +284,13 @@ final class RowFunctions {
   }
 
   private static String sleepSeconds(double seconds) {
+    CompletableFuture<String> timer =
+        new CompletableFuture<String>()
+            .completeOnTimeout("", (long) (seconds * DateTimes.MICROSECONDS_PER_SECOND), TimeUnit.MICROSECONDS);
     try {
-      TimeUnit.MICROSECONDS.sleep((long) (seconds * DateTimes.MICROSECONDS_PER_SECOND));
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw WharfException.from(e);
+      return Completions.await(timer, CancellationScope::throwIfCanceled);
+    } finally {
+      timer.cancel(false);
     }
-    return "";
   }
 }

@@ -3,6 +3,7 @@ package io.wharf.exec.function;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.wharf.error.CancellationScope;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.expression.ExpressionCompiler;
@@ -62,6 +63,19 @@ class RowFunctionsTest {
         }
       }
     }
+  }
+
+  @Test
+  void endsSleepWhenTaskIsCanceled() {
+    Call sleep = new Call(ScalarFunction.PG_SLEEP, List.of(new Constant(Type.DOUBLE, new Value.DoubleValue(30))), Type.TEXT);
+    WharfException cancellation = new WharfException(SqlState.QUERY_CANCELED, "canceled");
+    Runnable check =
+        () -> {
+          throw cancellation;
+        };
+
+    assertThatThrownBy(() -> CancellationScope.callWithCheck(check, () -> evaluator.evaluate(sleep)))
+        .isSameAs(cancellation);
   }
 
   @Test

@@ -63,8 +63,8 @@ public final class PlanKeys {
               || call.function().readsTransactionTime(call.arguments().size());
       // The string may be 'now' or 'today'.
       case Expression.Cast cast ->
-          cast.operand().type().isString()
-              && switch (cast.type().kind()) {
+          getScalarType(cast.operand().type()).isString()
+              && switch (getScalarType(cast.type()).kind()) {
                 case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> true;
                 default -> false;
               };
@@ -78,5 +78,9 @@ public final class PlanKeys {
           Expression.Subquery _ ->
           false;
     };
+  }
+
+  private static Type getScalarType(Type type) {
+    return type.isArray() ? type.getElementType() : type;
   }
 }

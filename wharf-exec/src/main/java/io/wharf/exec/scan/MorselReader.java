@@ -100,7 +100,7 @@ public final class MorselReader implements BatchSource.Reader {
       BundleColumns columns = new BundleColumns(scan, workspace, selection.bundle, version.file());
       if (!selection.isComplete() && !columns.tryOpenAll()) {
         scan.cache.getBundler().dissolve(selection.bundle);
-        return selection.listFiles().stream().allMatch(this::readFile);
+        return readBundledFiles(selection);
       }
       RoaringBitmap positions = morsel.positions();
       if (positions != null) {
@@ -113,15 +113,18 @@ public final class MorselReader implements BatchSource.Reader {
         return emitMatches(columns);
       } catch (FileBundle.ColumnTooLargeException _) {
         // Columns are loaded before the first row is emitted.
-        return selection.listFiles().stream()
-            .allMatch(
-                file ->
-                    readFile(
-                        file,
-                        positions == null
-                            ? null
-                            : selection.bundle.translatePositions(positions, file.file())));
+        return readBundledFiles(selection);
       }
+    }
+
+    /**
+     * Reads the files one by one. Only a complete selection has positions, because the result cache
+     * takes no other, so each position is in a listed file.
+     */
+    private boolean readBundledFiles(FileBundler.Selection selection) {
+      RoaringBitmap positions = morsel.positions();
+      return selection.listFiles().stream()
+          .allMatch(file -> readFile(file, positions == null ? null : selection.bundle.translatePositions(positions, file.file())));
     }
 
     private boolean readFile(FileVersion version) {

@@ -31,3 +31,6 @@ SELECT width_bucket(1.00000000000000000001, 1.0, 1.00000000000000000002, 2); -- 
 
 -- case: the mean of a regression keeps an infinite input
 SELECT regr_avgx(y, x), regr_avgy(y, x) FROM (VALUES ('Infinity'::float8, 1::float8), (1, '-Infinity'), (2, 2)) v (x, y); -- rows: Infinity|-Infinity
+
+-- case: only a quantifier outside brackets and escapes makes a pattern lazy
+SELECT regexp_replace('ab', '[*?]|a|ab', '-'), regexp_replace('a\\b', '\\+?', '-'); -- rows: -|a-\b

@@ -80,7 +80,8 @@ final class DateTimeTemplate {
     appendOrdinalSuffix(element, magnitude, result);
   }
 
-  private static void appendOrdinalSuffix(TemplateElement element, long magnitude, TextBuffer result) {
+  private static void appendOrdinalSuffix(
+      TemplateElement element, long magnitude, TextBuffer result) {
     if (!element.ordinalSuffix().isEmpty()) {
       String suffix =
           magnitude / 10 % 10 == 1 || magnitude % 10 > 3

@@ -186,7 +186,9 @@ final class MathFunctions {
         || Double.isNaN(value)
         || !Double.isFinite(low)
         || !Double.isFinite(high)
-        || (isDecimal(call) ? call.getBigDecimal(1).compareTo(call.getBigDecimal(2)) == 0 : low == high)) {
+        || (isDecimal(call)
+            ? call.getBigDecimal(1).compareTo(call.getBigDecimal(2)) == 0
+            : low == high)) {
       throw WharfException.format(
           SqlState.INVALID_ARGUMENT_FOR_WIDTH_BUCKET_FUNCTION,
           "width_bucket(%s, %s, %s, %d) needs a number, two different finite bounds and a positive count",

@@ -62,9 +62,11 @@ final class NumberTemplate {
       NumberTemplate parsed = template.getValue(call);
       call.returnString(
           call.getType(0).getPhysicalType() == PhysicalType.DOUBLE
-              ? parsed.formatFloat(call.getDouble(0), Decimals.getSignificantDigits(call.getType(0)))
+              ? parsed.formatFloat(
+                  call.getDouble(0), Decimals.getSignificantDigits(call.getType(0)))
               : parsed.formatRounded(
-                  call.getBigDecimal(0).setScale(parsed.fractionPattern.length(), RoundingMode.HALF_UP)));
+                  call.getBigDecimal(0)
+                      .setScale(parsed.fractionPattern.length(), RoundingMode.HALF_UP)));
     };
   }
 
@@ -115,9 +117,7 @@ final class NumberTemplate {
       number += (number.isEmpty() && length == 0 ? "0." : ".") + fraction.substring(0, length);
     }
     String sign =
-        isNegative
-            ? "-"
-            : leadingSign || trailingSign.equals("S") ? "+" : unpadded ? "" : " ";
+        isNegative ? "-" : leadingSign || trailingSign.equals("S") ? "+" : unpadded ? "" : " ";
     return prefix + padding + (trailingSign.isEmpty() ? sign + number : number + sign) + suffix;
   }
 

@@ -19,7 +19,9 @@ import java.util.Objects;
  */
 final class RegexFunctions {
   private static final long MAX_EXPANDED_LENGTH = 100_000;
-  private static final Pattern LAZY_QUANTIFIER = Pattern.compile("[^\\\\][*+?}]\\?");
+  private static final Pattern LAZY_QUANTIFIER = Pattern.compile("[*+?}]\\?");
+  private static final Pattern ESCAPE_OR_BRACKETS =
+      Pattern.compile("(?s)\\\\.|\\[\\^?\\]?(?:\\[:\\w+:\\]|\\\\.|[^\\]])*\\]?");
   private static final Pattern REPETITION = Pattern.compile("\\{(?:\\d*,)?(\\d{1,9}),?\\}");
 
   private String cachedText = "";
@@ -164,8 +166,9 @@ final class RegexFunctions {
 
   private static RegexMatcher compilePattern(String text, String flags, Dialect dialect) {
     // PostgreSQL prefers the longest match, unless a quantifier is lazy.
-    int options =
-        Pattern.DOTALL | (LAZY_QUANTIFIER.matcher(text).find() ? 0 : Pattern.LONGEST_MATCH);
+    boolean isLazy =
+        LAZY_QUANTIFIER.matcher(ESCAPE_OR_BRACKETS.matcher(text).replaceAll("x")).find();
+    int options = Pattern.DOTALL | (isLazy ? 0 : Pattern.LONGEST_MATCH);
     for (int i = 0; i < flags.length(); i++) {
       options =
           switch (flags.charAt(i)) {

@@ -75,7 +75,8 @@ final class RegexTranslator {
       } else if (inBrackets && pattern.startsWith("-]", index)) {
         // The hyphen must not form a range with the newline that may be appended.
         result.append("\\-");
-      } else if (inBrackets && COLLATING_ELEMENT.matcher(pattern).region(index, pattern.length()).lookingAt()) {
+      } else if (inBrackets
+          && COLLATING_ELEMENT.matcher(pattern).region(index, pattern.length()).lookingAt()) {
         throw new WharfException(
             SqlState.INVALID_REGULAR_EXPRESSION,
             "invalid regular expression: collating elements and equivalence classes are not supported");

@@ -286,7 +286,8 @@ final class RowFunctions {
   private static String sleepSeconds(double seconds) {
     CompletableFuture<String> timer =
         new CompletableFuture<String>()
-            .completeOnTimeout("", (long) (seconds * DateTimes.MICROSECONDS_PER_SECOND), TimeUnit.MICROSECONDS);
+            .completeOnTimeout(
+                "", (long) (seconds * DateTimes.MICROSECONDS_PER_SECOND), TimeUnit.MICROSECONDS);
     try {
       return Completions.await(timer, CancellationScope::throwIfCanceled);
     } finally {

@@ -124,7 +124,13 @@ public final class MorselReader implements BatchSource.Reader {
     private boolean readBundledFiles(FileBundler.Selection selection) {
       RoaringBitmap positions = morsel.positions();
       return selection.listFiles().stream()
-          .allMatch(file -> readFile(file, positions == null ? null : selection.bundle.translatePositions(positions, file.file())));
+          .allMatch(
+              file ->
+                  readFile(
+                      file,
+                      positions == null
+                          ? null
+                          : selection.bundle.translatePositions(positions, file.file())));
     }
 
     private boolean readFile(FileVersion version) {

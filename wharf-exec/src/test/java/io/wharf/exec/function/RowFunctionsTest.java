@@ -67,14 +67,19 @@ class RowFunctionsTest {
 
   @Test
   void endsSleepWhenTaskIsCanceled() {
-    Call sleep = new Call(ScalarFunction.PG_SLEEP, List.of(new Constant(Type.DOUBLE, new Value.DoubleValue(30))), Type.TEXT);
+    Call sleep =
+        new Call(
+            ScalarFunction.PG_SLEEP,
+            List.of(new Constant(Type.DOUBLE, new Value.DoubleValue(30))),
+            Type.TEXT);
     WharfException cancellation = new WharfException(SqlState.QUERY_CANCELED, "canceled");
     Runnable check =
         () -> {
           throw cancellation;
         };
 
-    assertThatThrownBy(() -> CancellationScope.callWithCheck(check, () -> evaluator.evaluate(sleep)))
+    assertThatThrownBy(
+            () -> CancellationScope.callWithCheck(check, () -> evaluator.evaluate(sleep)))
         .isSameAs(cancellation);
   }
 

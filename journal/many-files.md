@@ -76,16 +76,26 @@ query would be cold. One entry for each file would have kept the work on its dic
 
 Only the last two runs' answers were checked.
 
+## Third round: the commit of a MERGE, and restarts
+
+After the second round, reads took up to 29 s once the MERGE had committed, and a restart took 13 s. These are single runs on an idle machine with 8 cores and 32 GiB.
+All of `wide` did not fit its page cache: p99 was 256 ms before the MERGE, which took 190 s, and few reads completed in the next 40 s. The later runs have 250 rows a file, so
+**the gain in latency is confounded with that.** A restart does not depend on the rows.
+
+| bottleneck | change |
+|---|---|
+| To prepare rollups, 350,000 changed files were sent and opened for each rollup, until the timeout | Partitions with more than 64 changed small files are scanned after the commit, from their bundles |
+| Workers fetched every changed file's descriptor again | They fetch only the positions of files that they know |
+| A restart replayed the MERGE and all later entries, and decoded 400,000 descriptors on one thread: 18 to 21 s | Checkpoints are eight times as frequent, and are decoded in parallel: 9.5 to 11.8 s, and 0.92 KB of heap a file instead of 1.16 |
+| That checkpoint was a fifth of the coordinator's samples during the stall | It waits 15 s. The stall did not get shorter |
+| Digests of locations, the first filter's bounds, and a gigabyte of bucket copies | They are skipped, built in parallel and avoided. No gain was measurable: 11.1 to 11.6 s with more entries to replay, and 11.5 to 15.9 s beside starting workers |
+
 ## What remains
 
-- **Reads stall after a MERGE commits.** The coordinator used 130 CPU s in 29 s. At that moment workers fetch 350,000 descriptors
-  again, 300 delayed writes arrive, and publication rewrites every delete manifest. That run also had a check that read every file
-  of each slow scan many times a second, 30% of the coordinator's samples even before the MERGE. It is fixed, but the run was not
-  repeated, and earlier runs stalled without it. Sending new deleted sets before the commit is the next thing to try.
+- **Reads stall for about 5 s when a MERGE commits.** Every rollup entry is scanned again, the new files are cold, and the coordinator visits each changed file
+  several times. No item is above a fifth of the samples.
+- **A restart takes 11 s.** A third passes before the coordinator opens the log, one thread parses the checkpoint, and a third of the samples decode column statistics, which the checkpoint could store in sum.
 - **The MERGE decodes all 17 columns of 86% of the files.** Alone on a tenth of the table it took 23 CPU s: a quarter in zstd on pages of
   1,000 values, a tenth in Thrift.
-- **A restart is one thread's work:** 20% of its samples parse the manifest, 15% apply it, and a third are garbage collection and
-  compilation. It took about 5 s once, by the log's timestamps. A checkpoint in parts could be read in parallel.
-- **The coordinator holds 0.55 KB more for each file after `mixed`,** presumably in Roaring bitmaps of a few positions and in the markers of the log's history.
 - **Iceberg allows one vector for a file,** so a changed vector rewrites its manifest of 1,024 entries, and each delete changes a hundred
   files. Smaller manifests would trade that against readers' time; they were not tried.

@@ -39,5 +39,9 @@ drivers in the short lane, which then waited in the long lane in the middle of a
 paused tasks kept all slots. Now no driver is added while a thread for each 128 MiB of heap waits for a slot, and paused tasks give up theirs. With both changes, on an idle machine, all 50 joins
 completed in 15 s and the guard failed no task.
 
+Letting a long task lend its slot while it waits in `requireSpace` was then tried, so that canceled tasks exit sooner. Workers died within seconds, probably because every task then
+queued for an allocation, and all were granted at once. After the revert, 33 and 46 of 60 aggregations still failed in the guard. A histogram had 59 drivers beside four busy threads: the interpreter
+keeps a loop variable alive, so each of 103 idle threads retained its last job. Without that, all 110 statements completed in both runs.
+
 A hard bound on long tasks (128, beyond which a task kept its admission permit) was built and removed. Thirty heavy sessions beside `mixed` put 142 tasks on one worker, and
 every dashboard query then waited for a permit. The coordinators' admission and the guard bound long tasks instead.

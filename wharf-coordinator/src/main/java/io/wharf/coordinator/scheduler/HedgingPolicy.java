@@ -27,6 +27,7 @@ final class HedgingPolicy {
   private static final int MIN_WIDE_STAGE_TASK_COUNT = 8;
   private static final double WARM_DELAY_FACTOR = 1.5;
   private static final long MIN_WARM_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final int MAX_HISTORY_FACTOR = 4;
   private static final int COLD_DELAY_FACTOR = 4;
   private static final long MIN_COLD_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final long NON_LOCAL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -144,7 +145,7 @@ final class HedgingPolicy {
     double warmNanos = Double.POSITIVE_INFINITY;
     if (task.stage.initialTaskCount < MIN_WIDE_STAGE_TASK_COUNT) {
       if (canStartWarm(task)) {
-        warmNanos = WARM_DELAY_FACTOR * (double) getHistory(task).getPercentileNanos();
+        warmNanos = WARM_DELAY_FACTOR * estimateNarrowTaskNanos(task, times);
       }
     } else if (times != null && canStartWarm(task)) {
       warmNanos = WARM_DELAY_FACTOR * times.estimateSlowNanos(task);
@@ -160,6 +161,16 @@ final class HedgingPolicy {
             MIN_COLD_DELAY_NANOS, (long) (COLD_DELAY_FACTOR * times.estimateMedianNanos(task)))
         + (double) NANOS_PER_COLD_FILE
             * Math.max(0, fileCount - ScanAdmission.MAX_EXEMPT_FILE_COUNT);
+  }
+
+  /** Earlier tasks had other constants, so a task is not slow if those beside it are too. */
+  private double estimateNarrowTaskNanos(Task task, @Nullable StageTimes times) {
+    double historyNanos = (double) getHistory(task).getPercentileNanos();
+    if (times != null) {
+      return Math.clamp(
+          times.estimateMedianNanos(task), historyNanos, MAX_HISTORY_FACTOR * historyNanos);
+    }
+    return task.stage.initialTaskCount > 1 ? MAX_HISTORY_FACTOR * historyNanos : historyNanos;
   }
 
   /** Returns whether a hedge of {@code task} would neither read the store nor write to it. */

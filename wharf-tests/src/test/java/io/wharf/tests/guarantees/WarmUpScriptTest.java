@@ -1,14 +1,14 @@
 package io.wharf.tests.guarantees;
 
-import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A node only logs a failure of its warm-up, which would otherwise go unnoticed. */
 class WarmUpScriptTest {
@@ -27,8 +27,13 @@ class WarmUpScriptTest {
   }
 
   private static String[] readStatements(String name, int number) throws IOException {
-    try (InputStream input = requireNonNull(WarmUpScriptTest.class.getResourceAsStream("/io/wharf/server/cli/" + name))) {
-      return new String(input.readAllBytes(), UTF_8).replace(":rows", "12000").replaceAll(":n\\b", Integer.toString(number)).split(";\n", 0);
+    try (InputStream input =
+        requireNonNull(
+            WarmUpScriptTest.class.getResourceAsStream("/io/wharf/server/cli/" + name))) {
+      return new String(input.readAllBytes(), UTF_8)
+          .replace(":rows", "12000")
+          .replaceAll(":n\\b", Integer.toString(number))
+          .split(";\n", 0);
     }
   }
 }

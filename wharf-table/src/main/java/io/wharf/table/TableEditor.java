@@ -2,7 +2,6 @@ package io.wharf.table;
 
 import static java.util.Objects.requireNonNull;
 
-import io.wharf.error.Completions;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.TableDefinition;
@@ -21,7 +20,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.IntToLongFunction;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
@@ -115,20 +113,16 @@ final class TableEditor {
       IntToLongFunction firstDeleteMillisByIndex,
       List<UUID> locationDigests) {
     TableState empty = new TableState(definition, FileIndex.EMPTY, 0, Map.of());
-    CompletableFuture<TableEditor> statistics =
-        CompletableFuture.supplyAsync(
-            () ->
-                StreamSupport.stream(
-                        versions.spliterator(), versions.size() >= MIN_PARALLEL_FILE_COUNT)
-                    .collect(
-                        () -> new TableEditor(empty, 0, 0),
-                        (editor, version) -> editor.mergeStatistics(version.file(), true),
-                        TableEditor::mergeEditorStatistics));
+    mergeEditorStatistics(
+        StreamSupport.stream(versions.spliterator(), versions.size() >= MIN_PARALLEL_FILE_COUNT)
+            .collect(
+                () -> new TableEditor(empty, 0, 0),
+                (editor, version) -> editor.mergeStatistics(version.file(), true),
+                TableEditor::mergeEditorStatistics));
     files.restoreFiles(versions, firstDeleteMillisByIndex, locationDigests);
     for (FileVersion version : versions) {
       files.setTrusted(version.file().id(), version.file().isTrusted(definition));
     }
-    mergeEditorStatistics(Completions.join(statistics));
   }
 
   private void mergeEditorStatistics(TableEditor other) {

@@ -15,6 +15,10 @@
       <artifactId>wharf-table</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.tdunning</groupId>
+      <artifactId>t-digest</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.wharf</groupId>
       <artifactId>wharf-sql</artifactId>
     </dependency>

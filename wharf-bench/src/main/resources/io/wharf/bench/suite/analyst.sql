@@ -142,6 +142,45 @@ select d,count(*) from (select distinct ship_date d from s) k join s on d betwee
 -- statement random_sample
 select count(*) from (select * from s order by random() limit 1000) x;
 
+-- statement recursive_tree
+with recursive r(customer,depth) as (select 1::bigint,0 union all select c.customer,depth+1 from c join r on c.customer>>1=r.customer) select depth,count(*) from r group by 1 order by 1;
+
+-- statement recursive_calendar
+with recursive r(d) as (select date '2020-01-01' union all select d+1 from r where d<date '2029-12-31') select count(*) from r;
+
+-- statement recursive_routes
+with recursive r(hub) as (select 0 union select destination from r join s on origin=hub where charge<1) select count(*) from r;
+
+-- statement max_by
+select latest,count(*) from (select max_by(status,id) latest from s group by customer) x group by 1 order by 1;
+
+-- statement count_if
+select origin,count_if(charge>100) from s group by 1 order by 1;
+
+-- statement approx_percentile
+select origin,round(approx_percentile(weight,0.95)/100) from s group by 1 order by 1;
+
+-- duckdb approx_percentile
+select origin,round(approx_quantile(weight,0.95)/100) from s group by 1 order by 1;
+
+-- statement try_cast
+select count(try_cast(substr(tracking,case when id%10=0 then 3 else 4 end) as integer)) from s;
+
+-- statement regexp_match
+select (regexp_match(attrs,'"carrier":"(\w+)"'))[1],count(*) from s group by 1 order by 1;
+
+-- duckdb regexp_match
+select regexp_extract(attrs,'"carrier":"(\w+)"',1),count(*) from s group by 1 order by 1;
+
+-- statement distinct_pairs
+select count(distinct (origin,destination)) from s;
+
+-- statement table_sample
+select round(avg(weight)/100) from s tablesample bernoulli (1);
+
+-- duckdb table_sample
+select round(avg(weight)/100) from s tablesample bernoulli (1 percent);
+
 -- statement deep_offset
 select id from s order by charge,id limit 10 offset 90000;
 

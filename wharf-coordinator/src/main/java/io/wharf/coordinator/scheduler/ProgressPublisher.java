@@ -133,6 +133,8 @@ final class ProgressPublisher {
           PlanNode.Barrier _,
           PlanNode.Project _,
           PlanNode.TopKeys _,
+          PlanNode.Recursion _,
+          PlanNode.WorkingTable _,
           PlanNode.Expand _,
           PlanNode.Limit _,
           PlanNode.UnionAll _,

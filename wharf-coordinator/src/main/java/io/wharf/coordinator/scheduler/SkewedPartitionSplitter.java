@@ -99,6 +99,8 @@ final class SkewedPartitionSplitter {
               PlanNode.Series _,
               PlanNode.Barrier _,
               PlanNode.TopKeys _,
+              PlanNode.Recursion _,
+              PlanNode.WorkingTable _,
               PlanNode.UnionAll _,
               PlanNode.CteReference _,
               PlanNode.ExchangeInput _ ->

@@ -150,6 +150,8 @@ final class ReadPrediction {
           PlanNode.Barrier _,
           PlanNode.Aggregate _,
           PlanNode.TopKeys _,
+          PlanNode.Recursion _,
+          PlanNode.WorkingTable _,
           PlanNode.Expand _,
           PlanNode.Join _,
           PlanNode.Sort _,

@@ -118,6 +118,8 @@ public final class Accumulators {
               ? new MomentsAccumulator(function)
               : new ExactVarianceAccumulator(function, types.getFirst().scale(), resultType);
       case STRING_AGG -> new StringAggAccumulator();
+      case MIN_BY, MAX_BY -> new KeyedExtremeAccumulator(function, types);
+      case APPROX_PERCENTILE -> new DigestAccumulator();
       case APPROX_COUNT_DISTINCT -> new SketchAccumulator(types);
       case PERCENTILE_CONT, PERCENTILE_DISC, MODE, FIRST_ELEMENT ->
           throw new IllegalArgumentException(function.getSqlName() + " has no ordering");

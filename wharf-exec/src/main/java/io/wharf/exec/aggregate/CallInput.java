@@ -2,6 +2,7 @@ package io.wharf.exec.aggregate;
 
 import io.wharf.exec.pipeline.Batches;
 import io.wharf.exec.pipeline.Buffers;
+import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.plan.Variable;
 import io.wharf.vector.Batch;
@@ -19,6 +20,7 @@ public final class CallInput {
   private static final int NO_FILTER = -1;
 
   private final int[] inputColumns;
+  private final int firstStrictInput;
   private final int strictInputCount;
   private final int filterColumn;
   private final Gatherer[] gatherers;
@@ -30,6 +32,10 @@ public final class CallInput {
   /** Resolves the call against the {@code columns} of input batches. */
   public CallInput(AggregateCall call, List<Variable> columns) {
     inputColumns = Batches.findIndexes(Accumulators.getInputs(call), columns);
+    firstStrictInput =
+        call.function() == AggregateFunction.MIN_BY || call.function() == AggregateFunction.MAX_BY
+            ? 1
+            : 0;
     // A NULL delimiter is an empty one.
     strictInputCount =
         switch (call.function()) {
@@ -55,7 +61,7 @@ public final class CallInput {
       ColumnVector filter = batch.getColumn(filterColumn);
       count = removeNulls(filter, selectTrueRows((LongColumn) filter, rowCount), rowCount);
     }
-    for (int i = 0; i < strictInputCount; i++) {
+    for (int i = firstStrictInput; i < strictInputCount; i++) {
       count = removeNulls(inputs.getColumn(i), count, rowCount);
     }
     accumulator.reserveGroups(groups.getGroupCount());

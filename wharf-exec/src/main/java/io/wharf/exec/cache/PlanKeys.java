@@ -1,5 +1,6 @@
 package io.wharf.exec.cache;
 
+import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
@@ -58,6 +59,8 @@ public final class PlanKeys {
 
   private static boolean dependsOnStatement(Expression expression) {
     return switch (expression) {
+      case Expression.Call call when call.function() == ScalarFunction.TRY_CAST ->
+          dependsOnStatement(new Expression.Cast(call.arguments().getFirst(), call.type(), true));
       case Expression.Call call ->
           call.function().isVolatile()
               || call.function().readsTransactionTime(call.arguments().size());

@@ -39,13 +39,20 @@ final class PlanCompiler {
   private final TaskRuntime runtime;
   private final EvaluationContext evaluationContext;
 
-  PlanCompiler(TaskRuntime runtime) {
+  /** Null outside the step of a recursion. */
+  private final @Nullable RecursionOperator recursion;
+
+  PlanCompiler(TaskRuntime runtime, @Nullable RecursionOperator recursion) {
+    this.recursion = recursion;
     this.runtime = runtime;
     this.evaluationContext = runtime.getContext().getEvaluationContext();
   }
 
   Producer compile(PlanNode node) {
-    return compileMeasured(node, compiler -> compiler.compileOperator(node));
+    Producer heldRows = recursion == null ? null : recursion.findHeldRows(node);
+    return heldRows != null
+        ? heldRows
+        : compileMeasured(node, compiler -> compiler.compileOperator(node));
   }
 
   private Producer compileMeasured(PlanNode node, Function<PlanCompiler, Producer> compilation) {
@@ -54,7 +61,7 @@ final class PlanCompiler {
       return compilation.apply(this);
     }
     TaskRuntime measured = new TaskRuntime(runtime, source -> profiler.measureSource(node, source));
-    return profiler.measureOutput(node, compilation.apply(new PlanCompiler(measured)));
+    return profiler.measureOutput(node, compilation.apply(new PlanCompiler(measured, recursion)));
   }
 
   private Producer compileOperator(PlanNode node) {
@@ -86,8 +93,13 @@ final class PlanCompiler {
       case PlanNode.TopKeys top ->
           new TopKeysOperator(
               runtime, top, compile(top.input()), top.step() == PlanNode.Step.FINAL);
+      case PlanNode.Join join when recursion != null ->
+          recursion.createJoin(runtime, join, compile(join.left()), compile(join.right()));
       case PlanNode.Join join ->
           new HashJoin(runtime, join, compile(join.left()), compile(join.right()));
+      case PlanNode.Recursion iterated -> new RecursionOperator(runtime, iterated);
+      case PlanNode.WorkingTable _ ->
+          throw new IllegalArgumentException("a working table is outside its recursion");
       case PlanNode.Sort sort -> compileSort(sort, 0, Long.MAX_VALUE);
       case PlanNode.Limit limit -> compileLimit(limit);
       case PlanNode.Window window -> new WindowOperator(runtime, window, compile(window.input()));

@@ -45,7 +45,7 @@ public final class PlanExecutor {
         account,
         startsOnCaller,
         outputs,
-        runtime -> new PlanCompiler(runtime).compile(root));
+        runtime -> new PlanCompiler(runtime, null).compile(root));
   }
 
   /**
@@ -92,6 +92,7 @@ public final class PlanExecutor {
     return node instanceof PlanNode.Scan
         || node instanceof PlanNode.Join
         || node instanceof PlanNode.Series
+        || node instanceof PlanNode.Recursion
         || node instanceof PlanNode.Window;
   }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.storage.RangeReader;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -13,13 +14,18 @@ import java.io.Reader;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.Charset;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.ZipException;
 
 /** Opens text inputs as UTF-8. */
 final class InputStreams {
   private static final int BLOCK_BYTES = 4 << 20;
   private static final int BLOCK_CHARACTERS = 8192;
+  private static final int GZIP_BLOCK_BYTES = 64 << 10;
+  private static final byte[] GZIP_PREFIX = HexFormat.of().parseHex("1f8b");
 
   private InputStreams() {}
 
@@ -33,6 +39,34 @@ final class InputStreams {
           }
           return ByteBuffer.wrap(block);
         });
+  }
+
+  /** Decompresses {@code input} if it starts as gzip does. */
+  static InputStream decompressIfGzip(InputStream input) throws IOException {
+    PushbackInputStream peeked = new PushbackInputStream(input, GZIP_PREFIX.length);
+    byte[] prefix = peeked.readNBytes(GZIP_PREFIX.length);
+    peeked.unread(prefix);
+    if (!Arrays.equals(prefix, GZIP_PREFIX)) {
+      return peeked;
+    }
+    try {
+      InputStream content = new GZIPInputStream(peeked, GZIP_BLOCK_BYTES);
+      return new BlockInputStream(
+          () -> {
+            try {
+              return ByteBuffer.wrap(content.readNBytes(GZIP_BLOCK_BYTES));
+            } catch (ZipException | EOFException e) {
+              throw createGzipError(e);
+            }
+          });
+    } catch (ZipException | EOFException e) {
+      throw createGzipError(e);
+    }
+  }
+
+  private static WharfException createGzipError(IOException cause) {
+    return new WharfException(
+        SqlState.BAD_COPY_FILE_FORMAT, "the gzip input is truncated or corrupt", cause);
   }
 
   /** Converts {@code input} to UTF-8 without a byte-order mark. */

@@ -58,7 +58,8 @@ final class RecordInput {
       if (layout != null) {
         return fillChunk(chunk) ? layout : null;
       }
-      InputStream utf8 = InputStreams.convertToUtf8(input, options.getCharset());
+      InputStream utf8 =
+          InputStreams.convertToUtf8(InputStreams.decompressIfGzip(input), options.getCharset());
       reader =
           options.format() == CopyOptions.Format.CSV
               ? openCsv(new BufferedInputStream(utf8))

@@ -6,7 +6,9 @@ import com.google.re2j.PatternSyntaxException;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.function.RegexTranslator.Dialect;
+import io.wharf.text.ArrayText;
 import io.wharf.text.TextBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.EnumMap;
@@ -52,6 +54,30 @@ final class RegexFunctions {
       found = findNext(matcher, text);
     }
     returnGroup(call, matcher, found, matcher.getGroupCount() == 0 && group == 1 ? 0 : group);
+  }
+
+  /** Returns the groups of the first match, or that match if the pattern has no group. */
+  void listGroups(Invocation call) {
+    RegexMatcher matcher = startMatcher(call, call.getString(2, ""), call.getString(0));
+    if (!matcher.find(0)) {
+      call.returnNull();
+      return;
+    }
+    TextBuffer array = call.startBuffer();
+    for (int group = Math.min(matcher.getGroupCount(), 1);
+        group <= matcher.getGroupCount();
+        group++) {
+      array.appendByte(group <= 1 ? '{' : ',');
+      String text = matcher.getGroup(group);
+      if (text == null) {
+        array.append("NULL");
+      } else {
+        byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+        ArrayText.appendElement(bytes, 0, bytes.length, array);
+      }
+    }
+    array.appendByte('}');
+    call.returnBuffer();
   }
 
   void countMatches(Invocation call) {

@@ -216,6 +216,8 @@ final class RowFunctions {
       case REGEXP_LIKE -> new RegexFunctions()::testMatch;
       case REGEXP_ILIKE -> new RegexFunctions()::testMatchIgnoringCase;
       case REGEXP_REPLACE -> new RegexFunctions()::replaceMatches;
+      case REGEXP_MATCH -> new RegexFunctions()::listGroups;
+      case TRY_CAST -> throw new IllegalArgumentException("a cast needs its evaluation context");
       case REGEXP_SUBSTR -> new RegexFunctions()::takeMatch;
       case REGEXP_COUNT -> new RegexFunctions()::countMatches;
 

@@ -1,6 +1,8 @@
 package io.wharf.exec.function;
 
+import io.wharf.error.WharfException;
 import io.wharf.exec.pipeline.TaskRuntime;
+import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.plan.EvaluationContext;
 import io.wharf.sql.plan.Expression.Call;
 import io.wharf.sql.plan.Expression.Cast;
@@ -29,7 +31,9 @@ public final class RowKernel {
 
   public static RowKernel createForCall(Call call, EvaluationContext context) {
     return new RowKernel(
-        RowFunctions.create(call),
+        call.function() == ScalarFunction.TRY_CAST
+            ? createTryCast(call, context)
+            : RowFunctions.create(call),
         call.function().isStrict(),
         new Invocation(call.arguments(), call.type(), context));
   }
@@ -39,6 +43,21 @@ public final class RowKernel {
         CastFunctions.create(cast, context),
         true,
         new Invocation(List.of(cast.operand()), cast.type(), context));
+  }
+
+  private static RowFunction createTryCast(Call call, EvaluationContext context) {
+    RowFunction cast =
+        CastFunctions.create(new Cast(call.arguments().getFirst(), call.type(), true), context);
+    return invocation -> {
+      try {
+        cast.apply(invocation);
+      } catch (WharfException e) {
+        if (!e.getSqlState().isDataException()) {
+          throw e;
+        }
+        invocation.returnNull();
+      }
+    };
   }
 
   /** Returns a result that is valid until the next call. */

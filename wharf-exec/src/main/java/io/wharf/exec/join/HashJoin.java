@@ -31,11 +31,19 @@ public final class HashJoin implements Producer {
   /** A generous estimate of the memory that one spilled batch takes in a table. */
   private static final long BYTES_PER_SPILLED_BATCH = 1 << 20;
 
+  /** The table of all build rows of a join, unless they spilled. */
+  public static final class RetainedTable {
+    private volatile @Nullable JoinTable table;
+  }
+
   private final TaskRuntime runtime;
   private final PlanNode.Join node;
   private final JoinLayout layout;
   private final Producer left;
   private final Producer right;
+
+  /** Null unless the join runs repeatedly on the same build rows. */
+  private @Nullable RetainedTable retainedTable;
 
   public HashJoin(TaskRuntime runtime, PlanNode.Join node, Producer left, Producer right) {
     this.runtime = runtime;
@@ -45,10 +53,22 @@ public final class HashJoin implements Producer {
     this.right = right;
   }
 
+  /**
+   * Makes this join probe the table of an earlier run, and otherwise keep its own for a later one.
+   */
+  public HashJoin retainTableIn(RetainedTable table) {
+    retainedTable = table;
+    return this;
+  }
+
   @Override
   public CompletableFuture<Void> produce(Supplier<BatchSink> sinks) {
     if (isKnownEmpty(node)) {
       return TaskRuntime.complete();
+    }
+    JoinTable earlierTable = retainedTable == null ? null : retainedTable.table;
+    if (earlierTable != null) {
+      return probeTable(left, earlierTable, null, sinks);
     }
     CachedBuild cachedBuild = CachedBuild.tryCreate(runtime, node, layout);
     JoinTable cachedTable = cachedBuild == null ? null : cachedBuild.findTable();
@@ -122,6 +142,9 @@ public final class HashJoin implements Producer {
                             table -> {
                               if (cachedBuild != null) {
                                 cachedBuild.offerTable(table);
+                              }
+                              if (retainedTable != null && level == 0 && spillable) {
+                                retainedTable.table = table;
                               }
                               return probeTable(probe, table, slice, sinks);
                             }))

@@ -58,6 +58,11 @@ public final class TaskRuntime {
     this.sourceDecorator = sourceDecorator;
   }
 
+  /** Returns a runtime of the same task, whose resources the caller releases separately. */
+  public TaskRuntime createNestedRuntime() {
+    return new TaskRuntime(scheduler, account, context);
+  }
+
   public static CompletableFuture<Void> complete() {
     return CompletableFuture.completedFuture(null);
   }

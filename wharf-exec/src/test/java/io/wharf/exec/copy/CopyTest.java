@@ -35,6 +35,7 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,6 +81,21 @@ class CopyTest {
     assertThat(read("1\tZoë\n2\tb".getBytes(UTF_16), FIELDS, "encoding=UTF-16"))
         .isEqualTo(EXPECTED);
     assertThat(read("1\tZo\\303\\xAB\r\n2\t\\142\n\\.\n", "format=text")).isEqualTo(EXPECTED);
+  }
+
+  @Test
+  void loadsGzipUnlessItIsTruncated() throws IOException {
+    var members = new ByteArrayOutputStream();
+    for (String text : List.of("id,full_name\n1,Zo", "ë\n2,b\n")) {
+      try (var member = new GZIPOutputStream(members)) {
+        member.write(text.getBytes(UTF_8));
+      }
+    }
+    byte[] bytes = members.toByteArray();
+    assertThat(read(bytes, FIELDS, "format=csv header=true")).isEqualTo(EXPECTED);
+    assertThatThrownBy(
+            () -> read(Arrays.copyOf(bytes, bytes.length - 1), FIELDS, "format=csv header=true"))
+        .hasMessageContaining("truncated");
   }
 
   @Test

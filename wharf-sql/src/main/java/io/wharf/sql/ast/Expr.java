@@ -101,6 +101,9 @@ public sealed interface Expr {
   /** CAST, {@code ::} or a typed literal. */
   record Cast(Expr operand, TypeName type, int position) implements Expr {}
 
+  /** TRY_CAST, which is NULL where the conversion fails. */
+  record TryCast(Expr operand, TypeName type, int position) implements Expr {}
+
   /**
    * A call, or a special syntax such as EXTRACT, under the name of PostgreSQL's function for it.
    *
@@ -120,6 +123,11 @@ public sealed interface Expr {
       @Nullable WindowSpecification window,
       int position)
       implements Expr {
+    public FunctionCall withArguments(List<Expr> newArguments) {
+      return new FunctionCall(
+          name, newArguments, star, distinct, orderBy, withinGroup, filter, window, position);
+    }
+
     public static FunctionCall ofScalar(String name, List<Expr> arguments, int position) {
       return new FunctionCall(
           name, arguments, false, false, List.of(), false, null, null, position);

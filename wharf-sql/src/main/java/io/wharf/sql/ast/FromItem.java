@@ -20,6 +20,13 @@ public sealed interface FromItem {
   record Named(QualifiedName name, @Nullable AsOf asOf, @Nullable Alias alias)
       implements FromItem {}
 
+  /**
+   * TABLESAMPLE.
+   *
+   * @param seed null without REPEATABLE
+   */
+  record Sampled(Named table, Expr percentage, @Nullable Expr seed) implements FromItem {}
+
   /** A subquery. */
   record Derived(Query query, boolean lateral, @Nullable Alias alias) implements FromItem {}
 

@@ -52,7 +52,17 @@ final class AggregateBinder {
 
   /** Binds the arguments, ordering and filter of {@code call} in {@code scope}. */
   static BoundAggregate bindCall(AggregateFunction function, Expr.FunctionCall call, Scope scope) {
-    return bindClauses(function, call, scope.bindAll(call.arguments()), function::resolve, scope);
+    List<Expression> arguments =
+        Lists.mapAll(
+            call.arguments(),
+            argument ->
+                function == AggregateFunction.COUNT && argument instanceof Expr.Row row
+                    ? DerivedCalls.bindRowKey(row, scope)
+                    : scope.bind(argument));
+    if (function == AggregateFunction.APPROX_PERCENTILE && !arguments.isEmpty()) {
+      checkDirectArguments(arguments.subList(1, arguments.size()), scope);
+    }
+    return bindClauses(function, call, arguments, function::resolve, scope);
   }
 
   /** Binds the ordering and filter of {@code call}, whose {@code arguments} are bound. */
@@ -134,8 +144,7 @@ final class AggregateBinder {
     for (Expression argument : arguments) {
       if (scope.namespace().definesAny(Expressions.collectVariables(argument))) {
         throw new WharfException(
-            SqlState.GROUPING_ERROR,
-            "direct arguments of an ordered-set aggregate cannot use columns");
+            SqlState.GROUPING_ERROR, "the fraction of a percentile cannot use columns");
       }
     }
   }

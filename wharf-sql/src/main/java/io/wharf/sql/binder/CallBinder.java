@@ -23,6 +23,10 @@ final class CallBinder {
   private CallBinder() {}
 
   static Expression bind(Expr.FunctionCall call, Scope scope) {
+    Expression derived = DerivedCalls.tryBind(call, scope);
+    if (derived != null) {
+      return derived;
+    }
     if (call.name().equals("array_agg")) {
       return ArrayBinder.bindAggregate(call, scope);
     }
@@ -176,7 +180,8 @@ final class CallBinder {
   }
 
   private static SelectCalls getSeriesOwner(Scope scope) {
-    if (scope.clause() != Clause.SELECT || scope.calls() == null) {
+    if ((scope.clause() != Clause.SELECT && scope.clause() != Clause.GROUP_BY)
+        || scope.calls() == null) {
       throw scope
           .clause()
           .createMisplacedError(SqlState.FEATURE_NOT_SUPPORTED, "set-returning functions");

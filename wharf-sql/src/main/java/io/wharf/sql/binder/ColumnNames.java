@@ -43,6 +43,7 @@ final class ColumnNames {
               : call.name();
       case Expr.FieldSelection selection -> selection.name();
       case Expr.Cast cast -> findOwnName(cast.operand());
+      case Expr.TryCast cast -> findOwnName(cast.operand());
       case Expr.Case conditional -> findOwnName(conditional.otherwise());
       case Expr.ArrayConstructor _, Expr.ArraySubquery _ -> "array";
       case Expr.Subscript subscript -> findOwnName(subscript.array());

@@ -5,6 +5,7 @@ import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.ast.Query;
 import io.wharf.sql.collection.Lists;
+import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expression.Constant;
@@ -93,6 +94,7 @@ final class ExpressionBinder {
           FunctionCatalog.resolveOperator(unary.symbol(), List.of(scope.bind(unary.operand())));
       case Expr.FunctionCall call -> CallBinder.bind(call, scope);
       case Expr.Cast cast -> CatalogCalls.bindCast(cast, scope);
+      case Expr.TryCast cast -> bindTryCast(cast, scope);
       case Expr.Logical logical -> bindLogical(logical, scope);
       case Expr.Not not -> new Expression.Not(scope.bindCondition(not.operand(), "NOT"));
       case Expr.BooleanTest test -> bindBooleanTest(test, scope);
@@ -124,6 +126,28 @@ final class ExpressionBinder {
       case Expr.Subscript subscript -> ArrayBinder.bindSubscript(subscript, scope);
       case Expr.FieldSelection selection -> ArrayBinder.bindField(selection, scope);
     };
+  }
+
+  private static Expression bindTryCast(Expr.TryCast cast, Scope scope) {
+    Expression operand = scope.state().resolveUnknown(scope.bind(cast.operand()));
+    Variable placeholder = scope.state().allocateVariable("operand", operand.type());
+    return suppressFailures(TypeResolver.castTo(placeholder, cast.type()), operand);
+  }
+
+  /** Applies {@code conversion} to {@code operand}, whose own failures remain. */
+  private static Expression suppressFailures(Expression conversion, Expression operand) {
+    if (conversion instanceof Expression.Cast cast) {
+      return new Expression.Call(
+          ScalarFunction.TRY_CAST, List.of(suppressFailures(cast.operand(), operand)), cast.type());
+    }
+    if (!(conversion instanceof Variable)) {
+      throw WharfException.format(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "TRY_CAST from %s to %s is not supported: cast to text first",
+          operand.type(),
+          conversion.type());
+    }
+    return operand;
   }
 
   /** Returns a plan that outputs exactly the columns of {@code query}. */

@@ -56,6 +56,7 @@ final class FromBinder {
     Source source =
         switch (item) {
           case FromItem.Named named -> RelationBinder.bind(named, outer);
+          case FromItem.Sampled sample -> SampleBinder.bind(sample, outer);
           case FromItem.Joined join -> bindJoin(join, lateralNames);
           case FromItem.FunctionTable function ->
               bindFunction(function, outer.createChild(lateralNames, Clause.FROM));

@@ -53,14 +53,19 @@ final class QueryBinder {
     }
     for (Query.CommonTable table : with) {
       int previousCount = state.getRelationCount();
-      BoundQuery query = bind(table.query(), scope).project(state);
+      BoundQuery query =
+          table.recursive()
+              ? RecursionBinder.bind(table, scope)
+              : bind(table.query(), scope).project(state);
       List<String> names =
           NamedValue.getNames(
               NamedValue.rename(query.columns(), table.columnNames(), table.name()));
       Scope.CommonTable defined =
           new Scope.DefinedTable(
               state.allocateCteId(),
-              table.materialized() ? new PlanNode.Barrier(query.plan()) : query.plan(),
+              table.materialized() && !(query.plan() instanceof PlanNode.Recursion)
+                  ? new PlanNode.Barrier(query.plan())
+                  : query.plan(),
               names,
               state.getRelationCount() - previousCount);
       if (tables.put(table.name(), defined) instanceof Scope.DefinedTable) {

@@ -140,10 +140,15 @@ final class RelationBinder {
 
   private static BoundQuery bindCommonTable(
       Scope.CommonTable commonTable, QualifiedName name, BindState state) {
+    if (commonTable instanceof Scope.IteratedTable(var rows, var columnNames)) {
+      List<Variable> outputs = state.copyVariables(rows.outputs());
+      return new BoundQuery(
+          new PlanNode.WorkingTable(rows.rowsId(), outputs), NamedValue.zip(columnNames, outputs));
+    }
     if (!(commonTable instanceof Scope.DefinedTable table)) {
       throw WharfException.format(
-              SqlState.FEATURE_NOT_SUPPORTED,
-              "recursive reference to WITH query \"%s\" is not supported",
+              SqlState.INVALID_RECURSION,
+              "WITH query \"%s\" can be used only after its definition, or in the last operand of its UNION",
               name)
           .withPosition(name.position());
     }

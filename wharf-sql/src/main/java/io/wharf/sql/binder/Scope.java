@@ -45,6 +45,10 @@ record Scope(
   record DefinedTable(int cteId, PlanNode plan, List<String> columnNames, int relationCount)
       implements CommonTable {}
 
+  /** An entry of WITH RECURSIVE, as its recursive term sees it. */
+  record IteratedTable(PlanNode.WorkingTable rows, List<String> columnNames)
+      implements CommonTable {}
+
   /** An entry of WITH RECURSIVE that is not bound yet, so that a reference to it is recursive. */
   record PendingTable() implements CommonTable {}
 

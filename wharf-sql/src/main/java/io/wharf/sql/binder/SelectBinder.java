@@ -104,6 +104,9 @@ final class SelectBinder {
 
     PlanNode plan = PlanBuilders.createFilter(source, where, state);
     UnaryOperator<Expression> rewriter = UnaryOperator.identity();
+    if (calls.groupsBySeries()) {
+      plan = expandSeries(plan, rewriter);
+    }
     if (select.groupBy() != null
         || select.having() != null
         || !calls.getAggregates().isEmpty()
@@ -113,8 +116,8 @@ final class SelectBinder {
       plan = aggregation.filterGroups(having);
     }
     plan = BoundWindowCall.createPlan(plan, calls.getWindowCalls(), rewriter, state);
-    for (Map.Entry<SeriesCall, Variable> series : calls.getSeries().entrySet()) {
-      plan = series.getKey().mapArguments(rewriter).createPlan(plan, series.getValue(), state);
+    if (!calls.groupsBySeries()) {
+      plan = expandSeries(plan, rewriter);
     }
     List<Expression> values = Lists.mapAll(NamedValue.getValues(outputs), rewriter);
     BoundQuery result = new BoundQuery(plan, NamedValue.zip(NamedValue.getNames(outputs), values));
@@ -126,6 +129,14 @@ final class SelectBinder {
               SortExpression.mapAll(ordering, rewriter));
     }
     return new BoundQuery(LimitBinder.bind(result.plan(), query, scope), result.columns());
+  }
+
+  private PlanNode expandSeries(PlanNode input, UnaryOperator<Expression> rewriter) {
+    PlanNode plan = input;
+    for (Map.Entry<SeriesCall, Variable> series : calls.getSeries().entrySet()) {
+      plan = series.getKey().mapArguments(rewriter).createPlan(plan, series.getValue(), state);
+    }
+    return plan;
   }
 
   /**
@@ -171,7 +182,9 @@ final class SelectBinder {
         key -> {
           int index = OutputReferences.findGroupingOutputIndex(key, outputs, scope);
           if (index < 0) {
-            return state.resolveUnknown(keyScope.bind(key));
+            Expression bound = state.resolveUnknown(keyScope.bind(key));
+            calls.checkGroupingKey(bound);
+            return bound;
           }
           Expression value = state.resolveUnknown(outputs.get(index).value());
           calls.checkGroupingKey(value);

@@ -37,6 +37,7 @@ final class SelectCalls {
   private final List<Object> volatileCalls = new ArrayList<>();
 
   private boolean reusesVolatileCalls;
+  private boolean groupsBySeries;
 
   /** Whether an expression in one clause may have to match an expression in another. */
   private final boolean matchesExpressions;
@@ -155,7 +156,12 @@ final class SelectCalls {
     return series;
   }
 
-  /** Refuses a GROUP BY key that, through an ordinal or an alias, contains one of the calls. */
+  /** Returns whether the series is expanded before the aggregation, instead of after it. */
+  boolean groupsBySeries() {
+    return groupsBySeries;
+  }
+
+  /** Refuses a GROUP BY key that contains an aggregate or a window function, and notes a series. */
   void checkGroupingKey(Expression key) {
     for (Variable variable : Expressions.collectVariables(key)) {
       if (aggregates.containsValue(variable) || groupings.containsValue(variable)) {
@@ -163,8 +169,13 @@ final class SelectCalls {
       } else if (windowCalls.containsValue(variable)) {
         throw Clause.GROUP_BY.createMisplacedError(SqlState.WINDOWING_ERROR, "window functions");
       } else if (series.containsValue(variable)) {
-        throw Clause.GROUP_BY.createMisplacedError(
-            SqlState.FEATURE_NOT_SUPPORTED, "set-returning functions");
+        groupsBySeries = true;
+        series
+            .keySet()
+            .forEach(
+                call ->
+                    List.of(call.start(), call.stop(), call.step())
+                        .forEach(this::checkGroupingKey));
       }
       state
           .getSharedOperands()

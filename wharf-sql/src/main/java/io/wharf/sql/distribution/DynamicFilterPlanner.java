@@ -233,6 +233,8 @@ final class DynamicFilterPlanner {
       }
       case Barrier _,
           TopKeys _,
+          PlanNode.Recursion _,
+          PlanNode.WorkingTable _,
           Limit _,
           Expand _,
           Values _,

@@ -2,7 +2,6 @@ package io.wharf.sql.distribution;
 
 import static io.wharf.sql.collection.Lists.mapAll;
 
-import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.optimizer.CardinalityEstimator;
 import io.wharf.sql.optimizer.OptimizerContext;
 import io.wharf.sql.optimizer.Plans;
@@ -121,7 +120,12 @@ final class Fragmenter {
       case Window window -> distributeFiltered(window, Expression.TRUE);
       case UnionAll union -> distributeUnion(union);
       case CteReference reference -> List.of(readSharedPlan(reference));
-      case Barrier _, TopKeys _, ExchangeInput _ ->
+      case PlanNode.Recursion recursion ->
+          List.of(
+              Branch.ofUnpartitioned(
+                  PlanNodes.mapChildren(recursion, child -> gatherInvariants(child, recursion)),
+                  Distribution.SINGLE));
+      case Barrier _, TopKeys _, PlanNode.WorkingTable _, ExchangeInput _ ->
           throw new IllegalArgumentException("not a node of an optimized plan: " + node);
     };
   }
@@ -146,6 +150,13 @@ final class Fragmenter {
     return List.of(groupRows(inputs, window.partitionKeys()).append(window));
   }
 
+  /** Distributes the parts of {@code node} that have the same rows in every iteration. */
+  private PlanNode gatherInvariants(PlanNode node, PlanNode.Recursion recursion) {
+    return PlanNodes.readsWorkingTable(node, recursion)
+        ? PlanNodes.mapChildren(node, child -> gatherInvariants(child, recursion))
+        : graph.gather(distribute(node)).root();
+  }
+
   private boolean isPartitionable(Series series) {
     return series.input() instanceof Values values
         && values.rows().size() == 1
@@ -159,9 +170,7 @@ final class Fragmenter {
         || !aggregate.calls().stream().allMatch(call -> hasPartialStep(aggregate, call))) {
       return groupRows(inputs, keys).append(aggregate);
     }
-    boolean hasSketch =
-        aggregate.calls().stream()
-            .anyMatch(call -> call.function() == AggregateFunction.APPROX_COUNT_DISTINCT);
+    boolean hasSketch = aggregate.calls().stream().anyMatch(call -> call.function().usesSketch());
     boolean gathers =
         keys.isEmpty()
             || context.getEstimator().estimateRowCount(aggregate)

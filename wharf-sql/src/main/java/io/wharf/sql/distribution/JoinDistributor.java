@@ -240,6 +240,8 @@ final class JoinDistributor {
                       PlanNode.Barrier _,
                       PlanNode.Aggregate _,
                       PlanNode.TopKeys _,
+                      PlanNode.Recursion _,
+                      PlanNode.WorkingTable _,
                       PlanNode.Expand _,
                       Join _,
                       PlanNode.Sort _,

@@ -245,6 +245,8 @@ final class ModificationPlanner {
           PlanNode.Barrier _,
           PlanNode.Aggregate _,
           PlanNode.TopKeys _,
+          PlanNode.Recursion _,
+          PlanNode.WorkingTable _,
           PlanNode.Expand _,
           PlanNode.Join _,
           PlanNode.Sort _,

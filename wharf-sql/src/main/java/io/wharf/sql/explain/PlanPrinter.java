@@ -146,6 +146,11 @@ public final class PlanPrinter {
               + "]"
               + formatClause(" by ", expressions.printAll(aggregate.keys()))
               + formatClause(": ", join(aggregate.calls(), this::describeCall));
+      case PlanNode.Recursion recursion ->
+          "Recursion"
+              + (recursion.distinct() ? " [distinct]: " : ": ")
+              + expressions.printAll(recursion.outputs());
+      case PlanNode.WorkingTable table -> "WorkingTable: " + expressions.printAll(table.outputs());
       case TopKeys top ->
           "TopKeys ["
               + toLowerCase(top.step())

@@ -50,6 +50,11 @@ public enum AggregateFunction {
   PERCENTILE_DISC,
   MODE,
   APPROX_COUNT_DISTINCT,
+  /** The value, then the fraction. */
+  APPROX_PERCENTILE,
+  /** The result, which may be NULL, then the key. */
+  MIN_BY,
+  MAX_BY,
   /**
    * {@code (array_agg(x ORDER BY ...))[1]}, for which a NULL counts. SQL cannot call it by name.
    */
@@ -69,6 +74,10 @@ public enum AggregateFunction {
   /** Returns whether a call needs WITHIN GROUP. Such a function cannot have an OVER clause. */
   public boolean isOrderedSet() {
     return this == PERCENTILE_CONT || this == PERCENTILE_DISC || this == MODE;
+  }
+
+  public boolean usesSketch() {
+    return this == APPROX_COUNT_DISTINCT || this == APPROX_PERCENTILE;
   }
 
   /** Returns whether DISTINCT cannot change the result. */
@@ -172,10 +181,17 @@ public enum AggregateFunction {
           REGR_SLOPE,
           REGR_INTERCEPT,
           REGR_R2,
+          APPROX_PERCENTILE,
           PERCENTILE_CONT ->
           numeric ? ResolvedSignature.of(Type.DOUBLE, Type.DOUBLE, Type.DOUBLE) : null;
       case REGR_COUNT ->
           numeric ? ResolvedSignature.of(Type.BIGINT, Type.DOUBLE, Type.DOUBLE) : null;
+      case MIN_BY, MAX_BY -> {
+        Type type = ResolvedSignature.resolveUnknown(first);
+        yield second.isArray() || second.isJson()
+            ? null
+            : ResolvedSignature.of(type, type, ResolvedSignature.resolveUnknown(second));
+      }
       case PERCENTILE_DISC -> {
         Type type = ResolvedSignature.resolveUnknown(first);
         yield convertsToDouble(second) ? ResolvedSignature.of(type, type, Type.DOUBLE) : null;

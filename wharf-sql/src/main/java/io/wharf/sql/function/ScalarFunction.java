@@ -133,6 +133,7 @@ public enum ScalarFunction {
       "regexp_substr",
       "text text -> text; text text int4 -> text; text text int4 int4 -> text;"
           + "text text int4 int4 text -> text; text text int4 int4 text int4 -> text"),
+  REGEXP_MATCH("regexp_match", "text text -> text_array; text text text -> text_array"),
   REGEXP_COUNT(
       "regexp_count", "text text -> int4; text text int4 -> int4; text text int4 text -> int4"),
 
@@ -234,6 +235,8 @@ public enum ScalarFunction {
   /** The names and the values of the row's fields, in turn. */
   ROW_TO_JSON("row_to_json", ""),
 
+  /** An explicit cast that is NULL where it fails. */
+  TRY_CAST("try_cast", ""),
   GEN_RANDOM_UUID("gen_random_uuid", "-> uuid"),
   /** Returns an empty string, which is the text of PostgreSQL's {@code void}. */
   PG_SLEEP("pg_sleep", "float8 -> text");

@@ -61,6 +61,12 @@ import java.util.function.Supplier;
  * equivalent plans, and never affect a result. Everything is computed on demand, and once.
  */
 public final class CardinalityEstimator {
+  private static final double MIN_RECURSION_ROW_COUNT = 10_000;
+  private static final double RECURSION_GROWTH = 100;
+
+  /** So large that joins build on their other input, whose table then serves every iteration. */
+  private static final double WORKING_TABLE_ROW_COUNT = 1e12;
+
   private static final double DEFAULT_SELECTIVITY = 0.33;
   private static final double PATTERN_SELECTIVITY = 0.1;
   private static final double MIN_ANTI_JOIN_SELECTIVITY = 0.25;
@@ -208,6 +214,9 @@ public final class CardinalityEstimator {
       case Expand expand -> inputRowCount * expand.projections().size();
       case Join join -> estimateJoin(join);
       case Limit limit -> Math.min(inputRowCount, (double) RowLimit.of(limit).count());
+      case PlanNode.Recursion recursion ->
+          Math.max(MIN_RECURSION_ROW_COUNT, RECURSION_GROWTH * estimateRowCount(recursion.seed()));
+      case PlanNode.WorkingTable _ -> WORKING_TABLE_ROW_COUNT;
       case Barrier _, TopKeys _, Sort _, Window _ -> inputRowCount;
       case UnionAll union -> {
         defineColumns(Plans.assignAll(union.outputs(), union.inputs().getFirst().outputs()));

@@ -81,7 +81,9 @@ final class ColumnPruner {
       }
       // COPY validates the columns that it reads, so a discarded one must still be read.
       case TopKeys _ -> throw new IllegalArgumentException("not a node of a logical plan: " + node);
-      case ExternalInput _, ExchangeInput _ -> node;
+      case ExternalInput _, ExchangeInput _, PlanNode.WorkingTable _ -> node;
+      case PlanNode.Recursion _ ->
+          PlanNodes.mapChildren(node, child -> prune(child, child.outputs()));
       case Values(var rows, var outputs) ->
           new Values(pruneRows(rows, outputs, required), retain(outputs, required));
       case Project(var input, var assignments) ->

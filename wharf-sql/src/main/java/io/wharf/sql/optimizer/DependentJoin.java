@@ -140,6 +140,8 @@ final class DependentJoin {
           Filter _,
           Barrier _,
           TopKeys _,
+          PlanNode.Recursion _,
+          PlanNode.WorkingTable _,
           Expand _,
           Join _,
           Sort _,
@@ -184,6 +186,8 @@ final class DependentJoin {
               Barrier _,
               Aggregate _,
               TopKeys _,
+              PlanNode.Recursion _,
+              PlanNode.WorkingTable _,
               Expand _,
               Join _,
               Sort _,
@@ -306,7 +310,12 @@ final class DependentJoin {
       case Expand expand -> unnestExpand(expand);
       case UnionAll union -> unnestUnion(union);
       case TopKeys _ -> throw new IllegalArgumentException("not a node of a logical plan: " + node);
-      case Scan _, ExternalInput _, CteReference _, ExchangeInput _ ->
+      case Scan _,
+          ExternalInput _,
+          CteReference _,
+          ExchangeInput _,
+          PlanNode.Recursion _,
+          PlanNode.WorkingTable _ ->
           throw new IllegalStateException("correlated leaf: " + node);
     };
   }

@@ -113,6 +113,8 @@ final class EmptyInputGuard {
           PlanNode.Barrier _,
           PlanNode.Project _,
           PlanNode.TopKeys _,
+          PlanNode.Recursion _,
+          PlanNode.WorkingTable _,
           PlanNode.Expand _,
           PlanNode.Sort _,
           PlanNode.UnionAll _,

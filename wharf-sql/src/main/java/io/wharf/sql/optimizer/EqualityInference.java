@@ -100,6 +100,8 @@ final class EqualityInference {
           PlanNode.Series _,
           Aggregate _,
           PlanNode.TopKeys _,
+          PlanNode.Recursion _,
+          PlanNode.WorkingTable _,
           PlanNode.Expand _,
           Join _,
           PlanNode.UnionAll _,

@@ -279,6 +279,8 @@ final class JoinGraph {
           PlanNode.Barrier _,
           PlanNode.Aggregate _,
           PlanNode.TopKeys _,
+          PlanNode.Recursion _,
+          PlanNode.WorkingTable _,
           PlanNode.Expand _,
           PlanNode.Sort _,
           PlanNode.Limit _,

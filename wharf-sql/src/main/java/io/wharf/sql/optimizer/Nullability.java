@@ -81,6 +81,8 @@ final class Nullability {
       case PlanNode.ExternalInput _,
           PlanNode.Values _,
           PlanNode.TopKeys _,
+          PlanNode.Recursion _,
+          PlanNode.WorkingTable _,
           PlanNode.Expand _,
           PlanNode.UnionAll _,
           PlanNode.CteReference _,

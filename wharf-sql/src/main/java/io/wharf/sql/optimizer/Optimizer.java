@@ -3,6 +3,7 @@ package io.wharf.sql.optimizer;
 import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.sql.plan.LogicalStatement.Modification;
 import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.Variable;
 import java.util.List;
 import java.util.OptionalInt;
@@ -64,6 +65,9 @@ public final class Optimizer {
   }
 
   private PlanNode normalize(PlanNode root) {
+    if (root instanceof PlanNode.Recursion) {
+      return PlanNodes.mapChildren(root, this::normalize);
+    }
     return runPass(
         "SubqueryRemover",
         root,
@@ -71,6 +75,9 @@ public final class Optimizer {
   }
 
   private PlanNode restructure(PlanNode normalized, boolean ordered, OptionalInt targetScanId) {
+    if (normalized instanceof PlanNode.Recursion) {
+      return PlanNodes.mapChildren(normalized, child -> restructure(child, false, targetScanId));
+    }
     PlanNode root =
         runPass(
             "ComparisonKeyRewriter",

@@ -172,6 +172,10 @@ public final class PlanCopier {
               mapAll(calls, this::copyWindowCall),
               rankLimit);
       case UnionAll(var inputs, var outputs) -> new UnionAll(inputs, renameAll(outputs));
+      case PlanNode.Recursion(var seed, var step, var rowsId, var distinct, var outputs) ->
+          new PlanNode.Recursion(seed, step, rename(rowsId), distinct, renameAll(outputs));
+      case PlanNode.WorkingTable(var rowsId, var outputs) ->
+          new PlanNode.WorkingTable(rename(rowsId), renameAll(outputs));
       case TopKeys _ -> throw new IllegalArgumentException("not a node of a logical plan: " + node);
       case Filter _, Barrier _, Limit _, CteReference _, ExchangeInput _ -> node;
     };

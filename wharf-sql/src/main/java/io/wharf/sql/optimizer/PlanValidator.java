@@ -85,7 +85,8 @@ final class PlanValidator {
         addAvailable(inputs.getFirst());
         checkRows(expand.projections(), outputs);
       }
-      case UnionAll _, CteReference _ -> inputs.forEach(input -> checkColumns(input, outputs));
+      case UnionAll _, CteReference _, PlanNode.Recursion _ ->
+          inputs.forEach(input -> checkColumns(input, outputs));
       case Filter _, Limit _ -> {
         addAvailable(inputs.getFirst());
         PlanNodes.getExpressions(node).forEach(this::checkExpression);
@@ -95,7 +96,7 @@ final class PlanValidator {
         PlanVariables.collectUsed(node).forEach(this::checkAvailable);
       }
       case TopKeys _ -> throw new IllegalArgumentException("not a node of a logical plan: " + node);
-      case Barrier _, ExternalInput _, ExchangeInput _ -> {}
+      case Barrier _, ExternalInput _, ExchangeInput _, PlanNode.WorkingTable _ -> {}
     }
     return outputs;
   }

@@ -46,6 +46,7 @@ public final class PlanVariables {
       }
     }
     switch (node) {
+      case PlanNode.WorkingTable table -> used.add(table.rowsId());
       case Series series -> used.addAll(List.of(series.start(), series.stop(), series.step()));
       case Aggregate aggregate -> {
         used.addAll(aggregate.keys());
@@ -65,6 +66,7 @@ public final class PlanVariables {
           Barrier _,
           Project _,
           PlanNode.TopKeys _,
+          PlanNode.Recursion _,
           PlanNode.Expand _,
           Limit _,
           PlanNode.UnionAll _,
@@ -94,6 +96,10 @@ public final class PlanVariables {
         node -> {
           switch (node) {
             case Scan scan -> scan.columns().forEach(column -> defined.add(column.variable()));
+            case PlanNode.Recursion recursion -> {
+              defined.add(recursion.rowsId());
+              defined.addAll(recursion.outputs());
+            }
             case Filter _, Barrier _, Sort _, Limit _, ExchangeInput _ -> {}
             case PlanNode.ExternalInput _,
                 PlanNode.Values _,
@@ -101,6 +107,7 @@ public final class PlanVariables {
                 Project _,
                 Aggregate _,
                 PlanNode.TopKeys _,
+                PlanNode.WorkingTable _,
                 PlanNode.Expand _,
                 Join _,
                 Window _,

@@ -244,6 +244,7 @@ public final class Plans {
                   !aggregate.calls().stream().allMatch(Plans::isOrderIndependent)
                       || aggregate.input().outputs().stream()
                           .anyMatch(variable -> variable.type().hasUnequalEquivalents());
+              case PlanNode.Recursion _ -> true;
               case Scan _,
                   Values _,
                   PlanNode.Series _,
@@ -251,6 +252,7 @@ public final class Plans {
                   Barrier _,
                   Project _,
                   PlanNode.TopKeys _,
+                  PlanNode.WorkingTable _,
                   PlanNode.Expand _,
                   Join _,
                   Sort _,
@@ -276,6 +278,8 @@ public final class Plans {
           Filter _,
           Aggregate _,
           PlanNode.TopKeys _,
+          PlanNode.Recursion _,
+          PlanNode.WorkingTable _,
           PlanNode.Expand _,
           Join _,
           Window _,

@@ -81,6 +81,8 @@ final class PredicatePushdown {
           PlanNode.Values _,
           Aggregate _,
           PlanNode.TopKeys _,
+          PlanNode.Recursion _,
+          PlanNode.WorkingTable _,
           PlanNode.Limit _,
           PlanNode.CteReference _,
           PlanNode.ExchangeInput _ ->

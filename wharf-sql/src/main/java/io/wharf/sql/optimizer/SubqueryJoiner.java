@@ -498,6 +498,8 @@ final class SubqueryJoiner {
           Filter _,
           PlanNode.Barrier _,
           PlanNode.TopKeys _,
+          PlanNode.Recursion _,
+          PlanNode.WorkingTable _,
           PlanNode.Expand _,
           PlanNode.Join _,
           Limit _,

@@ -96,6 +96,8 @@ public final class TieBreaker {
           PlanNode.Series _,
           Aggregate _,
           PlanNode.TopKeys _,
+          PlanNode.Recursion _,
+          PlanNode.WorkingTable _,
           PlanNode.Expand _,
           PlanNode.Join _,
           Limit _,

@@ -4,6 +4,7 @@ import io.wharf.error.SqlState;
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.ast.Expr.FunctionCall;
 import io.wharf.sql.ast.OrderItem;
+import io.wharf.sql.ast.TypeName;
 import io.wharf.sql.ast.WindowSpecification;
 import io.wharf.sql.ast.WindowSpecification.FrameBound;
 import io.wharf.sql.ast.WindowSpecification.FrameClause;
@@ -13,6 +14,7 @@ import io.wharf.sql.plan.WindowCall.Unit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 
 /** Parses function calls, the functions that have their own syntax, and window specifications. */
@@ -22,6 +24,9 @@ final class CallParser {
           """
           current_catalog current_date current_role current_schema current_time current_timestamp
           current_user localtime localtimestamp session_user user""");
+  private static final Map<String, String> TIME_TYPES_BY_FUNCTION =
+      Map.of(
+          "current_timestamp", "timestamptz", "localtimestamp", "timestamp", "localtime", "time");
   private static final Set<String> FRAME_UNITS = Keywords.splitWords("rows range groups");
 
   private final TokenStream tokens;
@@ -41,7 +46,24 @@ final class CallParser {
     Token name = tokens.next();
     List<Expr> arguments =
         tokens.isAt("(") ? tokens.parseParenthesizedList(expressions::parseExpression) : List.of();
-    return FunctionCall.ofScalar(name.text(), arguments, name.position());
+    String typeName = TIME_TYPES_BY_FUNCTION.get(name.text());
+    if (typeName == null || arguments.isEmpty()) {
+      return FunctionCall.ofScalar(name.text(), arguments, name.position());
+    }
+    if (!(arguments.size() == 1
+        && arguments.getFirst() instanceof Expr.Literal precision
+        && precision.text().matches("[0-9]{1,9}"))) {
+      throw tokens.createError(SqlState.SYNTAX_ERROR, "the precision must be an integer");
+    }
+    return new Expr.Cast(
+        FunctionCall.ofScalar(name.text(), List.of(), name.position()),
+        new TypeName(
+            typeName,
+            List.of(Integer.parseInt(precision.text())),
+            false,
+            name.position(),
+            List.of()),
+        name.position());
   }
 
   boolean isAtCall() {

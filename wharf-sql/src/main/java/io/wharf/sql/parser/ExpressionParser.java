@@ -1,6 +1,7 @@
 package io.wharf.sql.parser;
 
 import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.ast.Expr.Literal;
 import io.wharf.sql.ast.Expr.LiteralKind;
@@ -237,8 +238,23 @@ final class ExpressionParser {
     return negateIf(negated, new Expr.BooleanTest(operand, parseLiteral(kind), position));
   }
 
+  private Expr parseOverlaps(Expr left, int position) {
+    List<Expr> bounds = new ArrayList<>();
+    for (Expr period : List.of(left, parseTighterThan(Precedence.MEMBERSHIP))) {
+      if (!(period instanceof Expr.Row row && row.elements().size() == 2)) {
+        throw new WharfException(
+                SqlState.SYNTAX_ERROR, "each side of OVERLAPS must be a pair of values")
+            .withPosition(position);
+      }
+      bounds.addAll(row.elements());
+    }
+    return Expr.FunctionCall.ofScalar("overlaps", bounds, position);
+  }
+
   private Expr parseMembership(Expr operand, int position) {
-    tokens.refuse("overlaps", "OVERLAPS");
+    if (tokens.accept("overlaps")) {
+      return parseOverlaps(operand, position);
+    }
     boolean negated = tokens.accept("not");
     String keyword = tokens.next().text();
     return switch (keyword) {
@@ -328,7 +344,22 @@ final class ExpressionParser {
     return new Expr.Unary(symbol, operand, position);
   }
 
+  private Expr parseCast() {
+    Token keyword = tokens.next();
+    tokens.expect("(");
+    Expr operand = parseExpression();
+    tokens.expect("as");
+    TypeName type = types.parseType();
+    tokens.expect(")");
+    return keyword.is("cast")
+        ? new Expr.Cast(operand, type, keyword.position())
+        : new Expr.TryCast(operand, type, keyword.position());
+  }
+
   private Expr parseKeywordOrName() {
+    if (tokens.isAt("try_cast", "(")) {
+      return parseCast();
+    }
     int position = tokens.peek().position();
     return switch (tokens.peek().text()) {
       case "null" -> parseLiteral(LiteralKind.NULL);
@@ -339,14 +370,7 @@ final class ExpressionParser {
         yield new Expr.Not(parseTighterThan(Precedence.NOT), position);
       }
       case "case" -> parseCase();
-      case "cast" -> {
-        tokens.expect("cast", "(");
-        Expr operand = parseExpression();
-        tokens.expect("as");
-        TypeName type = types.parseType();
-        tokens.expect(")");
-        yield new Expr.Cast(operand, type, position);
-      }
+      case "cast" -> parseCast();
       case "array" -> {
         tokens.next();
         if (tokens.isAt("(")) {

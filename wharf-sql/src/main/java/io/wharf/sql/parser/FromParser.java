@@ -1,5 +1,6 @@
 package io.wharf.sql.parser;
 
+import io.wharf.error.SqlState;
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.ast.FromItem;
 import io.wharf.sql.ast.FromItem.Alias;
@@ -95,8 +96,24 @@ final class FromParser {
     QualifiedName name = tokens.parseQualifiedName();
     FromItem.AsOf asOf = parseAsOf();
     Alias alias = parseAlias();
-    tokens.refuse("tablesample", "TABLESAMPLE");
-    return new FromItem.Named(name, asOf == null ? parseAsOf() : asOf, alias);
+    FromItem.Named table = new FromItem.Named(name, asOf == null ? parseAsOf() : asOf, alias);
+    if (!tokens.accept("tablesample")) {
+      return table;
+    }
+    if (!tokens.acceptEither("bernoulli", "system")) {
+      throw tokens.createError(
+          SqlState.UNDEFINED_OBJECT, "the sampling method must be BERNOULLI or SYSTEM");
+    }
+    Expr percentage = parseSampleArgument();
+    return new FromItem.Sampled(
+        table, percentage, tokens.accept("repeatable") ? parseSampleArgument() : null);
+  }
+
+  private Expr parseSampleArgument() {
+    tokens.expect("(");
+    Expr argument = expressions.parseExpression();
+    tokens.expect(")");
+    return argument;
   }
 
   /** Parses a subquery or a join after its opening parenthesis. */

@@ -92,6 +92,9 @@ final class QueryParser {
       tokens.accept("not", "materialized");
     }
     Query query = expressions.getCollations().parseRelation(this::parseParenthesizedQuery);
+    if (tokens.accept("search") || tokens.accept("cycle")) {
+      throw tokens.createUnsupportedError("a SEARCH or CYCLE clause");
+    }
     return new CommonTable(name, columnNames, query, recursive, materialized, position);
   }
 

@@ -67,6 +67,6 @@ public record AggregateCall(
 
   /** Returns whether a group's state grows with its values, up to at least a few KiB. */
   public boolean keepsValues() {
-    return distinct || !ordering.isEmpty() || function == AggregateFunction.APPROX_COUNT_DISTINCT;
+    return distinct || !ordering.isEmpty() || function.usesSketch();
   }
 }

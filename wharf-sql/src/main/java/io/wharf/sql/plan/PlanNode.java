@@ -335,6 +335,25 @@ public sealed interface PlanNode {
   record UnionAll(List<PlanNode> inputs, List<Variable> outputs) implements PlanNode {}
 
   /**
+   * The rows of {@code seed}, and then repeatedly those of {@code step}, until that adds none. It
+   * is only ever the root of a WITH query's plan, and one task runs it.
+   *
+   * @param rowsId names the rows that the previous iteration added: see {@link WorkingTable}
+   * @param distinct whether a row that occurred before is dropped
+   */
+  record Recursion(
+      PlanNode seed, PlanNode step, Variable rowsId, boolean distinct, List<Variable> outputs)
+      implements PlanNode {}
+
+  /**
+   * The rows that the previous iteration of a {@link Recursion} added.
+   *
+   * @param rowsId no column, but a free variable of every plan up to the step. The optimizer
+   *     therefore does not evaluate one of them once for all iterations.
+   */
+  record WorkingTable(Variable rowsId, List<Variable> outputs) implements PlanNode {}
+
+  /**
    * One use of a common table expression, whose columns correspond to {@code outputs} by index. All
    * uses with the same {@code cteId} have the same {@code plan}. The optimizer inlines it or
    * evaluates it once.

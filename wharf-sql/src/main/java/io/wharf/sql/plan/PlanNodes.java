@@ -31,7 +31,8 @@ public final class PlanNodes {
 
   public static List<PlanNode> getChildren(PlanNode node) {
     return switch (node) {
-      case Scan _, ExternalInput _, Values _, ExchangeInput _ -> List.of();
+      case Scan _, ExternalInput _, Values _, ExchangeInput _, PlanNode.WorkingTable _ -> List.of();
+      case PlanNode.Recursion recursion -> List.of(recursion.seed(), recursion.step());
       case Series series -> List.of(series.input());
       case Filter filter -> List.of(filter.input());
       case Barrier barrier -> List.of(barrier.input());
@@ -51,7 +52,9 @@ public final class PlanNodes {
   /** Returns {@code node} with {@code mapper} applied to each child, from left to right. */
   public static PlanNode mapChildren(PlanNode node, UnaryOperator<PlanNode> mapper) {
     return switch (node) {
-      case Scan _, ExternalInput _, Values _, ExchangeInput _ -> node;
+      case Scan _, ExternalInput _, Values _, ExchangeInput _, PlanNode.WorkingTable _ -> node;
+      case PlanNode.Recursion(var seed, var step, var rowsId, var distinct, var outputs) ->
+          new PlanNode.Recursion(mapper.apply(seed), mapper.apply(step), rowsId, distinct, outputs);
       case Series(var input, var start, var stop, var step, var value, var partitioned) ->
           new Series(mapper.apply(input), start, stop, step, value, partitioned);
       case Filter(var input, var predicate) -> new Filter(mapper.apply(input), predicate);
@@ -95,6 +98,8 @@ public final class PlanNodes {
           Barrier _,
           Aggregate _,
           TopKeys _,
+          PlanNode.Recursion _,
+          PlanNode.WorkingTable _,
           Sort _,
           Window _,
           UnionAll _,
@@ -127,6 +132,8 @@ public final class PlanNodes {
           Barrier _,
           Aggregate _,
           TopKeys _,
+          PlanNode.Recursion _,
+          PlanNode.WorkingTable _,
           Sort _,
           Window _,
           UnionAll _,
@@ -168,6 +175,17 @@ public final class PlanNodes {
       }
     }
     return false;
+  }
+
+  /**
+   * Returns whether the rows of {@code node} differ between the iterations of {@code recursion}.
+   */
+  public static boolean readsWorkingTable(PlanNode node, PlanNode.Recursion recursion) {
+    return containsMatch(
+        node,
+        leaf ->
+            leaf instanceof PlanNode.WorkingTable table
+                && table.rowsId().equals(recursion.rowsId()));
   }
 
   private static List<Expression> flatten(List<List<Expression>> rows) {

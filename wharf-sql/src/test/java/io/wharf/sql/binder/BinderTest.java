@@ -77,7 +77,6 @@ class BinderTest {
             "INSERT INTO s VALUES (1) ON CONFLICT DO NOTHING",
             "SELECT * FROM t FOR UPDATE",
             "SELECT c FROM t ORDER BY c COLLATE \"en_US\"",
-            "WITH RECURSIVE r AS (SELECT 1 UNION ALL SELECT * FROM r) SELECT * FROM r",
             "WITH x AS (DELETE FROM t RETURNING a) SELECT * FROM x")) {
       assertFails(sql, "0A000");
     }

@@ -120,6 +120,8 @@ final class PlanInterpreter {
               partition -> computeWindow(window, partition));
       case UnionAll(var inputs, var outputs) ->
           flatMap(inputs, input -> bindAll(outer, outputs, collectValues(input, outer)));
+      case PlanNode.Recursion _, PlanNode.WorkingTable _ ->
+          throw new UnsupportedOperationException("recursion: " + node);
       case TopKeys _ ->
           throw new UnsupportedOperationException("only plans for many workers have " + node);
       case Barrier barrier -> run(barrier.input(), outer);

@@ -88,6 +88,9 @@ final class QueryGenerator {
           .formatted(
               generateQuery(types, outer, depth - 1), generateOrdering(Column.nameOutputs(types)));
     }
+    if (choices.nextChance(30)) {
+      return generateRecursion(types, depth - 1);
+    }
     List<SqlType> cteTypes = choices.generateList(4, choices::pickType);
     String name = choices.createName("cte");
     String definition = generateQuery(cteTypes, outer, depth - 1);
@@ -96,6 +99,35 @@ final class QueryGenerator {
     visibleCtes.removeLast();
     return "WITH %s AS %s(%s) SELECT * FROM (%s) q"
         .formatted(name, choices.pickText("", "", "MATERIALIZED "), definition, body);
+  }
+
+  /** It is uncorrelated, as is every WITH query that it uses. Each iteration adds few rows. */
+  private String generateRecursion(List<SqlType> types, int depth) {
+    QueryGenerator isolated = new QueryGenerator(choices, tables);
+    String name = choices.createName("cte");
+    List<Column> columns = Column.qualifyAll(name, Column.nameOutputs(types));
+    Relation edges = isolated.generateJoins(List.of(), depth, choices.nextInt(2));
+    List<Column> scope = Column.concatenateLists(columns, edges.columns());
+    String ordering = generateOrdering(Column.nameOutputs(types));
+    return """
+   WITH RECURSIVE %1$s AS ((SELECT %2$s, 0 AS level FROM (%3$s LIMIT 20) seed) UNION %4$s
+   (SELECT %2$s, level FROM (SELECT %5$s, level + 1 AS level FROM %1$s %6$s JOIN %7$s ON %8$s WHERE level < 3 AND %9$s) step
+   ORDER BY %10$s LIMIT 20)) SELECT %11$s FROM %1$s"""
+        .formatted(
+            name,
+            // CASE removes a type's modifier, on which PostgreSQL needs both terms to agree.
+            Column.nameOutputs(types).stream()
+                .map(column -> "CASE WHEN true THEN %1$s END AS %1$s".formatted(column.sql()))
+                .collect(Collectors.joining(", ")),
+            isolated.generateOrderedQuery(types, List.of(), depth),
+            choices.pickText("", "ALL"),
+            formatItems(types, type -> isolated.expressions.generateLeaf(type, scope)),
+            choices.pickText("INNER", "LEFT"),
+            edges.sql(),
+            isolated.expressions.generateJoinKey(columns, edges.columns()),
+            choices.nextChance(50) ? "true" : isolated.expressions.generatePredicate(scope, depth),
+            ordering,
+            Column.formatList(Column.nameOutputs(types)));
   }
 
   String generateOrderedQuery(List<SqlType> types, List<Column> outer, int depth) {
@@ -281,6 +313,8 @@ final class QueryGenerator {
       case BIGINT ->
           choices.pickText(
               "count(DISTINCT " + choices.pickElement(scope).sql() + ")",
+              "count(DISTINCT (%s, %s))"
+                  .formatted(choices.pickElement(scope).sql(), choices.pickElement(scope).sql()),
               "sum(DISTINCT " + expressions.generateLeaf(SqlType.INTEGER, scope) + ")");
       case TEXT ->
           "left(string_agg("

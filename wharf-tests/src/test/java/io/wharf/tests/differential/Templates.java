@@ -29,6 +29,7 @@ final class Templates {
       b {=} BETWEEN {=} AND {=}; {=} NOT BETWEEN SYMMETRIC {=} AND {=}; {=} IN ({=}, {=}, {=}); {=} NOT IN ({=}, {=}); {silnwrf} <= ANY (ARRAY[{silnw}, {silnw}]); {dpz} <= ANY (ARRAY[{dpz}, {dpz}]); {t} <= ANY (ARRAY[{t}, {t}])
       b {silnwrf} = {silnwrf}; {silnwrf} <= {silnwrf}; {dpz} > {dpz}; {dpz} = {dpz}; ({i}, {=}) < ({i}, {=}); ({i}, {=}) IN (({i}, {=}), ({i}, {=}))
       b {t} LIKE 'a%'; {t} NOT LIKE '%b_'; {t} ILIKE '%B%'; {t} ~ '^[ak].'; starts_with({t}, {t}); {p}::date <= {d}; {i} + 1 > {i}; {n}::int = {i}
+      b ({d}, {d}) OVERLAPS ({d}, {d}); ({p}, {v}) OVERLAPS ({p}, {p})
       b {b} AND random() < 2; random() > 2 OR {b}
       i {i} + floor(random())::int
       s ({i} % 100)::int2; -{s}
@@ -94,7 +95,7 @@ final class Templates {
       {t} || {=}; concat({=}, {t}, {b}); concat_ws({t}, {=}, {t}); format('%s %L %I', {i}, {t}, {t}); length({ty}); octet_length({ty}); substr({t}, {si}); substr({ty}, {si}, {si}); left({t}, {si}); right({t}, {s})
       overlay({t} PLACING {t} FROM {s} FOR {s}); position({t} IN {t}); btrim({t}, {t}); ltrim({t}); rtrim({t}, {t}); lpad({t}, {s}, {t}); rpad({t}, {s}); replace({t}, {t}, {t}); translate({t}, {t}, {t})
       repeat({t}, {s}); reverse({t}); split_part({t}, {t}, {si}); starts_with({t}, {t}); ascii({t}); chr({si}); quote_ident({t}); quote_literal({t}); md5({ty}); sha256({y}); encode({y}, 'base64'); encode({y}, 'escape'); decode({t}, 'hex')
-      {t} LIKE {t} ESCAPE ''; {t} ILIKE '%A_'; {t} SIMILAR TO '(a|b)%'; {t} ~* 'B$'; regexp_replace({t}, '(.)(b|$)', '\\2\\1', 'g'); regexp_count({t}, 'a*'); regexp_substr({t}, '[a-c]+'); substring({t} FROM 'a(.)')
+      {t} LIKE {t} ESCAPE ''; {t} ILIKE '%A_'; {t} SIMILAR TO '(a|b)%'; {t} ~* 'B$'; regexp_replace({t}, '(.)(b|$)', '\\2\\1', 'g'); regexp_match({t}, '(a)?(b.)'); regexp_match({t}, 'A.', 'i'); regexp_count({t}, 'a*'); regexp_substr({t}, '[a-c]+'); substring({t} FROM 'a(.)')
       {d} + {s}; {d} - {d}; {d} + {m}; {dpzm} + {v}; {dpzm} - {v}; {pz} - {dpz}; {m} - {m}; {v} + {v}; {v} - {v}; {v} * {sn}; {v} / {sfn}; age({p}, {p}); age({z}, {z}); justify_days({v}); justify_hours({v}); justify_interval({v})
       extract(year FROM {dpzv}); extract(epoch FROM {dpzvm}); extract(second FROM {pzvm}); extract(week FROM {dpz}); extract(isoyear FROM {dpz}); extract(dow FROM {dpz}); extract(doy FROM {dpz}); extract(century FROM {dpzv}); extract(quarter FROM {dpzv})
       extract(hour FROM {dpzvm}); extract(timezone FROM {z}); date_part('milliseconds', {dpzvm}); date_part('decade', {dpzv}); date_trunc('week', {dpz}); date_trunc('quarter', {dpzv}); date_trunc('hour', {pzv}); date_trunc('day', {z}, 'Asia/Tokyo')

@@ -39,6 +39,8 @@ class HotRollupTest extends RollupTestBase {
         "dropped tables are released", () -> sumMetric("wharf_rollup_bytes") == 0);
   }
 
+  /** It runs last, because its erasures cause purges in the background, which empty the caches. */
+  @Order(Integer.MAX_VALUE)
   @ParameterizedTest
   @ValueSource(strings = {"day", "kind, month(moment)", ""})
   void answersAreIdenticalWithTheCacheOnAndOff(String partitioning) {
@@ -219,9 +221,9 @@ class HotRollupTest extends RollupTestBase {
         });
   }
 
-  /** It runs last, because the committer may repeat the purge's eviction a moment later. */
+  /** It runs late, because the committer may repeat the purge's eviction a moment later. */
   @Test
-  @Order(Integer.MAX_VALUE)
+  @Order(Integer.MAX_VALUE - 1)
   void aPurgeLeavesNothing() {
     createHotRollup();
     commitWhenPrepared(LARGE_WRITES.getFirst());

@@ -18,6 +18,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The coordinators' cache of partition states changes no answer. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class RollupCacheTest extends RollupTestBase {
+  /** It runs last, because its erasures cause purges in the background, which empty the caches. */
+  @Order(Integer.MAX_VALUE)
   @ParameterizedTest
   @ValueSource(strings = {"day", "day(moment)", "kind, month(moment)", ""})
   void answersAreIdenticalWithTheCacheOnAndOff(String partitioning) {
@@ -228,9 +230,9 @@ class RollupCacheTest extends RollupTestBase {
     Concurrency.waitUntil("the cache is empty", () -> readMetric("wharf_rollup_bytes") == 0);
   }
 
-  /** It runs last, because the committer may repeat the purge's eviction a moment later. */
+  /** It runs late, because the committer may repeat the purge's eviction a moment later. */
   @Test
-  @Order(Integer.MAX_VALUE)
+  @Order(Integer.MAX_VALUE - 1)
   void aPurgeLeavesNothing() {
     createEvents("day");
     String query = "SELECT kind, count(*) FROM events WHERE id = 7 GROUP BY 1";

@@ -10,7 +10,6 @@ import io.wharf.vector.ColumnVector;
 import io.wharf.vector.DoubleColumn;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,7 +67,8 @@ final class DigestAccumulator implements Accumulator {
       ByteBuffer state = ByteBuffer.wrap(States.copyBytes((BytesColumn) states, row));
       Group group = getGroup(ids[row], state.getDouble());
       if (state.get() != 0) {
-        getDigest(group).add(List.of(MergingDigest.fromBytes(state)));
+        // In t-digest 3.3, add(List) can overflow the buffer of a digest that has unmerged values.
+        getDigest(group).add(MergingDigest.fromBytes(state));
       } else {
         while (state.hasRemaining()) {
           addValue(group, state.getDouble());

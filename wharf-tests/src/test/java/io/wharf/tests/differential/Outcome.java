@@ -16,7 +16,9 @@ import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.postgresql.PGResultSetMetaData;
 import org.postgresql.PGStatement;
+import org.postgresql.core.Field;
 import org.postgresql.core.Oid;
 import org.postgresql.jdbc.PgResultSet;
 
@@ -177,6 +179,11 @@ record Outcome(
                   ? text
                   : new BigDecimal(text).stripTrailingZeros().toPlainString();
           case Oid.FLOAT4, Oid.FLOAT8 -> result.getDouble(column) == 0 ? "0" : text;
+          // The driver chooses the format of each result, and quotes the elements of a binary one.
+          case Oid.INT2_ARRAY, Oid.INT4_ARRAY, Oid.INT8_ARRAY ->
+              ((PGResultSetMetaData) result.getMetaData()).getFormat(column) == Field.BINARY_FORMAT
+                  ? text.replace("\"", "")
+                  : text;
           case Oid.BYTEA -> HexFormat.of().formatHex(result.getBytes(column));
           default -> text;
         };

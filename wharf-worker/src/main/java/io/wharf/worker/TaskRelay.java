@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * their merged replies without waiting for stragglers. It never blocks. Thread-safe.
  */
 public final class TaskRelay implements ManagedCache {
-  private static final Duration MIN_STRAGGLER_WAIT = Duration.ofMillis(8);
+  private static final Duration MIN_STRAGGLER_WAIT = Duration.ofMillis(5);
 
   /** The replies of a long stage are passed on one by one, so that progress is visible. */
   private static final Duration MAX_WAIT = Duration.ofSeconds(1);
@@ -65,6 +65,8 @@ public final class TaskRelay implements ManagedCache {
   public CompletableFuture<RunTaskGroup.Reply> runGroup(RunTaskGroup group) {
     long startNanos = clock.getNanos();
     int memberCount = group.members().size();
+    // The coordinator can hedge a straggler only once the reply has omitted it.
+    int mostCount = Math.ceilDiv(3 * memberCount, 4);
     CompletableFuture<Boolean> waitEnded = new CompletableFuture<>();
     AtomicInteger endedCount = new AtomicInteger();
     Map<Integer, CompletableFuture<TaskReply>> replies = new LinkedHashMap<>();
@@ -77,9 +79,12 @@ public final class TaskRelay implements ManagedCache {
                 int count = endedCount.incrementAndGet();
                 if (count == memberCount) {
                   waitEnded.complete(true);
-                } else if (count == (memberCount + 1) / 2) {
+                } else if (count == (memberCount + 1) / 2 || count == mostCount) {
+                  long elapsedNanos = clock.getNanos() - startNanos;
                   long waitNanos =
-                      Math.max(MIN_STRAGGLER_WAIT.toNanos(), clock.getNanos() - startNanos);
+                      Math.max(
+                          MIN_STRAGGLER_WAIT.toNanos(),
+                          count == mostCount ? elapsedNanos / 5 : elapsedNanos);
                   clock.schedule(Duration.ofNanos(waitNanos), () -> waitEnded.complete(true));
                 }
               });

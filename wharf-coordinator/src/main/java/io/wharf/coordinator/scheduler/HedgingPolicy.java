@@ -26,6 +26,10 @@ import org.jspecify.annotations.Nullable;
 final class HedgingPolicy {
   private static final int MIN_WIDE_STAGE_TASK_COUNT = 8;
   private static final double WARM_DELAY_FACTOR = 1.5;
+
+  /** In a wide stage, few healthy tasks take this much longer than the 90th percentile. */
+  private static final double WIDE_DELAY_FACTOR = 1.25;
+
   private static final long MIN_WARM_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final int MAX_HISTORY_FACTOR = 4;
   private static final int COLD_DELAY_FACTOR = 4;
@@ -148,7 +152,10 @@ final class HedgingPolicy {
         warmNanos = WARM_DELAY_FACTOR * estimateNarrowTaskNanos(task, times);
       }
     } else if (times != null && canStartWarm(task)) {
-      warmNanos = WARM_DELAY_FACTOR * times.estimateSlowNanos(task);
+      warmNanos =
+          Math.max(
+              WARM_DELAY_FACTOR * times.estimateMedianNanos(task),
+              WIDE_DELAY_FACTOR * times.estimateSlowNanos(task));
     }
     if (warmNanos <= MAX_WARM_DELAY_NANOS) {
       return Math.max(MIN_WARM_DELAY_NANOS, (long) warmNanos);

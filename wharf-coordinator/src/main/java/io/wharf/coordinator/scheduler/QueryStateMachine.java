@@ -153,7 +153,7 @@ final class QueryStateMachine {
     for (Task task : stage.listPendingTasks()) {
       if (task.state.equals(new Task.Pending(true))
           && !Repeatability.isRepeatable(stage.fragment)) {
-        stage.forgetKeySets();
+        stage.forgetOutputSummaries();
         stage.consumers.forEach(this::resetStage);
       }
       List<Task> placed = retries.placeTask(task);
@@ -171,7 +171,7 @@ final class QueryStateMachine {
     }
     releaseTasks(stage.tasks);
     stage.tasks.clear();
-    stage.forgetKeySets();
+    stage.forgetOutputSummaries();
     stage.consumers.forEach(this::resetStage);
   }
 

@@ -62,6 +62,10 @@ final class Stage {
   @Nullable TwoLevelExchange twoLevelExchange;
 
   private final Map<Integer, Optional<MergedKeySet>> keySets = new HashMap<>();
+
+  /** By exchange id, the bytes of all tasks before each bucket. */
+  private final Map<Integer, long[]> outputOffsets = new HashMap<>();
+
   private final IdentityHashMap<ExchangeOutput, List<List<byte[]>>> dividedOutputs =
       new IdentityHashMap<>();
 
@@ -236,8 +240,9 @@ final class Stage {
                             .toList())));
   }
 
-  void forgetKeySets() {
+  void forgetOutputSummaries() {
     keySets.clear();
+    outputOffsets.clear();
   }
 
   /** Returns the bytes of its complete inputs in buckets [firstBucket, endBucket), or broadcast. */
@@ -251,20 +256,22 @@ final class Stage {
 
   /** Returns what this complete stage wrote to those buckets of an exchange, or to a broadcast. */
   long sumOutputBytes(int exchangeId, int firstBucket, int endBucket) {
-    boolean broadcast = isBroadcast(exchangeId);
-    long byteCount = 0;
+    long[] offsets = outputOffsets.computeIfAbsent(exchangeId, this::sumOutputOffsets);
+    return isBroadcast(exchangeId) ? offsets[1] : offsets[endBucket] - offsets[firstBucket];
+  }
+
+  private long[] sumOutputOffsets(int exchangeId) {
+    long[] sums = new long[(isBroadcast(exchangeId) ? 1 : bucketCount) + 1];
     for (Task task : tasks) {
-      ExchangeOutput output = task.getOutput(exchangeId);
-      long[] offsets = output.byteOffsets();
-      if (broadcast) {
-        byteCount += offsets[1];
-      } else if (output.getBucketCount() < bucketCount) {
-        byteCount += offsets[1] * (endBucket - firstBucket) / bucketCount;
-      } else {
-        byteCount += offsets[endBucket] - offsets[firstBucket];
+      long[] offsets = task.getOutput(exchangeId).byteOffsets();
+      for (int bucket = 1; bucket < sums.length; bucket++) {
+        sums[bucket] +=
+            offsets.length < sums.length
+                ? bucket * Math.ceilDiv(offsets[1], bucketCount)
+                : offsets[bucket];
       }
     }
-    return byteCount;
+    return sums;
   }
 
   /**

@@ -8,6 +8,7 @@ import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.DoubleColumn;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -15,15 +16,29 @@ class DigestAccumulatorTest {
   @ParameterizedTest
   @ValueSource(doubles = {0.01, 0.5, 0.95})
   void mergesStatesOfValuesAndOfDigestsInAnyOrder(double fraction) {
+    int[] valueCounts = new Random(1).ints(2000, 1, 700).toArray();
+    assertThat(mergeUniformValues(fraction, valueCounts)).isCloseTo(fraction, within(0.005));
+  }
+
+  @Test
+  void mergesADigestWhenTheBufferIsAlmostFull() {
+    for (int valueCount = 1; valueCount <= 512; valueCount++) {
+      assertThat(mergeUniformValues(0.5, 512, 512, 512, valueCount, 600))
+          .isCloseTo(0.5, within(0.05));
+    }
+  }
+
+  /** Returns the percentile of one merged state for each of {@code valueCounts}. */
+  private static double mergeUniformValues(double fraction, int... valueCounts) {
     Random random = new Random(1);
     GroupIds group = new GroupIds().set(new int[1], 1, 1);
     DoubleColumn fractions = new DoubleColumn(new double[] {fraction}, null);
     DigestAccumulator total = new DigestAccumulator();
     total.reserveGroups(1);
-    for (int index = 0; index < 2000; index++) {
+    for (int valueCount : valueCounts) {
       DigestAccumulator partial = new DigestAccumulator();
       partial.reserveGroups(1);
-      for (double value : random.doubles(random.nextInt(1, 700)).toArray()) {
+      for (double value : random.doubles(valueCount).toArray()) {
         partial.addInput(
             group, new Batch(1, new DoubleColumn(new double[] {value}, null), fractions));
       }
@@ -33,6 +48,6 @@ class DigestAccumulatorTest {
     }
     ColumnBuilder result = new ColumnBuilder(Type.DOUBLE);
     total.appendResult(0, result);
-    assertThat(((DoubleColumn) result.getView()).values()[0]).isCloseTo(fraction, within(0.005));
+    return ((DoubleColumn) result.getView()).values()[0];
   }
 }

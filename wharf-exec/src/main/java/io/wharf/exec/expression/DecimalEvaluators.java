@@ -19,6 +19,7 @@ import io.wharf.vector.DoubleColumn;
 import io.wharf.vector.Int128Column;
 import io.wharf.vector.LongColumn;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.stream.IntStream;
@@ -26,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Loops for the frequent operations whose decimal operands or results may need 128 bits. */
 final class DecimalEvaluators {
+  private static final int MAX_FACTOR_BITS = 60;
+
   private DecimalEvaluators() {}
 
   /**
@@ -36,7 +39,7 @@ final class DecimalEvaluators {
       return null;
     }
     return switch (call.function()) {
-      case DIVIDE -> createDivision(call, widenOperand(arguments[0]), widenOperand(arguments[1]));
+      case DIVIDE -> createDivision(call, arguments[0], widenOperand(arguments[1]));
       case ROUND -> findRounding(call, arguments[0], RoundingMode.HALF_UP);
       case TRUNC -> findRounding(call, arguments[0], RoundingMode.DOWN);
       case FLOOR -> findRounding(call, arguments[0], RoundingMode.FLOOR);
@@ -109,12 +112,12 @@ final class DecimalEvaluators {
             - call.arguments().getFirst().type().scale()
             + call.arguments().getLast().type().scale();
     ResultBuffers buffers = new ResultBuffers();
+    Evaluator widening = widenOperand(batch -> batch.getColumn(0));
     return batch -> {
       int rowCount = batch.rowCount();
-      Int128Column left = (Int128Column) leftOperand.evaluate(batch);
+      ColumnVector left = leftOperand.evaluate(batch);
       Int128Column right = (Int128Column) rightOperand.evaluate(batch);
-      long[] leftHighs = left.high();
-      long[] leftLows = left.low();
+      
       long[] rightHighs = right.high();
       long[] rightLows = right.low();
       boolean[] nulls = buffers.mergeNulls(left, right, rowCount);
@@ -123,6 +126,9 @@ final class DecimalEvaluators {
       if (tryDivideByConstant(left, right, exponent, type, rowCount, highs, lows)) {
         return createColumn(type, highs, lows, nulls);
       }
+      Int128Column wideLeft = (Int128Column) widening.evaluate(new Batch(rowCount, left));
+      long[] leftHighs = wideLeft.high();
+      long[] leftLows = wideLeft.low();
       Int128 value = new Int128();
       for (int row = 0; row < rowCount; row++) {
         if (nulls == null || !nulls[row]) {
@@ -141,8 +147,7 @@ final class DecimalEvaluators {
    * Divides by the one divisor d of all rows: with 10^exponent = a * d + b, the quotient of x is x
    * * a + x * b / d. Returns false unless x * b fits a long and every quotient fits {@code type}.
    */
-  private static boolean tryDivideByConstant(
-      Int128Column left,
+  private static boolean tryDivideByConstant(ColumnVector left,
       Int128Column right,
       int exponent,
       Type type,
@@ -151,20 +156,20 @@ final class DecimalEvaluators {
       long[] lows) {
     if (rowCount == 0
         || exponent < 0
-        || exponent > Type.MAX_LONG_DECIMAL_PRECISION
         || right.high()[0] != 0
         || right.low()[0] <= 0
         || !isConstant(right.low(), rowCount)
         || !isConstant(right.high(), rowCount)) {
       return false;
     }
-    LongColumn dividends = ExactVectors.narrowColumn(left, Decimals.DEFAULT_TYPE, rowCount);
+    LongColumn dividends = left instanceof LongColumn longs ? ExactVectors.measureBounds(longs, rowCount) : ExactVectors.narrowColumn(left, Decimals.DEFAULT_TYPE, rowCount);
     long divisor = right.low()[0];
-    long factor = Decimals.getPowerOfTen(exponent) / divisor;
-    long remainder = Decimals.getPowerOfTen(exponent) % divisor;
-    if (dividends == null || dividends.minimum() == Long.MIN_VALUE) {
+    BigInteger[] parts = BigInteger.TEN.pow(exponent).divideAndRemainder(BigInteger.valueOf(divisor));
+    if (dividends == null || dividends.minimum() == Long.MIN_VALUE || parts[0].bitLength() > MAX_FACTOR_BITS) {
       return false;
     }
+    long factor = parts[0].longValue();
+    long remainder = parts[1].longValue();
     long magnitude = Math.max(-dividends.minimum(), dividends.maximum());
     if (magnitude >= Decimals.getPowerOfTen(Type.MAX_LONG_DECIMAL_PRECISION)
         || ExactVectors.multiplyBound(magnitude, remainder) == Long.MAX_VALUE

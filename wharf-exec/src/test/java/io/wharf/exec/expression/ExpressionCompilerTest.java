@@ -169,7 +169,7 @@ class ExpressionCompilerTest {
     for (int i = 0; i < 2000; i++) {
       long divisor =
           i % 4 == 0 ? 1L << random.nextInt(40) : 1 + (random.nextLong() >>> random.nextInt(6, 64));
-      int divisorScale = random.nextInt(6);
+      int divisorScale = random.nextInt(8);
       Expression quotient =
           FunctionCatalog.resolveOperator(
               "/",

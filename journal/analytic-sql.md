@@ -52,10 +52,9 @@ memory. The slices of such a key now share one match bit for each probe row.
 
 - A file is scanned by one worker. Tables of one or two files leave workers idle: one worker of 16 threads ran
   `self_join` in 212 ms, and two of 8 in 545.
-- A total order is sorted on the coordinator, and merged by one thread if it spills.
+- A total order is sorted on the coordinator.
 - Key sets are merged and encoded by one thread on each of three hops, which is most of the coordinator's CPU time in TPC-H.
-- [sql-cliffs.md](sql-cliffs.md) has the later changes. Of the 13 plans that were read, only TPC-H 18 visibly suffered: it lacks a key filter.
-- Aggregation is not pushed below joins.
+- [sql-cliffs.md](sql-cliffs.md) has the later changes.
 - One group's state must fit in memory. A join that spills writes both inputs entirely, and
   its partition buffers are not accounted.
 

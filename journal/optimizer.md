@@ -65,5 +65,5 @@ and 6 were MERGEs that got 21000, which Wharf raises for a repeated match even w
 
 ## Open
 
-Aggregation is not pushed below joins, and a large ORDER BY sorts on the coordinator. Distinct counts of strings, top-N for
+A large ORDER BY sorts on the coordinator. Aggregation below joins, distinct counts of strings, top-N for
 each partition and skewed keys came later: see [sql-cliffs.md](sql-cliffs.md).

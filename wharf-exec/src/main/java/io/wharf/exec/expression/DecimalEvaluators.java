@@ -117,7 +117,7 @@ final class DecimalEvaluators {
       int rowCount = batch.rowCount();
       ColumnVector left = leftOperand.evaluate(batch);
       Int128Column right = (Int128Column) rightOperand.evaluate(batch);
-      
+
       long[] rightHighs = right.high();
       long[] rightLows = right.low();
       boolean[] nulls = buffers.mergeNulls(left, right, rowCount);
@@ -147,7 +147,8 @@ final class DecimalEvaluators {
    * Divides by the one divisor d of all rows: with 10^exponent = a * d + b, the quotient of x is x
    * * a + x * b / d. Returns false unless x * b fits a long and every quotient fits {@code type}.
    */
-  private static boolean tryDivideByConstant(ColumnVector left,
+  private static boolean tryDivideByConstant(
+      ColumnVector left,
       Int128Column right,
       int exponent,
       Type type,
@@ -162,10 +163,16 @@ final class DecimalEvaluators {
         || !isConstant(right.high(), rowCount)) {
       return false;
     }
-    LongColumn dividends = left instanceof LongColumn longs ? ExactVectors.measureBounds(longs, rowCount) : ExactVectors.narrowColumn(left, Decimals.DEFAULT_TYPE, rowCount);
+    LongColumn dividends =
+        left instanceof LongColumn longs
+            ? ExactVectors.measureBounds(longs, rowCount)
+            : ExactVectors.narrowColumn(left, Decimals.DEFAULT_TYPE, rowCount);
     long divisor = right.low()[0];
-    BigInteger[] parts = BigInteger.TEN.pow(exponent).divideAndRemainder(BigInteger.valueOf(divisor));
-    if (dividends == null || dividends.minimum() == Long.MIN_VALUE || parts[0].bitLength() > MAX_FACTOR_BITS) {
+    BigInteger[] parts =
+        BigInteger.TEN.pow(exponent).divideAndRemainder(BigInteger.valueOf(divisor));
+    if (dividends == null
+        || dividends.minimum() == Long.MIN_VALUE
+        || parts[0].bitLength() > MAX_FACTOR_BITS) {
       return false;
     }
     long factor = parts[0].longValue();

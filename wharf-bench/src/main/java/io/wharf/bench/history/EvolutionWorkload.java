@@ -19,8 +19,11 @@ final class EvolutionWorkload implements Workload {
 
   private static final int ACTIVE_ROW_COUNT = 40;
   private static final String NOT_NULL_VIOLATION = "23502";
+
+  /** As in PostgreSQL, a transaction fails if the result types of a prepared query change. */
   private static final String AUDIT =
-      "SELECT count(*), sum(id), sum(balance), sum(weight)::int, count(*) FILTER (WHERE weight = -2) FROM history_evolving";
+      "SELECT count(*), sum(id)::bigint, sum(balance), sum(weight)::int, count(*) FILTER (WHERE weight = -2) FROM history_evolving";
+
   private static final List<String> EXPECTED_AUDIT =
       IntStream.of(ROW_COUNT, ROW_COUNT * (ROW_COUNT - 1) / 2, 0, -2 * ROW_COUNT, ROW_COUNT)
           .mapToObj(Integer::toString)

@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.wharf.error.ResultTypeChangedException;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.text.TextBuffer;
@@ -17,6 +18,9 @@ import java.util.function.Consumer;
  * <p>Invariant: the buffer holds only whole messages, and at most one earlier buffer is unsent.
  */
 final class MessageWriter {
+  /** pgjdbc and asyncpg prepare a statement again only after a 0A000 that names this routine. */
+  private static final String REVALIDATION_ROUTINE = "RevalidateCachedQuery";
+
   private static final int FLUSH_BYTES = 128 << 10;
 
   private final Channel channel;
@@ -67,15 +71,16 @@ final class MessageWriter {
         severity,
         error.getSqlState().getCode(),
         String.valueOf(error.getMessage()),
-        error.getPosition());
+        error.getPosition(),
+        error instanceof ResultTypeChangedException ? REVALIDATION_ROUTINE : "");
   }
 
   void writeNotice(String message) {
-    writeDiagnostic('N', "NOTICE", "00000", message, 0);
+    writeDiagnostic('N', "NOTICE", "00000", message, 0, "");
   }
 
   private void writeDiagnostic(
-      char type, String severity, String code, String message, int position) {
+      char type, String severity, String code, String message, int position, String routine) {
     write(
         type,
         body -> {
@@ -85,6 +90,9 @@ final class MessageWriter {
           appendString(body, "M" + message);
           if (position > 0) {
             appendString(body, "P" + position);
+          }
+          if (!routine.isEmpty()) {
+            appendString(body, "R" + routine);
           }
           body.appendByte(0);
         });

@@ -1,7 +1,6 @@
 package io.wharf.sql.binder;
 
-import io.wharf.error.SqlState;
-import io.wharf.error.WharfException;
+import io.wharf.error.ResultTypeChangedException;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import java.util.List;
@@ -15,8 +14,7 @@ public record ResultColumn(String name, Type type) {
    */
   public static void requireUnchanged(List<ResultColumn> prepared, List<ResultColumn> current) {
     if (!getSignature(prepared).equals(getSignature(current))) {
-      throw new WharfException(
-          SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
+      throw new ResultTypeChangedException();
     }
   }
 

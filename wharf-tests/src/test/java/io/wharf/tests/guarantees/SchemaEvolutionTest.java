@@ -6,6 +6,9 @@ import io.wharf.statistics.Domain;
 import io.wharf.table.TableState;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -65,6 +68,24 @@ class SchemaEvolutionTest extends InProcessClusterTest {
     assertThat(queryAll("t")).isEqualTo(queryAll("expected"));
     first.execute("RESTORE TABLE t TO VERSION AS OF " + version);
     assertThat(queryAll("t")).isEqualTo(before);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ALTER id TYPE bigint", "ADD note text", "RENAME id TO shipment_id"})
+  void driverPreparesStatementAgainAfterItsColumnsChange(String alteration) throws SQLException {
+    first.execute("CREATE TABLE t AS SELECT 7 AS id");
+    try (PreparedStatement statement = first.getConnection().prepareStatement("TABLE t")) {
+      // pgjdbc keeps a statement on the server from its fifth execution.
+      for (int execution = 0; execution < 10; execution++) {
+        if (execution == 7) {
+          second.execute("ALTER TABLE t " + alteration);
+        }
+        try (ResultSet rows = statement.executeQuery()) {
+          assertThat(rows.next()).isTrue();
+          assertThat(rows.getLong(1)).isEqualTo(7);
+        }
+      }
+    }
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.wharf.worker;
 
+import io.wharf.storage.file.DeletionVectorReference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.protocol.task.FileDescriptor;
@@ -110,6 +111,20 @@ class FileDirectoryTest {
     assertThat(fetchedCount).hasValue(1);
     assertThat(resolveFiles(directory, fifth, 8, 7)).isEqualTo(fifth);
     assertThat(fetchedCount).hasValue(2);
+  }
+
+  @Test
+  void derivesNoVersionFromOneWithOtherStoredVectors() {
+    FileDirectory directory = new FileDirectory(1L << 30);
+    DeletionVector replaced = DeletionVector.of(new DeletionVectorReference("replaced", 4, 30, 2));
+    DeletionVector folded = DeletionVector.of(new DeletionVectorReference("folded", 4, 30, 3));
+    List<FileVersion> known =
+        createFiles(1, replaced.union(DeletionVector.of(RoaringBitmap.bitmapOf(4))));
+    List<FileVersion> changed =
+        createFiles(1, folded.union(DeletionVector.of(RoaringBitmap.bitmapOf(7))));
+
+    assertThat(resolveFiles(directory, known)).isEqualTo(known);
+    assertThat(resolveFiles(directory, changed, 7)).isEqualTo(changed);
   }
 
   @Test

@@ -281,6 +281,21 @@ class ValidationTest {
   }
 
   @Test
+  void refusesWhenRowThatRolledBackDeleteReadIsRemoved() {
+    Transaction transaction = new Transaction(node.validator, false);
+    node.execute(
+        transaction, snapshot -> node.engine.insert(snapshot, TABLE_ID, createRows(101, 101)));
+    Transaction.Savepoint savepoint = transaction.createSavepoint();
+    node.execute(transaction, snapshot -> node.modify(snapshot, Filter.ofId(1), _ -> null));
+    transaction.rollBackTo(savepoint);
+
+    node.commitOrThrow(node.prepareDelete(Filter.ofId(1)));
+
+    assertRefused(
+        node.commit(transaction.toRequest("COMMIT", 0, null)), SqlState.SERIALIZATION_FAILURE);
+  }
+
+  @Test
   void commitsNewTableWithRowsAndDropsWorkAfterSavepoint() throws IOException {
     Transaction transaction = new Transaction(node.validator, false);
     node.execute(

@@ -12,7 +12,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The one list of a node's caches, through which purges, dropped tables and memory pressure reach
@@ -25,6 +28,15 @@ public final class CacheRegistry {
   /** By table id, the last purge that every cache has applied. */
   private final Map<Long, Long> purgeSequences = new ConcurrentHashMap<>();
 
+  /** The elements of {@code caches} that tasks fill. */
+  private final List<ManagedCache> taskCaches = new CopyOnWriteArrayList<>();
+
+  private final AtomicLong startedPurgeCount = new AtomicLong();
+  private final AtomicLong endedPurgeCount = new AtomicLong();
+
+  /** Null until a purge has started. */
+  private volatile ManagedCache.@Nullable Purge lastPurge;
+
   CacheRegistry(LocalDirectoryId directoryId) {
     this.directoryId = directoryId;
   }
@@ -32,6 +44,28 @@ public final class CacheRegistry {
   /** Caches are invalidated, and shrink, in the order of their registration. */
   public void registerCache(ManagedCache cache) {
     caches.add(cache);
+  }
+
+  /** Registers a cache that is filled only inside {@link #callTask}. */
+  void registerTaskCache(ManagedCache cache) {
+    registerCache(cache);
+    taskCaches.add(cache);
+  }
+
+  /**
+   * Runs {@code task}. If it overlapped a purge, it may have cached erased values that it had read
+   * earlier, so the purge is applied to the task caches again.
+   */
+  <T> T callTask(Supplier<T> task) {
+    long earlierPurgeCount = endedPurgeCount.get();
+    try {
+      return task.get();
+    } finally {
+      ManagedCache.Purge purge = startedPurgeCount.get() > earlierPurgeCount ? lastPurge : null;
+      if (purge != null) {
+        taskCaches.forEach(cache -> cache.invalidate(purge));
+      }
+    }
   }
 
   /** Called after the last {@link #registerCache}, so that no purge is acknowledged too early. */
@@ -42,11 +76,18 @@ public final class CacheRegistry {
   }
 
   LocalDirectoryId applyPurge(RetainCachedFiles request) {
-    invalidateCaches(
+    ManagedCache.Purge purge =
         new ManagedCache.Purge(
             request.purgeSequences().values().stream().reduce(0L, Math::max),
             createMembershipTest(request.fileIds()),
-            createMembershipTest(request.objectHashes())));
+            createMembershipTest(request.objectHashes()));
+    lastPurge = purge;
+    startedPurgeCount.incrementAndGet();
+    try {
+      invalidateCaches(purge);
+    } finally {
+      endedPurgeCount.incrementAndGet();
+    }
     request
         .purgeSequences()
         .forEach((tableId, sequence) -> purgeSequences.merge(tableId, sequence, Math::max));

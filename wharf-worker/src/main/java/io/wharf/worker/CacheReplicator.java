@@ -94,6 +94,7 @@ final class CacheReplicator {
 
   CacheReplicator(
       Transport transport,
+      CacheRegistry caches,
       ScanService scanService,
       FileDirectory fileDirectory,
       MorselScheduler scheduler,
@@ -104,7 +105,7 @@ final class CacheReplicator {
     this.scheduler = scheduler;
     this.maxHotBytes = (long) (MAX_CACHE_FRACTION * cacheBytes);
     this.loadPermits = new Semaphore(scheduler.getSlotCount(), true);
-    transport.register(ReplicateFile.class, this::loadFile);
+    transport.register(ReplicateFile.class, request -> caches.callTask(() -> loadFile(request)));
   }
 
   void recordScan(long tableId, List<FileVersion> files) {

@@ -95,6 +95,7 @@ public final class TaskService implements AutoCloseable {
   private final FetchBudget fetchBudget;
   private final PushedPages pushedPages;
   private final MemoryPool exchangeMemory;
+  private final CacheRegistry caches;
   private final FileDirectory fileDirectory;
   private final StoredKeySets storedKeySets;
   private final AttemptRegistry attempts;
@@ -138,16 +139,19 @@ public final class TaskService implements AutoCloseable {
     this.fileDirectory =
         new FileDirectory(Runtime.getRuntime().maxMemory() / FILE_DIRECTORY_HEAP_RATIO);
     this.storedKeySets = new StoredKeySets(store);
-    caches.registerCache(scanService.getCache());
-    caches.registerCache(storeReader);
-    caches.registerCache(fileDirectory);
-    caches.registerCache(storedKeySets);
+    this.caches = caches;
+    // Memory is filled from the disk cache, so that one is purged first.
+    caches.registerTaskCache(storeReader);
+    caches.registerTaskCache(scanService.getCache());
+    caches.registerTaskCache(fileDirectory);
+    caches.registerTaskCache(storedKeySets);
     this.attempts = new AttemptRegistry(rpc);
     this.spillQuotas = new SpillQuotas(spillDirectory);
     this.reclaimableMemory = new ReclaimableMemory(caches, attempts);
     HeapGuard.addNode(reclaimableMemory);
     this.replicator =
-        new CacheReplicator(rpc, scanService, fileDirectory, scheduler, configuration.cacheBytes());
+        new CacheReplicator(
+            rpc, caches, scanService, fileDirectory, scheduler, configuration.cacheBytes());
     TaskRelay relay = new TaskRelay(rpc, SystemClock.INSTANCE, this::tryMergeOutputs);
     caches.registerCache(relay);
     rpc.register(RunTaskGroup.class, group -> relay.runGroup(group).join());
@@ -251,15 +255,17 @@ public final class TaskService implements AutoCloseable {
                             request.sources(), store, request.statement().startSequence())));
     rpc.register(
         WarmFiles.class,
-        request -> {
-          scanService
-              .warm(
-                  request.files().stream().map(FileDescriptor::toVersion).toList(),
-                  scanService.getHotFields(request.tableId()),
-                  scheduler.createExecutor(Priority.BACKGROUND))
-              .join();
-          return Acknowledgement.INSTANCE;
-        });
+        request ->
+            caches.callTask(
+                () -> {
+                  scanService
+                      .warm(
+                          request.files().stream().map(FileDescriptor::toVersion).toList(),
+                          scanService.getHotFields(request.tableId()),
+                          scheduler.createExecutor(Priority.BACKGROUND))
+                      .join();
+                  return Acknowledgement.INSTANCE;
+                }));
   }
 
   /**
@@ -272,6 +278,11 @@ public final class TaskService implements AutoCloseable {
   }
 
   private TaskReply runTask(
+      RunTask task, LocalInputs localInputs, CpuAccount account, BooleanSupplier mayContinue) {
+    return caches.callTask(() -> runAttempt(task, localInputs, account, mayContinue));
+  }
+
+  private TaskReply runAttempt(
       RunTask task, LocalInputs localInputs, CpuAccount account, BooleanSupplier mayContinue) {
     long startNanos = System.nanoTime();
     Map<Integer, List<FileVersion>> files = new HashMap<>();
@@ -480,7 +491,7 @@ public final class TaskService implements AutoCloseable {
               throw new IllegalArgumentException("maintenance has no plan leaf " + leaf);
             });
     try {
-      return action.apply(createWriteContext(attempt));
+      return caches.callTask(() -> action.apply(createWriteContext(attempt)));
     } finally {
       attempts.release(new AttemptId(statement.statementId(), attemptNumber));
     }

@@ -70,6 +70,41 @@ class CacheRegistryTest {
   }
 
   @Test
+  void missedPurgeOfOneTableIsReportedAmongAppliedOnes() {
+    registry.applyPurge(PURGE);
+
+    assertThat(registry.hasMissedPurge(new HasMissedPurge(Map.of(7L, 40L, 8L, 51L)))).isTrue();
+  }
+
+  @Test
+  void repeatsPurgeOnlyAfterTaskThatOverlappedIt() {
+    FakeCache taskCache = new FakeCache();
+    registry.registerTaskCache(taskCache);
+
+    boolean wasCachedAgain =
+        registry.callTask(
+            () -> {
+              registry.applyPurge(PURGE);
+              return taskCache.fileIds.add(2L);
+            });
+    boolean _ = registry.callTask(() -> taskCache.fileIds.add(4L));
+
+    assertThat(wasCachedAgain).isTrue();
+    assertThat(taskCache.fileIds).containsOnly(1L, 3L, 4L);
+  }
+
+  @Test
+  void repeatsPurgeAfterTaskThatRanWithinIt() {
+    FakeCache taskCache = new FakeCache();
+    registry.registerTaskCache(taskCache);
+    registry.registerCache(_ -> registry.callTask(() -> taskCache.fileIds.add(2L)));
+
+    registry.applyPurge(PURGE);
+
+    assertThat(taskCache.fileIds).containsOnly(1L, 3L);
+  }
+
+  @Test
   void dropEvictsItsEntriesFromEveryCache() {
     registry.applyDrop(new EvictCachedFiles(new long[] {1, 3}, new long[] {20}));
 

@@ -1,6 +1,5 @@
 package io.wharf.worker;
 
-import io.wharf.storage.file.DeletionVectorReference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.protocol.task.FileDescriptor;
@@ -9,6 +8,7 @@ import io.wharf.rpc.NodeAddress;
 import io.wharf.statistics.ColumnStatistics;
 import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.DeletionVector;
+import io.wharf.storage.file.DeletionVectorReference;
 import io.wharf.storage.file.FileVersion;
 import io.wharf.type.Value;
 import java.util.Arrays;

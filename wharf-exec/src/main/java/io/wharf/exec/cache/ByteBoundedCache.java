@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * Values of several types under one byte limit. Thread-safe.
  *
  * <p>Concurrent loads of a key are shared. A load runs on its first caller's thread and outside the
- * cache's locks, so its I/O delays no other key.
+ * cache's locks, so its I/O delays no other key. A load that overlaps {@link #retainFiles} is not
+ * cached, because its value may hold purged rows.
  */
 public final class ByteBoundedCache {
   private static final int ENTRY_OVERHEAD_BYTES = 200;
@@ -46,6 +47,7 @@ public final class ByteBoundedCache {
   /** The cache that may use the space that this one leaves free, or null if there is none. */
   private final @Nullable ByteBoundedCache borrower;
 
+  private final AtomicLong purgeCount = new AtomicLong();
   private final AtomicLong borrowedBytes = new AtomicLong();
   private final AtomicLong bytesAddedSinceLoan = new AtomicLong();
 
@@ -89,6 +91,7 @@ public final class ByteBoundedCache {
   }
 
   void retainFiles(LongPredicate isLive) {
+    purgeCount.incrementAndGet();
     entries.asMap().keySet().removeIf(key -> !key.belongsToFile(isLive));
   }
 
@@ -175,8 +178,13 @@ public final class ByteBoundedCache {
     try {
       V value = find(key);
       if (value == null) {
+        long initialPurgeCount = purgeCount.get();
         value = loader.get();
+        // In this order, either retainFiles() sees the entry or this sees its count.
         put(key, value);
+        if (purgeCount.get() != initialPurgeCount) {
+          remove(key);
+        }
       }
       ownLoad.complete(value);
       return value;

@@ -76,6 +76,21 @@ final class ByteBoundedCacheTest {
   }
 
   @Test
+  void doesNotCacheLoadThatOverlapsPurge() {
+    String value =
+        cache.get(
+            new TextKey(1),
+            () -> {
+              cache.retainFiles(_ -> false);
+              return "erased";
+            });
+
+    assertThat(value).isEqualTo("erased");
+    assertThat(cache.find(new TextKey(1))).isNull();
+    assertThat(cache.get(new TextKey(2), () -> "live")).isSameAs(cache.find(new TextKey(2)));
+  }
+
+  @Test
   void staysWithinItsLimit() {
     for (int id = 0; id < 100; id++) {
       assertThat(cache.get(new TextKey(id), () -> "x".repeat(1000))).hasSize(1000);

@@ -47,6 +47,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -165,6 +166,42 @@ class PurgeTest {
 
     assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("purged");
     assertThat(findTraces()).isEmpty();
+  }
+
+  @Test
+  void queryThatReadFileBeforePurgeLeavesNothingInMemory() throws IOException {
+    client.execute(
+        "CREATE TABLE small WITH (erase_key = 'id', auto_compaction = false) AS SELECT generate_series(1, 2) AS id",
+        "ERASE FROM small WHERE id = 1");
+    String objectName =
+        client.query("SELECT object_name FROM system.files WHERE table_name = 'small'");
+    cluster.close();
+    cluster.restartNodes();
+    client = cluster.connect(0);
+    CompletableFuture<Void> read = new CompletableFuture<>();
+    CompletableFuture<Void> purged = new CompletableFuture<>();
+    cluster.setInterceptor(
+        call -> {
+          Object result = call.action().call();
+          if (call.objectName().equals(objectName) && read.complete(null)) {
+            purged.join();
+          }
+          return result;
+        });
+    CompletableFuture<String> query =
+        cluster
+            .connect(1)
+            .startExecution("SELECT sum(id) FROM generate_series(1, 100) n JOIN small ON id = n");
+    read.orTimeout(1, TimeUnit.MINUTES).join();
+
+    client.execute("TRUNCATE small", "OPTIMIZE small PURGE", "VACUUM small");
+    assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("purged");
+    String cacheQuery = "SELECT sum(cache_bytes) FROM system.nodes";
+    long expectedBytes = client.queryLong(cacheQuery);
+    purged.complete(null);
+
+    assertThat(query.join()).isEqualTo(SUCCESS);
+    assertThat(client.queryLong(cacheQuery)).isEqualTo(expectedBytes);
   }
 
   @Test

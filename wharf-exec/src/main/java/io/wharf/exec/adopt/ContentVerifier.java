@@ -1,5 +1,7 @@
 package io.wharf.exec.adopt;
 
+import io.wharf.storage.parquet.ChunkVerifier.BatchCheck;
+import java.util.Map;
 import io.wharf.exec.morsel.MorselScheduler;
 import io.wharf.exec.pipeline.TaskContext;
 import io.wharf.storage.RangeReader;
@@ -31,7 +33,7 @@ final class ContentVerifier {
     this.task = task;
   }
 
-  void verifyColumns(RangeReader input, ParquetFooter footer, List<ParquetColumn> columns) {
+  void verifyColumns(RangeReader input, ParquetFooter footer, List<ParquetColumn> columns, Map<ParquetColumn, BatchCheck> checksByColumn) {
     boolean isLoaded = input instanceof RangeReader.LoadedObject;
     int permitCount = isLoaded ? 0 : 1;
     ChunkVerifier verifier =
@@ -46,7 +48,7 @@ final class ContentVerifier {
       CompletableFuture.runAsync(
               () -> {
                 for (RowGroup group : footer.getRowGroups()) {
-                  columns.forEach(column -> verifier.verifyChunk(group.getChunk(column)));
+                  columns.forEach(column -> verifier.verifyChunk(group.getChunk(column), checksByColumn.getOrDefault(column, BatchCheck.NONE)));
                 }
               },
               executor)

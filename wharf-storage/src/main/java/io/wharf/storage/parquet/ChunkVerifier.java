@@ -25,6 +25,14 @@ public final class ChunkVerifier {
   private final RangeReader input;
   private final Runnable batchListener;
 
+  /** A further check of each batch of a flat chunk. It throws to fail the verification. */
+  public interface BatchCheck {
+    BatchCheck NONE = (_, _, _) -> {};
+
+    /** {@code measured} has the exact bounds and counts of the batch. */
+    void checkBatch(ColumnVector values, int rowCount, ColumnStatistics measured);
+  }
+
   /** {@code batchListener} runs before each batch of rows, and may throw to cancel the check. */
   public ChunkVerifier(RangeReader input, Runnable batchListener) {
     this.input = input;
@@ -32,10 +40,10 @@ public final class ChunkVerifier {
   }
 
   /** Fails as a scan would, or with XX001 if a statistic is wrong. */
-  public void verifyChunk(ColumnChunk chunk) {
+  public void verifyChunk(ColumnChunk chunk, BatchCheck check) {
     reader.open(input, chunk);
     switch (chunk) {
-      case LeafChunk flat -> verifyStatistics(flat);
+      case LeafChunk flat -> verifyStatistics(flat, check);
       case NestedChunk nested -> decodeRows(nested);
     }
   }
@@ -53,13 +61,13 @@ public final class ChunkVerifier {
     }
   }
 
-  private void verifyStatistics(LeafChunk chunk) {
+  private void verifyStatistics(LeafChunk chunk, BatchCheck check) {
     PageIndex pages = chunk.getPageIndex(input);
     StatisticsUnion actual = new StatisticsUnion(chunk.getFormat().type(), 0);
     for (int page = 0; page < pages.getPageCount(); page++) {
       int rowCount = pages.getRowCount(page);
       if (rowCount > 0) {
-        ColumnStatistics measured = measureRows(chunk, pages.getFirstRow(page), rowCount);
+        ColumnStatistics measured = measureRows(chunk, pages.getFirstRow(page), rowCount, check);
         requireConsistent(chunk, pages.getStatistics(page), measured);
         actual.add(measured, rowCount);
         requireBounds(chunk, chunk.getStatistics(), measured);
@@ -68,7 +76,7 @@ public final class ChunkVerifier {
     requireConsistent(chunk, chunk.getStatistics(), actual.build());
   }
 
-  private ColumnStatistics measureRows(LeafChunk chunk, int firstRow, int rowCount) {
+  private ColumnStatistics measureRows(LeafChunk chunk, int firstRow, int rowCount, BatchCheck check) {
     Type type = chunk.getFormat().type();
     ColumnStatistics total = ColumnStatistics.ofConstant(0, Value.NULL, 0);
     for (int row = firstRow; row < firstRow + rowCount; ) {
@@ -76,9 +84,10 @@ public final class ChunkVerifier {
       // A read within one page copies no string.
       int count =
           Math.min(Batch.MAX_ROWS, Math.min(firstRow + rowCount, reader.findPageEnd(row)) - row);
-      total =
-          Bounds.unite(
-              type, List.of(total, measureBatch(type, reader.readRange(row, count), count)));
+      ColumnVector values = reader.readRange(row, count);
+      ColumnStatistics measured = measureBatch(type, values, count);
+      check.checkBatch(values, count, measured);
+      total = Bounds.unite(type, List.of(total, measured));
       row += count;
     }
     return total;

@@ -73,7 +73,7 @@ final class ParquetAssertions {
       List<Value> groupValues =
           expected.subList((int) group.getFirstRow(), (int) group.getFirstRow() + rowCount);
       ColumnChunk chunk = group.getChunk(column);
-      new ChunkVerifier(input, () -> {}).verifyChunk(chunk);
+      new ChunkVerifier(input, () -> {}).verifyChunk(chunk, ChunkVerifier.BatchCheck.NONE);
       for (int row : new int[] {0, random.nextInt(rowCount), rowCount - 1}) {
         reader.open(input, chunk);
         assertSameValues(

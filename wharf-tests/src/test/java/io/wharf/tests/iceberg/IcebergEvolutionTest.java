@@ -1,5 +1,10 @@
 package io.wharf.tests.iceberg;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.apache.iceberg.PartitionData;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.DataFile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigDecimal;
@@ -106,6 +111,29 @@ class IcebergEvolutionTest {
         table.schema(),
         Expressions.lessThan("price", new BigDecimal("-30.00")),
         "widened WHERE price < -30");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, region", "1, day", "2, id"})
+  void refusesFileWhoseRowsContradictItsPartition(
+      int partitionIndex, String columnName, @TempDir Path directory) throws Exception {
+    LibraryTable source = new LibraryTable(directory, 2);
+    if (columnName.equals("id")) {
+      source.table.updateSpec().addField(Expressions.bucket("id", 2)).commit();
+    }
+    // Ids 0 and 4 are in bucket 0, and id 3 is not, so the file's bounds reveal nothing.
+    DataFile file = source.writeRows("east", 0, 5);
+    PartitionData partition = new PartitionData(source.table.spec().partitionType()).copyFor(file.partition());
+    partition.set(partitionIndex, List.of("west", 7, 0).get(partitionIndex));
+    source
+        .table
+        .newAppend()
+        .appendFile(DataFiles.builder(source.table.spec()).copy(file).withPartition(partition).build())
+        .commit();
+
+    warehouse.assertRefused(
+        "CREATE TABLE wrong_%s FROM ICEBERG '%s'".formatted(columnName, source.getMetadataLocation()),
+        "XX001");
   }
 
   @Test

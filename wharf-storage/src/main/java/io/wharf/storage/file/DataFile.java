@@ -50,7 +50,6 @@ public record DataFile(
     return new PartitionKey(partitionSpecId, partitionValues);
   }
 
-  /** Describes a file that Wharf wrote. */
   public DataFile withoutDistinctSketches() {
     List<ColumnStatistics> bounds =
         statistics.stream().map(column -> column.withDistinctSketch(null)).toList();

@@ -89,8 +89,7 @@ final class Bounds {
     for (int last = prefixEnd - 1; prefixEnd < end && last >= start; last--) {
       int value = data[last] & 0xFF;
       boolean incrementable =
-          type.isString()
-              ? !Utf8.isContinuation(data[last + 1]) && value != 0x7F && value < 0xBF
+          isText(type) ? !Utf8.isContinuation(data[last + 1]) && value != 0x7F && value < 0xBF
               : value != 0xFF;
       if (incrementable) {
         byte[] bound = Arrays.copyOfRange(data, start, last + 1);
@@ -101,12 +100,16 @@ final class Bounds {
     return new Value.BytesValue(Arrays.copyOfRange(data, start, end));
   }
 
+  private static boolean isText(Type type) {
+    return type.isString() || type.isJson();
+  }
+
   private static int findPrefixEnd(Type type, byte[] data, int start, int end) {
     if (end - start <= MAX_STRING_BYTES) {
       return end;
     }
     int prefixEnd = start + MAX_STRING_BYTES;
-    while (type.isString() && prefixEnd > start && Utf8.isContinuation(data[prefixEnd])) {
+    while (isText(type) && prefixEnd > start && Utf8.isContinuation(data[prefixEnd])) {
       prefixEnd--;
     }
     return prefixEnd;

@@ -241,6 +241,7 @@ public final class ParquetWriter {
             .setTotal_byte_size(uncompressedBytes)
             .setTotal_compressed_size(file.getSize() - startOffset));
     groupRowCount = 0;
+    widePageCount = 0;
   }
 
   private void writePageIndexes(ByteOutput tail) {

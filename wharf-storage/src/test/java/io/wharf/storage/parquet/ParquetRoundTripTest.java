@@ -1,5 +1,6 @@
 package io.wharf.storage.parquet;
 
+import io.wharf.vector.ColumnBuilder;
 import static io.wharf.storage.SqlStateAssertions.assertFailsWith;
 import static io.wharf.storage.parquet.ParquetAssertions.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -191,6 +192,34 @@ class ParquetRoundTripTest {
         assertThat(Ordering.compare(Type.TEXT, value, maximum)).isNotPositive();
       }
     }
+  }
+
+  @Test
+  void truncatedBoundsOfJsonAreValidText() {
+    byte[] json = ("\"" + "ÿ".repeat(40) + "\"").getBytes(UTF_8);
+    Value minimum = Bounds.truncateMinimum(Type.JSONB, json, 0, json.length);
+    Value maximum = Bounds.truncateMaximum(Type.JSONB, json, 0, json.length);
+
+    assertThat(Value.of(minimum.toString())).isEqualTo(minimum);
+    assertThat(Value.of(maximum.toString())).isEqualTo(maximum);
+  }
+
+  @Test
+  void countsWidePagesForEachRowGroup() {
+    ParquetWriter writer = new ParquetWriter(List.of(Field.create(1, "body", Type.TEXT, true)));
+    ColumnBuilder wide = new ColumnBuilder(Type.TEXT);
+    wide.appendValue(Value.of("x".repeat(4 << 20)));
+    ColumnBuilder narrow = new ColumnBuilder(Type.TEXT);
+    Collections.nCopies(3 * ParquetWriter.PAGE_ROWS, Value.of("y")).forEach(narrow::appendValue);
+
+    for (int page = 0; page < 16; page++) {
+      writer.append(new Batch(1, wide.getView()));
+    }
+    writer.append(new Batch(narrow.getRowCount(), narrow.getView()));
+
+    assertThat(ParquetFooter.read(load(writer.finish())).getRowGroups())
+        .extracting(RowGroup::getRowCount)
+        .containsExactly(8, 8, 3 * ParquetWriter.PAGE_ROWS);
   }
 
   @Test

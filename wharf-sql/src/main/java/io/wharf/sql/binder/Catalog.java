@@ -43,7 +43,7 @@ public interface Catalog {
 
   /**
    * Returns null if no ERASE on the table has committed after {@code sequence}. All calls answer
-   * from one snapshot.
+   * from one snapshot. Throws 72000 for a dropped table if a later table of its name has erasures.
    */
   @Nullable Erasures findErasures(long tableId, long sequence);
 

@@ -72,13 +72,11 @@ final class PastRows {
                 List.of(),
                 state));
     Expression pastKey = PlanBuilders.createNull(key.type());
-    if (scan.columns().stream().anyMatch(column -> column.field().id() == key.id())) {
-      pastKey = KeyLookups.getColumn(scan, key);
-      rows =
-          removeMatches(
-              rows,
-              KeyLookups.hashKey(table, pastKey),
-              KeyLookups.scanTombstones(table, tombstoneVersion, state));
+    for (PlanNode.ScanColumn column : scan.columns()) {
+      if (holdsEraseKey(column.field(), table, key)) {
+        pastKey = column.variable();
+        rows = removeMatches(rows, KeyLookups.hashKey(table, pastKey), KeyLookups.scanTombstones(table, tombstoneVersion, state));
+      }
     }
     if (mayHaveReassignedKeys) {
       PlanNode reassigned =
@@ -98,6 +96,11 @@ final class PastRows {
                               List.of(hasKeyAgain, Expression.FALSE), Type.BOOLEAN)))));
     }
     return new PlanNode.Barrier(rows);
+  }
+
+  /** Returns whether {@code pastField} is {@code key}, or a dropped column of its name. */
+  private static boolean holdsEraseKey(Field pastField, TableDefinition table, Field key) {
+    return pastField.id() == key.id() || (pastField.name().equals(key.name()) && !table.hasField(pastField.id()));
   }
 
   /**

@@ -230,6 +230,54 @@ class ErasedHistoryTest extends InProcessClusterTest {
   }
 
   /** Returns the version that has the table's rows. */
+  @Test
+  void refusesDroppedTableAfterEraseOnLaterTableOfItsName() {
+    long start = createKeyedTable();
+    String pastQuery = "SELECT count(*) FROM t FOR VERSION AS OF " + start;
+    String restore = "RESTORE TABLE t TO VERSION AS OF " + start;
+    String otherSchema = getSchemaName() + "_other";
+    first.execute(
+        "DROP TABLE t",
+        restore,
+        "CREATE SCHEMA " + otherSchema,
+        "CREATE TABLE %s.t (LIKE t INCLUDING ALL)".formatted(otherSchema),
+        "ERASE FROM %s.t WHERE customer = 20".formatted(otherSchema),
+        "DROP TABLE %s.t".formatted(otherSchema));
+    assertThat(second.query(pastQuery)).isEqualTo("3");
+
+    first.execute("ERASE FROM t WHERE customer = 20");
+
+    assertThat(second.tryExecute(pastQuery)).isEqualTo("72000");
+    assertThat(
+            second.tryExecute(
+                "SELECT * FROM table_changes('t', %d, %d)".formatted(start - 1, start)))
+        .isEqualTo("72000");
+    first.execute("ALTER TABLE t RENAME TO u", "ERASE FROM u WHERE customer = 99");
+    assertThat(second.tryExecute(restore)).isEqualTo("72000");
+    first.execute("DROP TABLE u");
+    assertThat(second.tryExecute(restore)).isEqualTo("72000");
+  }
+
+  @Test
+  void hidesErasedKeyInColumnThatEraseKeyReplaced() {
+    first.execute(
+        "CREATE TABLE t (id integer, customer integer)", "INSERT INTO t VALUES (2, 20), (3, 30)");
+    long start = getVersion();
+    first.execute(
+        "DELETE FROM t WHERE id = 2",
+        "ALTER TABLE t ADD code text",
+        "UPDATE t SET code = customer",
+        "ALTER TABLE t DROP customer",
+        "ALTER TABLE t RENAME code TO customer",
+        "ALTER TABLE t SET (erase_key = 'customer')",
+        "ERASE FROM t WHERE customer = '20'");
+
+    assertThat(second.query("SELECT * FROM t FOR VERSION AS OF " + start)).isEqualTo("3 30");
+    assertThat(queryChanges("id", start)).isEmpty();
+    first.execute("RESTORE TABLE t TO VERSION AS OF " + start);
+    assertDurableResult("SELECT * FROM t", "3 30");
+  }
+
   private long createKeyedTable() {
     first.execute(
         "CREATE TABLE t (id integer, customer integer) WITH (unique_key = 'id', erase_key = 'customer', auto_compaction = false)",

@@ -71,3 +71,9 @@ SELECT '{a\,b, c\ , NUL\L , null }'::text[]; -- rows: {"a,b","c ","NULL",NULL}
 SELECT id, e FROM t, unnest((SELECT array_agg(u.id) FROM t u WHERE u.id < t.id)) e ORDER BY 1, 2; -- rows: 2|1 3|1 3|2 4|1 4|2 4|3
 SELECT count(*), sum(e) FROM unnest((SELECT array_agg(g) FROM generate_series(1, 300000) g)) e WHERE e > 3; -- rows: 299997|45000149994
 SELECT count(*), sum(e) FROM (SELECT unnest((SELECT array_agg(g) FROM generate_series(1, 300) g)) AS e) s; -- rows: 300|45150
+
+-- case: the first element of array_agg in the total of a ROLLUP
+CREATE TABLE t (g int, x text, y int);
+INSERT INTO t VALUES (1, 'a', 1), (1, 'b', 2), (2, 'c', 3);
+SELECT g, (array_agg(x ORDER BY y DESC))[1] FROM t GROUP BY ROLLUP (g) ORDER BY 1; -- rows: 1|b 2|c NULL|c
+SELECT g, (array_agg(x ORDER BY y DESC))[1] FROM t WHERE y > 3 GROUP BY ROLLUP (g); -- rows: NULL|NULL

@@ -133,3 +133,13 @@ CREATE TABLE copied AS SELECT * FROM joined;
 SELECT id FROM copied WHERE j IS NOT NULL; -- rows: 1
 PREPARE find_row AS SELECT jsonb_agg(r ORDER BY id) FROM l LEFT JOIN r ON id = $1;
 EXECUTE find_row(2); -- rows: [null, {"v": null}]
+
+-- case: the source row of a MERGE is NULL where the source has no match
+CREATE TABLE t (id int);
+INSERT INTO t VALUES (1), (2);
+MERGE INTO t USING (VALUES (1)) s (k) ON id = k WHEN NOT MATCHED BY SOURCE THEN DELETE RETURNING id, to_json(s); -- rows: 2|NULL
+MERGE INTO t USING (VALUES (1)) s (k) ON id = k WHEN MATCHED THEN DELETE WHEN NOT MATCHED BY SOURCE THEN DELETE RETURNING id, to_json(s); -- rows: 1|{"k":1}
+
+-- case: the name of a scalar function in FROM stands for its value
+SELECT jsonb_agg(s ORDER BY s) FROM generate_series(1, 1) s (v); -- rows: [1]
+SELECT s, to_json(s) FROM abs(-2) s (v); -- rows: 2|2

@@ -17,7 +17,10 @@ import java.util.stream.Stream;
  * table of its name leaves no tombstone for the dropped table's rows, so it ends that history.
  */
 record DroppedTableHistory(
-    TableDefinition dropped, Snapshot past, Snapshot newest, LongFunction<Snapshot> snapshotLoader) {
+    TableDefinition dropped,
+    Snapshot past,
+    Snapshot newest,
+    LongFunction<Snapshot> snapshotLoader) {
   void requireNoLaterErasure() {
     for (Map.Entry<Long, List<ErasureBatch>> table : newest.getErasures().entrySet()) {
       for (ErasureBatch batch : table.getValue()) {
@@ -48,7 +51,9 @@ record DroppedTableHistory(
     }
     List<TableDefinition> definitions =
         Stream.of(
-                snapshotLoader.apply(Math.max(batch.firstSequence(), past.getSequence())).findTable(tableId),
+                snapshotLoader
+                    .apply(Math.max(batch.firstSequence(), past.getSequence()))
+                    .findTable(tableId),
                 snapshotLoader.apply(batch.lastSequence()).findTable(tableId),
                 present)
             .filter(Objects::nonNull)

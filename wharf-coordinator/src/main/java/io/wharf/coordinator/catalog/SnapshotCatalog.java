@@ -86,9 +86,15 @@ public final class SnapshotCatalog implements Catalog, Statistics {
       erasureSnapshot = services.commits().getLastKnownSnapshot();
     }
     Snapshot newest = erasureSnapshot;
-    TableState dropped = newest.findTable(tableId) == null ? getPastSnapshot(sequence).findTable(tableId) : null;
+    TableState dropped =
+        newest.findTable(tableId) == null ? getPastSnapshot(sequence).findTable(tableId) : null;
     if (dropped != null) {
-      new DroppedTableHistory(dropped.getDefinition(), getPastSnapshot(sequence), newest, services.commits()::getSnapshot).requireNoLaterErasure();
+      new DroppedTableHistory(
+              dropped.getDefinition(),
+              getPastSnapshot(sequence),
+              newest,
+              services.commits()::getSnapshot)
+          .requireNoLaterErasure();
     }
     List<ErasureBatch> batches = newest.getErasures(tableId);
     if (batches.isEmpty() || batches.getLast().lastSequence() <= sequence) {

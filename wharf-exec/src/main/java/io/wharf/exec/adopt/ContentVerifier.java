@@ -1,17 +1,17 @@
 package io.wharf.exec.adopt;
 
-import io.wharf.storage.parquet.ChunkVerifier.BatchCheck;
-import java.util.Map;
 import io.wharf.exec.morsel.MorselScheduler;
 import io.wharf.exec.pipeline.TaskContext;
 import io.wharf.storage.RangeReader;
 import io.wharf.storage.parquet.ChunkVerifier;
+import io.wharf.storage.parquet.ChunkVerifier.BatchCheck;
 import io.wharf.storage.parquet.ParquetColumn;
 import io.wharf.storage.parquet.ParquetFooter;
 import io.wharf.storage.parquet.RowGroup;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
@@ -33,7 +33,11 @@ final class ContentVerifier {
     this.task = task;
   }
 
-  void verifyColumns(RangeReader input, ParquetFooter footer, List<ParquetColumn> columns, Map<ParquetColumn, BatchCheck> checksByColumn) {
+  void verifyColumns(
+      RangeReader input,
+      ParquetFooter footer,
+      List<ParquetColumn> columns,
+      Map<ParquetColumn, BatchCheck> checksByColumn) {
     boolean isLoaded = input instanceof RangeReader.LoadedObject;
     int permitCount = isLoaded ? 0 : 1;
     ChunkVerifier verifier =
@@ -48,7 +52,11 @@ final class ContentVerifier {
       CompletableFuture.runAsync(
               () -> {
                 for (RowGroup group : footer.getRowGroups()) {
-                  columns.forEach(column -> verifier.verifyChunk(group.getChunk(column), checksByColumn.getOrDefault(column, BatchCheck.NONE)));
+                  columns.forEach(
+                      column ->
+                          verifier.verifyChunk(
+                              group.getChunk(column),
+                              checksByColumn.getOrDefault(column, BatchCheck.NONE)));
                 }
               },
               executor)

@@ -102,8 +102,17 @@ public final class FileAdopter {
               ? matcher.matchByName(footer, source.partitionFieldIds())
               : matcher.matchByFieldId(footer, source.partitionFieldIds());
       FooterChecker checker = new FooterChecker(table, source, footer, fieldIds);
-      verifier.verifyColumns(input, footer, checker.listAdoptedColumns(),
- entry == null ? Map.of() : PartitionCheck.createChecks(table, new DataFile.PartitionKey(entry.partitionSpecId(), entry.partitionValues()), footer, fieldIds));
+      verifier.verifyColumns(
+          input,
+          footer,
+          checker.listAdoptedColumns(),
+          entry == null
+              ? Map.of()
+              : PartitionCheck.createChecks(
+                  table,
+                  new DataFile.PartitionKey(entry.partitionSpecId(), entry.partitionValues()),
+                  footer,
+                  fieldIds));
       return Optional.of(
           new AdoptedFile(
               checker.createDataFile(),

@@ -1,7 +1,5 @@
 package io.wharf.exec.adopt;
 
-import io.wharf.type.PhysicalType;
-import io.wharf.type.TypeKind;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.PartitionField;
@@ -11,7 +9,9 @@ import io.wharf.storage.file.DataFile;
 import io.wharf.storage.parquet.ChunkVerifier.BatchCheck;
 import io.wharf.storage.parquet.ParquetColumn;
 import io.wharf.storage.parquet.ParquetFooter;
+import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.DecimalWidths;
@@ -28,7 +28,10 @@ record PartitionCheck(ParquetColumn column, PartitionField partition, Value expe
     implements BatchCheck {
   /** {@code fieldIds} has the field of each column of {@code footer}. */
   static Map<ParquetColumn, BatchCheck> createChecks(
-      TableDefinition table, DataFile.PartitionKey key, ParquetFooter footer, List<Integer> fieldIds) {
+      TableDefinition table,
+      DataFile.PartitionKey key,
+      ParquetFooter footer,
+      List<Integer> fieldIds) {
     Map<ParquetColumn, BatchCheck> checks = new HashMap<>();
     List<PartitionField> spec = table.partitionSpecs().getSpec(key.specId());
     for (int index = 0; index < spec.size(); index++) {
@@ -85,7 +88,8 @@ record PartitionCheck(ParquetColumn column, PartitionField partition, Value expe
     Type type = partition.getResultType(column.getType());
     // The table's decimal may be wider than the file's.
     return type.kind() == TypeKind.DECIMAL
-        ? DecimalWidths.convertValue(actual, PhysicalType.INT128).equals(DecimalWidths.convertValue(expected, PhysicalType.INT128))
+        ? DecimalWidths.convertValue(actual, PhysicalType.INT128)
+            .equals(DecimalWidths.convertValue(expected, PhysicalType.INT128))
         : Ordering.compare(type, actual, expected) == 0;
   }
 }

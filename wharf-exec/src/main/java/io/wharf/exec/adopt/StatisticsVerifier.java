@@ -40,7 +40,13 @@ public final class StatisticsVerifier {
             .filter(ParquetColumn::isSupported)
             .toList();
     try {
-      new ContentVerifier(context.executor(), context.task()).verifyColumns(input, footer, columns, PartitionCheck.createChecks(table, file.getPartitionKey(), footer, adoption.fieldIds()));
+      new ContentVerifier(context.executor(), context.task())
+          .verifyColumns(
+              input,
+              footer,
+              columns,
+              PartitionCheck.createChecks(
+                  table, file.getPartitionKey(), footer, adoption.fieldIds()));
     } catch (CompletionException e) {
       WharfException failure = WharfException.from(e);
       if (failure.getSqlState() != SqlState.DATA_CORRUPTED

@@ -3,6 +3,7 @@ package io.wharf.sql.binder;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.collection.Lists;
+import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
@@ -70,17 +71,19 @@ final class Aggregation {
     boolean hasEmptySet = groupingSets.contains(List.<Expression>of());
     List<BoundAggregate> guarded = new ArrayList<>();
     for (BoundAggregate call : aggregates.keySet()) {
-      boolean ignoresNullRow = call.arguments().size() == 1 || call.filter() != null;
+      boolean ignoresNullRow =
+          call.filter() != null
+              || (call.arguments().size() == 1
+                  && call.function() != AggregateFunction.FIRST_ELEMENT);
       guarded.add(hasEmptySet && !ignoresNullRow ? call.withFilter(Expression.TRUE) : call);
     }
     List<Expression> inputs =
         guarded.stream().flatMap(call -> call.getInputs().stream()).distinct().toList();
 
     Projection projection = new Projection(input, state);
-    List<Variable> dynamicFilterSources = projection.defineAll(keys);
+    List<Variable> keySources = projection.defineAll(keys);
     List<Variable> inputSources = projection.defineAll(inputs);
-    List<Variable> columns =
-        state.copyVariables(Lists.concatenate(dynamicFilterSources, inputSources));
+    List<Variable> columns = state.copyVariables(Lists.concatenate(keySources, inputSources));
     columns.add(state.allocateVariable("grouping_set", Type.INTEGER));
     List<List<Expression>> projections = new ArrayList<>();
     List<List<Expression>> nullRows = new ArrayList<>();
@@ -91,7 +94,7 @@ final class Aggregation {
       if (set.isEmpty()) {
         nullRows.add(List.copyOf(row));
       }
-      set.forEach(key -> row.set(keys.indexOf(key), dynamicFilterSources.get(keys.indexOf(key))));
+      set.forEach(key -> row.set(keys.indexOf(key), keySources.get(keys.indexOf(key))));
       for (int index = 0; index < inputSources.size(); index++) {
         row.set(keys.size() + index, inputSources.get(index));
       }

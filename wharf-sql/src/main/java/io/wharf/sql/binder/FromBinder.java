@@ -111,7 +111,7 @@ final class FromBinder {
       plan = projection.build();
     }
     return new Source(
-        plan, Namespace.of(null, name, List.of(new NamedValue(name, value)), function.alias()));
+        plan, Namespace.ofFunction(name, List.of(new NamedValue(name, value)), function.alias()));
   }
 
   private Source bindExpansion(FromItem.FunctionTable function, String name, Scope scope) {
@@ -127,19 +127,9 @@ final class FromBinder {
     PlanNode plan = expansion.createPlan(arguments.build(), function.hasOrdinality(), state);
     List<String> columnNames =
         Lists.concatenate(expansion.listColumnNames(function.call(), name), List.of("ordinality"));
-    List<NamedValue> columns =
-        Namespace.of(null, name, NamedValue.zip(columnNames, plan.outputs()), function.alias())
-            .columns();
     return new Source(
         plan,
-        new Namespace(
-            List.of(
-                new Namespace.Table(
-                    null,
-                    name,
-                    columns,
-                    columns.size() == 1 ? new Namespace.OnlyColumn() : new Namespace.WholeRow())),
-            columns));
+        Namespace.ofFunction(name, NamedValue.zip(columnNames, plan.outputs()), function.alias()));
   }
 
   private Source listKeywords(FromItem.FunctionTable function) {

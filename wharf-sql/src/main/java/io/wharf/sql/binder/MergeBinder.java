@@ -86,10 +86,8 @@ final class MergeBinder {
     boolean keepsSource = hasAction(clauses, MatchKind.NOT_MATCHED_BY_TARGET);
 
     Projection sourceColumns = Projection.extend(source.plan(), state);
-    Expression sourceAbsent =
-        keepsTarget
-            ? new Expression.IsNull(sourceColumns.append("source_present", Expression.TRUE))
-            : Expression.FALSE;
+    Expression sourcePresence =
+        keepsTarget ? sourceColumns.append("source_present", Expression.TRUE) : Expression.TRUE;
     Expression targetAbsent =
         keepsSource ? new Expression.IsNull(target.fileId()) : Expression.FALSE;
     PlanNode join =
@@ -107,7 +105,9 @@ final class MergeBinder {
     }
     if (keepsTarget) {
       unmatchedCases.add(
-          new When(sourceAbsent, selectClause(clauses, MatchKind.NOT_MATCHED_BY_SOURCE)));
+          new When(
+              new Expression.IsNull(sourcePresence),
+              selectClause(clauses, MatchKind.NOT_MATCHED_BY_SOURCE)));
     }
     Projection selection = Projection.extend(join, state);
     Variable clauseIndex =
@@ -123,7 +123,7 @@ final class MergeBinder {
           PlanBuilders.compareWith(clauseIndex, ComparisonOperator.NOT_EQUAL, NO_CLAUSE);
       plan = new PlanNode.Filter(plan, new Expression.Or(List.of(matched, hasClause)));
     }
-    return applyClauses(plan, clauseIndex, clauses);
+    return applyClauses(plan, clauseIndex, clauses, source.namespace().toNullable(sourcePresence));
   }
 
   private static JoinKind getJoinKind(boolean keepsTarget, boolean keepsSource) {
@@ -256,7 +256,7 @@ final class MergeBinder {
   }
 
   private LogicalStatement.Modification applyClauses(
-      PlanNode input, Variable clauseIndex, List<BoundClause> clauses) {
+      PlanNode input, Variable clauseIndex, List<BoundClause> clauses, Namespace sourceNames) {
     Set<RowOperation> operations = EnumSet.of(RowOperation.NONE);
     clauses.forEach(clause -> operations.add(clause.operation));
     Expression operationCode =
@@ -286,7 +286,7 @@ final class MergeBinder {
                             PlanBuilders.createText(operation.name())))
                 .toList(),
             PlanBuilders.createText(RowOperation.DELETE.name()));
-    Namespace names = source.namespace().combineWith(builder.createResultNamespace(merge.target()));
+    Namespace names = sourceNames.combineWith(builder.createResultNamespace(merge.target()));
     Scope scope = outer.createChild(names, Clause.RETURNING).withMergeAction(actionName);
     return builder.build(target, SelectBinder.bindItems(merge.returning(), scope));
   }

@@ -78,6 +78,14 @@ record Namespace(List<Table> tables, List<NamedValue> columns) {
     return new Namespace(List.of(table), table.columns);
   }
 
+  /** Returns the namespace of a function call. With one column, its name stands for that value. */
+  static Namespace ofFunction(
+      String name, List<NamedValue> columns, FromItem.@Nullable Alias alias) {
+    List<NamedValue> renamed = of(null, name, columns, alias).columns;
+    RowValue rowValue = renamed.size() == 1 ? new OnlyColumn() : new WholeRow();
+    return new Namespace(List.of(new Table(null, name, renamed, rowValue)), renamed);
+  }
+
   /** Returns the namespace of a subquery or a join, which has no name without {@code alias}. */
   static Namespace of(List<NamedValue> columns, FromItem.@Nullable Alias alias) {
     return alias == null

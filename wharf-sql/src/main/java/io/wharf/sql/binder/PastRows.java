@@ -75,7 +75,11 @@ final class PastRows {
     for (PlanNode.ScanColumn column : scan.columns()) {
       if (holdsEraseKey(column.field(), table, key)) {
         pastKey = column.variable();
-        rows = removeMatches(rows, KeyLookups.hashKey(table, pastKey), KeyLookups.scanTombstones(table, tombstoneVersion, state));
+        rows =
+            removeMatches(
+                rows,
+                KeyLookups.hashKey(table, pastKey),
+                KeyLookups.scanTombstones(table, tombstoneVersion, state));
       }
     }
     if (mayHaveReassignedKeys) {
@@ -100,7 +104,8 @@ final class PastRows {
 
   /** Returns whether {@code pastField} is {@code key}, or a dropped column of its name. */
   private static boolean holdsEraseKey(Field pastField, TableDefinition table, Field key) {
-    return pastField.id() == key.id() || (pastField.name().equals(key.name()) && !table.hasField(pastField.id()));
+    return pastField.id() == key.id()
+        || (pastField.name().equals(key.name()) && !table.hasField(pastField.id()));
   }
 
   /**

@@ -37,7 +37,6 @@ final class PlanBuilders {
     return new Expression.Constant(Type.TEXT, Value.of(value));
   }
 
-  /** Compares an integer or bigint {@code operand} with {@code value}. */
   /** Returns {@code text} between {@code prefix} and {@code suffix}, parsed as {@code type}. */
   static Expression encloseText(String prefix, Expression text, String suffix, Type type) {
     Expression opened = FunctionCatalog.resolveOperator("||", List.of(createText(prefix), text));
@@ -45,6 +44,7 @@ final class PlanBuilders {
         FunctionCatalog.resolveOperator("||", List.of(opened, createText(suffix))), type, true);
   }
 
+  /** Compares an integer or bigint {@code operand} with {@code value}. */
   static Expression compareWith(Expression operand, ComparisonOperator operator, int value) {
     return new Expression.Comparison(
         operator, operand, new Expression.Constant(operand.type(), Value.of(value)));

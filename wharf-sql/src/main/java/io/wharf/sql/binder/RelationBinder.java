@@ -82,18 +82,7 @@ final class RelationBinder {
       TableDefinition table, ScanVersion version, List<Field> systemFields, BindState state) {
     List<Field> fields =
         state.getContext().getCatalog().mayViolateNotNull(table.id(), version)
-            ? Lists.mapAll(
-                table.fields(),
-                field ->
-                    new Field(
-                        field.id(),
-                        field.name(),
-                        field.type(),
-                        true,
-                        field.defaultExpression(),
-                        Value.NULL,
-                        field.nestedIds(),
-                        List.of()))
+            ? table.withNullableFields().fields()
             : table.fields();
     List<PlanNode.ScanColumn> columns =
         Lists.mapAll(

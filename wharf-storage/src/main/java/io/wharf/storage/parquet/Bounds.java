@@ -89,7 +89,8 @@ final class Bounds {
     for (int last = prefixEnd - 1; prefixEnd < end && last >= start; last--) {
       int value = data[last] & 0xFF;
       boolean incrementable =
-          isText(type) ? !Utf8.isContinuation(data[last + 1]) && value != 0x7F && value < 0xBF
+          isText(type)
+              ? !Utf8.isContinuation(data[last + 1]) && value != 0x7F && value < 0xBF
               : value != 0xFF;
       if (incrementable) {
         byte[] bound = Arrays.copyOfRange(data, start, last + 1);

@@ -76,7 +76,8 @@ public final class ChunkVerifier {
     requireConsistent(chunk, chunk.getStatistics(), actual.build());
   }
 
-  private ColumnStatistics measureRows(LeafChunk chunk, int firstRow, int rowCount, BatchCheck check) {
+  private ColumnStatistics measureRows(
+      LeafChunk chunk, int firstRow, int rowCount, BatchCheck check) {
     Type type = chunk.getFormat().type();
     ColumnStatistics total = ColumnStatistics.ofConstant(0, Value.NULL, 0);
     for (int row = firstRow; row < firstRow + rowCount; ) {

@@ -1,6 +1,5 @@
 package io.wharf.storage.parquet;
 
-import io.wharf.vector.ColumnBuilder;
 import static io.wharf.storage.SqlStateAssertions.assertFailsWith;
 import static io.wharf.storage.parquet.ParquetAssertions.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -14,6 +13,7 @@ import io.wharf.storage.Ranges;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import io.wharf.vector.Batch;
+import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.Dictionary;
 import io.wharf.vector.DictionaryColumn;
 import io.wharf.vector.LongColumn;

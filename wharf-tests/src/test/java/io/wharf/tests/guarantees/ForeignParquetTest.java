@@ -359,6 +359,11 @@ class ForeignParquetTest {
       }
     }
     assertThat(client.execute("DELETE FROM t WHERE id = 7")).isEqualTo(1);
+
+    client.execute(
+        "ALTER TABLE t ADD fee integer DEFAULT 5", "UPDATE t SET price = 0 WHERE id = 8");
+    assertThat(client.query("SELECT id, fee FROM t WHERE id IN (8, 9) ORDER BY id"))
+        .isEqualTo("8 5, 9 5");
   }
 
   @Test

@@ -1,17 +1,15 @@
 package io.wharf.tests.iceberg;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.apache.iceberg.PartitionData;
-import org.apache.iceberg.DataFiles;
-import org.apache.iceberg.DataFile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.PartitionKey;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.data.InternalRecordWrapper;
@@ -25,6 +23,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Tables whose columns and partitioning have changed, with the Iceberg library as the oracle. */
 class IcebergEvolutionTest {
@@ -123,16 +123,19 @@ class IcebergEvolutionTest {
     }
     // Ids 0 and 4 are in bucket 0, and id 3 is not, so the file's bounds reveal nothing.
     DataFile file = source.writeRows("east", 0, 5);
-    PartitionData partition = new PartitionData(source.table.spec().partitionType()).copyFor(file.partition());
+    PartitionData partition =
+        new PartitionData(source.table.spec().partitionType()).copyFor(file.partition());
     partition.set(partitionIndex, List.of("west", 7, 0).get(partitionIndex));
     source
         .table
         .newAppend()
-        .appendFile(DataFiles.builder(source.table.spec()).copy(file).withPartition(partition).build())
+        .appendFile(
+            DataFiles.builder(source.table.spec()).copy(file).withPartition(partition).build())
         .commit();
 
     warehouse.assertRefused(
-        "CREATE TABLE wrong_%s FROM ICEBERG '%s'".formatted(columnName, source.getMetadataLocation()),
+        "CREATE TABLE wrong_%s FROM ICEBERG '%s'"
+            .formatted(columnName, source.getMetadataLocation()),
         "XX001");
   }
 

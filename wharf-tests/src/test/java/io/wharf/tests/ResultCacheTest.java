@@ -119,6 +119,27 @@ class ResultCacheTest {
   }
 
   @Test
+  void olderSnapshotUsesNoEntryWithLaterDeletes() throws SQLException {
+    createEvents("older");
+    String query = "SELECT count(*), sum(id % 2) FROM older";
+    try (Connection writer = cluster.connect(0);
+        Statement statement = writer.createStatement()) {
+      connection.setAutoCommit(false);
+      execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
+      assertThat(explainRepeatedly(query)).contains("hits: 4 files");
+
+      statement.execute("DELETE FROM older WHERE id = 1");
+      statement.execute("BEGIN; CREATE TABLE discarded (id int); " + query + "; ROLLBACK");
+
+      assertThat(queryWithoutRollups(query)).containsExactly(ROW_COUNT + "|" + ROW_COUNT / 2);
+      assertThat(explain(query)).contains("hits: 3 files");
+    } finally {
+      connection.rollback();
+      connection.setAutoCommit(true);
+    }
+  }
+
+  @Test
   void bypassesVolatileFunctionsTheTimeAndLargeResults() throws SQLException {
     createEvents("bypassed");
     for (String query :

@@ -91,6 +91,23 @@ class ManyWorkersTest {
     }
   }
 
+  /** A gather has one bucket, so it cannot pass through two levels. */
+  @Test
+  void gathersLargeOutputsOfAllWorkers() {
+    SqlClient client = cluster.connect(0);
+    Concurrency.waitUntil(
+        "the files are spread over enough workers for two levels",
+        () ->
+            client
+                .query("EXPLAIN ANALYZE SELECT count(*) FROM t GROUP BY id % 300000")
+                .contains("intermediate tasks: 36"));
+
+    assertThat(
+            client.queryLong(
+                "SELECT count(*) FROM (SELECT id, row_number() OVER (ORDER BY id, md5(id::text)) AS n FROM t) w WHERE n = id + 1"))
+        .isEqualTo(900_000);
+  }
+
   @Test
   void deadWorkerCausesNoStoreRead() throws IOException {
     SqlClient client = cluster.connect(0);

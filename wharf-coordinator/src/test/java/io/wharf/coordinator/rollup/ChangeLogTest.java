@@ -1,0 +1,47 @@
+package io.wharf.coordinator.rollup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.rpc.SystemClock;
+import io.wharf.storage.MemoryObjectStore;
+import io.wharf.table.Environment;
+import io.wharf.table.Snapshot;
+import io.wharf.table.format.ChangeCodec;
+import io.wharf.table.log.EntryBuilder;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.StatementSummary;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class ChangeLogTest {
+  private final Environment environment =
+      new Environment(new MemoryObjectStore(), new Random(1), () -> 0, Runnable::run);
+  private final ChangeLog log = new ChangeLog(SystemClock.INSTANCE, null, null);
+
+  @Test
+  void refusesPeerMessageFromBeforePurge() {
+    long tableId = SimulatedTables.EVENTS.id();
+    log.start(() -> Snapshot.createEmpty(environment.createId()));
+    recordChange(new Change.CreateSchema("public"));
+    long earlierSequence = recordChange(new Change.CreateTable(SimulatedTables.EVENTS));
+    long purgeSequence = recordChange(new Change.CreateTable(SimulatedTables.KINDS));
+    assertThat(log.trackTableOfPeer(tableId, earlierSequence)).isNotNull();
+
+    log.recordPurge();
+
+    assertThat(log.trackTableOfPeer(tableId, earlierSequence)).isNull();
+    assertThat(log.trackTableOfPeer(tableId, purgeSequence)).isNotNull();
+  }
+
+  /** Returns the sequence of the new entry. */
+  private long recordChange(Change change) {
+    EntryBuilder entry = new EntryBuilder(environment, log.getSnapshot(), "coordinator");
+    entry.addStatement(
+        new StatementSummary(environment.createId(), "TEST", 0, null),
+        List.of(change),
+        ChangeCodec::encode);
+    log.recordEntry(entry.build());
+    return entry.getSnapshot().getSequence();
+  }
+}

@@ -31,7 +31,10 @@ the joins timed out after 50 s, with FIFO slots and with alternating ones: it pr
 
 In the full run, the heap guard failed a dashboard query and an UPDATE, and an INSERT of 127 KB waited 30 s for plan memory that the heavy user held. Since then the guard
 fails the tasks of the user who holds the most, each user has a reserve of plan memory, slots alternate between old and new waiters, and demotion needs a running long job.
-The full run was not repeated.
+
+The next full run, on an idle machine with 2 threads a node, failed no statement, but the workers were idle only after 2.4 s. Thread dumps of a shorter run showed canceled tasks
+that waited for `HeapGuard`, and compaction. That wait now ends at a cancellation. The run after that lost a worker within 20 s: see [memory.md](memory.md). The third passed, with the
+default of 4 threads, and before idle threads stopped retaining their jobs. A long compaction at the wrong moment could still fail its check.
 
 ## Writes in flight
 

@@ -89,11 +89,6 @@ consumer stage of 64 tasks in the second run still took 700 ms, so the gain is n
 A task failed its statement once two workers had exited under it. When 15 workers were killed together, one retry went to a second killed worker, and a
 read failed. Clusters of 20 or more workers now tolerate one more exit. That is simulated, and has not run on real machines.
 
-## What remains
-
-- **D7 sets p99.** Its exchange is all-to-all and pulled. A two-level or pushed exchange, or a cache that is clustered by the distinct column, is not built.
-- The rollup caches fetch each commit's changed rows separately on each coordinator. A privacy delete touches about 200 files, so at two deletes a second four
-  coordinators send some 1,600 tasks a second, by calculation. Stages of that shape were most of the slow ones in the log. The commit could carry those rows instead.
-- Workers used their whole core at 40 queries/s, about half of it outside the JVM. Each task still carries its plan and file list.
-- A burst is queued, not shed: 4,000 queries in 10 s left a median of 21 s in the window that ended 25 s later. [The simulation](simulation.md) suggests a queue that is bounded by waiting time.
-- A2 takes up to 28 s when workers first build its replicated join table.
+What the second run left: D7's exchange was all-to-all and pulled, each coordinator's rollup cache fetched every commit's changed rows, full collections stopped
+some worker at every moment, and a burst was queued instead of shed. [two-level-exchange.md](two-level-exchange.md), [rollup-cache.md](rollup-cache.md),
+[one-core.md](one-core.md) and [load-shedding.md](load-shedding.md) continue from there.

@@ -33,6 +33,23 @@ SELECT count(try_cast(n AS smallint)) FROM generate_series(1, 40000) g(n); -- ro
 SELECT try_cast(1 / n AS smallint) FROM generate_series(0, 1) g(n); -- error: 22012
 SELECT try_cast(true AS date); -- error: 42846
 
+-- Wharf-only case: TRY_CAST to a plain numeric does not turn a valid number into NULL
+SELECT sum(try_cast(s AS numeric)) FROM (VALUES ('1.5'), ('x'), ('2')) v(s); -- rows: 3.5
+SELECT sum(try_cast(s AS numeric)) FROM (VALUES ('1.5'), ('0.30000000000000004')) v(s); -- error: 22003
+SELECT try_cast(x AS numeric) FROM (VALUES (1.5::float8), (1e-20)) v(x); -- error: 22003
+SELECT try_cast(s AS numeric(4,2)) FROM (VALUES ('1e30'), ('0.30000000000000004')) v(s); -- rows: NULL 0.30
+
+-- Wharf-only case: TRY_CAST of a valid literal equals its CAST
+SELECT try_cast('0.30000000000000004' AS numeric), try_cast('x' AS numeric), try_cast('x' AS timestamptz); -- rows: 0.30000000000000004|NULL|NULL
+
+-- Wharf-only case: a view keeps the time zone of a literal in TRY_CAST
+SET timezone = 'Asia/Tokyo';
+CREATE VIEW converted AS SELECT try_cast('2026-01-01' AS timestamptz) AS instant;
+SET timezone = 'UTC';
+SELECT instant = TIMESTAMPTZ '2025-12-31 15:00Z' FROM converted; -- rows: t
+DROP VIEW converted;
+RESET timezone;
+
 -- Wharf-only case: count_if, min_by, max_by and approx_percentile
 CREATE TABLE t (n int, k int, g int, s text) WITH (partitioning = 'g');
 INSERT INTO t SELECT n, n * 7919 % 100003, n % 4, CASE WHEN n % 5 > 0 THEN 'v' || n END FROM generate_series(1, 100000) x(n);

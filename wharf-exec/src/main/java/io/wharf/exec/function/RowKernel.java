@@ -1,11 +1,14 @@
 package io.wharf.exec.function;
 
+import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.pipeline.TaskRuntime;
 import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.plan.EvaluationContext;
 import io.wharf.sql.plan.Expression.Call;
 import io.wharf.sql.plan.Expression.Cast;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
 import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnVector;
 import java.util.List;
@@ -48,11 +51,15 @@ public final class RowKernel {
   private static RowFunction createTryCast(Call call, EvaluationContext context) {
     RowFunction cast =
         CastFunctions.create(new Cast(call.arguments().getFirst(), call.type(), true), context);
+    // Without a declared precision, a number that does not fit is valid, and NULL would lose it.
+    boolean isPlainNumeric =
+        call.type().kind() == TypeKind.DECIMAL && call.type().variant() != Type.Variant.DECLARED;
     return invocation -> {
       try {
         cast.apply(invocation);
       } catch (WharfException e) {
-        if (!e.getSqlState().isDataException()) {
+        if (!e.getSqlState().isDataException()
+            || (isPlainNumeric && e.getSqlState() == SqlState.NUMERIC_VALUE_OUT_OF_RANGE)) {
           throw e;
         }
         invocation.returnNull();

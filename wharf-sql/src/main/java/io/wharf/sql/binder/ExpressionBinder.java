@@ -4,6 +4,7 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.ast.Query;
+import io.wharf.sql.ast.TypeName;
 import io.wharf.sql.collection.Lists;
 import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.plan.ComparisonOperator;
@@ -129,9 +130,30 @@ final class ExpressionBinder {
   }
 
   private static Expression bindTryCast(Expr.TryCast cast, Scope scope) {
-    Expression operand = scope.state().resolveUnknown(scope.bind(cast.operand()));
+    Expression bound = scope.bind(cast.operand());
+    if (bound instanceof Constant constant && isConvertible(constant, cast.type(), scope.state())) {
+      return TypeResolver.castTo(constant, cast.type());
+    }
+    Expression operand = scope.state().resolveUnknown(bound);
     Variable placeholder = scope.state().allocateVariable("operand", operand.type());
     return suppressFailures(TypeResolver.castTo(placeholder, cast.type()), operand);
+  }
+
+  /** An ordinary cast takes its scale from a literal, and {@link StoredText} stores its value. */
+  private static boolean isConvertible(Constant constant, TypeName type, BindState state) {
+    try {
+      Expression conversion = TypeResolver.castTo(constant, type);
+      if (!(conversion instanceof Constant)) {
+        state.markSessionDependent();
+        var _ = state.getContext().getConstantEvaluator().evaluate(conversion);
+      }
+      return true;
+    } catch (WharfException e) {
+      if (!e.getSqlState().isDataException()) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   /** Applies {@code conversion} to {@code operand}, whose own failures remain. */

@@ -103,6 +103,7 @@ final class KeyAnnouncer {
             sequence);
       }
     }
+    // The retry of an announced key may overtake this commit.
     boolean isDeclared =
         keyName.isEmpty()
             ? script != null
@@ -110,7 +111,7 @@ final class KeyAnnouncer {
                     .streamCandidates(ownerPrefix, startSequence, startMillis)
                     .findAny()
                     .isPresent()
-            : announcements.findRetry(keyName) != null;
+            : announcements.isAnnounced(keyName);
     return isDeclared
         ? new Change.DeclareWrite(ownerPrefix, keyName, digest.all(), startSequence, startMillis)
         : null;

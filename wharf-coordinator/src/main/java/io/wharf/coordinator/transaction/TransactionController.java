@@ -319,15 +319,13 @@ public final class TransactionController {
    */
   public void commit(Cancellation cancellation) {
     try {
+      // A failure after the commit would report applied writes as rolled back.
+      announceSessionKey();
       if (lastWrite != null) {
         commitWrites(lastWrite, cancellation);
       } else if (hasChanges()) {
         throw new IllegalStateException(
             "a statement recorded changes, but returned no WriteResult");
-      }
-      String sessionKey = settings.session().get(Setting.IDEMPOTENCY_KEY);
-      if (hasSetSessionKey && !sessionKey.isEmpty()) {
-        keyAnnouncer.announceKey(IdempotencyKey.qualifyName(user.getRole(), sessionKey));
       }
     } catch (RuntimeException e) {
       rollBack();
@@ -399,6 +397,19 @@ public final class TransactionController {
         IdempotencyKey.qualifyName(user.getRole(), Setting.IDEMPOTENCY_KEY.normalize(key)));
   }
 
+  /** Logs a key that the transaction has set for the session, unless its commit clears that key. */
+  private void announceSessionKey() {
+    String sessionKey = settings.session().get(Setting.IDEMPOTENCY_KEY);
+    if (hasSetSessionKey && !sessionKey.isEmpty() && !consumesCurrentKey()) {
+      keyAnnouncer.announceKey(IdempotencyKey.qualifyName(user.getRole(), sessionKey));
+    }
+  }
+
+  private boolean consumesCurrentKey() {
+    IdempotencyKey key = keyState.findCommitKey(getCurrentKeyName());
+    return key != null && key.name().equals(getCurrentKeyName());
+  }
+
   private void commitWrites(WriteResult write, Cancellation cancellation) {
     isRetryingAfterConflict = false;
     IdempotencyKey key = keyState.findCommitKey(getCurrentKeyName());
@@ -417,7 +428,7 @@ public final class TransactionController {
     boolean wasRepeated =
         trackConflict(
             () -> committer.commit(request, keyState.repeated(), getSettings(), cancellation));
-    if (key != null && key.name().equals(getCurrentKeyName())) {
+    if (consumesCurrentKey()) {
       updateSettings(previous -> previous.with(Setting.IDEMPOTENCY_KEY, "", false));
       isKeyInDoubt = false;
     }

@@ -34,7 +34,17 @@ public final class KeyAnnouncements {
       boolean isRetry,
       long claimSequence,
       long timestampMillis)
-      implements ExpiringMap.Entry {}
+      implements ExpiringMap.Entry {
+    /** Returns whether two writes may belong to different SETs, whichever commits first. */
+    boolean separatesWrites(long committedStartSequence, long startSequence) {
+      return followsEarlierSet(committedStartSequence)
+          || (followsEarlierSet(startSequence) && committedStartSequence >= lastSequence);
+    }
+
+    private boolean followsEarlierSet(long startSequence) {
+      return firstSequence <= startSequence && startSequence < lastSequence;
+    }
+  }
 
   /** The last declared commit without a key whose writes have the digest {@code name}. */
   public record KeylessWrite(String name, long startSequence, long timestampMillis)
@@ -73,6 +83,10 @@ public final class KeyAnnouncements {
     return new KeyAnnouncements(
         announcements.removeOldest(MAX_ENTRY_COUNT, limitMillis),
         keylessWrites.removeOldest(MAX_ENTRY_COUNT, limitMillis));
+  }
+
+  public boolean isAnnounced(String keyName) {
+    return announcements.findEntry(keyName) != null;
   }
 
   /** Returns null unless the key's last SET may be a retry. */
@@ -162,7 +176,7 @@ public final class KeyAnnouncements {
       IdempotencyKeys.Entry entry = committed.findEntry(retry.name());
       if (entry != null
           ? write.keyName().isEmpty() && entry.key().coversWrites(write.digest())
-          : retry.firstSequence() <= earlierStart && earlierStart < retry.lastSequence()) {
+          : retry.separatesWrites(earlierStart, write.startSequence())) {
         throw WharfException.format(
             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
             "this write may already be applied, because it and the SET of idempotency key \"%s\" reached"

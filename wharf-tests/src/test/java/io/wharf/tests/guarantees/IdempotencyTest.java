@@ -3,6 +3,8 @@ package io.wharf.tests.guarantees;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.tests.guarantees.InProcessCluster.Pause;
 import io.wharf.tests.guarantees.InProcessCluster.StoreCall;
 import java.io.IOException;
@@ -14,6 +16,7 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
@@ -33,6 +36,25 @@ class IdempotencyTest extends InProcessClusterTest {
   @BeforeEach
   void createThreeRows() {
     createTable(3);
+  }
+
+  @Test
+  void failedCommitThatSetsTheNextKeyAppliesNothing() {
+    first.execute(
+        "BEGIN", setKey(), INCREMENT, "SET wharf.idempotency_key = 'next-%s'".formatted(getSchemaName()));
+    AtomicInteger appendCount = new AtomicInteger();
+    cluster.setInterceptor(
+        call -> {
+          if (call.appendsToLog() && appendCount.incrementAndGet() > 1) {
+            throw new WharfException(SqlState.DISK_FULL, "injected: the disk is full");
+          }
+          return call.action().call();
+        });
+
+    assertThat(first.tryExecute("COMMIT")).isEqualTo("53100");
+
+    cluster.removeInterceptor();
+    assertDurableResult(ROWS, "1 0, 2 0, 3 0");
   }
 
   @Test
@@ -287,14 +309,34 @@ class IdempotencyTest extends InProcessClusterTest {
     assertThat(second.tryExecute(INCREMENT)).isEqualTo("55000");
   }
 
-  @Test
-  void refusesSeparatedFirstRunThatCommitsAfterItsRetry() {
-    first.execute(setKey());
+  @ParameterizedTest
+  @CsvSource({"false, true", "false, false", "true, false"})
+  void refusesFirstRunThatCommitsAfterItsRetryIfEitherWasSeparated(
+      boolean isFirstRunKeyed, boolean isRetryKeyed) {
+    (isFirstRunKeyed ? second : first).execute(setKey());
     second.execute("BEGIN", INSERT);
-    first.execute(setKey(), INSERT);
+    first.execute(setKey());
+    (isRetryKeyed ? first : connect(0)).execute(INSERT);
 
     assertThat(second.tryExecute("COMMIT")).isEqualTo("55000");
     assertDurableResult(ROWS, "1 0, 2 0, 3 0, 4 0");
+  }
+
+  @Test
+  void refusesKeyedCommitThatItsSeparatedRetryOvertakes() {
+    // The change to this many partitions is stored in a manifest, after its request is complete.
+    String insert = "INSERT INTO t SELECT id, 1 FROM generate_series(4, 1003) id";
+    first.execute("ALTER TABLE t SET (partitioning = 'id')", setKey());
+    Pause pause = cluster.pauseNextCall(call -> call.writes(".manifest"));
+    CompletableFuture<String> firstRun = first.startExecution(insert);
+    pause.awaitCall();
+
+    second.execute(setKey());
+    connect(1).execute(insert);
+    pause.resume();
+
+    assertThat(firstRun.join()).isEqualTo("55000");
+    assertThat(second.query("SELECT count(*) FROM t")).isEqualTo("1003");
   }
 
   @Test

@@ -72,6 +72,7 @@ public final class HistoryRun implements AutoCloseable {
             new KeysWorkload(recorder),
             new EvolutionWorkload(recorder),
             new BatchWorkload(recorder),
+            new LongUpdateWorkload(recorder),
             mixedWorkload,
             new AvailabilityWorkload(recorder, maxReadGap),
             new MaintenanceWorkload(storeUri));

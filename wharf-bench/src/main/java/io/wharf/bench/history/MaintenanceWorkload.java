@@ -48,7 +48,7 @@ final class MaintenanceWorkload implements Workload {
     List<String> tableNames =
         Stream.concat(
                 Arrays.stream(ListTable.values()).map(ListTable::getName),
-                Stream.of("history_accounts", "history_evolving", "shipments"))
+                Stream.of("history_accounts", "history_counters", "history_evolving", "shipments"))
             .toList();
     return List.of(
         Actor.of(

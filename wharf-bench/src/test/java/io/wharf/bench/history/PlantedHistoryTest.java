@@ -10,6 +10,7 @@ import io.wharf.bench.history.Violation.Promise;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -66,6 +67,24 @@ final class PlantedHistoryTest {
     assertThat(BatchWorkload.checkBatches(List.of(List.of("1", "999", "499500")), Map.of()))
         .map(Violation::promise)
         .containsExactly(Promise.P2);
+  }
+
+  @Test
+  void reportsACounterThatALongUpdateSkippedOrChangedTwice() {
+    assertCounters(List.of("2", "1", "3")).isEmpty();
+    assertCounters(List.of("2", "1", "2")).containsExactly(Promise.P4);
+    assertCounters(List.of("2", "1", "4")).containsExactly(Promise.P4);
+    assertCounters(List.of("2", "2", "6")).containsExactly(Promise.P3);
+    assertCounters(List.of("4", "1", "3")).containsExactly(Promise.P1);
+  }
+
+  /** Checks {@code row} after five UPDATEs, two of which preceded the insertion of id 2. */
+  private static ListAssert<Promise> assertCounters(List<String> row) {
+    return assertThat(
+        LongUpdateWorkload.checkCounters(
+                List.of(List.of("0", "1", "5"), row), Set.of("0", "2"), new HashMap<>(Map.of("2", 2L)))
+            .stream()
+            .map(Violation::promise));
   }
 
   @Test

@@ -118,9 +118,14 @@ public final class TestCluster implements AutoCloseable {
 
   /** Sends SIGKILL, and waits for the exit. */
   public void killNode(String nodeName) throws IOException {
+    sendKillSignal(nodeName).onExit().join();
+  }
+
+  /** Returns the node's process, which may not have exited yet. */
+  public ProcessHandle sendKillSignal(String nodeName) throws IOException {
     ProcessHandle process = ProcessHandle.of(getPid(nodeName)).orElseThrow();
     process.destroyForcibly();
-    process.onExit().join();
+    return process;
   }
 
   public void pauseNode(String nodeName) throws IOException, InterruptedException {

@@ -267,8 +267,9 @@ class ClusterUnderLoadTest {
       CompletableFuture<String> merge = client.startExecution(MERGE);
       Concurrency.waitUntil(
           "the MERGE writes", () -> merge.isDone() || hasDataFileAfter(store, startSequence));
+      CompletableFuture<?> exit = CompletableFuture.completedFuture(null);
       if (kills) {
-        cluster.killNode("worker-1");
+        exit = cluster.sendKillSignal("worker-1").onExit();
       } else {
         cluster.pauseNode("worker-1");
       }
@@ -284,6 +285,7 @@ class ClusterUnderLoadTest {
         if (!kills) {
           cluster.resumeNode("worker-1");
         }
+        exit.join();
         cluster.restartNodes();
       }
       assertThat(

@@ -43,8 +43,14 @@ final class LongUpdateWorkload implements Workload {
   public List<Actor> getActors() {
     return List.of(
         createWriter(1000, "long UPDATE", LongUpdateWorkload::formatLongUpdate),
-        createWriter(1500, "counter INSERT", id -> "INSERT INTO history_counters VALUES (%d, 0)".formatted(id)),
-        createWriter(1500, "counter id UPDATE", id -> "UPDATE history_counters SET id = id + 1 WHERE id = " + (id - 1)));
+        createWriter(
+            1500,
+            "counter INSERT",
+            id -> "INSERT INTO history_counters VALUES (%d, 0)".formatted(id)),
+        createWriter(
+            1500,
+            "counter id UPDATE",
+            id -> "UPDATE history_counters SET id = id + 1 WHERE id = " + (id - 1)));
   }
 
   @Override
@@ -52,14 +58,16 @@ final class LongUpdateWorkload implements Workload {
     Set<String> earlierIds = Set.copyOf(offsetsById.keySet());
     return checkCounters(
         session.query(
-            "SELECT id, count(*), sum(counter) FROM history_counters WHERE " + IS_EVEN + " GROUP BY id"),
+            "SELECT id, count(*), sum(counter) FROM history_counters WHERE "
+                + IS_EVEN
+                + " GROUP BY id"),
         earlierIds,
         offsetsById);
   }
 
   /**
-   * Adds the new ids of {@code rows} to {@code offsetsById}. {@code earlierIds} were read before the
-   * query of {@code rows} was sent.
+   * Adds the new ids of {@code rows} to {@code offsetsById}. {@code earlierIds} were read before
+   * the query of {@code rows} was sent.
    */
   static List<Violation> checkCounters(
       List<List<String>> rows, Set<String> earlierIds, Map<String, Long> offsetsById) {
@@ -73,7 +81,8 @@ final class LongUpdateWorkload implements Workload {
       }
       countersById.put(row.getFirst(), Long.parseLong(row.getLast()));
     }
-    List<String> missingIds = earlierIds.stream().filter(id -> !countersById.containsKey(id)).toList();
+    List<String> missingIds =
+        earlierIds.stream().filter(id -> !countersById.containsKey(id)).toList();
     Long updateCount = countersById.get("0");
     if (updateCount == null || !missingIds.isEmpty()) {
       return List.of(new Violation(Promise.P1, "history_counters lacks the ids " + missingIds));
@@ -99,7 +108,8 @@ final class LongUpdateWorkload implements Workload {
    * idempotency key for that retry.
    */
   private static String formatLongUpdate(int unusedId) {
-    return "UPDATE history_counters SET counter = counter + 1 WHERE %s AND id <> %d".formatted(IS_EVEN, unusedId);
+    return "UPDATE history_counters SET counter = counter + 1 WHERE %s AND id <> %d"
+        .formatted(IS_EVEN, unusedId);
   }
 
   /** {@code formatSql} gets an unused even id. An audit follows, to see that id's first counter. */
@@ -110,9 +120,7 @@ final class LongUpdateWorkload implements Workload {
           String sql = formatSql.apply(lastEvenId.addAndGet(2));
           session.call(kind, Category.OTHER, () -> session.commit(sql));
           session.call(
-              "counter audit",
-              Category.OTHER,
-              () -> recorder.violations.addAll(check(session)));
+              "counter audit", Category.OTHER, () -> recorder.violations.addAll(check(session)));
         });
   }
 }

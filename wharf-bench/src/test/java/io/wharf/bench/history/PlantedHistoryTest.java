@@ -82,7 +82,9 @@ final class PlantedHistoryTest {
   private static ListAssert<Promise> assertCounters(List<String> row) {
     return assertThat(
         LongUpdateWorkload.checkCounters(
-                List.of(List.of("0", "1", "5"), row), Set.of("0", "2"), new HashMap<>(Map.of("2", 2L)))
+                List.of(List.of("0", "1", "5"), row),
+                Set.of("0", "2"),
+                new HashMap<>(Map.of("2", 2L)))
             .stream()
             .map(Violation::promise));
   }

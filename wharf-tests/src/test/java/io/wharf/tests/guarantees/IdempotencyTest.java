@@ -41,7 +41,10 @@ class IdempotencyTest extends InProcessClusterTest {
   @Test
   void failedCommitThatSetsTheNextKeyAppliesNothing() {
     first.execute(
-        "BEGIN", setKey(), INCREMENT, "SET wharf.idempotency_key = 'next-%s'".formatted(getSchemaName()));
+        "BEGIN",
+        setKey(),
+        INCREMENT,
+        "SET wharf.idempotency_key = 'next-%s'".formatted(getSchemaName()));
     AtomicInteger appendCount = new AtomicInteger();
     cluster.setInterceptor(
         call -> {

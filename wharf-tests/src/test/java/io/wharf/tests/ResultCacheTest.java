@@ -173,6 +173,7 @@ class ResultCacheTest {
     execute("SET TIME ZONE 'Asia/Tokyo'");
 
     assertThat(queryRows(query)).containsExactly("9");
+    execute("RESET TIME ZONE");
   }
 
   @Test

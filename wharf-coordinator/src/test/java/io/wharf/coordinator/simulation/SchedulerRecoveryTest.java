@@ -31,6 +31,22 @@ class SchedulerRecoveryTest {
   private final EventLoop loop = new EventLoop(0);
 
   @Test
+  void stageWhoseFewTasksAreAllSlowIsNotHedged() {
+    loop.runScenario(
+        () -> {
+          LoadScenario scenario = new LoadScenario(loop, 1, 3);
+          scenario.cluster.workers.values().forEach(worker -> worker.tasks.slowdown = 2);
+          scenario.runQueries(5, 3);
+          scenario.awaitQueries();
+          scenario.cluster.workers.values().forEach(worker -> worker.tasks.slowdown = 10);
+          scenario.runQueries(2, 2);
+          scenario.awaitQueries();
+
+          assertThat(scenario.getWorkAmplification()).isBetween(0.99, 1.01);
+        });
+  }
+
+  @Test
   void hedgesHidePausedWorker() {
     loop.runScenario(
         () -> {

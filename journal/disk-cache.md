@@ -35,3 +35,10 @@ is one pass, by kernels on mapped files. That was not built, and would also remo
 `mixed` without writes ran on 30 million rows, with a store at 20 ms and a cache of 7% or 45% of 4 GiB. At load averages of 80 to 190 it
 decided nothing. p99 was 520 ms with the small cache before packed columns. With them it was 299 ms with the large cache, and 1,288 ms with the
 small one and no result cache. Two more runs with them fell behind their arrivals, one with each size.
+
+## On an idle machine
+
+[performance.md](../docs/performance.md#tables-that-exceed-memory) has the checked runs, which meet the target with no further change to the
+disk cache. The first attempt had a heap of 10 GiB: its large cache of 4.8 GB filled up, because lookups read every column, and had a p99 of 58 ms against 86 with 0.6 GB.
+With 16 GiB the large cache was still 96% full, and its lookups had a p99 of 76 ms, so a run with a store without latency is the stricter reference.
+The small cache costs the MERGE more than the dashboards: it takes 1.8x as long.

@@ -3,29 +3,24 @@ package io.wharf.bench.history;
 import io.wharf.bench.history.Call.Category;
 import io.wharf.bench.history.Violation.Promise;
 import java.sql.SQLException;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.IntFunction;
 
 /**
- * Increments the counters of all even ids in a table so large that the UPDATE reserves its rows,
- * while other statements add even ids. Once a snapshot has an even id, each later UPDATE must
- * change it exactly once, so its counter keeps its offset from that of id 0.
+ * Increments the counters of all even ids in a table so large that the UPDATE reserves its rows.
+ * Other statements add even ids with the counter of id 0, so in any serial order all even ids have
+ * the same counter.
  */
 final class LongUpdateWorkload implements Workload {
   private static final int ODD_ROW_COUNT = 1_050_000;
-
-  /** Statistics exclude no file from this predicate. */
-  private static final String IS_EVEN = "id % 2 = 0";
+  private static final String AUDIT =
+      "SELECT counter, count(*), count(DISTINCT id) FROM history_counters WHERE id % 2 = 0 GROUP BY counter";
+  private static final String CURRENT_COUNTER =
+      "(SELECT counter FROM history_counters WHERE id = 0)";
 
   private final Recorder recorder;
   private final AtomicInteger lastEvenId = new AtomicInteger();
-  private final Map<String, Long> offsetsById = new ConcurrentHashMap<>(Map.of("0", 0L));
+  private final AtomicInteger acknowledgedIdCount = new AtomicInteger(1);
 
   LongUpdateWorkload(Recorder recorder) {
     this.recorder = recorder;
@@ -42,85 +37,70 @@ final class LongUpdateWorkload implements Workload {
   @Override
   public List<Actor> getActors() {
     return List.of(
-        createWriter(1000, "long UPDATE", LongUpdateWorkload::formatLongUpdate),
-        createWriter(
-            1500,
-            "counter INSERT",
-            id -> "INSERT INTO history_counters VALUES (%d, 0)".formatted(id)),
-        createWriter(
-            1500,
-            "counter id UPDATE",
-            id -> "UPDATE history_counters SET id = id + 1 WHERE id = " + (id - 1)));
+        Actor.of(1000, this::incrementCounters),
+        Actor.of(500, this::insertEvenId),
+        Actor.of(500, this::makeOddIdEven),
+        Actor.of(
+            1000,
+            session ->
+                session.call(
+                    "counter audit",
+                    Category.OTHER,
+                    () -> recorder.violations.addAll(check(session)))));
   }
 
   @Override
   public List<Violation> check(RecordingSession session) throws SQLException {
-    Set<String> earlierIds = Set.copyOf(offsetsById.keySet());
-    return checkCounters(
-        session.query(
-            "SELECT id, count(*), sum(counter) FROM history_counters WHERE "
-                + IS_EVEN
-                + " GROUP BY id"),
-        earlierIds,
-        offsetsById);
+    int minIdCount = acknowledgedIdCount.get();
+    return checkCounters(session.query(AUDIT), minIdCount);
   }
 
-  /**
-   * Adds the new ids of {@code rows} to {@code offsetsById}. {@code earlierIds} were read before
-   * the query of {@code rows} was sent.
-   */
-  static List<Violation> checkCounters(
-      List<List<String>> rows, Set<String> earlierIds, Map<String, Long> offsetsById) {
-    Map<String, Long> countersById = new HashMap<>();
-    for (List<String> row : rows) {
-      if (!row.get(1).equals("1")) {
-        return List.of(
-            new Violation(
-                Promise.P3,
-                "history_counters has %s rows with id %s".formatted(row.get(1), row.getFirst())));
-      }
-      countersById.put(row.getFirst(), Long.parseLong(row.getLast()));
+  /** {@code minIdCount} even ids were acknowledged before the audit of {@code groups} was sent. */
+  static List<Violation> checkCounters(List<List<String>> groups, int minIdCount) {
+    String result = AUDIT + " returned " + groups;
+    if (groups.size() != 1) {
+      return List.of(new Violation(Promise.P4, result + ", expected one counter"));
     }
-    List<String> missingIds =
-        earlierIds.stream().filter(id -> !countersById.containsKey(id)).toList();
-    Long updateCount = countersById.get("0");
-    if (updateCount == null || !missingIds.isEmpty()) {
-      return List.of(new Violation(Promise.P1, "history_counters lacks the ids " + missingIds));
+    List<String> group = groups.getFirst();
+    if (!group.get(1).equals(group.get(2))) {
+      return List.of(new Violation(Promise.P3, result + ", expected each id once"));
     }
-    List<Violation> violations = new ArrayList<>();
-    countersById.forEach(
-        (id, counter) -> {
-          long offset = updateCount - counter;
-          Long expectedOffset = offsetsById.put(id, offset);
-          if (expectedOffset != null && expectedOffset != offset) {
-            violations.add(
-                new Violation(
-                    Promise.P4,
-                    "id %s of history_counters has counter %d after %d UPDATEs, expected %d"
-                        .formatted(id, counter, updateCount, updateCount - expectedOffset)));
-          }
-        });
-    return violations;
+    return Integer.parseInt(group.get(1)) < minIdCount
+        ? List.of(new Violation(Promise.P1, result + ", expected at least " + minIdCount + " ids"))
+        : List.of();
   }
 
   /**
    * Each statement differs, because Wharf takes equal writes around another session's retry of an
    * idempotency key for that retry.
    */
-  private static String formatLongUpdate(int unusedId) {
-    return "UPDATE history_counters SET counter = counter + 1 WHERE %s AND id <> %d"
-        .formatted(IS_EVEN, unusedId);
+  private void incrementCounters(RecordingSession session) {
+    String sql =
+        "UPDATE history_counters SET counter = counter + 1 WHERE id % 2 = 0 AND id <> "
+            + lastEvenId.addAndGet(2);
+    session.call("long UPDATE", Category.OTHER, () -> session.commit(sql));
   }
 
-  /** {@code formatSql} gets an unused even id. An audit follows, to see that id's first counter. */
-  private Actor createWriter(int pauseMillis, String kind, IntFunction<String> formatSql) {
-    return Actor.of(
-        pauseMillis,
-        session -> {
-          String sql = formatSql.apply(lastEvenId.addAndGet(2));
-          session.call(kind, Category.OTHER, () -> session.commit(sql));
-          session.call(
-              "counter audit", Category.OTHER, () -> recorder.violations.addAll(check(session)));
-        });
+  private void insertEvenId(RecordingSession session) {
+    addEvenId(
+        session,
+        "counter INSERT",
+        "INSERT INTO history_counters SELECT %d, %s"
+            .formatted(lastEvenId.addAndGet(2), CURRENT_COUNTER));
+  }
+
+  private void makeOddIdEven(RecordingSession session) {
+    addEvenId(
+        session,
+        "counter id UPDATE",
+        "UPDATE history_counters SET id = id + 1, counter = %s WHERE id = %d"
+            .formatted(CURRENT_COUNTER, lastEvenId.addAndGet(2) - 1));
+  }
+
+  private void addEvenId(RecordingSession session, String kind, String sql) {
+    session.call(
+        kind,
+        Category.OTHER,
+        () -> acknowledgedIdCount.addAndGet(Math.toIntExact(session.commit(sql))));
   }
 }

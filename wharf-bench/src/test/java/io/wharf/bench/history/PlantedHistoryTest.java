@@ -10,7 +10,6 @@ import io.wharf.bench.history.Violation.Promise;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -71,22 +70,17 @@ final class PlantedHistoryTest {
 
   @Test
   void reportsACounterThatALongUpdateSkippedOrChangedTwice() {
-    assertCounters(List.of("2", "1", "3")).isEmpty();
-    assertCounters(List.of("2", "1", "2")).containsExactly(Promise.P4);
-    assertCounters(List.of("2", "1", "4")).containsExactly(Promise.P4);
-    assertCounters(List.of("2", "2", "6")).containsExactly(Promise.P3);
-    assertCounters(List.of("4", "1", "3")).containsExactly(Promise.P1);
-  }
-
-  /** Checks {@code row} after five UPDATEs, two of which preceded the insertion of id 2. */
-  private static ListAssert<Promise> assertCounters(List<String> row) {
-    return assertThat(
-        LongUpdateWorkload.checkCounters(
-                List.of(List.of("0", "1", "5"), row),
-                Set.of("0", "2"),
-                new HashMap<>(Map.of("2", 2L)))
-            .stream()
-            .map(Violation::promise));
+    List<String> group = List.of("5", "3", "3");
+    assertThat(LongUpdateWorkload.checkCounters(List.of(group), 3)).isEmpty();
+    assertThat(LongUpdateWorkload.checkCounters(List.of(group, List.of("4", "1", "1")), 3))
+        .map(Violation::promise)
+        .containsExactly(Promise.P4);
+    assertThat(LongUpdateWorkload.checkCounters(List.of(List.of("5", "4", "3")), 3))
+        .map(Violation::promise)
+        .containsExactly(Promise.P3);
+    assertThat(LongUpdateWorkload.checkCounters(List.of(group), 4))
+        .map(Violation::promise)
+        .containsExactly(Promise.P1);
   }
 
   @Test

@@ -28,8 +28,8 @@ SELECT chr(8195) ~ '\s', chr(11) ~ '\s', chr(11) ~ '[\S]', 'é東' ~* '^\S[[:gra
 SELECT 'Müller GmbH' ~ '\yller\y', 'Müller GmbH' ~* '\ygmbh$', 'un été' ~* '\yÉTÉ\y', 'Müller' ~ 'M\Yü', E'é\n' ~ '\yé$'; -- rows: f|t|t|t|f
 SELECT regexp_replace('été à Nîmes', '\y', '/', 'g'), substring('été à Nîmes' FROM '\y(été|été à)\y'), regexp_count('é & è', '\y[^&[]\y'); -- rows: /été/ /à/ /Nîmes/|été à|2
 
--- Wharf-only case: backtracking for a Unicode word boundary is bounded
-SELECT repeat('é', 60) ~ ('\y' || repeat('é*', 30) || 'x'); -- error: 2201B
+-- case: a word boundary beside letters outside ASCII needs no backtracking
+SELECT repeat('é', 60) ~ ('\y' || repeat('é*', 30) || 'x'); -- rows: f
 
 -- Wharf-only case: letter cases and character classes are refused under COLLATE "C"
 SELECT upper('é' COLLATE "C"); -- error: 0A000

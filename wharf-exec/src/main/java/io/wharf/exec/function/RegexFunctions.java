@@ -16,15 +16,13 @@ import java.util.Map;
 import java.util.Objects;
 
 /**
- * Regular-expression functions on {@link RegexMatcher}, which matches in linear time. The first
+ * Regular-expression functions on {@link RegexMatcher}, which searches in linear time. The first
  * argument is the string and the second the pattern. An instance caches the last pattern.
  */
 final class RegexFunctions {
   private static final long MAX_EXPANDED_LENGTH = 100_000;
-  private static final Pattern LAZY_QUANTIFIER = Pattern.compile("[*+?}]\\?");
-  private static final Pattern ESCAPE_OR_BRACKETS =
-      Pattern.compile("(?s)\\\\.|\\[\\^?\\]?(?:\\[:\\w+:\\]|\\\\.|[^\\]])*\\]?");
   private static final Pattern REPETITION = Pattern.compile("\\{(?:\\d*,)?(\\d{1,9}),?\\}");
+  private static final Pattern EMBEDDED_OPTIONS = Pattern.compile("^\\(\\?([icnms]+)\\)");
 
   private String cachedText = "";
   private String cachedFlags = "";
@@ -177,7 +175,8 @@ final class RegexFunctions {
     Dialect dialect = isAscii ? Dialect.ASCII : chooseUnicodeDialect(text, subject);
     RegexMatcher matcher = cachedMatchers.get(dialect);
     if (matcher == null) {
-      matcher = compilePattern(text, flags, dialect);
+      Matcher embedded = EMBEDDED_OPTIONS.matcher(text);
+matcher = embedded.find() ? compilePattern(text.substring(embedded.end()), flags + embedded.group(1), dialect) : compilePattern(text, flags, dialect);
       cachedMatchers.put(dialect, matcher);
     }
     return matcher.reset(subject, isAscii);
@@ -186,15 +185,12 @@ final class RegexFunctions {
   private static Dialect chooseUnicodeDialect(String pattern, String subject) {
     return (pattern.contains("\\y") || pattern.contains("\\Y"))
             && subject.codePoints().anyMatch(point -> point > 0x7F && Character.isAlphabetic(point))
-        ? Dialect.JDK
-        : Dialect.RE2;
+        ? Dialect.UNICODE_BOUNDARIES
+        : Dialect.UNICODE;
   }
 
   private static RegexMatcher compilePattern(String text, String flags, Dialect dialect) {
-    // PostgreSQL prefers the longest match, unless a quantifier is lazy.
-    boolean isLazy =
-        LAZY_QUANTIFIER.matcher(ESCAPE_OR_BRACKETS.matcher(text).replaceAll("x")).find();
-    int options = Pattern.DOTALL | (isLazy ? 0 : Pattern.LONGEST_MATCH);
+    int options = Pattern.DOTALL;
     for (int i = 0; i < flags.length(); i++) {
       options =
           switch (flags.charAt(i)) {
@@ -213,15 +209,10 @@ final class RegexFunctions {
       requireBoundedExpansion(text);
       boolean multiline = (options & Pattern.MULTILINE) != 0;
       String translation = RegexTranslator.translate(text, dialect, multiline);
-      return dialect == Dialect.JDK
-          ? new RegexMatcher(
-              RegexTranslator.translate(text, Dialect.ASCII, multiline), translation, options)
-          : new RegexMatcher(translation, options);
-    } catch (java.util.regex.PatternSyntaxException e) {
-      throw new WharfException(
-          SqlState.INVALID_REGULAR_EXPRESSION,
-          "invalid regular expression: " + e.getDescription(),
-          e);
+      RegexNode tree = RegexParser.parse(text, dialect, options);
+      SubmatchResolver resolver = SubmatchResolver.createIfNeeded(tree, dialect == Dialect.UNICODE_BOUNDARIES);
+      options |= tree.hasGreediness(RegexNode.Greediness.LAZY) ? 0 : Pattern.LONGEST_MATCH;
+      return new RegexMatcher(translation, options, resolver);
     } catch (PatternSyntaxException e) {
       throw new WharfException(
           SqlState.INVALID_REGULAR_EXPRESSION, "invalid regular expression: " + e.getMessage(), e);

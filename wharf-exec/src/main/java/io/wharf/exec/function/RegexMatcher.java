@@ -2,8 +2,7 @@ package io.wharf.exec.function;
 
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
-import io.wharf.error.SqlState;
-import io.wharf.error.WharfException;
+import java.util.BitSet;
 import io.wharf.exec.pipeline.TaskRuntime;
 import java.util.regex.MatchResult;
 import org.jspecify.annotations.Nullable;
@@ -11,14 +10,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Searches strings for one pattern, in time linear in their length. A {@link SimplePattern} is
  * first matched by backtracking, with a budget of character reads for each string; RE2/J decides
- * whatever that leaves open. Not thread-safe.
+ * whatever that leaves open. A {@link SubmatchResolver} may then choose another end and other groups. Not thread-safe.
  */
 final class RegexMatcher {
   private static final int MAX_READS_PER_CHARACTER = 32;
 
   private static final int READS_PER_CHECKPOINT = 1 << 14;
-  private static final int MAX_READS_PER_CHARACTER_WITHOUT_AUTOMATON = 1 << 14;
-  private static final Pattern CHOICE = Pattern.compile("\\||\\)[*+?{]");
 
   /** After this many exhausted budgets, the pattern is left to RE2/J. */
   private static final int MAX_EXHAUSTION_COUNT = 16;
@@ -34,12 +31,20 @@ final class RegexMatcher {
   private final Matcher automaton;
   private final boolean findsPreferredMatch;
 
-  /** Whether the automaton only validates the pattern, and an exhausted budget is an error. */
-  private final boolean onlyBacktracks;
-
-  /** Null unless the pattern is simple, or {@link #onlyBacktracks}. */
+  /** Null unless the pattern is simple. */
   private final java.util.regex.@Nullable Matcher backtracker;
 
+  /** Null if the end and the groups are those that the library finds. */
+  private final @Nullable SubmatchResolver resolver;
+
+  /** The resolver's groups of the last match; null until one is read. */
+  private int @Nullable [] groupBounds;
+
+  /** The indexes at which matches start; null if the libraries search for them. */
+  private @Nullable BitSet matchStarts;
+
+  private int matchStart;
+  private int matchEnd;
   private String text = "";
   private long remainingReadCount;
   private int exhaustionCount;
@@ -48,7 +53,8 @@ final class RegexMatcher {
   private @Nullable MatchResult backtrackedMatch;
 
   /** Compiles {@code pattern} with the options of RE2/J, or throws its exception. */
-  RegexMatcher(String pattern, int options) {
+  RegexMatcher(String pattern, int options, @Nullable SubmatchResolver resolver) {
+this.resolver = resolver;
     automaton = Pattern.compile(pattern, options).matcher("");
     SimplePattern simple =
         (options & Pattern.MULTILINE) != 0
@@ -59,24 +65,6 @@ final class RegexMatcher {
                 (options & Pattern.LONGEST_MATCH) != 0);
     findsPreferredMatch = simple != null && simple.findsPreferredMatch();
     backtracker = simple == null ? null : simple.pattern().matcher(new CountedText());
-    onlyBacktracks = false;
-  }
-
-  /**
-   * Matches only by {@code jdkPattern}, the form of {@code pattern} with Unicode word boundaries.
-   */
-  RegexMatcher(String pattern, String jdkPattern, int options) {
-    automaton = Pattern.compile(pattern, options).matcher("");
-    String flags =
-        ((options & Pattern.CASE_INSENSITIVE) != 0 ? "iu" : "")
-            + ((options & Pattern.MULTILINE) != 0 ? "m" : "s");
-    backtracker =
-        java.util.regex.Pattern.compile("(?d" + flags + ")" + jdkPattern)
-            .matcher(new CountedText())
-            .useTransparentBounds(true)
-            .useAnchoringBounds(false);
-    findsPreferredMatch = (options & Pattern.LONGEST_MATCH) == 0 || !CHOICE.matcher(pattern).find();
-    onlyBacktracks = true;
   }
 
   /** Starts a string. The two libraries agree on letter case and offsets only in ASCII. */
@@ -85,9 +73,8 @@ final class RegexMatcher {
     automaton.reset(newText.length() < READS_PER_CHECKPOINT ? newText : new CancelableText());
     int readsPerCharacter =
         isAscii && exhaustionCount < MAX_EXHAUSTION_COUNT ? MAX_READS_PER_CHARACTER : 0;
-    remainingReadCount =
-        (onlyBacktracks ? MAX_READS_PER_CHARACTER_WITHOUT_AUTOMATON : readsPerCharacter)
-            * (newText.length() + 1L);
+    remainingReadCount = readsPerCharacter * (newText.length() + 1L);
+    matchStarts = resolver != null && resolver.choosesStart() ? resolver.findStarts(newText) : null;
     return this;
   }
 
@@ -97,15 +84,26 @@ final class RegexMatcher {
 
   /** Finds the first match from the index {@code start} on. */
   boolean find(int start) {
-    return search(start, findsPreferredMatch);
+    if (!search(start, findsPreferredMatch)) {
+return false;
+}
+if (matchStarts == null) {
+matchStart = backtrackedMatch == null ? automaton.start() : backtrackedMatch.start();
+matchEnd = backtrackedMatch == null ? automaton.end() : backtrackedMatch.end();
+}
+if (resolver != null && resolver.choosesEnd()) {
+matchEnd = resolver.findEnd(text, matchStart);
+}
+groupBounds = null;
+return true;
   }
 
   int getStart() {
-    return backtrackedMatch == null ? automaton.start() : backtrackedMatch.start();
+    return matchStart;
   }
 
   int getEnd() {
-    return backtrackedMatch == null ? automaton.end() : backtrackedMatch.end();
+    return matchEnd;
   }
 
   int getGroupCount() {
@@ -114,34 +112,23 @@ final class RegexMatcher {
 
   /** Returns null if the group took no part in the match. */
   @Nullable String getGroup(int group) {
+if (group == 0) {
+return text.substring(getStart(), matchEnd);
+}
+if (resolver != null) {
+if (groupBounds == null) {
+groupBounds = resolver.findGroups(text, getStart(), matchEnd, getGroupCount());
+}
+int start = groupBounds[2 * group];
+return start < 0 ? null : text.substring(start, groupBounds[2 * group + 1]);
+}
     return backtrackedMatch == null ? automaton.group(group) : backtrackedMatch.group(group);
   }
 
-  private boolean searchByBacktracking(
-      java.util.regex.Matcher matcher, int start, boolean acceptsAnyMatch) {
-    try {
-      if (!matcher.find(start)) {
-        return false;
-      }
-      backtrackedMatch = matcher;
-      int matchStart = matcher.start();
-      int end = text.length();
-      while (!acceptsAnyMatch && !matcher.region(matchStart, end).matches()) {
-        end--;
-      }
-      return true;
-    } catch (BudgetExhaustedException | StackOverflowError e) {
-      throw new WharfException(
-          SqlState.INVALID_REGULAR_EXPRESSION,
-          "regular expression with a word boundary is too complex for a string of %d characters that is not ASCII"
-              .formatted(text.length()),
-          e);
-    }
-  }
-
   private boolean search(int start, boolean acceptsAnyMatch) {
-    if (backtracker != null && onlyBacktracks) {
-      return searchByBacktracking(backtracker, start, acceptsAnyMatch);
+    if (matchStarts != null) {
+      matchStart = matchStarts.nextSetBit(start);
+      return matchStart >= 0;
     }
     if (backtracker != null && remainingReadCount > 0) {
       try {

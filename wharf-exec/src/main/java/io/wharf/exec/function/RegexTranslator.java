@@ -1,5 +1,6 @@
 package io.wharf.exec.function;
 
+import java.util.HexFormat;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import java.util.Map;
@@ -7,8 +8,7 @@ import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 
 /**
- * Rewrites a PostgreSQL regular expression for a library. Character classes and word boundaries
- * cover Unicode, as in PostgreSQL's locale {@code C.UTF-8}, whose digits are ASCII.
+ * Rewrites a PostgreSQL regular expression for RE2/J. Character classes cover Unicode, as in PostgreSQL's locale {@code C.UTF-8}, whose digits are ASCII.
  */
 final class RegexTranslator {
   /** The syntax to write. */
@@ -16,14 +16,13 @@ final class RegexTranslator {
     /** RE2 with its own classes, which are right only for ASCII strings. */
     ASCII,
     /** RE2, whose word boundaries are right only for strings without other letters than ASCII. */
-    RE2,
-    JDK
+    UNICODE,
+    /** The same syntax, but RE2 only tests characters, and {@link SubmatchResolver} searches. */
+    UNICODE_BOUNDARIES
   }
 
   private static final int MAX_TRANSLATED_LENGTH = 4 << 20;
   private static final Pattern COLLATING_ELEMENT = Pattern.compile("\\[([.=])(?:.|[\\w-]+)\\1\\]");
-  private static final String JDK_WORD = "[\\p{IsAlphabetic}0-9_]";
-  private static final String JDK_BOUNDARY = "(?:(?<=W)(?!W)|(?<!W)(?=W))".replace("W", JDK_WORD);
 
   /** The members of each class, as text within brackets. They are computed at the first use. */
   private static final class Members {
@@ -85,7 +84,7 @@ final class RegexTranslator {
         membersStart = index + token.length();
         result.append(token);
       } else {
-        result.append(translateToken(token, inBrackets, dialect, multiline));
+        result.append(translateToken(token, inBrackets, dialect));
       }
       index += token.length();
       if (dialect != Dialect.ASCII && result.length() > MAX_TRANSLATED_LENGTH) {
@@ -106,13 +105,24 @@ final class RegexTranslator {
       }
       return pattern.startsWith(":]", end) ? end + 2 : index + 1;
     }
+    if (pattern.startsWith("\\x", index)) {
+      int end = index + 2;
+      while (end < pattern.length() && HexFormat.isHexDigit(pattern.charAt(end))) {
+        end++;
+      }
+      return end;
+    }
     boolean isPair =
         pattern.charAt(index) == '\\' || (!inBrackets && pattern.startsWith("[^", index));
     return Math.min(index + (isPair ? 2 : 1), pattern.length());
   }
 
   private static String translateToken(
-      String token, boolean inBrackets, Dialect dialect, boolean multiline) {
+      String token, boolean inBrackets, Dialect dialect) {
+    // PostgreSQL reads every hexadecimal digit, and the libraries only two.
+    if (token.startsWith("\\x") && token.length() > 2) {
+      return "\\x{" + token.substring(2) + "}";
+    }
     // RE2's own class of spaces lacks the vertical tab.
     String members =
         dialect != Dialect.ASCII && token.length() > 1
@@ -125,16 +135,13 @@ final class RegexTranslator {
     if (members != null) {
       return inBrackets ? members : "[" + members + "]";
     }
-    boolean isJdk = dialect == Dialect.JDK;
     return switch (token) {
-      case "\\y" -> isJdk ? JDK_BOUNDARY : "\\b";
-      case "\\Y" -> isJdk ? "(?!" + JDK_BOUNDARY + ")" : "\\B";
+      case "\\y" -> "\\b";
+      case "\\Y" -> "\\B";
       case "\\Z" -> "\\z";
       case "\\b" -> "\\x08";
       case "\\B" -> "\\\\";
       case "\\v" -> "\\x0B";
-      case "$" -> isJdk && !inBrackets && !multiline ? "\\z" : token;
-      case "[", "]", "&" -> isJdk ? "\\" + token : token;
       default -> token;
     };
   }

@@ -76,7 +76,7 @@ class RegexMatcherTest {
         continue;
       }
       simpleCount += SimplePattern.tryCompile(pattern, false, true) == null ? 0 : 1;
-      RegexMatcher matcher = new RegexMatcher(pattern, options);
+      RegexMatcher matcher = new RegexMatcher(pattern, options, null);
       for (int i = 0; i < 10; i++) {
         checkRandomText(matcher, reference);
       }
@@ -86,7 +86,7 @@ class RegexMatcherTest {
 
   @Test
   void stopsBacktrackingThatWouldNotEnd() {
-    RegexMatcher matcher = new RegexMatcher("a*".repeat(30) + "b", Pattern.DOTALL);
+    RegexMatcher matcher = new RegexMatcher("a*".repeat(30) + "b", Pattern.DOTALL, null);
     assertThat(matcher.reset("a".repeat(5000), true).hasMatch()).isFalse();
     assertThat(matcher.reset("a".repeat(5000) + " ab", true).find(0)).isTrue();
     assertThat(matcher.getGroup(0)).isEqualTo("ab");

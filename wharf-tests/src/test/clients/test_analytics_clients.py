@@ -9,6 +9,7 @@ import subprocess
 import sys
 import tempfile
 import unittest
+import uuid
 
 import adbc_driver_postgresql.dbapi
 import asyncpg
@@ -58,6 +59,29 @@ class AsyncpgTest(unittest.IsolatedAsyncioTestCase):
             async with pool.acquire() as connection, connection.transaction():
                 cursor = connection.cursor("SELECT id FROM asyncpg_rows WHERE name <> ALL($1) ORDER BY id", ["0"])
                 self.assertEqual(list(range(1, 200)), [row["id"] async for row in cursor])
+
+    async def test_introspects_array_parameter_types(self):
+        connection = await asyncpg.connect()
+        self.addAsyncCleanup(connection.close)
+        await connection.execute("CREATE TABLE asyncpg_ids AS SELECT id FROM generate_series(1, 9) id")
+        rows = await connection.fetch("SELECT id FROM asyncpg_ids WHERE id = ANY($1) ORDER BY id", [7, 2, 11])
+        self.assertEqual([2, 7], [row["id"] for row in rows])
+        elements_by_type = {
+            "smallint": -3,
+            "bigint": 2**40,
+            "float8": 1.5,
+            "boolean": True,
+            "varchar": "a,b",
+            "bytea": b"\x00\xff",
+            "numeric": decimal.Decimal("1.25"),
+            "uuid": uuid.UUID(int=7),
+            "date": datetime.date(2026, 1, 31),
+            "timestamptz": datetime.datetime(2026, 1, 31, 10, tzinfo=datetime.timezone.utc),
+        }
+        for type_name, element in elements_by_type.items():
+            with self.subTest(type_name):
+                array = [element, None]
+                self.assertEqual(array, await connection.fetchval(f"SELECT $1::{type_name}[]", array))
 
 
 class IbisTest(unittest.TestCase):

@@ -37,6 +37,8 @@ public record Type(TypeKind kind, int precision, int scale, Variant variant, Lis
     ROUNDED,
     /** An array of smallint in a result, whose text has spaces and no braces. Never stored. */
     INT2VECTOR,
+    /** An array of bigint that the protocol describes and encodes as {@code oid[]}. */
+    OID_ARRAY,
     /** A JSONB array whose elements have one nested type. It is stored as a Parquet list. */
     LIST,
     /**
@@ -74,6 +76,7 @@ public record Type(TypeKind kind, int precision, int scale, Variant variant, Lis
   public static final Type UUID = of(TypeKind.UUID);
   public static final Type JSON = of(TypeKind.JSON);
   public static final Type JSONB = of(TypeKind.JSONB);
+  public static final Type OID_ARRAY = BIGINT.getArrayType().withVariant(Variant.OID_ARRAY);
 
   public static Type of(TypeKind kind) {
     return new Type(kind, 0, 0, Variant.DECLARED, List.of());
@@ -213,6 +216,9 @@ public record Type(TypeKind kind, int precision, int scale, Variant variant, Lis
   /** Returns the type of this array's elements. */
   public Type getElementType() {
     TypeKind elementKind = Objects.requireNonNull(kind.getElementKind());
+    if (variant == Variant.OID_ARRAY) {
+      return BIGINT;
+    }
     return elementKind == TypeKind.DECIMAL && precision == 0
         ? Decimals.PARSED_TYPE
         : new Type(elementKind, precision, scale, variant, members);

@@ -206,7 +206,7 @@ final class QueryProcessor implements AutoCloseable {
         i ->
             i < declaredOids.length && declaredTypes.get(i).kind() != TypeKind.UNKNOWN
                 ? declaredOids[i]
-                : TypeOids.getOid(prepared.parameterTypes().get(i).kind()));
+                : TypeOids.getOid(prepared.parameterTypes().get(i)));
     return new ParsedStatement(prepared, oids);
   }
 

@@ -139,7 +139,8 @@ final class RowCodec {
     try {
       int dimensionCount = input.getInt();
       input.getInt();
-      if (TypeOids.getType(input.getInt()).kind() != type.getElementType().kind()) {
+      int elementOid = input.getInt();
+      if (TypeOids.getType(elementOid).kind() != type.getElementType().kind()) {
         throw WharfException.format(
             SqlState.DATATYPE_MISMATCH, "the elements of a binary %s have another type", type);
       }
@@ -156,6 +157,10 @@ final class RowCodec {
         }
         int start = Objects.checkFromIndexSize(input.position(), length, input.limit());
         input.position(start + length);
+        if (elementOid == TypeOids.OID && length == Integer.BYTES) {
+elements.add(Integer.toUnsignedString(input.getInt(start)));
+continue;
+}
         Constant element =
             decodeParameter(type.getElementType(), true, data, start, length, builders);
         elements.add(textCodec.format(element.type(), element.value()));
@@ -172,7 +177,8 @@ final class RowCodec {
     List<@Nullable String> elements = ArrayText.parse(array.toString());
     NetworkOrder.appendInt(body, elements.isEmpty() ? 0 : 1);
     NetworkOrder.appendInt(body, elements.contains(null) ? 1 : 0);
-    NetworkOrder.appendInt(body, TypeOids.getOid(type.getElementType().kind()));
+    boolean hasOids = type.equals(Type.OID_ARRAY);
+    NetworkOrder.appendInt(body, hasOids ? TypeOids.OID : TypeOids.getOid(type.getElementType()));
     if (!elements.isEmpty()) {
       NetworkOrder.appendInt(body, elements.size());
       NetworkOrder.appendInt(body, 1);
@@ -184,10 +190,21 @@ final class RowCodec {
         ColumnBuilder builder = new ColumnBuilder(elementType);
         builder.appendValue(textCodec.parse(elementType, element));
         int start = body.getLength();
-        binaryCodec.encode(elementType, builder.getView(), 0, body);
+if (hasOids) {
+encodeOid(Long.parseLong(element), body);
+} else {
+binaryCodec.encode(elementType, builder.getView(), 0, body);
+}
         NetworkOrder.setInt(body, start - 4, body.getLength() - start);
       }
     }
+  }
+
+  private static void encodeOid(long oid, TextBuffer body) {
+    if (oid != Integer.toUnsignedLong((int) oid)) {
+      throw WharfException.format(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "OID %d is out of range", oid);
+    }
+    NetworkOrder.appendInt(body, (int) oid);
   }
 
   /** Appends the body of a RowDescription message. */
@@ -200,9 +217,7 @@ final class RowCodec {
       NetworkOrder.appendShort(body, 0); // and no source column.
       NetworkOrder.appendInt(
           body,
-          type.variant() == Type.Variant.INT2VECTOR
-              ? TypeOids.INT2VECTOR
-              : TypeOids.getOid(type.kind()));
+TypeOids.getOid(type));
       NetworkOrder.appendShort(body, PostgresType.of(type.kind()).length());
       NetworkOrder.appendInt(body, PostgresType.getModifier(type));
       NetworkOrder.appendShort(body, formats.isBinary(i) ? 1 : 0);

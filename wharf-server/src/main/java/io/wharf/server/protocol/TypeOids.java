@@ -13,25 +13,29 @@ import java.util.stream.Collectors;
 /** The types of parameters that clients declare by OID. */
 final class TypeOids {
   static final int OID = 26;
-  static final int INT2VECTOR = 22;
 
+  private static final int INT2VECTOR = 22;
+  private static final int OID_ARRAY = 1028;
   private static final int CHAR = 18;
   private static final int NAME = 19;
   private static final int BPCHAR = 1042;
 
   private static final Map<Integer, TypeKind> KINDS_BY_OID =
-      Arrays.stream(TypeKind.values()).collect(Collectors.toMap(TypeOids::getOid, kind -> kind));
+      Arrays.stream(TypeKind.values()).collect(Collectors.toMap(kind -> getOid(Type.of(kind)), kind -> kind));
 
   private TypeOids() {}
 
-  static int getOid(TypeKind kind) {
-    return PostgresType.of(kind).oid();
+  static int getOid(Type type) {
+    return type.variant() == Type.Variant.INT2VECTOR ? INT2VECTOR : type.equals(Type.OID_ARRAY) ? OID_ARRAY : PostgresType.of(type.kind()).oid();
   }
 
   /**
    * Returns the type of a parameter that was declared with {@code oid}, where 0 means undeclared.
    */
   static Type getType(int oid) {
+if (oid == OID_ARRAY) {
+return Type.OID_ARRAY;
+}
     TypeKind kind =
         switch (oid) {
           case 0 -> TypeKind.UNKNOWN;

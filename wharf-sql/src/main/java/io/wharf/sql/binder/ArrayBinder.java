@@ -129,11 +129,9 @@ final class ArrayBinder {
 
   private static Expression addArrayAggregate(BoundAggregate elements, Scope scope) {
     Expression element = elements.arguments().getFirst();
-    return encloseElements(
-        AggregateBinder.addAggregate(
-            joinElements(element, elements.distinct(), elements.filter(), elements.ordering()),
-            scope),
-        element.type());
+    Expression joined = AggregateBinder.addAggregate(
+            joinElements(element, elements.distinct(), elements.filter(), elements.ordering()), scope);
+    return scope.state().getCatalogColumns().isOid(element) ? PlanBuilders.encloseText("{", joined, "}", Type.OID_ARRAY) : encloseElements(joined, element.type());
   }
 
   private static BoundAggregate joinElements(

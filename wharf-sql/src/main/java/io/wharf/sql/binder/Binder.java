@@ -78,11 +78,11 @@ public final class Binder {
     };
   }
 
-  /** {@code set_config} changes the session, so it is a statement: the only item of a SELECT. */
+  /** {@code set_config} changes the session, so it is a statement: the last item of a SELECT. A later item would have to see the new value. */
   private static BoundStatement bindQuery(Query query, BindState state) {
     if (!(query.body() instanceof Query.Select select
-        && select.items().size() == 1
-        && select.items().getFirst().expression() instanceof Expr.FunctionCall call
+        && !select.items().isEmpty()
+        && select.items().getLast().expression() instanceof Expr.FunctionCall call
         && call.name().equals("set_config")
         && call.arguments().size() == 3)) {
       BoundStatement signal = SignalBinder.findStatement(query, state);
@@ -99,8 +99,8 @@ public final class Binder {
               null));
     }
     return new BoundStatement.SetConfig(
-        bindWithItems(query, select, arguments, state),
-        ColumnNames.deriveName(select.items().getFirst()));
+        bindWithItems(query, select, Lists.concatenate(select.items().subList(0, select.items().size() - 1), arguments), state),
+        ColumnNames.deriveName(select.items().getLast()));
   }
 
   /** Binds {@code query}, whose body is {@code select}, with another select list. */

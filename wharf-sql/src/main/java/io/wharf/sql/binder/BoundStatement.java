@@ -50,7 +50,7 @@ public sealed interface BoundStatement {
     }
   }
 
-  /** {@code SELECT set_config(...)}, where each row of {@code arguments} is one call. */
+  /** {@code SELECT ..., set_config(...)}. Each row of {@code arguments} has the other items, and then the three arguments of one call. */
   record SetConfig(Select arguments, String columnName) implements BoundStatement {
     @Override
     public List<Type> parameterTypes() {
@@ -59,7 +59,10 @@ public sealed interface BoundStatement {
 
     @Override
     public List<ResultColumn> resultColumns() {
-      return List.of(new ResultColumn(columnName, Type.TEXT));
+      List<ResultColumn> columns = new ArrayList<>(arguments.resultColumns());
+columns.subList(columns.size() - 3, columns.size()).clear();
+columns.add(new ResultColumn(columnName, Type.TEXT));
+return columns;
     }
   }
 

@@ -71,7 +71,7 @@ final class CatalogCalls {
   /** Returns the text of {@code value} if it is one of the {@link CatalogColumns}, else itself. */
   private static Expression formatCatalogColumn(Expression value, BindState state) {
     String typeName = state.getCatalogColumns().findTypeName(value);
-    return typeName == null ? value : call(typeName + "out", value, state);
+    return typeName == null || state.getCatalogColumns().isOid(value) ? value : call(typeName + "out", value, state);
   }
 
   private static Expression display(Expr expression, Expression bound, BindState state) {
@@ -81,7 +81,7 @@ final class CatalogCalls {
           case Expr.FunctionCall call when call.name().startsWith("to_reg") ->
               call.name().substring("to_".length());
           default ->
-              state.getCatalogColumns().isVector(bound)
+              state.getCatalogColumns().isVector(bound) || state.getCatalogColumns().isOid(bound)
                   ? null
                   : state.getCatalogColumns().findTypeName(bound);
         };

@@ -29,6 +29,9 @@ final class TypeResolver {
     try {
       if (type.array()) {
         Type element = resolveType(type.getElementType());
+        if (type.name().equals("oid")) {
+return Type.OID_ARRAY;
+}
         if (element.isBlankPadded() && element.precision() > 0) {
           throw new WharfException(
               SqlState.FEATURE_NOT_SUPPORTED,

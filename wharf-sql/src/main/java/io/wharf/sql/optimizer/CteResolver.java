@@ -1,7 +1,5 @@
 package io.wharf.sql.optimizer;
 
-import io.wharf.error.SqlState;
-import io.wharf.error.WharfException;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
 import io.wharf.sql.plan.PlanNode.CteReference;
@@ -72,13 +70,9 @@ final class CteResolver {
   }
 
   private PlanNode prepareForUses(PlanNode plan, int useCount) {
-    if (plan instanceof PlanNode.Recursion) {
-      if (isCorrelated(plan)) {
-        throw new WharfException(
-            SqlState.FEATURE_NOT_SUPPORTED,
-            "a recursive WITH query cannot refer to an enclosing query");
-      }
-      return context.share(normalizer.apply(plan));
+    if (plan instanceof PlanNode.Recursion recursion) {
+      UnaryOperator<PlanNode> sharer = root -> context.share(normalizer.apply(root));
+      return isCorrelated(plan) ? RecursionDecorrelator.rewrite(recursion, context, sharer) : sharer.apply(plan);
     }
     if (useCount == 1) {
       // A correlated subquery would evaluate an inlined volatile plan again for each outer row.

@@ -133,7 +133,7 @@ public final class Coercions {
     }
     if (expression instanceof Parameter parameter) {
       Type inferred =
-          target.kind() == TypeKind.DECIMAL ? Decimals.DEFAULT_TYPE : Type.of(target.kind());
+          target.kind() == TypeKind.DECIMAL ? Decimals.DEFAULT_TYPE : target.equals(Type.OID_ARRAY) ? target : Type.of(target.kind());
       return coerce(new Parameter(parameter.index(), inferred), target, context);
     }
     return new Cast(expression, target, explicit);
@@ -224,7 +224,8 @@ public final class Coercions {
     }
 
     for (Expression expression : expressions) {
-      if (!expression.type().equals(common)) {
+      boolean adoptsType = common.equals(Type.OID_ARRAY) && expression.type().equals(Type.UNKNOWN);
+      if (!expression.type().equals(common) && !adoptsType) {
         if (common.kind() == TypeKind.DECIMAL) {
           return getCommonNumericType(expressions);
         }

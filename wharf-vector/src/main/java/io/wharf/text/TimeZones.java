@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class TimeZones {
   private static final Pattern POSIX_OFFSET =
       Pattern.compile("[a-z]*([+-]?)(\\d{1,2})(?::(\\d\\d))?");
+  private static final Pattern GREENWICH_ID = Pattern.compile("(Etc/)?(GMT([+-]?0)?|Greenwich)");
   private static final String ABBREVIATIONS =
       "z=Z utc=Z ut=Z gmt=Z wet=Z west=+01 bst=+01 cet=+01 cest=+02 eet=+02 eest=+03 msk=Europe/Moscow sast=+02 sgt=Asia/Singapore hkt=+08 jst=+09 kst=+09"
           + " awst=+08 acst=+09:30 aest=+10 aedt=+11 nzst=+12 nzdt=+13 ast=-04 adt=-03 brt=-03 est=-05 edt=-04 cst=-06 cdt=-05 mst=-07 mdt=-06"
@@ -27,6 +28,8 @@ public final class TimeZones {
 
   static {
     ZoneId.getAvailableZoneIds().forEach(id -> IDS_BY_NAME.put(id.toLowerCase(Locale.ROOT), id));
+    // The JDK omits these links of the IANA database.
+    IDS_BY_NAME.putAll(Map.of("est", "America/Panama", "mst", "America/Phoenix", "hst", "Pacific/Honolulu", "gmt+0", "GMT", "gmt-0", "GMT"));
     for (String entry : ABBREVIATIONS.split(" ", -1)) {
       IDS_BY_ABBREVIATION.put(
           entry.substring(0, entry.indexOf('=')), entry.substring(entry.indexOf('=') + 1));
@@ -71,7 +74,16 @@ public final class TimeZones {
    */
   public static ZoneId parseSessionZone(String name) {
     String id = IDS_BY_NAME.get(name.toLowerCase(Locale.ROOT));
-    return id == null ? parse(name) : ZoneId.of(id).normalized();
+    if (id == null) {
+      return parse(name);
+    }
+    // An offset cannot tell GMT from UTC, and to_char writes their names.
+    return isGreenwichZone(id) ? ZoneId.of(id) : ZoneId.of(id).normalized();
+  }
+
+  /** Returns whether the IANA zone {@code id} is an alias of {@code Etc/GMT}. */
+  public static boolean isGreenwichZone(String id) {
+    return GREENWICH_ID.matcher(id).matches();
   }
 
   static ZoneOffset createOffset(int secondsEast) {

@@ -2,6 +2,8 @@ package io.wharf.exec.copy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+import org.apache.commons.io.input.TaggedInputStream;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.storage.RangeReader;
@@ -49,17 +51,21 @@ final class InputStreams {
     if (!Arrays.equals(prefix, GZIP_PREFIX)) {
       return peeked;
     }
+    TaggedInputStream source = new TaggedInputStream(peeked);
     try {
-      InputStream content = new GZIPInputStream(peeked, GZIP_BLOCK_BYTES);
+      // The JDK's decoder ends silently at a later member whose header is damaged.
+      InputStream content = GzipCompressorInputStream.builder().setInputStream(source).setDecompressConcatenated(true).get();
       return new BlockInputStream(
           () -> {
             try {
               return ByteBuffer.wrap(content.readNBytes(GZIP_BLOCK_BYTES));
-            } catch (ZipException | EOFException e) {
+            } catch (IOException e) {
+              source.throwIfCauseOf(e);
               throw createGzipError(e);
             }
           });
-    } catch (ZipException | EOFException e) {
+    } catch (IOException e) {
+      source.throwIfCauseOf(e);
       throw createGzipError(e);
     }
   }

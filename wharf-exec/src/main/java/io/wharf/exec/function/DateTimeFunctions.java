@@ -162,8 +162,10 @@ final class DateTimeFunctions {
         call.getArgumentCount() == 2
             ? getLocalTimestamp(call, 0, zone)
             : DateTimes.getDate(zone.toLocal(call.getTransactionTime())) * MICROSECONDS_PER_DAY;
-    long earlier = Math.min(start, end);
-    long later = Math.max(start, end);
+    // In a repeated hour, the later instant can have the earlier local time.
+    boolean isNegative = call.getArgumentCount() == 2 ? call.getLong(0) < call.getLong(1) : end < start;
+    long earlier = isNegative ? end : start;
+    long later = isNegative ? start : end;
     LocalDate earlierDate = LocalDate.ofEpochDay(DateTimes.getDate(earlier));
     LocalDate laterDate = LocalDate.ofEpochDay(DateTimes.getDate(later));
     long microseconds = DateTimes.getTime(later) - DateTimes.getTime(earlier);
@@ -173,7 +175,7 @@ final class DateTimeFunctions {
             + laterDate.getMonthValue()
             - earlierDate.getMonthValue()
             - (days < 0 ? 1 : 0);
-    long sign = end < start ? -1 : 1;
+    long sign = isNegative ? -1 : 1;
     IntervalArithmetic.set(
         call.getAccumulator(),
         sign * months,

@@ -4,6 +4,7 @@ import static io.wharf.type.DateTimes.MICROSECONDS_PER_HOUR;
 import static io.wharf.type.DateTimes.MICROSECONDS_PER_MINUTE;
 import static io.wharf.type.DateTimes.MICROSECONDS_PER_SECOND;
 
+import java.time.Instant;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.text.DateTimeWriter;
@@ -12,11 +13,9 @@ import io.wharf.type.DateTimes;
 import io.wharf.type.Decimals;
 import io.wharf.type.Intervals;
 import io.wharf.type.TypeKind;
-import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
 import java.time.temporal.IsoFields;
 import java.time.temporal.JulianFields;
 import java.util.List;
@@ -24,8 +23,6 @@ import java.util.Locale;
 
 /** {@code to_char} of one timestamp, timestamptz or interval. */
 final class DateTimeTemplate {
-  private static final DateTimeFormatter ZONE_ABBREVIATION =
-      DateTimeFormatter.ofPattern("zzz", Locale.US);
   private static final int NAME_WIDTH = 9;
   private static final List<String> ROMAN_MONTHS =
       List.of("I", "II", "III", "IV", "V", "VI", "VII", "VIII", "IX", "X", "XI", "XII");
@@ -75,8 +72,9 @@ final class DateTimeTemplate {
       result.appendByte('-');
     }
     long magnitude = Math.abs(number);
-    result.appendPadded(
-        magnitude, element.unpadded() && !element.isFraction() ? 1 : element.getWidth());
+    boolean widthIncludesSign = element.isFraction() || element.keyword().startsWith("DD");
+    int width = element.getWidth() - (number < 0 && widthIncludesSign ? 1 : 0);
+    result.appendPadded(magnitude, element.unpadded() && !element.isFraction() ? 1 : width);
     appendOrdinalSuffix(element, magnitude, result);
   }
 
@@ -139,6 +137,9 @@ final class DateTimeTemplate {
 
   private String formatText(TemplateElement element) {
     boolean afternoon = time / MICROSECONDS_PER_HOUR % 24 >= 12;
+    if (element.text().equals("TZ")) {
+      return formatZoneAbbreviation();
+    }
     return element.keyword().isEmpty()
         ? element.text()
         : applyCase(
@@ -160,6 +161,7 @@ final class DateTimeTemplate {
               case "DY" -> getDate().getDayOfWeek().name().substring(0, 3);
               case "TZH" -> formatOffset().substring(0, 3);
               case "OF" -> formatOffset();
+case "FX" -> "";
               default -> formatZoneAbbreviation();
             },
             element.text());
@@ -170,18 +172,12 @@ final class DateTimeTemplate {
     if (kind != TypeKind.TIMESTAMPTZ) {
       return "";
     }
-    Instant instant =
-        Instant.ofEpochSecond(Math.floorDiv(call.getLong(0), MICROSECONDS_PER_SECOND));
-    // A region has local mean time until its first transition.
-    if (zone.getId().contains("/")
-        && !zone.getRules().isFixedOffset()
-        && zone.getRules().previousTransition(instant.plusSeconds(1)) == null) {
-      return "LMT";
+    if (zone.equals(ZoneOffset.UTC)) {
+      return "UTC";
     }
-    String name =
-        zone.equals(ZoneOffset.UTC) ? "UTC" : ZONE_ABBREVIATION.format(instant.atZone(zone));
-    // The time zone database writes the offset for a zone without an abbreviation.
-    return name.matches("GMT[+-].*") ? formatOffset().replace(":", "") : name;
+    return ZoneAbbreviations.isNamed(zone)
+        ? ZoneAbbreviations.getAbbreviation(zone, Instant.ofEpochSecond(Math.floorDiv(call.getLong(0), MICROSECONDS_PER_SECOND)))
+        : formatOffset();
   }
 
   private String formatOffset() {

@@ -96,8 +96,12 @@ final class EncodingFunctions {
   }
 
   private static byte[] decodeBase64(String text) {
+    String symbols = text.replaceAll("[ \\t\\r\\n]", "");
+    if (symbols.length() % 4 != 0) {
+      throw WharfException.format(SqlState.INVALID_PARAMETER_VALUE, "invalid base64 sequence: its length %d is not a multiple of 4, so it is truncated or lacks padding", symbols.length());
+    }
     try {
-      return Base64.getDecoder().decode(text.replaceAll("\\s", ""));
+      return Base64.getDecoder().decode(symbols);
     } catch (IllegalArgumentException e) {
       throw new WharfException(
           SqlState.INVALID_PARAMETER_VALUE, "invalid base64 sequence: " + e.getMessage(), e);

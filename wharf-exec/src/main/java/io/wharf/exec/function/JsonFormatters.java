@@ -119,7 +119,7 @@ final class JsonFormatters {
   private static void appendWithoutNulls(
       byte[] data, int start, int end, boolean hasSpaces, TextBuffer text) {
     if (!JsonText.isContainer(data[start])) {
-      text.append(data, start, end);
+      appendWithCanonicalEscapes(data, start, end, text);
       return;
     }
     text.appendByte(data[start]);
@@ -132,12 +132,22 @@ final class JsonFormatters {
         text.append(hasSpaces ? ", " : ",");
       }
       if (data[start] == '{') {
-        text.append(data, member.getKeyStart(), member.getKeyEnd());
+        appendWithCanonicalEscapes(data, member.getKeyStart(), member.getKeyEnd(), text);
         text.append(hasSpaces ? ": " : ":");
       }
       appendWithoutNulls(data, member.getStart(), member.getEnd(), hasSpaces, text);
     }
     text.appendByte(data[end - 1]);
+  }
+
+  private static void appendWithCanonicalEscapes(byte[] data, int start, int end, TextBuffer text) {
+    if (!JsonText.hasEscapes(data, start, end)) {
+      text.append(data, start, end);
+      return;
+    }
+    TextBuffer unquoted = new TextBuffer();
+    JsonText.appendUnquoted(data, start, end, unquoted);
+    JsonText.appendQuoted(unquoted.getData(), 0, unquoted.getLength(), text);
   }
 
   static void indentJsonb(Invocation call) {

@@ -28,6 +28,7 @@ final class NumberTemplate {
   private final String prefix;
   private final boolean leadingSign;
   private final String integerPattern;
+  private final boolean hasPoint;
   private final String fractionPattern;
   private final String trailingSign;
   private final String suffix;
@@ -36,18 +37,27 @@ final class NumberTemplate {
     String withoutFillMode = template.replaceFirst("(?i)^((?:\"[^\"]*\"|[^\"F])*+)FM", "$1");
     unpadded = !withoutFillMode.equals(template);
     Matcher parts = SYNTAX.matcher(withoutFillMode);
-    if (!parts.matches()) {
+    if (!parts.matches() || isMalformed(parts)) {
       throw WharfException.format(
           SqlState.FEATURE_NOT_SUPPORTED,
           "number template \"%s\" is not supported: use 9, 0, separators, FM, S, MI and quoted text",
           template);
     }
     prefix = parts.group("prefix").replace("\"", "");
-    leadingSign = !parts.group("leadingSign").isEmpty();
+    boolean startsWithSign = !parts.group("leadingSign").isEmpty();
+    // PostgreSQL writes the sign last if no integer digit follows S.
+    leadingSign = startsWithSign && !parts.group("integer").isEmpty();
     integerPattern = parts.group("integer").replaceAll("[Gg]", ",");
+    hasPoint = parts.group("fraction") != null;
     fractionPattern = Objects.requireNonNullElse(parts.group("fraction"), "");
-    trailingSign = parts.group("trailingSign").toUpperCase(Locale.ROOT);
+    trailingSign = startsWithSign && !leadingSign ? "S" : parts.group("trailingSign").toUpperCase(Locale.ROOT);
     suffix = parts.group("suffix").replace("\"", "");
+  }
+
+  /** Returns whether the template has two signs, a sign directly after its point, or a separator or a sign but no digit. */
+  private static boolean isMalformed(Matcher parts) {
+    String number = parts.group().substring(parts.end("prefix"), parts.start("suffix"));
+    return number.matches("(?i)[^90]+|(S.*|.*[.D])(S|MI)");
   }
 
   static boolean supports(Type type) {
@@ -64,9 +74,7 @@ final class NumberTemplate {
           call.getType(0).getPhysicalType() == PhysicalType.DOUBLE
               ? parsed.formatFloat(
                   call.getDouble(0), Decimals.getSignificantDigits(call.getType(0)))
-              : parsed.formatRounded(
-                  call.getBigDecimal(0)
-                      .setScale(parsed.fractionPattern.length(), RoundingMode.HALF_UP)));
+              : parsed.formatRounded(call.getBigDecimal(0).setScale(parsed.fractionPattern.length(), RoundingMode.HALF_UP), false));
     };
   }
 
@@ -84,12 +92,13 @@ final class NumberTemplate {
     BigDecimal exact = new BigDecimal(value);
     int integerDigitCount = exact.setScale(0, RoundingMode.HALF_EVEN).precision();
     int scale = Math.clamp(significantDigits - integerDigitCount, 0, fractionPattern.length());
-    return formatRounded(exact.setScale(scale, RoundingMode.HALF_EVEN));
+    return formatRounded(exact.setScale(scale, RoundingMode.HALF_EVEN), Math.copySign(1, value) < 0);
   }
 
-  private String formatRounded(BigDecimal value) {
+  /** A float keeps its sign when it is rounded to zero, and a numeric does not. */
+  private String formatRounded(BigDecimal value, boolean isNegativeFloat) {
     String[] parts = value.abs().toPlainString().split("\\.", 2);
-    return formatDigits(value.signum() < 0, parts[0], parts.length == 1 ? "" : parts[1]);
+    return formatDigits(isNegativeFloat || value.signum() < 0, parts[0], parts.length == 1 ? "" : parts[1]);
   }
 
   private int countIntegerDigits() {
@@ -102,7 +111,7 @@ final class NumberTemplate {
     }
     int scale = fractionPart.length();
     String integerDigits = integerPart.equals("0") && scale > 0 ? "" : integerPart;
-    boolean overflows = integerDigits.length() > countIntegerDigits();
+    boolean overflows = integerPart.length() > countIntegerDigits();
     String number =
         overflows ? integerPattern.replaceAll("[90]", "#") : formatIntegerPart(integerDigits);
     String padding = unpadded ? "" : " ".repeat(integerPattern.length() - number.length());
@@ -115,6 +124,8 @@ final class NumberTemplate {
         length--;
       }
       number += (number.isEmpty() && length == 0 ? "0." : ".") + fraction.substring(0, length);
+    } else if (overflows && hasPoint) {
+      number += ".";
     }
     String sign =
         isNegative ? "-" : leadingSign || trailingSign.equals("S") ? "+" : unpadded ? "" : " ";

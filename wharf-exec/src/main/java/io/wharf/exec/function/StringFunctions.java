@@ -145,7 +145,8 @@ final class StringFunctions {
   }
 
   static void takeRight(Invocation call) {
-    long count = call.getLong(1);
+    // PostgreSQL's negation of the smallest integer overflows, so it removes no character.
+    long count = call.getLong(1) == Integer.MIN_VALUE ? Integer.MAX_VALUE : call.getLong(1);
     call.returnRange(
         skipCharacters(
             call, call.getStart(0), count < 0 ? -count : countCharacters(call, 0) - count),

@@ -15,10 +15,11 @@ import java.util.stream.Stream;
  * @param text as the template spells it
  * @param unpadded whether the prefix FM is present, or TM before a name
  * @param ordinalSuffix TH, th or empty
+ * @param isSeparator whether it is an unquoted ASCII space or punctuation mark
  */
-record TemplateElement(String keyword, String text, boolean unpadded, String ordinalSuffix) {
+record TemplateElement(String keyword, String text, boolean unpadded, String ordinalSuffix, boolean isSeparator) {
   private static final String KEYWORDS =
-      "HH24|HH12|HH|MI|SSSSS?|SS|MS|US|FF[1-6]|[AP]M|[AP]\\.M\\.|Y,YYY|YYYY|YYY|YY|Y|IYYY|IYY|IY|IW|IDDD|ID|I|BC|AD|B\\.C\\.|A\\.D\\.|RM|MONTH|MON|MM|DAY|DY|DDD|DD|D|WW|W|CC|J|Q|TZH|TZM|TZ|OF";
+      "HH24|HH12|HH|MI|SSSSS?|SS|MS|US|FF[1-6]|[AP]M|[AP]\\.M\\.|Y,YYY|YYYY|YYY|YY|Y|IYYY|IYY|IY|IW|IDDD|ID|I|BC|AD|B\\.C\\.|A\\.D\\.|RM|MONTH|MON|MM|DAY|DY|DDD|DD|D|WW|W|CC|J|Q|TZH|TZM|TZ|OF|FX";
   private static final Pattern ELEMENT =
       Pattern.compile(
           "(?<fill>FM|fm)?(?<translation>TM|tm)?(?<keyword>Month|Mon|Day|Dy|"
@@ -26,7 +27,7 @@ record TemplateElement(String keyword, String text, boolean unpadded, String ord
               + "|"
               + KEYWORDS.toLowerCase(Locale.ROOT)
               + ")(?<ordinal>TH|th)?"
-              + "|FX|fx|\"(?<quoted>(?:[^\"\\\\]|\\\\.)*+)\"?|\\\\(?<escaped>\")|(?<literal>.)",
+              + "|\"(?<quoted>(?:[^\"\\\\]|\\\\.)*+)\"?|\\\\(?<escaped>\")|(?<literal>.)",
           Pattern.DOTALL);
 
   static List<TemplateElement> parseAll(String template) {
@@ -41,7 +42,7 @@ record TemplateElement(String keyword, String text, boolean unpadded, String ord
                 keyword,
                 matcher.group("fill") != null
                     || (matcher.group("translation") != null && keyword.matches("(?i)month|day")),
-                Objects.requireNonNullElse(matcher.group("ordinal"), "")));
+                Objects.requireNonNullElse(matcher.group("ordinal"), ""), false));
       }
       Stream.of("quoted", "escaped", "literal")
           .map(matcher::group)
@@ -49,9 +50,13 @@ record TemplateElement(String keyword, String text, boolean unpadded, String ord
           .flatMapToInt(text -> text.replaceAll("\\\\(.)", "$1").codePoints())
           .forEach(
               character ->
-                  elements.add(new TemplateElement("", Character.toString(character), false, "")));
+                  elements.add(new TemplateElement("", Character.toString(character), false, "", matcher.group("literal") != null && isSeparatorCharacter(character))));
     }
     return elements;
+  }
+
+  static boolean isSeparatorCharacter(int character) {
+    return character < 0x7F && !Character.isLetterOrDigit(character);
   }
 
   /** Returns the digit count to which a numeric keyword is padded, or 0 for another element. */
@@ -64,6 +69,11 @@ record TemplateElement(String keyword, String text, boolean unpadded, String ord
       case "US" -> 6;
       default -> keyword.startsWith("FF") ? keyword.charAt(2) - '0' : 0;
     };
+  }
+
+  /** Returns whether the element's text may start with a digit. */
+  boolean isNumeric() {
+    return getWidth() > 0 || (keyword.isEmpty() && Character.isDigit(text.charAt(0)));
   }
 
   boolean isFraction() {

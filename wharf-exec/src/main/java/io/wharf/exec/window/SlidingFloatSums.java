@@ -28,19 +28,21 @@ final class SlidingFloatSums {
     }
     DoubleColumn column = (DoubleColumn) chunk.getColumn(call.arguments().getFirst());
     int rowCount = chunk.rows.rowCount();
+    // Only -0 is the identity of addition. PostgreSQL starts a mean from 0.
+    double zero = isAverage ? 0.0 : -0.0;
     // Before the pivot, an entry is the sum from its row to the pivot.
     double[] addends = new double[rowCount];
     int[] counts = new int[rowCount + 1];
     for (int row = 0; row < rowCount; row++) {
       boolean isNull = column.isNull(row);
-      addends[row] = isNull ? 0 : column.values()[row];
+      addends[row] = isNull ? zero : column.values()[row];
       counts[row + 1] = counts[row] + (isNull ? 0 : 1);
     }
     int[] starts = frames.starts();
     int[] ends = frames.ends();
     double[] results = new double[rowCount];
     boolean[] nulls = new boolean[rowCount];
-    double prefixSum = 0;
+    double prefixSum = zero;
     for (int row = 0, pivot = 0, prefixEnd = 0; row < rowCount; row++) {
       if (ends[row] < prefixEnd || (row > 0 && starts[row] < starts[row - 1])) {
         return null;
@@ -48,7 +50,7 @@ final class SlidingFloatSums {
       if (starts[row] > pivot) {
         pivot = ends[row];
         prefixEnd = pivot;
-        prefixSum = 0;
+        prefixSum = zero;
         for (int index = pivot - 2; index >= starts[row]; index--) {
           addends[index] += addends[index + 1];
         }

@@ -99,6 +99,20 @@ class CopyTest {
   }
 
   @Test
+  void refusesDamagedHeaderOfLaterGzipMember() throws IOException {
+    var members = new ByteArrayOutputStream();
+    for (int count = 0; count < 2; count++) {
+      try (var member = new GZIPOutputStream(members)) {
+        member.write("1,a\n".getBytes(UTF_8));
+      }
+    }
+    byte[] bytes = members.toByteArray();
+    bytes[bytes.length / 2] = 0;
+    assertThatThrownBy(() -> read(bytes, FIELDS, "format=csv"))
+        .isInstanceOfSatisfying(WharfException.class, error -> assertThat(error.getSqlState()).isEqualTo(SqlState.BAD_COPY_FILE_FORMAT));
+  }
+
+  @Test
   void trimsSpacesOutsideQuotes() {
     assertThat(read("id, full_name\n1 , Zoë \n2, \"b\"\n", "format=csv header=true spaces=trim"))
         .isEqualTo(EXPECTED);

@@ -3,6 +3,7 @@ package io.wharf.sql.optimizer;
 import static io.wharf.sql.collection.Lists.concatenate;
 import static io.wharf.sql.collection.Lists.mapAll;
 
+import io.wharf.type.Value;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.plan.AggregateCall;
@@ -124,6 +125,10 @@ final class AggregateRewriter {
         sumType.isInteger()
             ? new Cast(sum, Type.decimal(Type.MAX_DECIMAL_PRECISION, 0), false)
             : sum;
+    if (sumType.equals(Type.DOUBLE)) {
+      // Negative zeros have the sum -0, but the mean 0.
+      dividend = new Call(ScalarFunction.ADD, List.of(sum, new Expression.Constant(sumType, new Value.DoubleValue(0))), sumType);
+    }
     Expression divisor =
         new Cast(count, sumType.equals(Type.DOUBLE) ? Type.DOUBLE : COUNT_AS_DECIMAL, false);
     return new Call(ScalarFunction.DIVIDE, List.of(dividend, divisor), average.output().type());

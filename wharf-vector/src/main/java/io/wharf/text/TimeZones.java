@@ -29,7 +29,18 @@ public final class TimeZones {
   static {
     ZoneId.getAvailableZoneIds().forEach(id -> IDS_BY_NAME.put(id.toLowerCase(Locale.ROOT), id));
     // The JDK omits these links of the IANA database.
-    IDS_BY_NAME.putAll(Map.of("est", "America/Panama", "mst", "America/Phoenix", "hst", "Pacific/Honolulu", "gmt+0", "GMT", "gmt-0", "GMT"));
+    IDS_BY_NAME.putAll(
+        Map.of(
+            "est",
+            "America/Panama",
+            "mst",
+            "America/Phoenix",
+            "hst",
+            "Pacific/Honolulu",
+            "gmt+0",
+            "GMT",
+            "gmt-0",
+            "GMT"));
     for (String entry : ABBREVIATIONS.split(" ", -1)) {
       IDS_BY_ABBREVIATION.put(
           entry.substring(0, entry.indexOf('=')), entry.substring(entry.indexOf('=') + 1));

@@ -1,13 +1,13 @@
 package io.wharf.coordinator.statement;
 
-import io.wharf.error.SqlState;
-import io.wharf.error.WharfException;
 import io.wharf.coordinator.rollup.CachedQuery;
 import io.wharf.coordinator.rollup.PlanRunner;
 import io.wharf.coordinator.rollup.RollupCache;
 import io.wharf.coordinator.rollup.RollupStatement;
 import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.coordinator.settings.Setting;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.exec.copy.CopyOptions;
 import io.wharf.exec.copy.CopyWriter;
 import io.wharf.memory.MemoryPool;
@@ -145,21 +145,23 @@ public final class QueryRunner {
   }
 
   Results runSetConfig(StatementScope scope, BoundStatement.SetConfig set) {
-int nameIndex = set.resultColumns().size() - 1;
+    int nameIndex = set.resultColumns().size() - 1;
     List<List<Value>> results = new ArrayList<>();
     try (Results calls = evaluateArguments(scope, set.arguments())) {
       calls.drain(
           batch -> {
             for (int row = 0; row < batch.rowCount(); row++) {
-if (nameIndex > 0 && !results.isEmpty()) {
-throw new WharfException(SqlState.FEATURE_NOT_SUPPORTED, "a SELECT with set_config and other items can return only one row");
-}
-List<Value> result = new ArrayList<>();
-for (int column = 0; column < nameIndex; column++) {
-result.add(batch.getColumn(column).getValue(row));
-}
-Setting setting = Setting.get(batch.getColumn(nameIndex).getValue(row).toString());
-Value value = batch.getColumn(nameIndex + 1).getValue(row);
+              if (nameIndex > 0 && !results.isEmpty()) {
+                throw new WharfException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "a SELECT with set_config and other items can return only one row");
+              }
+              List<Value> result = new ArrayList<>();
+              for (int column = 0; column < nameIndex; column++) {
+                result.add(batch.getColumn(column).getValue(row));
+              }
+              Setting setting = Setting.get(batch.getColumn(nameIndex).getValue(row).toString());
+              Value value = batch.getColumn(nameIndex + 1).getValue(row);
               scope
                   .transactions()
                   .changeSetting(
@@ -167,7 +169,7 @@ Value value = batch.getColumn(nameIndex + 1).getValue(row);
                       value.isNull() ? null : setting.normalize(value.toString()),
                       batch.getColumn(nameIndex + 2).getValue(row).equals(Value.TRUE));
               result.add(Value.of(scope.transactions().getSettings().get(setting)));
-results.add(result);
+              results.add(result);
             }
           });
     }

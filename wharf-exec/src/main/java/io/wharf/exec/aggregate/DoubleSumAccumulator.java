@@ -91,7 +91,7 @@ final class DoubleSumAccumulator implements Accumulator {
 
   private void add(int group, double value, long count) {
     // A sum starts from its first value, which may be -0. A mean starts from 0.
-double sum = counts[group] == 0 && !average ? value : sums[group] + value;
+    double sum = counts[group] == 0 && !average ? value : sums[group] + value;
     if (Double.isInfinite(sum) && Double.isFinite(value) && Double.isFinite(sums[group])) {
       throw States.createOverflowError(resultType);
     }

@@ -2,12 +2,9 @@ package io.wharf.exec.copy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
-import org.apache.commons.io.input.TaggedInputStream;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.storage.RangeReader;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -19,8 +16,8 @@ import java.nio.charset.Charset;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.zip.GZIPInputStream;
-import java.util.zip.ZipException;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+import org.apache.commons.io.input.TaggedInputStream;
 
 /** Opens text inputs as UTF-8. */
 final class InputStreams {
@@ -54,7 +51,11 @@ final class InputStreams {
     TaggedInputStream source = new TaggedInputStream(peeked);
     try {
       // The JDK's decoder ends silently at a later member whose header is damaged.
-      InputStream content = GzipCompressorInputStream.builder().setInputStream(source).setDecompressConcatenated(true).get();
+      InputStream content =
+          GzipCompressorInputStream.builder()
+              .setInputStream(source)
+              .setDecompressConcatenated(true)
+              .get();
       return new BlockInputStream(
           () -> {
             try {

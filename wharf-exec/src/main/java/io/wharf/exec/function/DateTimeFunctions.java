@@ -163,7 +163,8 @@ final class DateTimeFunctions {
             ? getLocalTimestamp(call, 0, zone)
             : DateTimes.getDate(zone.toLocal(call.getTransactionTime())) * MICROSECONDS_PER_DAY;
     // In a repeated hour, the later instant can have the earlier local time.
-    boolean isNegative = call.getArgumentCount() == 2 ? call.getLong(0) < call.getLong(1) : end < start;
+    boolean isNegative =
+        call.getArgumentCount() == 2 ? call.getLong(0) < call.getLong(1) : end < start;
     long earlier = isNegative ? end : start;
     long later = isNegative ? start : end;
     LocalDate earlierDate = LocalDate.ofEpochDay(DateTimes.getDate(earlier));

@@ -4,7 +4,6 @@ import static io.wharf.type.DateTimes.MICROSECONDS_PER_HOUR;
 import static io.wharf.type.DateTimes.MICROSECONDS_PER_MINUTE;
 import static io.wharf.type.DateTimes.MICROSECONDS_PER_SECOND;
 
-import java.time.Instant;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.text.DateTimeWriter;
@@ -13,6 +12,7 @@ import io.wharf.type.DateTimes;
 import io.wharf.type.Decimals;
 import io.wharf.type.Intervals;
 import io.wharf.type.TypeKind;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -161,7 +161,7 @@ final class DateTimeTemplate {
               case "DY" -> getDate().getDayOfWeek().name().substring(0, 3);
               case "TZH" -> formatOffset().substring(0, 3);
               case "OF" -> formatOffset();
-case "FX" -> "";
+              case "FX" -> "";
               default -> formatZoneAbbreviation();
             },
             element.text());
@@ -176,7 +176,8 @@ case "FX" -> "";
       return "UTC";
     }
     return ZoneAbbreviations.isNamed(zone)
-        ? ZoneAbbreviations.getAbbreviation(zone, Instant.ofEpochSecond(Math.floorDiv(call.getLong(0), MICROSECONDS_PER_SECOND)))
+        ? ZoneAbbreviations.getAbbreviation(
+            zone, Instant.ofEpochSecond(Math.floorDiv(call.getLong(0), MICROSECONDS_PER_SECOND)))
         : formatOffset();
   }
 

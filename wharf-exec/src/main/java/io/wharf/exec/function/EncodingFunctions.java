@@ -98,7 +98,10 @@ final class EncodingFunctions {
   private static byte[] decodeBase64(String text) {
     String symbols = text.replaceAll("[ \\t\\r\\n]", "");
     if (symbols.length() % 4 != 0) {
-      throw WharfException.format(SqlState.INVALID_PARAMETER_VALUE, "invalid base64 sequence: its length %d is not a multiple of 4, so it is truncated or lacks padding", symbols.length());
+      throw WharfException.format(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "invalid base64 sequence: its length %d is not a multiple of 4, so it is truncated or lacks padding",
+          symbols.length());
     }
     try {
       return Base64.getDecoder().decode(symbols);

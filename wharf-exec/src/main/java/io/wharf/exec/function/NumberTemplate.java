@@ -50,11 +50,15 @@ final class NumberTemplate {
     integerPattern = parts.group("integer").replaceAll("[Gg]", ",");
     hasPoint = parts.group("fraction") != null;
     fractionPattern = Objects.requireNonNullElse(parts.group("fraction"), "");
-    trailingSign = startsWithSign && !leadingSign ? "S" : parts.group("trailingSign").toUpperCase(Locale.ROOT);
+    trailingSign =
+        startsWithSign && !leadingSign ? "S" : parts.group("trailingSign").toUpperCase(Locale.ROOT);
     suffix = parts.group("suffix").replace("\"", "");
   }
 
-  /** Returns whether the template has two signs, a sign directly after its point, or a separator or a sign but no digit. */
+  /**
+   * Returns whether the template has two signs, a sign directly after its point, or a separator or
+   * a sign but no digit.
+   */
   private static boolean isMalformed(Matcher parts) {
     String number = parts.group().substring(parts.end("prefix"), parts.start("suffix"));
     return number.matches("(?i)[^90]+|(S.*|.*[.D])(S|MI)");
@@ -74,7 +78,10 @@ final class NumberTemplate {
           call.getType(0).getPhysicalType() == PhysicalType.DOUBLE
               ? parsed.formatFloat(
                   call.getDouble(0), Decimals.getSignificantDigits(call.getType(0)))
-              : parsed.formatRounded(call.getBigDecimal(0).setScale(parsed.fractionPattern.length(), RoundingMode.HALF_UP), false));
+              : parsed.formatRounded(
+                  call.getBigDecimal(0)
+                      .setScale(parsed.fractionPattern.length(), RoundingMode.HALF_UP),
+                  false));
     };
   }
 
@@ -92,13 +99,15 @@ final class NumberTemplate {
     BigDecimal exact = new BigDecimal(value);
     int integerDigitCount = exact.setScale(0, RoundingMode.HALF_EVEN).precision();
     int scale = Math.clamp(significantDigits - integerDigitCount, 0, fractionPattern.length());
-    return formatRounded(exact.setScale(scale, RoundingMode.HALF_EVEN), Math.copySign(1, value) < 0);
+    return formatRounded(
+        exact.setScale(scale, RoundingMode.HALF_EVEN), Math.copySign(1, value) < 0);
   }
 
   /** A float keeps its sign when it is rounded to zero, and a numeric does not. */
   private String formatRounded(BigDecimal value, boolean isNegativeFloat) {
     String[] parts = value.abs().toPlainString().split("\\.", 2);
-    return formatDigits(isNegativeFloat || value.signum() < 0, parts[0], parts.length == 1 ? "" : parts[1]);
+    return formatDigits(
+        isNegativeFloat || value.signum() < 0, parts[0], parts.length == 1 ? "" : parts[1]);
   }
 
   private int countIntegerDigits() {

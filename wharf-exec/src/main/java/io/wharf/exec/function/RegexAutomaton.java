@@ -68,7 +68,9 @@ final class RegexAutomaton {
             getAnchorMask(text, origin),
             mask -> computeClosure(new ArrayDeque<>(List.of(initialIndex)), mask));
     int index = origin;
-    while ((!state.isAccepting || visitor.test(index)) && index != limit && !state.members.isEmpty()) {
+    while ((!state.isAccepting || visitor.test(index))
+        && index != limit
+        && !state.members.isEmpty()) {
       if (++stepCount % STEPS_PER_CHECKPOINT == 0) {
         TaskRuntime.checkpointCurrentTask();
       }
@@ -76,7 +78,8 @@ final class RegexAutomaton {
       index += isForward ? Character.charCount(point) : -Character.charCount(point);
       int anchorMask = getAnchorMask(text, index);
       int key = anchorMask * (Character.MAX_CODE_POINT + 1) + point;
-      DfaState next = key < ASCII_COUNT ? state.plainSuccessors[key] : state.otherSuccessors.get(key);
+      DfaState next =
+          key < ASCII_COUNT ? state.plainSuccessors[key] : state.otherSuccessors.get(key);
       if (next == null) {
         next = computeSuccessor(state, point, anchorMask);
         if (key < ASCII_COUNT) {
@@ -129,7 +132,8 @@ final class RegexAutomaton {
       }
       members.set(member);
     }
-    cachedBytes += dfaStates.containsKey(members) ? 0 : ASCII_COUNT * Long.BYTES + members.size() / Byte.SIZE;
+    cachedBytes +=
+        dfaStates.containsKey(members) ? 0 : ASCII_COUNT * Long.BYTES + members.size() / Byte.SIZE;
     return dfaStates.computeIfAbsent(members, DfaState::new);
   }
 

@@ -176,7 +176,10 @@ final class RegexFunctions {
     RegexMatcher matcher = cachedMatchers.get(dialect);
     if (matcher == null) {
       Matcher embedded = EMBEDDED_OPTIONS.matcher(text);
-matcher = embedded.find() ? compilePattern(text.substring(embedded.end()), flags + embedded.group(1), dialect) : compilePattern(text, flags, dialect);
+      matcher =
+          embedded.find()
+              ? compilePattern(text.substring(embedded.end()), flags + embedded.group(1), dialect)
+              : compilePattern(text, flags, dialect);
       cachedMatchers.put(dialect, matcher);
     }
     return matcher.reset(subject, isAscii);
@@ -210,7 +213,8 @@ matcher = embedded.find() ? compilePattern(text.substring(embedded.end()), flags
       boolean multiline = (options & Pattern.MULTILINE) != 0;
       String translation = RegexTranslator.translate(text, dialect, multiline);
       RegexNode tree = RegexParser.parse(text, dialect, options);
-      SubmatchResolver resolver = SubmatchResolver.createIfNeeded(tree, dialect == Dialect.UNICODE_BOUNDARIES);
+      SubmatchResolver resolver =
+          SubmatchResolver.createIfNeeded(tree, dialect == Dialect.UNICODE_BOUNDARIES);
       options |= tree.hasGreediness(RegexNode.Greediness.LAZY) ? 0 : Pattern.LONGEST_MATCH;
       return new RegexMatcher(translation, options, resolver);
     } catch (PatternSyntaxException e) {

@@ -2,15 +2,16 @@ package io.wharf.exec.function;
 
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
-import java.util.BitSet;
 import io.wharf.exec.pipeline.TaskRuntime;
+import java.util.BitSet;
 import java.util.regex.MatchResult;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Searches strings for one pattern, in time linear in their length. A {@link SimplePattern} is
  * first matched by backtracking, with a budget of character reads for each string; RE2/J decides
- * whatever that leaves open. A {@link SubmatchResolver} may then choose another end and other groups. Not thread-safe.
+ * whatever that leaves open. A {@link SubmatchResolver} may then choose another end and other
+ * groups. Not thread-safe.
  */
 final class RegexMatcher {
   private static final int MAX_READS_PER_CHARACTER = 32;
@@ -54,7 +55,7 @@ final class RegexMatcher {
 
   /** Compiles {@code pattern} with the options of RE2/J, or throws its exception. */
   RegexMatcher(String pattern, int options, @Nullable SubmatchResolver resolver) {
-this.resolver = resolver;
+    this.resolver = resolver;
     automaton = Pattern.compile(pattern, options).matcher("");
     SimplePattern simple =
         (options & Pattern.MULTILINE) != 0
@@ -85,17 +86,17 @@ this.resolver = resolver;
   /** Finds the first match from the index {@code start} on. */
   boolean find(int start) {
     if (!search(start, findsPreferredMatch)) {
-return false;
-}
-if (matchStarts == null) {
-matchStart = backtrackedMatch == null ? automaton.start() : backtrackedMatch.start();
-matchEnd = backtrackedMatch == null ? automaton.end() : backtrackedMatch.end();
-}
-if (resolver != null && resolver.choosesEnd()) {
-matchEnd = resolver.findEnd(text, matchStart);
-}
-groupBounds = null;
-return true;
+      return false;
+    }
+    if (matchStarts == null) {
+      matchStart = backtrackedMatch == null ? automaton.start() : backtrackedMatch.start();
+      matchEnd = backtrackedMatch == null ? automaton.end() : backtrackedMatch.end();
+    }
+    if (resolver != null && resolver.choosesEnd()) {
+      matchEnd = resolver.findEnd(text, matchStart);
+    }
+    groupBounds = null;
+    return true;
   }
 
   int getStart() {
@@ -112,16 +113,16 @@ return true;
 
   /** Returns null if the group took no part in the match. */
   @Nullable String getGroup(int group) {
-if (group == 0) {
-return text.substring(getStart(), matchEnd);
-}
-if (resolver != null) {
-if (groupBounds == null) {
-groupBounds = resolver.findGroups(text, getStart(), matchEnd, getGroupCount());
-}
-int start = groupBounds[2 * group];
-return start < 0 ? null : text.substring(start, groupBounds[2 * group + 1]);
-}
+    if (group == 0) {
+      return text.substring(getStart(), matchEnd);
+    }
+    if (resolver != null) {
+      if (groupBounds == null) {
+        groupBounds = resolver.findGroups(text, getStart(), matchEnd, getGroupCount());
+      }
+      int start = groupBounds[2 * group];
+      return start < 0 ? null : text.substring(start, groupBounds[2 * group + 1]);
+    }
     return backtrackedMatch == null ? automaton.group(group) : backtrackedMatch.group(group);
   }
 

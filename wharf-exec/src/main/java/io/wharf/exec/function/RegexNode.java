@@ -53,7 +53,8 @@ sealed interface RegexNode {
   /** {@code quantifier} is NONE for a fixed count. {@code max} may be {@link #UNBOUNDED}. */
   record Repetition(RegexNode body, int min, int max, Greediness quantifier) implements RegexNode {
     Repetition removeOneIteration() {
-      return new Repetition(body, Math.max(min - 1, 0), max == UNBOUNDED ? max : max - 1, quantifier);
+      return new Repetition(
+          body, Math.max(min - 1, 0), max == UNBOUNDED ? max : max - 1, quantifier);
     }
   }
 

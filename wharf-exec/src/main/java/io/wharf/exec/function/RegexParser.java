@@ -53,9 +53,9 @@ final class RegexParser {
       }
       branches.add(new RegexNode.Sequence(items));
     } while (accept("|"));
-if (accept(")") != (depth > 0)) {
-throw createError("parentheses are not balanced");
-}
+    if (accept(")") != (depth > 0)) {
+      throw createError("parentheses are not balanced");
+    }
     return branches.size() == 1 ? branches.getFirst() : new RegexNode.Alternation(branches);
   }
 
@@ -63,7 +63,8 @@ throw createError("parentheses are not balanced");
     if (accept("(")) {
       int number = accept("?:") ? 0 : ++groupCount;
       if (accept("?")) {
-        throw createError("\"(?\" can only begin \"(?:\", or the options i, c, n, m and s at the start");
+        throw createError(
+            "\"(?\" can only begin \"(?:\", or the options i, c, n, m and s at the start");
       }
       RegexNode body = parseAlternation(depth + 1);
       return number == 0 ? body : new RegexNode.Group(number, body);
@@ -111,7 +112,8 @@ throw createError("parentheses are not balanced");
     }
     int min = Integer.parseInt(quantifier.group("min"));
     String maxText = quantifier.group("max");
-    int max = maxText == null ? min : maxText.isEmpty() ? RegexNode.UNBOUNDED : Integer.parseInt(maxText);
+    int max =
+        maxText == null ? min : maxText.isEmpty() ? RegexNode.UNBOUNDED : Integer.parseInt(maxText);
     return max == 0
         ? new RegexNode.Sequence(List.of())
         : new RegexNode.Repetition(atom, min, max, maxText == null ? Greediness.NONE : greediness);

@@ -1,14 +1,15 @@
 package io.wharf.exec.function;
 
-import java.util.HexFormat;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import java.util.HexFormat;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 
 /**
- * Rewrites a PostgreSQL regular expression for RE2/J. Character classes cover Unicode, as in PostgreSQL's locale {@code C.UTF-8}, whose digits are ASCII.
+ * Rewrites a PostgreSQL regular expression for RE2/J. Character classes cover Unicode, as in
+ * PostgreSQL's locale {@code C.UTF-8}, whose digits are ASCII.
  */
 final class RegexTranslator {
   /** The syntax to write. */
@@ -117,8 +118,7 @@ final class RegexTranslator {
     return Math.min(index + (isPair ? 2 : 1), pattern.length());
   }
 
-  private static String translateToken(
-      String token, boolean inBrackets, Dialect dialect) {
+  private static String translateToken(String token, boolean inBrackets, Dialect dialect) {
     // PostgreSQL reads every hexadecimal digit, and the libraries only two.
     if (token.startsWith("\\x") && token.length() > 2) {
       return "\\x{" + token.substring(2) + "}";

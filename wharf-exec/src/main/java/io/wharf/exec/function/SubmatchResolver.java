@@ -1,6 +1,5 @@
 package io.wharf.exec.function;
 
-import java.util.Objects;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.function.RegexNode.Greediness;
@@ -10,13 +9,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses a match's end and groups by PostgreSQL's rules. The whole match is the longest or the
  * shortest, by the pattern's greediness; then each part, from left to right, takes the longest or
- * shortest text that lets the rest match. The libraries instead prefer the first alternative.
- * Not thread-safe.
+ * shortest text that lets the rest match. The libraries instead prefer the first alternative. Not
+ * thread-safe.
  */
 final class SubmatchResolver {
   private static final int MAX_STATE_COUNT = 1_000_000;
@@ -36,7 +36,11 @@ final class SubmatchResolver {
     private final BitSet tailLengths = new BitSet();
     private int split;
 
-    Splitter(RegexAutomaton head, RegexAutomaton reversedTail, Greediness greediness, int minHeadLength) {
+    Splitter(
+        RegexAutomaton head,
+        RegexAutomaton reversedTail,
+        Greediness greediness,
+        int minHeadLength) {
       this.head = head;
       this.reversedTail = reversedTail;
       this.greediness = greediness;
@@ -46,22 +50,30 @@ final class SubmatchResolver {
     /** Returns the preferred end of the head within {@code text[start, end)}. */
     int findSplit(String text, int start, int end) {
       tailLengths.clear();
-      reversedTail.visitMatches(text, end, start, index -> {
-        tailLengths.set(end - index);
-        return true;
-      });
+      reversedTail.visitMatches(
+          text,
+          end,
+          start,
+          index -> {
+            tailLengths.set(end - index);
+            return true;
+          });
       return findNextSplit(text, start, end);
     }
 
     /** Repeats the last {@link #findSplit} with a later {@code start}, and reuses its tails. */
     int findNextSplit(String text, int start, int end) {
       split = -1;
-      head.visitMatches(text, start, end, index -> {
-        if (index - start >= minHeadLength && tailLengths.get(end - index)) {
-          split = index;
-        }
-        return split < 0 || greediness != Greediness.LAZY;
-      });
+      head.visitMatches(
+          text,
+          start,
+          end,
+          index -> {
+            if (index - start >= minHeadLength && tailLengths.get(end - index)) {
+              split = index;
+            }
+            return split < 0 || greediness != Greediness.LAZY;
+          });
       if (split < 0) {
         throw new IllegalStateException("the match [%d, %d) has no split".formatted(start, end));
       }
@@ -89,8 +101,11 @@ final class SubmatchResolver {
     this.root = root;
     isLazy = root.getGreediness() == Greediness.LAZY;
     choosesEnd = choosesStart || root.hasGreediness(Greediness.LAZY);
-RegexNode anyText = new Repetition(new RegexNode.CharacterClass(_ -> true), 0, RegexNode.UNBOUNDED, Greediness.NONE);
-startAutomaton = choosesStart ? new RegexAutomaton(new Sequence(List.of(root, anyText)), false) : null;
+    RegexNode anyText =
+        new Repetition(
+            new RegexNode.CharacterClass(_ -> true), 0, RegexNode.UNBOUNDED, Greediness.NONE);
+    startAutomaton =
+        choosesStart ? new RegexAutomaton(new Sequence(List.of(root, anyText)), false) : null;
   }
 
   /**
@@ -100,7 +115,9 @@ startAutomaton = choosesStart ? new RegexAutomaton(new Sequence(List.of(root, an
    * @param choosesStart whether the libraries cannot even find where a match starts
    */
   static @Nullable SubmatchResolver createIfNeeded(RegexNode root, boolean choosesStart) {
-    return choosesStart || root.hasChoice() || root.hasMixedGreediness() ? new SubmatchResolver(root, choosesStart) : null;
+    return choosesStart || root.hasChoice() || root.hasMixedGreediness()
+        ? new SubmatchResolver(root, choosesStart)
+        : null;
   }
 
   boolean choosesStart() {
@@ -113,10 +130,15 @@ startAutomaton = choosesStart ? new RegexAutomaton(new Sequence(List.of(root, an
 
   BitSet findStarts(String text) {
     BitSet starts = new BitSet();
-    Objects.requireNonNull(startAutomaton).visitMatches(text, text.length(), 0, index -> {
-      starts.set(index);
-      return true;
-    });
+    Objects.requireNonNull(startAutomaton)
+        .visitMatches(
+            text,
+            text.length(),
+            0,
+            index -> {
+              starts.set(index);
+              return true;
+            });
     return starts;
   }
 
@@ -128,7 +150,9 @@ startAutomaton = choosesStart ? new RegexAutomaton(new Sequence(List.of(root, an
     return findMatchEnd(rootAutomaton, text, start, text.length(), isLazy);
   }
 
-  /** Returns the start and end of group n at the indexes 2n and 2n + 1, or -1 if it is unmatched. */
+  /**
+   * Returns the start and end of group n at the indexes 2n and 2n + 1, or -1 if it is unmatched.
+   */
   int[] findGroups(String text, int start, int end, int groupCount) {
     if (rootAssigner == null) {
       rootAssigner = compileNode(root);
@@ -164,7 +188,8 @@ startAutomaton = choosesStart ? new RegexAutomaton(new Sequence(List.of(root, an
   }
 
   private GroupAssigner compileAlternation(List<RegexNode> branches) {
-    List<RegexAutomaton> automata = branches.stream().map(branch -> createAutomaton(branch, true)).toList();
+    List<RegexAutomaton> automata =
+        branches.stream().map(branch -> createAutomaton(branch, true)).toList();
     List<GroupAssigner> assigners = branches.stream().map(this::compileNode).toList();
     return (text, start, end, bounds) -> {
       int index = 0;
@@ -211,13 +236,16 @@ startAutomaton = choosesStart ? new RegexAutomaton(new Sequence(List.of(root, an
   /** The iterations before the last form one part, and only the last sets groups. */
   private GroupAssigner compileRequiredRepetition(Repetition repetition) {
     Splitter splitter =
-        createSplitter(repetition.removeOneIteration(), repetition.body(), repetition.getGreediness(), 0);
+        createSplitter(
+            repetition.removeOneIteration(), repetition.body(), repetition.getGreediness(), 0);
     GroupAssigner bodyAssigner = compileNode(repetition.body());
     return (text, start, end, bounds) ->
         bodyAssigner.assignGroups(text, splitter.findSplit(text, start, end), end, bounds);
   }
 
-  /** Each iteration is a nonempty part with the body's greediness, and only the last sets groups. */
+  /**
+   * Each iteration is a nonempty part with the body's greediness, and only the last sets groups.
+   */
   private GroupAssigner compileOptionalRepetition(Repetition repetition) {
     RegexNode body = repetition.body();
     Greediness greediness = body.getGreediness();
@@ -231,20 +259,26 @@ startAutomaton = choosesStart ? new RegexAutomaton(new Sequence(List.of(root, an
     GroupAssigner bodyAssigner = compileNode(body);
     return (text, start, end, bounds) -> {
       if (start == end
-          && (greediness == Greediness.LAZY || findMatchEnd(bodyAutomaton, text, start, end, true) < 0)) {
+          && (greediness == Greediness.LAZY
+              || findMatchEnd(bodyAutomaton, text, start, end, true) < 0)) {
         return;
       }
       int lastStart = start;
       for (int index = start, count = 0; index < end; count++) {
         lastStart = index;
-        index = count < splitters.size() ? splitters.get(count).findSplit(text, index, end) : splitters.getLast().findNextSplit(text, index, end);
+        index =
+            count < splitters.size()
+                ? splitters.get(count).findSplit(text, index, end)
+                : splitters.getLast().findNextSplit(text, index, end);
       }
       bodyAssigner.assignGroups(text, lastStart, end, bounds);
     };
   }
 
-  private Splitter createSplitter(RegexNode head, RegexNode tail, Greediness greediness, int minLength) {
-    return new Splitter(createAutomaton(head, true), createAutomaton(tail, false), greediness, minLength);
+  private Splitter createSplitter(
+      RegexNode head, RegexNode tail, Greediness greediness, int minLength) {
+    return new Splitter(
+        createAutomaton(head, true), createAutomaton(tail, false), greediness, minLength);
   }
 
   private static int findMatchEnd(

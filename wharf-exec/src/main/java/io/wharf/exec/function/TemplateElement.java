@@ -17,7 +17,8 @@ import java.util.stream.Stream;
  * @param ordinalSuffix TH, th or empty
  * @param isSeparator whether it is an unquoted ASCII space or punctuation mark
  */
-record TemplateElement(String keyword, String text, boolean unpadded, String ordinalSuffix, boolean isSeparator) {
+record TemplateElement(
+    String keyword, String text, boolean unpadded, String ordinalSuffix, boolean isSeparator) {
   private static final String KEYWORDS =
       "HH24|HH12|HH|MI|SSSSS?|SS|MS|US|FF[1-6]|[AP]M|[AP]\\.M\\.|Y,YYY|YYYY|YYY|YY|Y|IYYY|IYY|IY|IW|IDDD|ID|I|BC|AD|B\\.C\\.|A\\.D\\.|RM|MONTH|MON|MM|DAY|DY|DDD|DD|D|WW|W|CC|J|Q|TZH|TZM|TZ|OF|FX";
   private static final Pattern ELEMENT =
@@ -42,7 +43,8 @@ record TemplateElement(String keyword, String text, boolean unpadded, String ord
                 keyword,
                 matcher.group("fill") != null
                     || (matcher.group("translation") != null && keyword.matches("(?i)month|day")),
-                Objects.requireNonNullElse(matcher.group("ordinal"), ""), false));
+                Objects.requireNonNullElse(matcher.group("ordinal"), ""),
+                false));
       }
       Stream.of("quoted", "escaped", "literal")
           .map(matcher::group)
@@ -50,7 +52,13 @@ record TemplateElement(String keyword, String text, boolean unpadded, String ord
           .flatMapToInt(text -> text.replaceAll("\\\\(.)", "$1").codePoints())
           .forEach(
               character ->
-                  elements.add(new TemplateElement("", Character.toString(character), false, "", matcher.group("literal") != null && isSeparatorCharacter(character))));
+                  elements.add(
+                      new TemplateElement(
+                          "",
+                          Character.toString(character),
+                          false,
+                          "",
+                          matcher.group("literal") != null && isSeparatorCharacter(character))));
     }
     return elements;
   }

@@ -1,10 +1,10 @@
 package io.wharf.exec.function;
 
-import io.wharf.type.Type;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.type.DateTimes;
 import io.wharf.type.Decimals;
+import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import java.time.DayOfWeek;
 import java.time.LocalDate;
@@ -83,7 +83,8 @@ final class TemplateParser {
       if (element.getWidth() == 0) {
         readText(element, precedesNumber);
       } else {
-        readNumber(element, precedesNumber && !element.unpadded() && element.ordinalSuffix().isEmpty());
+        readNumber(
+            element, precedesNumber && !element.unpadded() && element.ordinalSuffix().isEmpty());
         index += element.ordinalSuffix().length();
       }
       extraSkipCount = 0;
@@ -105,7 +106,10 @@ final class TemplateParser {
    * one, which may be a space that was skipped. After FX, each matches any one character.
    */
   private void skipLiteral(TemplateElement literal, boolean isFixedFormat) {
-    if (isFixedFormat || (literal.isSeparator() ? TemplateElement.isSeparatorCharacter(text.charAt(index)) : extraSkipCount <= 0)) {
+    if (isFixedFormat
+        || (literal.isSeparator()
+            ? TemplateElement.isSeparatorCharacter(text.charAt(index))
+            : extraSkipCount <= 0)) {
       index = text.offsetByCodePoints(index, 1);
     } else {
       extraSkipCount--;
@@ -143,8 +147,10 @@ final class TemplateParser {
       }
       case "MI" -> minute = mergeField(element, minute, number);
       case "SS" -> second = mergeField(element, second, number);
-      case "MS" -> millisecond = appendZeros(mergeField(element, millisecond, number), 3 - digitCount);
-      case "US" -> microsecond = appendZeros(mergeField(element, microsecond, number), 6 - digitCount);
+      case "MS" ->
+          millisecond = appendZeros(mergeField(element, millisecond, number), 3 - digitCount);
+      case "US" ->
+          microsecond = appendZeros(mergeField(element, microsecond, number), 6 - digitCount);
       case "TZM" -> {
         offsetSign = offsetSign == 0 ? 1 : offsetSign;
         offsetMinutes = mergeField(element, offsetMinutes, requireOffsetField(number, 59));
@@ -162,7 +168,9 @@ final class TemplateParser {
   private static int mergeField(TemplateElement element, int previousValue, int value) {
     if (previousValue != 0 && previousValue != value) {
       throw WharfException.format(
-          SqlState.INVALID_DATETIME_FORMAT, "conflicting values for the field \"%s\"", element.text());
+          SqlState.INVALID_DATETIME_FORMAT,
+          "conflicting values for the field \"%s\"",
+          element.text());
     }
     return value;
   }
@@ -173,7 +181,7 @@ final class TemplateParser {
 
   private int readDigits(TemplateElement element, int maxDigitCount) {
     int start = index;
-while (index - start < maxDigitCount && isAtDigit()) {
+    while (index - start < maxDigitCount && isAtDigit()) {
       index++;
     }
     if (index == start) {
@@ -185,24 +193,41 @@ while (index - start < maxDigitCount && isAtDigit()) {
   private void readText(TemplateElement element, boolean precedesNumber) {
     switch (element.keyword()) {
       case "MONTH", "MON" ->
-          month = mergeField(element, month, readName(element, listNames(Month.values(), element.keyword().equals("MON"))) + 1);
+          month =
+              mergeField(
+                  element,
+                  month,
+                  readName(element, listNames(Month.values(), element.keyword().equals("MON")))
+                      + 1);
       case "DAY", "DY" ->
           readName(element, listNames(DayOfWeek.values(), element.keyword().equals("DY")));
       case "AM", "PM", "A.M.", "P.M." -> {
         int nameIndex = readName(element, List.of("AM", "A.M.", "PM", "P.M."));
-afternoon = mergeField(element, afternoon ? 1 : 0, nameIndex / 2) == 1;
+        afternoon = mergeField(element, afternoon ? 1 : 0, nameIndex / 2) == 1;
         twelveHourClock = true;
       }
-      case "BC", "AD" -> beforeCommonEra = mergeField(element, beforeCommonEra ? 1 : 0, readName(element, List.of("AD", "BC"))) == 1;
+      case "BC", "AD" ->
+          beforeCommonEra =
+              mergeField(element, beforeCommonEra ? 1 : 0, readName(element, List.of("AD", "BC")))
+                  == 1;
       case "TZH", "OF" -> {
         boolean hasSign = text.startsWith("+", index) || text.startsWith("-", index);
         index += hasSign ? 1 : 0;
         // A hyphen that a separator consumed is the sign only if a space could be that separator.
         offsetSign = (hasSign || extraSkipCount > 0) && text.charAt(index - 1) == '-' ? -1 : 1;
-        offsetHours = mergeField(element, offsetHours, requireOffsetField(readDigits(element, precedesNumber ? 2 : MAX_DIGITS), MAX_OFFSET_HOURS));
+        offsetHours =
+            mergeField(
+                element,
+                offsetHours,
+                requireOffsetField(
+                    readDigits(element, precedesNumber ? 2 : MAX_DIGITS), MAX_OFFSET_HOURS));
         if (element.keyword().equals("OF") && text.startsWith(":", index)) {
           index++;
-          offsetMinutes = mergeField(element, offsetMinutes, requireOffsetField(readDigits(element, precedesNumber ? 2 : MAX_DIGITS), 59));
+          offsetMinutes =
+              mergeField(
+                  element,
+                  offsetMinutes,
+                  requireOffsetField(readDigits(element, precedesNumber ? 2 : MAX_DIGITS), 59));
         }
       }
       default -> throw createUnsupportedError(element);
@@ -259,12 +284,17 @@ afternoon = mergeField(element, afternoon ? 1 : 0, nameIndex / 2) == 1;
                 minute,
                 secondMicroseconds));
     if (call.getResultType().kind() != TypeKind.DATE && precision < Type.MAX_SECOND_PRECISION) {
-      timestamp = new Type(TypeKind.TIMESTAMP, precision, 0, Type.Variant.ROUNDED, List.of()).roundMicroseconds(timestamp);
+      timestamp =
+          new Type(TypeKind.TIMESTAMP, precision, 0, Type.Variant.ROUNDED, List.of())
+              .roundMicroseconds(timestamp);
     }
     if (offsetSign != 0 && call.getResultType().kind() == TypeKind.TIMESTAMPTZ) {
       call.returnLong(
           DateTimes.requireTimestamp(
-              timestamp - DateTimes.MICROSECONDS_PER_MINUTE * offsetSign * (offsetHours * 60L + offsetMinutes)));
+              timestamp
+                  - DateTimes.MICROSECONDS_PER_MINUTE
+                      * offsetSign
+                      * (offsetHours * 60L + offsetMinutes)));
     } else {
       CastFunctions.returnLocalTimestamp(call, timestamp);
     }
@@ -276,7 +306,8 @@ afternoon = mergeField(element, afternoon ? 1 : 0, nameIndex / 2) == 1;
       throw WharfException.format(
           SqlState.INVALID_DATETIME_FORMAT, "\"%s\" has a day of the year but no year", text);
     }
-    if (dayOfYear > LocalDate.ofEpochDay(DateTimes.createDate(prolepticYear, 1, 1)).lengthOfYear()) {
+    if (dayOfYear
+        > LocalDate.ofEpochDay(DateTimes.createDate(prolepticYear, 1, 1)).lengthOfYear()) {
       throw createOverflowError();
     }
     LocalDate date = LocalDate.ofYearDay(prolepticYear, dayOfYear);

@@ -1,9 +1,8 @@
 package io.wharf.exec.function;
 
-import io.wharf.text.TimeZones;
-import org.joda.time.DateTimeConstants;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.text.TimeZones;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.zone.ZoneRules;
@@ -11,6 +10,7 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.joda.time.DateTimeConstants;
 import org.joda.time.DateTimeZone;
 
 /**
@@ -24,7 +24,8 @@ final class ZoneAbbreviations {
 
   /** Returns false for a zone that is only an offset. */
   static boolean isNamed(ZoneId zone) {
-    return !zone.getRules().isFixedOffset() || DateTimeZone.getAvailableIDs().contains(zone.getId());
+    return !zone.getRules().isFixedOffset()
+        || DateTimeZone.getAvailableIDs().contains(zone.getId());
   }
 
   /**
@@ -41,7 +42,8 @@ final class ZoneAbbreviations {
     long epochMillis = instant.toEpochMilli();
     // Joda-Time may know that the zone has since made its daylight saving time permanent.
     boolean expectsTransition = zone.getRules().nextTransition(instant) != null;
-    while (jodaZone.getOffset(epochMillis) != offsetMillis || (expectsTransition && jodaZone.nextTransition(epochMillis) == epochMillis)) {
+    while (jodaZone.getOffset(epochMillis) != offsetMillis
+        || (expectsTransition && jodaZone.nextTransition(epochMillis) == epochMillis)) {
       long previousMillis = jodaZone.previousTransition(epochMillis);
       if (previousMillis >= epochMillis) {
         throw createUnknownError(zone);
@@ -51,14 +53,19 @@ final class ZoneAbbreviations {
     // Joda-Time adds the suffix if standard and daylight saving time share an abbreviation.
     String name = jodaZone.getNameKey(epochMillis).replace("-Summer", "");
     // Joda-Time misnames Namibia's time from 1990 to 1994. WAT is always UTC+1.
-    return name.equals("WAT") && offsetMillis == 2 * DateTimeConstants.MILLIS_PER_HOUR ? "CAT" : name;
+    return name.equals("WAT") && offsetMillis == 2 * DateTimeConstants.MILLIS_PER_HOUR
+        ? "CAT"
+        : name;
   }
 
   /** The JDK merges zones that agree since 1970, and Joda-Time keeps their earlier differences. */
   private static DateTimeZone findClosestZone(ZoneId zone) {
     ZoneRules rules = zone.getRules();
     return Stream.concat(Stream.of(zone.getId()), ZoneId.getAvailableZoneIds().stream().sorted())
-        .filter(id -> DateTimeZone.getAvailableIDs().contains(id) && ZoneId.of(id).getRules().equals(rules))
+        .filter(
+            id ->
+                DateTimeZone.getAvailableIDs().contains(id)
+                    && ZoneId.of(id).getRules().equals(rules))
         .map(DateTimeZone::forID)
         .max(Comparator.comparingLong(candidate -> countEqualOffsets(rules, candidate)))
         .orElseThrow(() -> createUnknownError(zone));
@@ -66,14 +73,20 @@ final class ZoneAbbreviations {
 
   private static long countEqualOffsets(ZoneRules rules, DateTimeZone jodaZone) {
     return rules.getTransitions().stream()
-        .flatMap(transition -> Stream.of(transition.getInstant().minusSeconds(1), transition.getInstant()))
-        .filter(instant -> jodaZone.getOffset(instant.toEpochMilli()) == rules.getOffset(instant).getTotalSeconds() * 1000)
+        .flatMap(
+            transition ->
+                Stream.of(transition.getInstant().minusSeconds(1), transition.getInstant()))
+        .filter(
+            instant ->
+                jodaZone.getOffset(instant.toEpochMilli())
+                    == rules.getOffset(instant).getTotalSeconds() * 1000)
         .count();
   }
 
   private static WharfException createUnknownError(ZoneId zone) {
     return WharfException.format(
         SqlState.FEATURE_NOT_SUPPORTED,
-        "the abbreviation of time zone \"%s\" is unknown for this date: use OF instead of TZ", zone.getId());
+        "the abbreviation of time zone \"%s\" is unknown for this date: use OF instead of TZ",
+        zone.getId());
   }
 }

@@ -109,7 +109,9 @@ class CopyTest {
     byte[] bytes = members.toByteArray();
     bytes[bytes.length / 2] = 0;
     assertThatThrownBy(() -> read(bytes, FIELDS, "format=csv"))
-        .isInstanceOfSatisfying(WharfException.class, error -> assertThat(error.getSqlState()).isEqualTo(SqlState.BAD_COPY_FILE_FORMAT));
+        .isInstanceOfSatisfying(
+            WharfException.class,
+            error -> assertThat(error.getSqlState()).isEqualTo(SqlState.BAD_COPY_FILE_FORMAT));
   }
 
   @Test

@@ -158,9 +158,9 @@ final class RowCodec {
         int start = Objects.checkFromIndexSize(input.position(), length, input.limit());
         input.position(start + length);
         if (elementOid == TypeOids.OID && length == Integer.BYTES) {
-elements.add(Integer.toUnsignedString(input.getInt(start)));
-continue;
-}
+          elements.add(Integer.toUnsignedString(input.getInt(start)));
+          continue;
+        }
         Constant element =
             decodeParameter(type.getElementType(), true, data, start, length, builders);
         elements.add(textCodec.format(element.type(), element.value()));
@@ -190,11 +190,11 @@ continue;
         ColumnBuilder builder = new ColumnBuilder(elementType);
         builder.appendValue(textCodec.parse(elementType, element));
         int start = body.getLength();
-if (hasOids) {
-encodeOid(Long.parseLong(element), body);
-} else {
-binaryCodec.encode(elementType, builder.getView(), 0, body);
-}
+        if (hasOids) {
+          encodeOid(Long.parseLong(element), body);
+        } else {
+          binaryCodec.encode(elementType, builder.getView(), 0, body);
+        }
         NetworkOrder.setInt(body, start - 4, body.getLength() - start);
       }
     }
@@ -202,7 +202,8 @@ binaryCodec.encode(elementType, builder.getView(), 0, body);
 
   private static void encodeOid(long oid, TextBuffer body) {
     if (oid != Integer.toUnsignedLong((int) oid)) {
-      throw WharfException.format(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "OID %d is out of range", oid);
+      throw WharfException.format(
+          SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "OID %d is out of range", oid);
     }
     NetworkOrder.appendInt(body, (int) oid);
   }
@@ -215,9 +216,7 @@ binaryCodec.encode(elementType, builder.getView(), 0, body);
       MessageWriter.appendString(body, columns.get(i).name());
       NetworkOrder.appendInt(body, 0); // No source table,
       NetworkOrder.appendShort(body, 0); // and no source column.
-      NetworkOrder.appendInt(
-          body,
-TypeOids.getOid(type));
+      NetworkOrder.appendInt(body, TypeOids.getOid(type));
       NetworkOrder.appendShort(body, PostgresType.of(type.kind()).length());
       NetworkOrder.appendInt(body, PostgresType.getModifier(type));
       NetworkOrder.appendShort(body, formats.isBinary(i) ? 1 : 0);

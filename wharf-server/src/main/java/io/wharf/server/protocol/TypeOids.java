@@ -21,21 +21,24 @@ final class TypeOids {
   private static final int BPCHAR = 1042;
 
   private static final Map<Integer, TypeKind> KINDS_BY_OID =
-      Arrays.stream(TypeKind.values()).collect(Collectors.toMap(kind -> getOid(Type.of(kind)), kind -> kind));
+      Arrays.stream(TypeKind.values())
+          .collect(Collectors.toMap(kind -> getOid(Type.of(kind)), kind -> kind));
 
   private TypeOids() {}
 
   static int getOid(Type type) {
-    return type.variant() == Type.Variant.INT2VECTOR ? INT2VECTOR : type.equals(Type.OID_ARRAY) ? OID_ARRAY : PostgresType.of(type.kind()).oid();
+    return type.variant() == Type.Variant.INT2VECTOR
+        ? INT2VECTOR
+        : type.equals(Type.OID_ARRAY) ? OID_ARRAY : PostgresType.of(type.kind()).oid();
   }
 
   /**
    * Returns the type of a parameter that was declared with {@code oid}, where 0 means undeclared.
    */
   static Type getType(int oid) {
-if (oid == OID_ARRAY) {
-return Type.OID_ARRAY;
-}
+    if (oid == OID_ARRAY) {
+      return Type.OID_ARRAY;
+    }
     TypeKind kind =
         switch (oid) {
           case 0 -> TypeKind.UNKNOWN;

@@ -129,9 +129,13 @@ final class ArrayBinder {
 
   private static Expression addArrayAggregate(BoundAggregate elements, Scope scope) {
     Expression element = elements.arguments().getFirst();
-    Expression joined = AggregateBinder.addAggregate(
-            joinElements(element, elements.distinct(), elements.filter(), elements.ordering()), scope);
-    return scope.state().getCatalogColumns().isOid(element) ? PlanBuilders.encloseText("{", joined, "}", Type.OID_ARRAY) : encloseElements(joined, element.type());
+    Expression joined =
+        AggregateBinder.addAggregate(
+            joinElements(element, elements.distinct(), elements.filter(), elements.ordering()),
+            scope);
+    return scope.state().getCatalogColumns().isOid(element)
+        ? PlanBuilders.encloseText("{", joined, "}", Type.OID_ARRAY)
+        : encloseElements(joined, element.type());
   }
 
   private static BoundAggregate joinElements(

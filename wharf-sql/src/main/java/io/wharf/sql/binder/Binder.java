@@ -78,7 +78,10 @@ public final class Binder {
     };
   }
 
-  /** {@code set_config} changes the session, so it is a statement: the last item of a SELECT. A later item would have to see the new value. */
+  /**
+   * {@code set_config} changes the session, so it is a statement: the last item of a SELECT. A
+   * later item would have to see the new value.
+   */
   private static BoundStatement bindQuery(Query query, BindState state) {
     if (!(query.body() instanceof Query.Select select
         && !select.items().isEmpty()
@@ -99,7 +102,11 @@ public final class Binder {
               null));
     }
     return new BoundStatement.SetConfig(
-        bindWithItems(query, select, Lists.concatenate(select.items().subList(0, select.items().size() - 1), arguments), state),
+        bindWithItems(
+            query,
+            select,
+            Lists.concatenate(select.items().subList(0, select.items().size() - 1), arguments),
+            state),
         ColumnNames.deriveName(select.items().getLast()));
   }
 

@@ -50,7 +50,10 @@ public sealed interface BoundStatement {
     }
   }
 
-  /** {@code SELECT ..., set_config(...)}. Each row of {@code arguments} has the other items, and then the three arguments of one call. */
+  /**
+   * {@code SELECT ..., set_config(...)}. Each row of {@code arguments} has the other items, and
+   * then the three arguments of one call.
+   */
   record SetConfig(Select arguments, String columnName) implements BoundStatement {
     @Override
     public List<Type> parameterTypes() {
@@ -60,9 +63,9 @@ public sealed interface BoundStatement {
     @Override
     public List<ResultColumn> resultColumns() {
       List<ResultColumn> columns = new ArrayList<>(arguments.resultColumns());
-columns.subList(columns.size() - 3, columns.size()).clear();
-columns.add(new ResultColumn(columnName, Type.TEXT));
-return columns;
+      columns.subList(columns.size() - 3, columns.size()).clear();
+      columns.add(new ResultColumn(columnName, Type.TEXT));
+      return columns;
     }
   }
 

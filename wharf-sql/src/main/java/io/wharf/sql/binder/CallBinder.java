@@ -135,9 +135,11 @@ final class CallBinder {
       return scope.mergeAction();
     }
     SignalBinder.checkNotNested(name);
-if (name.equals("set_config")) {
-throw new WharfException(SqlState.FEATURE_NOT_SUPPORTED, "set_config takes three arguments, and must be the whole last item of the outermost SELECT list");
-}
+    if (name.equals("set_config")) {
+      throw new WharfException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "set_config takes three arguments, and must be the whole last item of the outermost SELECT list");
+    }
     Expression sessionValue = SessionFunctions.findValue(name, arguments, state);
     return sessionValue != null ? sessionValue : FunctionCatalog.resolveFunction(name, arguments);
   }

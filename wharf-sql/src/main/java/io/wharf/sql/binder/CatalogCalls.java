@@ -71,7 +71,9 @@ final class CatalogCalls {
   /** Returns the text of {@code value} if it is one of the {@link CatalogColumns}, else itself. */
   private static Expression formatCatalogColumn(Expression value, BindState state) {
     String typeName = state.getCatalogColumns().findTypeName(value);
-    return typeName == null || state.getCatalogColumns().isOid(value) ? value : call(typeName + "out", value, state);
+    return typeName == null || state.getCatalogColumns().isOid(value)
+        ? value
+        : call(typeName + "out", value, state);
   }
 
   private static Expression display(Expr expression, Expression bound, BindState state) {

@@ -11,14 +11,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * The columns of one statement that have the types {@code regproc} and {@code int2vector} in
  * PostgreSQL's catalog. They are OIDs and arrays, and take those types' text where they are
- * returned or cast to text. It also tracks {@code atttypid}, whose {@code array_agg} is an {@code oid[]}. Not thread-safe.
+ * returned or cast to text. It also tracks {@code atttypid}, whose {@code array_agg} is an {@code
+ * oid[]}. Not thread-safe.
  */
 final class CatalogColumns {
   private static final String OID = "oid";
   private static final String VECTOR = "int2vector";
   private static final Map<String, String> TYPE_NAMES_BY_COLUMN_NAME =
       Map.of(
-"atttypid", OID, "typinput",
+          "atttypid",
+          OID,
+          "typinput",
           "regproc",
           "typreceive",
           "regproc",

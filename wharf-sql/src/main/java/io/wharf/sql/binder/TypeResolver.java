@@ -30,8 +30,8 @@ final class TypeResolver {
       if (type.array()) {
         Type element = resolveType(type.getElementType());
         if (type.name().equals("oid")) {
-return Type.OID_ARRAY;
-}
+          return Type.OID_ARRAY;
+        }
         if (element.isBlankPadded() && element.precision() > 0) {
           throw new WharfException(
               SqlState.FEATURE_NOT_SUPPORTED,

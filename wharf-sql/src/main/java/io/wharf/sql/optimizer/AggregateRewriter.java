@@ -3,7 +3,6 @@ package io.wharf.sql.optimizer;
 import static io.wharf.sql.collection.Lists.concatenate;
 import static io.wharf.sql.collection.Lists.mapAll;
 
-import io.wharf.type.Value;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.plan.AggregateCall;
@@ -19,6 +18,7 @@ import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.Variable;
 import io.wharf.type.Type;
+import io.wharf.type.Value;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -127,7 +127,11 @@ final class AggregateRewriter {
             : sum;
     if (sumType.equals(Type.DOUBLE)) {
       // Negative zeros have the sum -0, but the mean 0.
-      dividend = new Call(ScalarFunction.ADD, List.of(sum, new Expression.Constant(sumType, new Value.DoubleValue(0))), sumType);
+      dividend =
+          new Call(
+              ScalarFunction.ADD,
+              List.of(sum, new Expression.Constant(sumType, new Value.DoubleValue(0))),
+              sumType);
     }
     Expression divisor =
         new Cast(count, sumType.equals(Type.DOUBLE) ? Type.DOUBLE : COUNT_AS_DECIMAL, false);

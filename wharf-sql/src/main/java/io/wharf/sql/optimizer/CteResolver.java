@@ -72,7 +72,9 @@ final class CteResolver {
   private PlanNode prepareForUses(PlanNode plan, int useCount) {
     if (plan instanceof PlanNode.Recursion recursion) {
       UnaryOperator<PlanNode> sharer = root -> context.share(normalizer.apply(root));
-      return isCorrelated(plan) ? RecursionDecorrelator.rewrite(recursion, context, sharer) : sharer.apply(plan);
+      return isCorrelated(plan)
+          ? RecursionDecorrelator.rewrite(recursion, context, sharer)
+          : sharer.apply(plan);
     }
     if (useCount == 1) {
       // A correlated subquery would evaluate an inlined volatile plan again for each outer row.

@@ -36,7 +36,8 @@ final class RecursionDecorrelator {
   }
 
   /** Returns a filter over the result of {@code sharer} for the new recursion, or throws 0A000. */
-  static PlanNode rewrite(Recursion recursion, OptimizerContext context, UnaryOperator<PlanNode> sharer) {
+  static PlanNode rewrite(
+      Recursion recursion, OptimizerContext context, UnaryOperator<PlanNode> sharer) {
     return new RecursionDecorrelator(recursion, context).rewriteRecursion(sharer);
   }
 
@@ -47,7 +48,8 @@ final class RecursionDecorrelator {
     List<Variable> outputs = concatenate(recursion.outputs(), seedColumns);
     Recursion uncorrelated =
         new Recursion(
-            new Project(seedRows, Plans.assignAll(mapAll(seedValues, context::duplicate), seedValues)),
+            new Project(
+                seedRows, Plans.assignAll(mapAll(seedValues, context::duplicate), seedValues)),
             carryColumns(recursion.step(), stepColumns),
             recursion.rowsId(),
             false,
@@ -59,17 +61,21 @@ final class RecursionDecorrelator {
     }
     PlanNode shared = sharer.apply(uncorrelated);
     return Plans.selectColumns(
-        Plans.addFilter(new Project(shared, Plans.assignAll(outputs, shared.outputs())), correlatedConjuncts),
+        Plans.addFilter(
+            new Project(shared, Plans.assignAll(outputs, shared.outputs())), correlatedConjuncts),
         recursion.outputs());
   }
 
-  /** Returns {@code node} without the conjuncts, and with {@link #seedColumns} among its outputs. */
+  /**
+   * Returns {@code node} without the conjuncts, and with {@link #seedColumns} among its outputs.
+   */
   private PlanNode removeCorrelatedConjuncts(PlanNode node) {
     if (node instanceof Project project) {
       PlanNode input = removeCorrelatedConjuncts(project.input());
       List<Variable> missingColumns =
           seedColumns.stream().filter(column -> !project.outputs().contains(column)).toList();
-      return new Project(input, concatenate(project.assignments(), Plans.passThrough(missingColumns)));
+      return new Project(
+          input, concatenate(project.assignments(), Plans.passThrough(missingColumns)));
     }
     if (!(node instanceof Filter filter)) {
       throw createUnsupportedError();
@@ -79,12 +85,15 @@ final class RecursionDecorrelator {
       boolean isLocal = filter.outputs().containsAll(PlanVariables.collectFree(conjunct));
       (isLocal ? localConjuncts : correlatedConjuncts).add(conjunct);
     }
-    Set<Variable> usedColumns = PlanVariables.collectFree(Expressions.combineConjuncts(correlatedConjuncts));
+    Set<Variable> usedColumns =
+        PlanVariables.collectFree(Expressions.combineConjuncts(correlatedConjuncts));
     filter.outputs().stream().filter(usedColumns::contains).forEach(seedColumns::add);
     return Plans.addFilter(filter.input(), localConjuncts);
   }
 
-  /** Appends {@code columns} to the working table, and to each node from there up to {@code node}. */
+  /**
+   * Appends {@code columns} to the working table, and to each node from there up to {@code node}.
+   */
   private PlanNode carryColumns(PlanNode node, List<Variable> columns) {
     if (!PlanVariables.collectFree(node).contains(recursion.rowsId())) {
       return node;

@@ -133,7 +133,9 @@ public final class Coercions {
     }
     if (expression instanceof Parameter parameter) {
       Type inferred =
-          target.kind() == TypeKind.DECIMAL ? Decimals.DEFAULT_TYPE : target.equals(Type.OID_ARRAY) ? target : Type.of(target.kind());
+          target.kind() == TypeKind.DECIMAL
+              ? Decimals.DEFAULT_TYPE
+              : target.equals(Type.OID_ARRAY) ? target : Type.of(target.kind());
       return coerce(new Parameter(parameter.index(), inferred), target, context);
     }
     return new Cast(expression, target, explicit);

@@ -3,6 +3,7 @@ package io.wharf.exec.function;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.text.TimeZones;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.zone.ZoneRules;
@@ -10,7 +11,6 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
-import org.joda.time.DateTimeConstants;
 import org.joda.time.DateTimeZone;
 
 /**
@@ -53,9 +53,7 @@ final class ZoneAbbreviations {
     // Joda-Time adds the suffix if standard and daylight saving time share an abbreviation.
     String name = jodaZone.getNameKey(epochMillis).replace("-Summer", "");
     // Joda-Time misnames Namibia's time from 1990 to 1994. WAT is always UTC+1.
-    return name.equals("WAT") && offsetMillis == 2 * DateTimeConstants.MILLIS_PER_HOUR
-        ? "CAT"
-        : name;
+    return name.equals("WAT") && offsetMillis == Duration.ofHours(2).toMillis() ? "CAT" : name;
   }
 
   /** The JDK merges zones that agree since 1970, and Joda-Time keeps their earlier differences. */

@@ -112,3 +112,8 @@ All of `ClusterUnderLoadTest`, with the kills, passed again at commit 7475313 on
 
 At commit ccf4555 the `standard` MERGE again committed on its first attempt in 20 of 20 runs, in a median of 2.4 s, and survived a killed and
 a paused worker. Over those runs, the other deletes' median p50 was 32 ms before it and 36 ms during it (22 to 316), on cores that the test suite shared.
+
+At commit 18d4b7d, on an idle virtual machine with 8 cores, the run with a killed worker failed its own precondition. The MERGE succeeded, but the
+test asked whether it was still running only after it had noticed the worker's exit. It now asks directly after the signal, as it
+does for a pause, and passed at commit 7951079. That change to the test has had no second reader.
+[The guarantees](../docs/guarantees.md#tests-at-full-size) have the figures of these runs.

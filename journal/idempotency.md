@@ -49,3 +49,17 @@ earlier write must now have started between two SETs of the key.
 
 One history stays undecidable: session A runs `SET k; X; SET k`, and session B runs `W` after each SET. That is a direct client's retry beside a
 recurring write, or a pooled client whose key was taken by X. Wharf accepts it.
+
+If X loses its connection, the second SET comes from another session, and Wharf refuses a W that starts before X is sent again. A history run
+under partitions did so once, to a recurring UPDATE. Logging that X has begun would accept most such histories, but would add a third commit to
+every write after a plain SET, and a SET whose reply was lost would still look the same. That was not built. The checker's recurring UPDATEs now differ in their text.
+
+## Runs that overlap
+
+A review against the promises found three faults, each of which `IdempotencyTest` then reproduced.
+
+| Fault | Fix |
+|---|---|
+| A separated retry that committed before its first run was not compared with it, so an INSERT was applied twice | The comparison covers both orders |
+| A keyed write declared its digest only if a retry was already logged, so a retry could overtake it on its way to the committer | Every write under a logged SET declares it |
+| A COMMIT logged the session's next key after its writes, and reported a failure of that step as a rollback | The key is logged first |

@@ -63,9 +63,103 @@ Their statements had not been kept, and about 10,500 more with seeds 7 and 8, be
 A handwritten query shows that the suspected one was real. `EmptyInputGuard` covers it only where the estimates show the
 multiplication, and not in UPDATE, DELETE or MERGE.
 
+## Twice DuckDB's speed
+
+**Target.** With default options and the result cache off, half of DuckDB's time in the geometric mean of each of five suites, and no read
+over twice DuckDB's time. [docs/performance-sql.md](../docs/performance-sql.md) has the final table.
+
+**Method.** An idle machine of 8 vCPUs, scale factor 10, three runs that alternate with DuckDB, and async-profiler on all nodes. Sessions differ by 20 to
+30%, for DuckDB too. The builds below did not alternate with each other, so a gain is attributed by the operator that a statement uses.
+At the start, the ratios were 0.77 (`tpch`), 1.73 (`telemetry`), 0.96 (`social`), 0.44 (`weblog`) and 0.94 (`analyst`), and 11 reads were over 2.
+
+| Change | Statement: milliseconds before, after |
+|---|---|
+| A distribution sort instead of merged runs | `sort_all`: 2,544, 422. `sort_strings`: 579, 193 |
+| That, runs in narrow columns so that they do not spill, and parallel global windows | `ntile`: 2,844, 203 (about 1,000 after the sort alone). `running_total`: 1,634, 224 |
+| Sliding sums of floats | `moving_average`: 818, 270 |
+| Rows are shuffled if partial sets would not reduce them | `count_distinct` of `analyst`: 578, 48. `approx_by_lane`: 746, 145 |
+| Earlier bypass of the partial step, 256 partitions, reused tables, keys compared by column | `group_three_keys`: 838, 477. `funnel`: 387, 211 |
+| `mode` counts first | `mode`: 230, 40 (after: one worker) |
+| Aggregation below joins | `in_transit_by_day`: 221, 24. Query 10: 868, 384. Query 13: 454, 434 |
+| A vectorized prefilter for `LIKE` | Query 13: 434, 212. `ilike`: 119, 28. `text_search`: 96, 34 |
+| A speculative filter from `HAVING` | Query 18: 998, 530, and 352 after the other changes |
+| Bitmap probes split from compaction, composite filters narrowed to one key, cached build sides | Query 9: 550, 254. Query 14: 76, 32. Query 21: 591, 303 |
+| Division by multiplication | `grafana_time_group`: 104, 29 |
+
+### Aggregation below a lookup
+
+It does not help when the other table is replicated. The rewritten statements were written by hand. Each range covers five alternating rounds
+on 10 million rows and three workers, and a round's figure is the second fastest of six runs, in milliseconds.
+
+| Dimension | Join first | Aggregate first |
+|---|--:|--:|
+| 1 million rows (`join_segment`) | 14-18 | 86-104 |
+| 200 rows | 14-16 | 15-17 |
+
+### What did not help
+
+- A gather from the Vector API took 0.64 ns for each key in a microbenchmark. In the engine it was not intrinsified, and query 17 went from 119 to 165-218 ms. Reverted.
+- Wrong guess: that the mitigation of speculative store bypass slowed the scatter loops.
+- The JVM's default inlining limits gained up to 20% on a few statements and slowed others. Lower compilation thresholds, and runs of 1 MB instead of 384 KB, changed nothing.
+- Flushing clustered groups early (query 18) and sending key sets as bitmaps show no gain beyond the noise with three workers.
+- Dividing 128-bit numbers by floating-point estimates barely changed `charge_per_kg`.
+- Aggregation below joins first displaced the plan with a packed dimension, and was restricted. Narrow sums first slowed `numeric_divide`.
+
+### Failures that the final runs found
+
+- `share_of_total` raised 22003 after underflow became an error: a cent of 2.5 billion keeps 5 digits at scale 16. A quotient by a 38-digit divisor now has scale 20.
+  It is not applied if the divisor's scale is the larger one, because the scaled dividend would then exceed 128 bits. A share below 1e-15 is still refused.
+- `telemetry` failed with 53200 on the coordinator. Its heap held the runs of 13 finished sorts, because each idle pool thread kept its last job in a local variable.
+  After commit d38bed3a, 20 such sorts leave none.
+
+### Rooflines
+
+Nanoseconds for each element in Java microbenchmarks, with one process and with eight.
+
+| Loop | 1 | 8 |
+|---|--:|--:|
+| Bitmap probe and compaction in one loop | 2.1 | 2.3 |
+| Bitmap probe alone | 1.07 | 0.78 |
+| Compaction with AVX-512 | 0.06 | 0.11 |
+| Gather within the L1 cache | 0.30 | 0.63 |
+| Counting scatter | 0.65 | 1.33 |
+| Scattered sum | 0.36 | 0.39 |
+| Allocation of 8 bytes | 0.37 | 0.68 |
+
+Two partitioning passes over three columns therefore take 2 * (1.33 + 3 * (0.63 + 0.68)) = 11 ns for each row, without hashing or probing.
+
+### Final profiles
+
+Each statement was repeated by itself on the default cluster.
+
+| Statement | Elapsed ms | CPU ms | Largest shares, in percent |
+|---|--:|--:|---|
+| Query 3 | 154 | 778 | Gather 11, JIT 9, bitmap filter 5, GC 5, Netty 4 |
+| Query 10 | 606 | 3,975 | String access and copies 31, GC 17 |
+| Query 11 | 47 | 221 | JIT 7, gather 7, GC 7, bitmap filter 6, Netty 5 |
+| `group_three_keys` | 475 | 3,320 | GC 8, probe 7, gather 5, Netty 5, string copies 5 |
+| `group_sparse_key` | 237 | 1,554 | GC 14, reading narrow columns 8, Netty 7, gather 7, probe 5 |
+| `latest_per_device` | 343 | 2,294 | GC 13, sort 13, gather 12, Netty 7 |
+| `distinct_pairs` | 553 | 3,847 | String copies 23, hashing 15, GC 10, Netty 6, probe 6 |
+| `sort_all` | 579 | 2,761 | Spill writes 19, range search 12, GC 8, gather 6 |
+| `point_lookup` | 5 | 7 | Netty 13, JIT 12, GC 11, message codec 8 |
+| `charge_per_kg` | 132 | 845 | Division 56, rescaling 13 |
+| `numeric_divide` | 23 | 124 | Division 59 |
+
+The last two ran on only two of the three workers. A lookup takes two to three times as long between other statements as by itself.
+The published table is from commit ee7a71b4. Half an hour earlier, commit 305656f2 gave 0.59, 1.18, 0.69, 0.36 and 0.57, and the one-worker column.
+`analyst` gained ten reads between the two, four of which take over twice DuckDB's time. They were profiled only just after a restart, when the JIT compiler took up to half of the CPU time.
+In `max_by`, GC has 10%, gathers 10%, string copies 7% and row comparisons 5%. In `try_cast`, creating exceptions has 18%. In `distinct_pairs`, comparing and building text leads.
+Dividing without widening the dividend shows no gain in `numeric_divide` (46 ms before, 54 after); the reciprocal for scale 20 took `share_of_total` from 116 to 67.
+
+The page's earlier figures, from a loaded machine of 16 vCPUs, included Trino 483 (TPC-H: 1,025 ms against Wharf's 108) and the suites' writes
+(`update_all` of `telemetry`: 828 ms against DuckDB's 128). Neither was measured again.
+
 ## Open
 
-- Grouping into millions of groups takes about three times DuckDB's CPU time. Its profile is flat: no method has more than 9%.
+- A remote page is copied about five times, and RPC buffers are a third of all allocation in a shuffle. They are not pooled.
+- TPC-H keeps 3.5 to 7 of 8 cores busy. Each small stage costs 5 to 7 ms, and equal subplans (queries 11 and 15) run twice.
+- Not built: a radix-partitioned join, and encoding a cursor's next rows while the client parses the last ones.
 - A table of few files leaves workers idle, and a sort without LIMIT runs on the coordinator.
-- `date_functions` took four times DuckDB's CPU time, mostly in per-row calls and `LocalDate`. [analyst-statements.md](analyst-statements.md) has the fix.
 - A frequent key on the build side, or in a RIGHT or FULL join, still goes to one task.
+- Not measured: TPC-DS times, these plans on several machines, and a CPU without AVX-512.

@@ -23,6 +23,9 @@ final class KeyAnnouncer {
   /** The key of the session's last write, unless a key was announced since. */
   private String attemptedKeyName = "";
 
+  /** Null unless the session has announced a key, and no write has claimed it. */
+  private @Nullable String unclaimedKeyName;
+
   private long startSequence;
   private long startMillis;
 
@@ -48,6 +51,7 @@ final class KeyAnnouncer {
   void announceKey(String keyName) {
     commitChange(new Change.AnnounceKey(keyName, keyName.equals(attemptedKeyName)));
     attemptedKeyName = "";
+    unclaimedKeyName = keyName;
   }
 
   /** Lets the client repeat the write of {@code keyName}, which it has reset, without a key. */
@@ -120,8 +124,10 @@ final class KeyAnnouncer {
   private void claimKey(String keyName) {
     KeyAnnouncements.Announcement retry =
         commits.getLastKnownSnapshot().getKeyAnnouncements().findRetry(keyName);
-    if (retry != null && retry.claimSequence() == KeyAnnouncements.UNCLAIMED) {
+    if (keyName.equals(unclaimedKeyName)
+        || (retry != null && retry.claimSequence() == KeyAnnouncements.UNCLAIMED)) {
       commitChange(new Change.ClaimKey(keyName));
+      unclaimedKeyName = null;
     }
   }
 

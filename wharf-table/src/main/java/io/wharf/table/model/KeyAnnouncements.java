@@ -24,6 +24,7 @@ public final class KeyAnnouncements {
   /**
    * The SETs of one key.
    *
+   * @param firstSequence the first SET that no write has claimed, or else the last SET
    * @param isRetry whether a write may have committed for an earlier SET
    * @param claimSequence when a write reached the session of the last SET, or {@link #UNCLAIMED}
    */
@@ -36,9 +37,29 @@ public final class KeyAnnouncements {
       long timestampMillis)
       implements ExpiringMap.Entry {
     /** Returns whether two writes may belong to different SETs, whichever commits first. */
-    boolean separatesWrites(long committedStartSequence, long startSequence) {
+    boolean separatesWrites(long committedStartSequence, Change.DeclareWrite write) {
+      boolean mayBeEarlierRun =
+          write.keyName().isEmpty()
+              ? followsEarlierSet(write.startSequence())
+              : write.startSequence() < lastSequence;
       return followsEarlierSet(committedStartSequence)
-          || (followsEarlierSet(startSequence) && committedStartSequence >= lastSequence);
+          || (mayBeEarlierRun && committedStartSequence >= lastSequence);
+    }
+
+    /** Returns whether a write has reached the session of every SET. */
+    boolean isFullyClaimed() {
+      return firstSequence == lastSequence && claimSequence != UNCLAIMED;
+    }
+
+    /** Of two claims after the last SET, one is the late claim of the SET before. */
+    Announcement withClaim(long sequence) {
+      return new Announcement(
+          name,
+          claimSequence == UNCLAIMED ? firstSequence : lastSequence,
+          lastSequence,
+          isRetry,
+          sequence,
+          timestampMillis);
     }
 
     private boolean followsEarlierSet(long startSequence) {
@@ -133,24 +154,15 @@ public final class KeyAnnouncements {
         yield addAnnouncement(
             new Announcement(
                 name,
-                earlier == null ? sequence : earlier.firstSequence(),
+                earlier == null || earlier.isFullyClaimed() ? sequence : earlier.firstSequence(),
                 sequence,
                 earlier != null || committed.findEntry(name) != null,
                 UNCLAIMED,
                 nowMillis));
       }
       case Change.ClaimKey(String name) -> {
-        Announcement retry = findRetry(name);
-        yield retry == null
-            ? this
-            : addAnnouncement(
-                new Announcement(
-                    name,
-                    retry.firstSequence(),
-                    retry.lastSequence(),
-                    true,
-                    sequence,
-                    retry.timestampMillis()));
+        Announcement announcement = announcements.findEntry(name);
+        yield announcement == null ? this : addAnnouncement(announcement.withClaim(sequence));
       }
       case Change.DeclareWrite write -> {
         requireFirstRun(write, committed);
@@ -176,7 +188,7 @@ public final class KeyAnnouncements {
       IdempotencyKeys.Entry entry = committed.findEntry(retry.name());
       if (entry != null
           ? write.keyName().isEmpty() && entry.key().coversWrites(write.digest())
-          : retry.separatesWrites(earlierStart, write.startSequence())) {
+          : retry.separatesWrites(earlierStart, write)) {
         throw WharfException.format(
             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
             "this write may already be applied, because it and the SET of idempotency key \"%s\" reached"

@@ -244,11 +244,10 @@ class IdempotencyTest extends InProcessClusterTest {
 
   @Test
   void refusesRemainderOfBatchWhoseRetryOverlapsTheFirstCommit() {
-    second.execute(setKey());
     Pause pause = cluster.pauseNextCall(StoreCall::appendsToLog);
     CompletableFuture<String> firstRun = first.startExecution(setKey() + "; " + INSERT);
     pause.awaitCall();
-    CompletableFuture<String> retry = second.startExecution(INSERT);
+    CompletableFuture<String> retry = second.startExecution(setKey() + "; " + INSERT);
     SqlClient observer = cluster.connect(1);
     Concurrency.waitUntil(
         "both runs are committing",
@@ -362,6 +361,18 @@ class IdempotencyTest extends InProcessClusterTest {
     first.execute(setKey());
     pooled.execute(INCREMENT);
     first.execute(INSERT);
+    assertDurableResult(ROWS, "1 2, 2 0, 3 0, 4 0");
+  }
+
+  @Test
+  void acceptsRecurringWriteWithoutKeyBesideRetryOnNewConnection() {
+    SqlClient other = connect(0);
+    first.execute(setKey(), "BEGIN", INSERT);
+    other.execute(INCREMENT);
+    first.close();
+    second.execute(setKey());
+    other.execute(INCREMENT);
+    second.execute(INSERT);
     assertDurableResult(ROWS, "1 2, 2 0, 3 0, 4 0");
   }
 

@@ -185,9 +185,8 @@ class TransactionTest extends InProcessClusterTest {
 
   @Test
   void rerunAfterLostConnectionIsAppliedOnce() throws SQLException {
-    first.execute(setKey());
     Pause pause = cluster.pauseNextCall(StoreCall::appendsToLog);
-    CompletableFuture<String> lost = first.startExecution(INCREMENT);
+    CompletableFuture<String> lost = first.startExecution(setKey() + "; " + INCREMENT);
     pause.awaitCall();
     first.getConnection().abort(Runnable::run);
     assertThat(lost.join()).startsWith("08");

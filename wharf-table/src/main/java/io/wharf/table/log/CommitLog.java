@@ -34,6 +34,9 @@ public final class CommitLog {
 
   private static final int APPEND_ATTEMPTS = 3;
 
+  /** After this many single entries, a reader checks whether it is a whole group behind. */
+  private static final int READS_PER_GROUP_PROBE = 8;
+
   /** Loading this many files from a checkpoint costs about as much as replaying one entry. */
   static final int FILES_PER_ENTRY = 10;
 
@@ -56,7 +59,6 @@ public final class CommitLog {
   /** Reads the log up to its tail, and creates the warehouse if there is none. */
   public static CommitLog open(Environment environment, long maxHistoryBytes) throws IOException {
     CommitLog log = new CommitLog(environment, maxHistoryBytes);
-    log.readFullGroups();
     log.readToTail();
     return log;
   }
@@ -89,13 +91,16 @@ public final class CommitLog {
 
   /** Reads entries until {@code sequence} is applied or a slot is absent. */
   public Snapshot readUpTo(long sequence) throws IOException {
-    while (latest.getSequence() < sequence) {
+    for (int readCount = 1; latest.getSequence() < sequence; readCount++) {
       long next = latest.getSequence() + 1;
       byte[] bytes = logStore.readSlot(next);
       if (bytes == null) {
         break;
       }
       acceptEntry(next, bytes);
+      if (readCount % READS_PER_GROUP_PROBE == 0) {
+        readFullGroups(sequence);
+      }
     }
     return latest;
   }
@@ -269,11 +274,16 @@ public final class CommitLog {
   }
 
   /**
-   * Reads entries in parallel groups, so that a restart does not pay the store's latency for each.
+   * Reads entries up to {@code maxSequence} in parallel groups. One at a time, a node that was stopped
+   * or paused would read them hardly faster than the committer writes new ones.
    */
-  private void readFullGroups() throws IOException {
-    while (logStore.readSlot(latest.getSequence() + Environment.PARALLEL_CALLS) != null) {
+  private void readFullGroups(long maxSequence) throws IOException {
+    while (true) {
       long sequence = latest.getSequence();
+      long groupEnd = sequence + Environment.PARALLEL_CALLS;
+      if (groupEnd > maxSequence || logStore.readSlot(groupEnd) == null) {
+        return;
+      }
       for (byte[] bytes : logStore.readSlots(sequence + 1, Environment.PARALLEL_CALLS)) {
         acceptEntry(++sequence, bytes);
       }

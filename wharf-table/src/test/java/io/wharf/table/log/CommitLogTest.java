@@ -4,9 +4,13 @@ import static io.wharf.table.testing.TestNode.TABLE_ID;
 import static io.wharf.table.testing.TestNode.createRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wharf.table.Environment;
 import io.wharf.table.testing.Filter;
 import io.wharf.table.testing.TestNode;
 import java.io.IOException;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -39,6 +43,27 @@ class CommitLogTest {
                   .getLiveRowCount())
           .isEqualTo(300 - deletedCount);
     }
+  }
+
+  @Test
+  void aNodeThatHasFallenBehindReadsEntriesInParallel() throws IOException {
+    AtomicInteger parallelReadCount = new AtomicInteger();
+    Executor executor =
+        task -> {
+          parallelReadCount.incrementAndGet();
+          task.run();
+        };
+    CommitLog follower =
+        CommitLog.open(
+            new Environment(node.store, new SplittableRandom(1), node.clockMillis::get, executor),
+            CommitLog.DEFAULT_HISTORY_BYTES);
+    for (int id = DELETE_COUNT + 1; id < 300; id++) {
+      node.commitOrThrow(node.prepareDelete(Filter.ofId(id)));
+    }
+    parallelReadCount.set(0);
+
+    assertThat(follower.readToTail().findTable(TABLE_ID).getLiveRowCount()).isOne();
+    assertThat(parallelReadCount).hasValue(Environment.PARALLEL_CALLS);
   }
 
   @Test

@@ -50,9 +50,10 @@ earlier write must now have started between two SETs of the key.
 One history stays undecidable: session A runs `SET k; X; SET k`, and session B runs `W` after each SET. That is a direct client's retry beside a
 recurring write, or a pooled client whose key was taken by X. Wharf accepts it.
 
-If X loses its connection, the second SET comes from another session, and Wharf refuses a W that starts before X is sent again. A history run
-under partitions did so once, to a recurring UPDATE. Logging that X has begun would accept most such histories, but would add a third commit to
-every write after a plain SET, and a SET whose reply was lost would still look the same. That was not built. The checker's recurring UPDATEs now differ in their text.
+If X lost its connection, the second SET came from another session, and Wharf refused W. A short history run did so once, and that was
+wrongly judged too rare to be worth a third commit. The 30-minute run then refused 96 unrelated statements, some before any fault. X now logs a claim
+when it begins. A SET whose session ends before any write still looks like a separated one, so the checker's long UPDATEs differ in their text.
+Two tests that pause the next log entry now send the key with the write, so that they still pause its commit.
 
 ## Runs that overlap
 

@@ -274,8 +274,8 @@ public final class CommitLog {
   }
 
   /**
-   * Reads entries up to {@code maxSequence} in parallel groups. One at a time, a node that was stopped
-   * or paused would read them hardly faster than the committer writes new ones.
+   * Reads entries up to {@code maxSequence} in parallel groups. One at a time, a node that was
+   * stopped or paused would read them hardly faster than the committer writes new ones.
    */
   private void readFullGroups(long maxSequence) throws IOException {
     while (true) {

@@ -57,6 +57,7 @@ SELECT count_if(s > 'v'), count_if(n > 10) FILTER (WHERE g = 0), count_if(NULL) 
 SELECT max_by(s, n), min_by(s, n), max_by(n, s), min_by(n, NULL::int), max_by(ARRAY[n], n) FILTER (WHERE g = 1) FROM t; -- rows: NULL|v1|99999|NULL|{99997}
 SELECT count(*), count_if(a IS DISTINCT FROM b OR c <> d) FROM (SELECT max_by(s, k) a, (array_agg(s ORDER BY k DESC))[1] b, min_by(n, k) c, (array_agg(n ORDER BY k))[1] d FROM t GROUP BY n % 1001) q; -- rows: 1001|0
 SELECT count(*) FROM (SELECT n % 1001, max_by(s, n) FROM t GROUP BY 1 EXCEPT SELECT n % 1001, s FROM t WHERE n > 100000 - 1001) q; -- rows: 0
+SELECT max_by(n::float8 / 8, n::numeric(30, 2)), min_by((-n)::numeric(30, 2), n::float8), length(max_by(left(n::text, 0), n)), min_by(n, nullif(n, 1)), min_by(n, CASE WHEN n = 7 THEN '' ELSE 'a' END) FROM t; -- rows: 12500|-1.00|0|2|7
 SELECT max_by(s, n % 3) OVER w, count_if(n > 1) OVER w, approx_percentile(n, 1) OVER w FROM t WHERE n < 5 WINDOW w AS (ORDER BY n ROWS 1 PRECEDING) ORDER BY n; -- rows: v1|0|1 v2|1|2 v2|2|3 v4|2|4
 SELECT approx_percentile(n, 0.5), approx_percentile(n, ARRAY[0, 1]), approx_percentile(n, 0.5) FILTER (WHERE n < 0) FROM t WHERE n < 10; -- rows: 5|{1,9}|NULL
 SELECT abs(approx_percentile(k, 0.5) - 50000) < 1000, abs(approx_percentile(n, 0.99) - 99000) < 200 FROM t GROUP BY n % 3; -- rows: t|t t|t t|t

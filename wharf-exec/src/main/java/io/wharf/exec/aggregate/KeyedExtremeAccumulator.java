@@ -1,21 +1,21 @@
 package io.wharf.exec.aggregate;
 
-import io.wharf.exec.pipeline.Batches;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.type.Type;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchBuilder;
-import io.wharf.vector.BatchCodec;
 import io.wharf.vector.BytesColumn;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.Ordering;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 
 /**
  * {@code min_by} and {@code max_by}. Each improvement is appended as a row of its value and key,
- * and those rows are compacted when most are obsolete. A state is one such row.
+ * and those rows are compacted when most are obsolete. A state is the key, followed by the value
+ * unless that is NULL.
  */
 final class KeyedExtremeAccumulator implements Accumulator {
   private static final int VALUE = 0;
@@ -71,24 +71,39 @@ final class KeyedExtremeAccumulator implements Accumulator {
 
   @Override
   public void addStates(GroupIds groups, ColumnVector states) {
-    BatchCodec codec = new BatchCodec();
-    int[] ids = groups.getIds();
+    BytesColumn encoded = (BytesColumn) states;
+    ByteBuffer input = ByteBuffer.wrap(encoded.data());
+    BatchBuilder rows = new BatchBuilder(types);
     for (int row = 0; row < groups.getRowCount(); row++) {
-      offerRow(ids[row], codec.decodeTransient(States.copyBytes((BytesColumn) states, row)), 0);
+      input.limit(encoded.getEnd(row)).position(encoded.getStart(row));
+      States.readValue(input, types.get(KEY), rows.getColumn(KEY));
+      if (input.hasRemaining()) {
+        States.readValue(input, types.get(VALUE), rows.getColumn(VALUE));
+      } else {
+        rows.getColumn(VALUE).appendNull();
+      }
     }
-    compactIfDue();
+    addInput(groups, rows.getView());
   }
 
   @Override
   public void appendState(int group, ColumnBuilder output) {
-    if (bestRows[group] == 0) {
+    int row = bestRows[group] - 1;
+    if (row < 0) {
       output.appendNull();
       return;
     }
-    byte[] state =
-        new BatchCodec()
-            .encode(Batches.slice(candidates.getView(), bestRows[group] - 1, bestRows[group]));
-    output.appendBytes(state, 0, state.length);
+    ColumnVector keys = candidates.getColumn(KEY).getView();
+    ColumnVector values = candidates.getColumn(VALUE).getView();
+    ByteBuffer state =
+        ByteBuffer.allocate(
+            Math.addExact(
+                States.computeSizeBound(keys, row), States.computeSizeBound(values, row)));
+    States.writeValue(keys, row, state);
+    if (!values.isNull(row)) {
+      States.writeValue(values, row, state);
+    }
+    output.appendBytes(state.array(), 0, state.position());
   }
 
   @Override

@@ -25,6 +25,16 @@ public class WharfException extends RuntimeException {
     this.sqlState = sqlState;
   }
 
+  private WharfException(SqlState sqlState, String message, boolean hasStackTrace) {
+    super(message, null, /* enableSuppression= */ true, hasStackTrace);
+    this.sqlState = sqlState;
+  }
+
+  /** For errors that a caller may catch once for each row, as TRY_CAST does. */
+  public static WharfException createWithoutStackTrace(SqlState sqlState, String message) {
+    return new WharfException(sqlState, message, /* hasStackTrace= */ false);
+  }
+
   @FormatMethod
   public static WharfException format(
       SqlState sqlState, String format, @Nullable Object... arguments) {

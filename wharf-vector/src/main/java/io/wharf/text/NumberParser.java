@@ -152,7 +152,8 @@ final class NumberParser {
   }
 
   private static String removeSeparators(String text) {
-    return DIGIT_SEPARATOR.matcher(text.trim().toLowerCase(Locale.ROOT)).replaceAll("");
+    String number = text.trim().toLowerCase(Locale.ROOT);
+    return number.indexOf('_') < 0 ? number : DIGIT_SEPARATOR.matcher(number).replaceAll("");
   }
 
   private static WharfException createRangeError(TypeKind kind, String text) {

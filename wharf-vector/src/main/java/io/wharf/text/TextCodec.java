@@ -242,10 +242,9 @@ public final class TextCodec {
   }
 
   static WharfException createSyntaxError(SqlState sqlState, TypeKind kind, String text) {
-    return WharfException.format(
-        sqlState,
-        "invalid input syntax for type %s: \"%s\"",
-        kind.getSqlName(),
-        text.length() > MAX_QUOTED_LENGTH ? text.substring(0, MAX_QUOTED_LENGTH) + "..." : text);
+    String quoted =
+        text.length() > MAX_QUOTED_LENGTH ? text.substring(0, MAX_QUOTED_LENGTH) + "..." : text;
+    return WharfException.createWithoutStackTrace(
+        sqlState, "invalid input syntax for type " + kind.getSqlName() + ": \"" + quoted + "\"");
   }
 }

@@ -16,7 +16,9 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Grows accumulators' arrays, and encodes states that are sequences of 64-bit words or of values. */
+/**
+ * Grows accumulators' arrays, and encodes states that are sequences of 64-bit words or of values.
+ */
 final class States {
   private static final VarHandle LONG_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);

@@ -118,7 +118,12 @@ final class RegexMatcher {
     }
     if (resolver != null) {
       if (groupBounds == null) {
-        groupBounds = resolver.findGroups(text, getStart(), matchEnd, getGroupCount());
+        MatchResult libraryMatch =
+            backtrackedMatch != null && backtrackedMatch.end() == matchEnd
+                ? backtrackedMatch
+                : null;
+        groupBounds =
+            resolver.findGroups(text, getStart(), matchEnd, getGroupCount(), libraryMatch);
       }
       int start = groupBounds[2 * group];
       return start < 0 ? null : text.substring(start, groupBounds[2 * group + 1]);

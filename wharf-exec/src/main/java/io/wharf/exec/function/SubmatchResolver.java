@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.MatchResult;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,11 @@ final class SubmatchResolver {
       this.reversedTail = reversedTail;
       this.greediness = greediness;
       this.minHeadLength = minHeadLength;
+    }
+
+    /** Returns the end that the head prefers, whether or not the tail matches from there. */
+    int findHeadEnd(String text, int start, int end) {
+      return findMatchEnd(head, text, start, end, greediness == Greediness.LAZY);
     }
 
     /** Returns the preferred end of the head within {@code text[start, end)}. */
@@ -96,6 +102,9 @@ final class SubmatchResolver {
 
   /** Null until {@link #findGroups} is called. */
   private @Nullable GroupAssigner rootAssigner;
+
+  /** The argument of the current {@link #findGroups} call. */
+  private @Nullable MatchResult libraryMatch;
 
   private SubmatchResolver(RegexNode root, boolean choosesStart) {
     this.root = root;
@@ -152,11 +161,18 @@ final class SubmatchResolver {
 
   /**
    * Returns the start and end of group n at the indexes 2n and 2n + 1, or -1 if it is unmatched.
+   *
+   * @param libraryMatch a match of exactly {@code text[start, end)} with any valid groups, or null
    */
-  int[] findGroups(String text, int start, int end, int groupCount) {
+  int[] findGroups(
+      String text, int start, int end, int groupCount, @Nullable MatchResult libraryMatch) {
     if (rootAssigner == null) {
-      rootAssigner = compileNode(root);
+      rootAssigner =
+          root instanceof Sequence(List<RegexNode> items) && root.hasGroup()
+              ? compileSequence(items, true)
+              : compileNode(root);
     }
+    this.libraryMatch = libraryMatch;
     int[] bounds = new int[2 * groupCount + 2];
     Arrays.fill(bounds, -1);
     rootAssigner.assignGroups(text, start, end, bounds);
@@ -179,7 +195,7 @@ final class SubmatchResolver {
         };
       }
       case RegexNode.Alternation(List<RegexNode> branches) -> compileAlternation(branches);
-      case Sequence(List<RegexNode> items) -> compileSequence(items);
+      case Sequence(List<RegexNode> items) -> compileSequence(items, false);
       case Repetition repetition ->
           repetition.min() == 0
               ? compileOptionalRepetition(repetition)
@@ -200,7 +216,11 @@ final class SubmatchResolver {
     };
   }
 
-  private GroupAssigner compileSequence(List<RegexNode> items) {
+  /**
+   * If {@code items} end the root sequence, the library's match proves that the tail matches from
+   * an adjacent group's bound. If the head prefers that bound too, the tail need not be scanned.
+   */
+  private GroupAssigner compileSequence(List<RegexNode> items, boolean isRootSuffix) {
     if (items.size() == 1) {
       return compileNode(items.getFirst());
     }
@@ -209,12 +229,29 @@ final class SubmatchResolver {
     Sequence tail = new Sequence(items.subList(headLength, items.size()));
     Splitter splitter = createSplitter(head, tail, head.getGreediness(), 0);
     GroupAssigner headAssigner = compileNode(head);
-    GroupAssigner tailAssigner = compileNode(tail);
+    GroupAssigner tailAssigner =
+        tail.hasGroup() ? compileSequence(tail.items(), isRootSuffix) : compileNode(tail);
+    RegexNode lastHeadItem = head.items().getLast();
+    RegexNode firstTailItem = tail.items().getFirst();
     return (text, start, end, bounds) -> {
-      int split = splitter.findSplit(text, start, end);
+      int split = isRootSuffix ? getLibrarySplit(lastHeadItem, firstTailItem) : -1;
+      if (split < 0 || split != splitter.findHeadEnd(text, start, end)) {
+        split = splitter.findSplit(text, start, end);
+      }
       headAssigner.assignGroups(text, start, split, bounds);
       tailAssigner.assignGroups(text, split, end, bounds);
     };
+  }
+
+  /** Returns the library's index between two items of the root sequence, or -1 if it is unknown. */
+  private int getLibrarySplit(RegexNode left, RegexNode right) {
+    if (libraryMatch == null) {
+      return -1;
+    }
+    if (left instanceof RegexNode.Group group) {
+      return libraryMatch.end(group.number());
+    }
+    return right instanceof RegexNode.Group group ? libraryMatch.start(group.number()) : -1;
   }
 
   /** Counts the leading items that have no group and agree in greediness. They form one part. */

@@ -85,6 +85,62 @@ class RegexMatcherTest {
   }
 
   @Test
+  void choosesTheSameGroupsWithAndWithoutTheBacktracker() {
+    List<String> parts =
+        List.of(
+            "a",
+            "b",
+            "a?",
+            ".*",
+            "b*?",
+            "^",
+            "$",
+            "|",
+            "(?:ab)?",
+            "(a|ab)",
+            "(b|ba|)",
+            "(a*)",
+            "(.*?)",
+            "([^b]+)",
+            "(b)?",
+            "((a|ab)(b*))",
+            "(?:(a)b)?",
+            "(?:(a?)(ab|b))");
+    int groupCount = 0;
+    for (int round = 0; round < Integer.getInteger("wharf.regex.rounds", 20_000); round++) {
+      String pattern =
+          random
+              .ints(1 + random.nextInt(5), 0, parts.size())
+              .mapToObj(parts::get)
+              .collect(Collectors.joining());
+      RegexNode tree = RegexParser.parse(pattern, RegexTranslator.Dialect.ASCII, Pattern.DOTALL);
+      SubmatchResolver resolver = SubmatchResolver.createIfNeeded(tree, false);
+      int options = tree.hasGreediness(RegexNode.Greediness.LAZY) ? 0 : Pattern.LONGEST_MATCH;
+      RegexMatcher matcher = new RegexMatcher(pattern, Pattern.DOTALL | options, resolver);
+      for (int i = 0; resolver != null && i < 10; i++) {
+        String text =
+            random
+                .ints(random.nextInt(8), 'a', 'c')
+                .mapToObj(Character::toString)
+                .collect(Collectors.joining());
+        if (!matcher.reset(text, true).find(0)) {
+          continue;
+        }
+        int[] expected =
+            resolver.findGroups(
+                text, matcher.getStart(), matcher.getEnd(), matcher.getGroupCount(), null);
+        for (int group = 1; group <= matcher.getGroupCount(); group++, groupCount++) {
+          int start = expected[2 * group];
+          assertThat(matcher.getGroup(group))
+              .as("group %d of %s in %s", group, pattern, text)
+              .isEqualTo(start < 0 ? null : text.substring(start, expected[2 * group + 1]));
+        }
+      }
+    }
+    assertThat(groupCount).isGreaterThan(50_000);
+  }
+
+  @Test
   void stopsBacktrackingThatWouldNotEnd() {
     RegexMatcher matcher = new RegexMatcher("a*".repeat(30) + "b", Pattern.DOTALL, null);
     assertThat(matcher.reset("a".repeat(5000), true).hasMatch()).isFalse();

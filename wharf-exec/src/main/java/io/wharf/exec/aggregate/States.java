@@ -96,7 +96,7 @@ final class States {
     }
   }
 
-  /** Appends the value that {@link #writeValue} wrote. {@code input} must wrap a whole array. */
+  /** Appends the value that {@link #writeValue} wrote. {@code input} must wrap an array. */
   static void readValue(ByteBuffer input, Type type, ColumnBuilder output) {
     switch (type.getPhysicalType()) {
       case LONG -> output.appendLong(input.getLong());
@@ -104,8 +104,8 @@ final class States {
       case INT128 -> output.appendInt128(input.getLong(), input.getLong());
       case BYTES -> {
         int length = input.getInt();
-        int start = input.position();
-        input.position(start + length);
+        int start = input.arrayOffset() + input.position();
+        input.position(input.position() + length);
         output.appendBytes(input.array(), start, start + length);
       }
     }

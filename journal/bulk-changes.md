@@ -59,3 +59,12 @@ The UPDATE hardly gained, so the guess that one thread for each file limited it 
 thread time is spent waiting for exchange pages, half of which cross one loopback connection. The marker stage fell from
 405 to 102 ms, but runs beside the writers. Writing an unpartitioned table's rows in the scanning task would remove the
 exchange, and needs a fragment with two destinations.
+
+## Without the exchange, and a node's first MERGE
+
+That fragment is `ToUpdates`. On 8 idle vCPUs, `update_all` of `analyst` (5 million rows) took 545 and 643 ms against DuckDB's 117 and 151.
+The earlier plan was not timed there. Encoding is 43% of the workers' samples, and decoding 14%. Matching DuckDB would need files that replace single columns.
+
+In a first MERGE of a million rows, two loops that C2 had not yet compiled took 11% (copying strings) and 5% (sorting keys) of the workers' 25 CPU s.
+Copying contiguous strings at once, and a MERGE from an unsorted table in the warm-up, left 21 CPU s, of which the compiler has 31% and zstd 15%.
+That run took longer all the same, because the coordinators' own warm-up used 12 CPU s beside it. It now pauses while a reservation exists.

@@ -58,6 +58,27 @@ After one merge, keeping the order is 40% cheaper and lookups cannot tell the di
 that every range read must visit, and nothing ever removes it. Clustering stays; a rewrite keeps the order only for a
 single input, or when it cannot sort in memory.
 
+## New nodes, and fixed costs
+
+These are single runs of `writers` on 100 million rows, with four nodes and the driver on 8 vCPUs. Equal runs differed by up to 40%.
+
+In the first 14 s, the JIT compiler took 29% of the cluster's CPU time, against 6% after 33 s. No option helped. These runs were unchecked:
+
+| options | commits/s in the first and the third 8 s | first MERGE, s |
+|---|--:|--:|
+| **default** | 300, 788 | 3.8 |
+| no profiles of branches and inlined calls in C1 | 258, 628 | 4.2 |
+| no profiles of inlined calls, and earlier C2 | 270, 797 | 4.1 |
+| later C2, and tier 2 whenever its queue is long | 264, 491 | 2.9 |
+
+Three costs were removed. Their shares are of the coordinators' samples, and no gain in throughput was measured for any by itself.
+
+| cost | share | change |
+|---|--:|---|
+| Under load, read barriers exceeded their hedge of 3 ms, so entries were also read from the store and decoded twice | 6.7% | The hedge follows the average round, up to 30 ms |
+| `set_config` ran a task for its constants | 1.5% | It reads them from the plan |
+| Each check of the warehouse id synced the log's directory | 1.7% | It compares a range read with the known entry |
+
 ## What remains
 
 - A delete probes 365 key indexes (9% of a worker's time) and reads each partition's file of updated rows.

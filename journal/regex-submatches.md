@@ -13,4 +13,4 @@ Each comparison with PostgreSQL 18 used 1,500 random patterns, with 12 strings e
 took `{2}?` for a lazy quantifier; the syntax tree now decides. A later one found that the JDK ends a counted repetition at an empty iteration.
 The JDK was searching such patterns only for word boundaries outside ASCII, so the automata now do that too, without a step budget.
 
-A search is linear. Choosing the groups of a repeated group can be quadratic in the match's length, and can be canceled. The cost was not timed.
+A search is linear. Choosing the groups of a repeated group can be quadratic in the match's length, and can be canceled. The cost for a URL's host is in [sql-cliffs.md](sql-cliffs.md).

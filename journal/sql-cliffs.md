@@ -155,6 +155,31 @@ Dividing without widening the dividend shows no gain in `numeric_divide` (46 ms 
 The page's earlier figures, from a loaded machine of 16 vCPUs, included Trino 483 (TPC-H: 1,025 ms against Wharf's 108) and the suites' writes
 (`update_all` of `telemetry`: 828 ms against DuckDB's 128). Neither was measured again.
 
+### Analysts' functions and regex groups
+
+Commit 043a9026 and the fixes alternated three times on the default cluster, with a restart before each session. Times are `bench-sql` medians in
+milliseconds. "Repeated" is psql's median later in the first session, under the profiler.
+
+| Statement | Before | After | Repeated, before and after | Cause and change |
+|---|---|---|---|---|
+| `max_by` | 1,810, 1,560, 2,031 | 674, 940, 1,003 | 2,299, 817 | Each state was a one-row batch with its own codec (GC 12%, gathers 9%). It is now a key and a value |
+| `try_cast` | 744, 676, 768 | 171, 274, 254 | 876, 187 | Creating exceptions took 48%, the separator pattern 9% and `String.format` 5%. Syntax errors now avoid the stack trace and the other two |
+| `regular_expression` | 1,314, 1,330, 1,303 | 743, 618, 604 | 611, 316 | PostgreSQL's group rules had raised it from 261: automata took 60%. A tail is no longer scanned if the library's match proves the head's preferred end |
+
+`regular_expression` takes twice the time and CPU time as the first statement after a restart, despite five warm-up runs, in both builds. The cause is unknown.
+Waiting 15 s after the restart did not help: three consecutive commands then gave 1,077, 365 and 380 with the fix.
+Just after a load, `bench-sql` gave 601 before the fix. `json_by_regex` (18) and `regexp_match` (20) have no choice between groups, and did not regress.
+Range errors still have a stack trace, so a `TRY_CAST` of many overflowing numbers should remain slow; it was not timed.
+
+Each lower bound below is a simpler statement over the same rows, repeated in the same session.
+
+| Statement | Elapsed ms | CPU ms | Largest shares, in percent | Lower bound | Not built |
+|---|--:|--:|---|---|---|
+| `max_by` | 817 | 5,424 | Key comparisons 14, replacing rows 9, encoding states 6, GC 4 | `max(id)`: 92 | Bypassing the partial step; integer keys in an array by group |
+| `try_cast` | 187 | 1,254 | Plain digits 8, the integer pattern 8, the row loop 12 | No invalid value: 131 | Parsing without exceptions |
+| `distinct_pairs` | 248 | 1,672 | Building text 31, comparing it 17, hashing and probing 14 | `SELECT DISTINCT`: 38 | Grouping by the row's columns |
+| `count_if` | 16 | 74 | JIT 15, selecting rows and groups 20, counting 10 | `count(*)`: 9 | Summing the condition without a selection |
+
 ## Open
 
 - A remote page is copied about five times, and RPC buffers are a third of all allocation in a shuffle. They are not pooled.

@@ -40,6 +40,9 @@ The store always added 2 ms, refused 0.2% of requests, lost 0.2% of replies and 
 | 7. Separate machines, 10 minutes, at commit 577a4b2 | 30 | Passed. 9,387 acknowledged writes; longest gaps: reads 1.1 s, commits 13.8 s |
 | 8. Separate machines, 30 minutes, at commit 6c7fc44 | 69 | No verdict. 56,619 `mixed` answers were right, but the checker threw before its other checks |
 | 9. Separate machines, 30 minutes, at commit 7475313 | 61 | **Failed:** the `mixed` oracle did not explain 2 of 50,180 answers. No other violation |
+| 10. Separate machines, 50 s, at commit c3ffc20 | 1 | Failed: 426 audits got 0A000 |
+| 11. Separate machines, 30 minutes, at about commit 18d4b7d | 54 | **Failed:** 96 refusals with 55000, and 1 of P7. No safety violation, and 58,242 right `mixed` answers |
+| 12. Separate machines, 450 s, at about commit decb2cd | 12 | **Failed:** 2 refusals with 55000. No other violation |
 
 Run 4 had partitions (one-way ones too), pauses of up to 40 s, clock jumps of +2 days and -3 hours, old and empty disks, and
 power loss of single machines, of the store's, and three times of all at once. It checked 28,594 acknowledged appends,
@@ -81,8 +84,20 @@ count are rejected, and by different amounts. It takes a wrong guess that a DELE
 90 moves. The search can now retract a guess, and `OracleTest` keeps the case. The verdict still comes from a complete check under one
 order. This change to the oracle has had no second reader, and does not prove what happened in run 9. **No 30-minute run has passed.**
 
+Run 11 had 19 partitions, 9 pauses of up to 40 s, 9 kills, 5 clock jumps, and 12 power losses: three of the store alone and three of all servers.
+Its oracle verified the order that Wharf reported, and the symptom of run 9 did not recur. The longest gaps were 11.5 s in reads and 13.8 s in commits.
+Run 12 was the first on separate machines with two-pass UPDATEs. The first check of those needed a read between two commits, and missed a planted
+omission of the second pass. Equal counters caught it within 25 s.
+
 ## Engine faults found
 
+- **A prepared query failed for as long as its connection lived** after ALTER TABLE had changed a result type (run 10). Drivers prepare it again only if the
+  0A000 names PostgreSQL's routine (`SchemaEvolutionTest`). The transaction that meets the change still fails, so the audit now casts its sum.
+  That change to the checker has had no second reader.
+- **A resumed coordinator served no fresh read for 5.8 s** after a pause of 40 s (run 11). Only a restart read the log in parallel groups. With
+  groups for every reader (`CommitLogTest`), two such pauses in run 12 cost 1.9 s and 1.4 s.
+- **Unrelated writes were refused beside the retry of an idempotency key** (run 11). [A logged claim](idempotency.md) removed most of them. The two of
+  run 12 came during partitions, probably after a SET that no write followed. They were not traced, and are not fixed.
 - **Explicit-version reads needed the store.** Any version but the newest was replayed from a checkpoint and the stored
   entries: up to 3 s with the store, and a 14.6 s gap without it. The last 64 snapshots now stay in memory, and older
   ones replay from the entries in memory (`CommitLogTest`).

@@ -18,11 +18,13 @@ figure, axes = plt.subplots(figsize=(12, 3.6), layout="constrained")
 for column, label in (("p99_ms", "p99"), ("p50_ms", "median")):
     axes.stairs([int(row[column]) for row in rows], edges, baseline=None, linewidth=2, label=label)
 axes.axhline(250, color="black", linestyle="--", linewidth=1, label="target for p99")
-axes.axvspan(60, 121, color="gray", alpha=0.2)
-axes.text(62, 7000, "MERGE")
-for second, label in ((139, "2 workers lost"), (225, "a coordinator and 15 workers killed")):
-    axes.axvline(second, color="black", linestyle=":")
-    axes.text(second + 2, 7000, label)
-axes.set(xlabel="second of arrival", ylabel="dashboard latency, ms", yscale="log", ylim=(20, 10_000))
+for start, end, label in (
+    (20, 92, "MERGE, with a worker killed and one paused"),
+    (150, 160, "400 queries/s"),
+    (200, 201, "16 nodes killed"),
+):
+    axes.axvspan(start, end, color="gray", alpha=0.2)
+    axes.text(start + 2, 6000, label)
+axes.set(xlabel="second of arrival", ylabel="dashboard latency, ms", yscale="log", ylim=(6, 10_000))
 axes.legend(loc="lower right", ncols=3)
 figure.savefig(DIRECTORY / "timeline.png", dpi=80)

@@ -6,6 +6,7 @@ SELECT unnest(string_to_array('a,b', ',')), count(*) FROM generate_series(1, 2) 
 SELECT upper(unnest(tags)) AS tag, sum(n) FROM (VALUES (ARRAY['a', 'b'], 1), ('{A}', 2), ('{}', 4)) v(tags, n) GROUP BY tag ORDER BY tag; -- rows: A|3 B|1
 SELECT percentile_cont(ARRAY[0.25, 0.5]) WITHIN GROUP (ORDER BY n), percentile_disc(ARRAY[NULL, 1.0]) WITHIN GROUP (ORDER BY n) FROM generate_series(1, 5) AS g(n); -- rows: {2,3}|{NULL,5}
 SELECT percentile_cont(ARRAY[0.25, 0.5]) WITHIN GROUP (ORDER BY n) FROM generate_series(1, 0) AS g(n); -- rows: NULL
+SELECT percentile_cont(ARRAY[NULL::float8]) WITHIN GROUP (ORDER BY n) FROM generate_series(1, 5) AS g(n); -- rows: {NULL}
 
 -- case: OVERLAPS and the precision of the current time
 SELECT (DATE '2026-01-01', DATE '2026-02-01') OVERLAPS (DATE '2026-01-15', DATE '2026-03-01'); -- rows: t

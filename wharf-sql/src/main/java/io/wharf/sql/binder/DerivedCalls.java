@@ -85,10 +85,15 @@ final class DerivedCalls {
     Expression array = ArrayCalls.construct(results);
     Expr knownFraction =
         fractions.stream()
-            .filter(fraction -> fraction instanceof Expr.Literal literal && literal.kind() == Expr.LiteralKind.NUMBER)
+            .filter(
+                fraction ->
+                    fraction instanceof Expr.Literal literal
+                        && literal.kind() == Expr.LiteralKind.NUMBER)
             .findFirst()
             .orElse(new Expr.Literal(Expr.LiteralKind.NUMBER, "0.5", call.position()));
-    Expression isEmpty = new Expression.IsNull(scope.bind(call.withArguments(Lists.concatenate(leading, List.of(knownFraction)))));
+    Expression isEmpty =
+        new Expression.IsNull(
+            scope.bind(call.withArguments(Lists.concatenate(leading, List.of(knownFraction)))));
     return PlanBuilders.createCase(
         List.of(new Expression.When(isEmpty, PlanBuilders.createNull(array.type()))), array);
   }

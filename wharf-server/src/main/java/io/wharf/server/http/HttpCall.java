@@ -14,8 +14,7 @@ public record HttpCall(
     String method,
     String user,
     List<String> pathSegments,
-    Map<String, List<String>> queryParameters,
-    byte[] body) {
+    Map<String, List<String>> queryParameters) {
   /** Returns the first value of a query parameter, or null if it is absent. */
   public @Nullable String findQueryParameter(String name) {
     List<String> values = queryParameters.get(name);

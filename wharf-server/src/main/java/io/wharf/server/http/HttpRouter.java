@@ -2,10 +2,9 @@ package io.wharf.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.netty.buffer.ByteBufUtil;
-import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.wharf.error.WharfException;
 import io.wharf.server.protocol.Authenticator;
@@ -38,7 +37,7 @@ final class HttpRouter {
     this.routes = List.copyOf(routes);
   }
 
-  HttpReply handleRequest(FullHttpRequest request) {
+  HttpReply handleRequest(HttpRequest request) {
     if (request.decoderResult().isFailure()) {
       return HttpReply.ofText(
           400, "malformed request: " + request.decoderResult().cause().getMessage());
@@ -55,8 +54,7 @@ final class HttpRouter {
               Route.splitPath(target.rawPath()).stream()
                   .map(segment -> new QueryStringDecoder(segment).path())
                   .toList(),
-              target.parameters(),
-              ByteBufUtil.getBytes(request.content()));
+              target.parameters());
     } catch (IllegalArgumentException e) {
       return HttpReply.ofText(400, "malformed request: " + e.getMessage());
     }

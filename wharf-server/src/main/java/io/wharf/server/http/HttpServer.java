@@ -6,13 +6,15 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
-import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpServerExpectContinueHandler;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.wharf.server.protocol.Authenticator;
@@ -28,10 +30,10 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Serves routes over HTTP/1.1, one request for each connection, with the SQL port's login and TLS.
+ * No route reads a request body, so bodies are discarded as they arrive.
  */
 public final class HttpServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpServer.class);
-  private static final int MAX_BODY_BYTES = 1 << 20;
   private static final int READ_TIMEOUT_SECONDS = 30;
 
   private final ServerOptions options;
@@ -71,16 +73,11 @@ public final class HttpServer implements AutoCloseable {
         .pipeline()
         .addLast(
             new ReadTimeoutHandler(READ_TIMEOUT_SECONDS), new HttpServerCodec(),
-            new HttpObjectAggregator(MAX_BODY_BYTES), new RequestHandler());
+            new HttpServerExpectContinueHandler(), new RequestHandler());
   }
 
-  private void sendReply(Channel channel, FullHttpRequest request) {
-    HttpReply reply;
-    try {
-      reply = router.handleRequest(request);
-    } finally {
-      request.release();
-    }
+  private void sendReply(Channel channel, HttpRequest request) {
+    HttpReply reply = router.handleRequest(request);
     FullHttpResponse response =
         new DefaultFullHttpResponse(
             HttpVersion.HTTP_1_1,
@@ -93,16 +90,24 @@ public final class HttpServer implements AutoCloseable {
     var _ = channel.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE);
   }
 
-  private final class RequestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
-    private boolean hasRequest;
+  private final class RequestHandler extends SimpleChannelInboundHandler<HttpObject> {
+    private @Nullable HttpRequest firstRequest; // Null until its headers have arrived.
+    private boolean isReplying;
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
-      if (!hasRequest) {
-        hasRequest = true;
+    protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
+      if (firstRequest == null && part instanceof HttpRequest received) {
+        firstRequest = received;
+      }
+      HttpRequest request = firstRequest;
+      boolean endsRequest = part instanceof LastHttpContent || part.decoderResult().isFailure();
+      if (request != null && endsRequest && !isReplying) {
+        isReplying = true;
+        if (part.decoderResult().isFailure()) {
+          request.setDecoderResult(part.decoderResult());
+        }
         context.pipeline().remove(ReadTimeoutHandler.class);
-        FullHttpRequest retained = request.retain();
-        Thread.ofVirtual().name("http-request").start(() -> sendReply(context.channel(), retained));
+        Thread.ofVirtual().name("http-request").start(() -> sendReply(context.channel(), request));
       }
     }
 

@@ -113,6 +113,7 @@ public final class Committer {
     entry.getCommits().forEach(commit -> rebase.validateAgainst(commit, loader));
     submission.requireAboveWatermark(entry.getSnapshot());
     submission.requireKeyCapacity(entry.getSnapshot());
+    DefinitionLimit.requireCatalogFits(entry.getSnapshot(), rebase.getChanges());
     List<RowCheck> checks = rebase.getOpenChecks();
     checks.addAll(submission.collectReservationChecks(rebase.getChanges(), entry.getSnapshot()));
     if (RowCheck.estimateCost(checks) > Validator.MAX_CRITICAL_SECTION_COST) {

@@ -116,6 +116,7 @@ public final class Transaction {
                         && write.positionDeletes().isEmpty()))
             .toList();
     if (!effective.stream().allMatch(Change.WriteRows.class::isInstance)) {
+      DefinitionLimit.requireTransactionFits(changes, effective);
       overlay = updateOverlay().overlay(effective);
       overlaidCount += effective.size();
     }

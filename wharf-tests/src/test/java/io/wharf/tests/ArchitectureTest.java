@@ -24,6 +24,7 @@ class ArchitectureTest {
       Set.of(
           "AttemptRegistry",
           "Backoff",
+          "ClientMemory",
           "DiskColumns",
           "FileFinder",
           "FileListEncoder",
@@ -32,6 +33,7 @@ class ArchitectureTest {
           "HotFields",
           "LoadShedder",
           "NodeMonitor",
+          "ParsedStatement",
           "PlanMemory",
           "PositionLoader",
           "RecentDeletions",

@@ -15,6 +15,21 @@ import org.jspecify.annotations.Nullable;
  */
 public interface ClientChannel {
   /**
+   * Memory that counts against a connection's limit until it is released, or the connection ends.
+   */
+  interface MemoryCharge {
+    MemoryCharge NONE = () -> {};
+
+    /** Idempotent. */
+    void release();
+  }
+
+  /** Charges {@code byteCount} bytes that the session retains, or throws 53200. */
+  default MemoryCharge reserveMemory(long byteCount) {
+    return MemoryCharge.NONE;
+  }
+
+  /**
    * Returns a test of whether the message that is being processed, when the test is called, had
    * already arrived at this call.
    */

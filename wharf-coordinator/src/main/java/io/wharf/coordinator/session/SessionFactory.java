@@ -71,7 +71,11 @@ public final class SessionFactory {
     SessionMessages.Key key = directory.createKey();
     SessionContext context =
         new SessionContext(
-            key.processId(), user, transactions, new SessionObjects(temporarySchemas), channel);
+            key.processId(),
+            user,
+            transactions,
+            new SessionObjects(temporarySchemas, channel),
+            channel);
     SessionAdmission admission =
         new SessionAdmission(
             admissionQueue, () -> loadSheddersByUser.get(userName), transactions::holdsReservation);

@@ -1,6 +1,8 @@
 package io.wharf.coordinator.statement;
 
 import io.wharf.coordinator.catalog.TemporarySchemas;
+import io.wharf.coordinator.client.ClientChannel;
+import io.wharf.coordinator.client.ClientChannel.MemoryCharge;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.copy.RejectedRow;
@@ -17,14 +19,18 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SessionObjects implements AutoCloseable {
   /** The result of PREPARE. */
-  record Prepared(BoundStatement.Prepare statement, SourceStatement source) {}
+  record Prepared(BoundStatement.Prepare statement, SourceStatement source, MemoryCharge charge) {}
+
+  private static final int COLUMN_BYTES = 64;
 
   private final TemporarySchemas temporarySchemas;
+  private final ClientChannel channel;
   private final Map<String, Prepared> preparedByName = new HashMap<>();
   private String temporarySchemaName;
   private List<RejectedRow> rejectedRows = List.of();
 
-  public SessionObjects(TemporarySchemas temporarySchemas) {
+  public SessionObjects(TemporarySchemas temporarySchemas, ClientChannel channel) {
+    this.channel = channel;
     this.temporarySchemas = temporarySchemas;
     this.temporarySchemaName = temporarySchemas.allocateSchemaName();
   }
@@ -48,12 +54,17 @@ public final class SessionObjects implements AutoCloseable {
   }
 
   void addPrepared(BoundStatement.Prepare statement, SourceStatement source) {
-    if (preparedByName.putIfAbsent(statement.name(), new Prepared(statement, source)) != null) {
+    if (preparedByName.containsKey(statement.name())) {
       throw WharfException.format(
           SqlState.DUPLICATE_PREPARED_STATEMENT,
           "prepared statement \"%s\" already exists",
           statement.name());
     }
+    long columnCount =
+        statement.statementColumns().size() + (long) statement.statementParameterTypes().size();
+    MemoryCharge charge =
+        channel.reserveMemory(source.estimateHeapBytes() + COLUMN_BYTES * columnCount);
+    preparedByName.put(statement.name(), new Prepared(statement, source, charge));
   }
 
   /**
@@ -61,9 +72,15 @@ public final class SessionObjects implements AutoCloseable {
    * existed.
    */
   public boolean removePrepared(@Nullable String name) {
-    return name == null
-        ? preparedByName.keySet().removeIf(_ -> true)
-        : preparedByName.remove(name) != null;
+    boolean existed = false;
+    for (String key : name == null ? List.copyOf(preparedByName.keySet()) : List.of(name)) {
+      Prepared prepared = preparedByName.remove(key);
+      if (prepared != null) {
+        prepared.charge().release();
+        existed = true;
+      }
+    }
+    return existed;
   }
 
   /** Drops the temporary tables and the rejected rows. */

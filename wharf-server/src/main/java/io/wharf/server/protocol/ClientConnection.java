@@ -25,6 +25,7 @@ final class ClientConnection {
   private final Channel channel;
   private final FrameDecoder decoder;
   private final InboundQueue queue;
+  private final ClientMemory memory;
   private final MessageWriter writer;
   private final Authenticator authenticator;
   private final SessionLimit sessionLimit;
@@ -36,6 +37,7 @@ final class ClientConnection {
       Channel channel,
       FrameDecoder decoder,
       InboundQueue queue,
+      ClientMemory memory,
       Authenticator authenticator,
       SessionLimit sessionLimit,
       SessionDrain drain,
@@ -43,6 +45,7 @@ final class ClientConnection {
     this.channel = channel;
     this.decoder = decoder;
     this.queue = queue;
+    this.memory = memory;
     this.authenticator = authenticator;
     this.sessionLimit = sessionLimit;
     this.drain = drain;
@@ -76,6 +79,7 @@ final class ClientConnection {
       reportFatalError(WharfException.from(e));
     } finally {
       startupTimeout.cancel(false);
+      memory.close();
       writer.close();
       drain.remove(queue);
     }
@@ -121,6 +125,7 @@ final class ClientConnection {
     Role role =
         authenticator.authenticate(
             user, verifier -> ScramAuthenticator.runExchange(verifier, queue::take, writer));
+    memory.setUser(user);
     decoder.markAuthenticated();
     startupTimeout.cancel(false);
     sessionLimit.acquirePermit(role.isAdministrator());
@@ -133,7 +138,7 @@ final class ClientConnection {
   }
 
   private void runSession(String user, Map<String, String> parameters) {
-    SessionChannel sessionChannel = new SessionChannel(queue, writer);
+    SessionChannel sessionChannel = new SessionChannel(queue, memory, writer);
     try (ClientSession session = sessions.openSession(user, parameters, sessionChannel);
         QueryProcessor processor = new QueryProcessor(session, sessionChannel, writer)) {
       Thread watcher =
@@ -146,16 +151,24 @@ final class ClientConnection {
               NetworkOrder.appendInt(body, session.getCancelSecret());
             });
         processor.sendReadyForQuery();
-        for (FrontendMessage message = takeMessage(processor, sessionChannel);
-            message.getType() != 'X' && channel.isOpen();
-            message = takeMessage(processor, sessionChannel)) {
-          sessionChannel.throwIfTerminated();
-          processor.process(message);
+        while (processNextMessage(processor, sessionChannel)) {
+          // A loop variable would retain the last message while the session is idle.
         }
       } finally {
         watcher.interrupt();
       }
     }
+  }
+
+  /** Returns false once the client has ended the session. */
+  private boolean processNextMessage(QueryProcessor processor, SessionChannel sessionChannel) {
+    FrontendMessage message = takeMessage(processor, sessionChannel);
+    if (message.getType() == 'X' || !channel.isOpen()) {
+      return false;
+    }
+    sessionChannel.throwIfTerminated();
+    processor.process(message);
+    return true;
   }
 
   /** Ends the session if it stays idle in a transaction for longer than its timeout. */

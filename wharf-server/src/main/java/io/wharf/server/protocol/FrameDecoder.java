@@ -7,6 +7,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import io.wharf.coordinator.client.ClientChannel.MemoryCharge;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import java.nio.ByteBuffer;
@@ -34,6 +35,7 @@ final class FrameDecoder extends ByteToMessageDecoder {
   private static final Logger LOG = LoggerFactory.getLogger(FrameDecoder.class);
 
   private final InboundQueue queue;
+  private final ClientMemory memory;
   private final @Nullable SslContext tlsContext; // Null if TLS is refused.
   private final Set<Integer> answeredRequestCodes = new HashSet<>();
   private volatile boolean authenticated;
@@ -42,8 +44,15 @@ final class FrameDecoder extends ByteToMessageDecoder {
   private byte @Nullable [] body; // Null between messages.
   private int bodyLength;
   private int receivedLength;
+  private MemoryCharge charge = MemoryCharge.NONE;
+  private int bytesToDiscard;
 
-  FrameDecoder(InboundQueue queue, @Nullable SslContext tlsContext, boolean authenticated) {
+  FrameDecoder(
+      InboundQueue queue,
+      ClientMemory memory,
+      @Nullable SslContext tlsContext,
+      boolean authenticated) {
+    this.memory = memory;
     this.queue = queue;
     this.tlsContext = tlsContext;
     this.authenticated = authenticated;
@@ -60,11 +69,17 @@ final class FrameDecoder extends ByteToMessageDecoder {
       return;
     }
     try {
-      if (body != null) {
+      if (bytesToDiscard > 0) {
+        int byteCount = Math.min(bytesToDiscard, input.readableBytes());
+        input.skipBytes(byteCount);
+        bytesToDiscard -= byteCount;
+      } else if (body != null) {
         readBody(context, input, body);
       } else if (input.readableBytes() >= (startupReceived ? 5 : 4)) {
         readHeader(input);
-        readBody(context, input, new byte[Math.min(bodyLength, input.readableBytes())]);
+        if (tryReserveBody()) {
+          readBody(context, input, new byte[Math.min(bodyLength, input.readableBytes())]);
+        }
       }
     } catch (WharfException e) {
       queue.close(e);
@@ -96,6 +111,18 @@ final class FrameDecoder extends ByteToMessageDecoder {
     receivedLength = 0;
   }
 
+  /** A message that does not fit fails its statement, and the connection continues after it. */
+  private boolean tryReserveBody() {
+    try {
+      charge = memory.reserveBytesIfLarge(bodyLength);
+      return true;
+    } catch (WharfException e) {
+      bytesToDiscard = bodyLength;
+      queue.add(FrontendMessage.createRefused(type, e));
+      return false;
+    }
+  }
+
   private void readBody(ChannelHandlerContext context, ByteBuf input, byte[] received) {
     int byteCount = Math.min(input.readableBytes(), bodyLength - receivedLength);
     byte[] bytes =
@@ -110,7 +137,7 @@ final class FrameDecoder extends ByteToMessageDecoder {
         && (startupReceived
             || !negotiateEncryption(context, input, ByteBuffer.wrap(bytes).getInt()))) {
       startupReceived = true;
-      queue.add(new FrontendMessage(type, bytes));
+      queue.add(new FrontendMessage(type, bytes, charge));
     }
   }
 

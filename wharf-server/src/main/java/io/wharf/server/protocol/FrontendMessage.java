@@ -1,9 +1,11 @@
 package io.wharf.server.protocol;
 
+import io.wharf.coordinator.client.ClientChannel.MemoryCharge;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.text.Utf8;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** One message from a client, read from front to back. A malformed body fails with 08P01. */
 final class FrontendMessage {
@@ -12,10 +14,45 @@ final class FrontendMessage {
 
   private final char type;
   private final ByteBuffer body;
+  private final MemoryCharge charge;
+  private final @Nullable WharfException refusal; // Null unless the body was discarded.
 
-  FrontendMessage(char type, byte[] body) {
+  FrontendMessage(char type, byte[] body, MemoryCharge charge) {
+    this(type, body, charge, null);
+  }
+
+  private FrontendMessage(
+      char type, byte[] body, MemoryCharge charge, @Nullable WharfException refusal) {
     this.type = type;
     this.body = ByteBuffer.wrap(body);
+    this.charge = charge;
+    this.refusal = refusal;
+  }
+
+  /** Returns a message whose body was discarded. Every read of it throws {@code refusal}. */
+  static FrontendMessage createRefused(char type, WharfException refusal) {
+    return new FrontendMessage(type, new byte[0], MemoryCharge.NONE, refusal);
+  }
+
+  /** Returns a message that reads the remaining fields independently of this one. */
+  FrontendMessage duplicate() {
+    FrontendMessage copy = new FrontendMessage(type, body.array(), MemoryCharge.NONE, refusal);
+    copy.body.position(body.position());
+    return copy;
+  }
+
+  int getRetainedBytes() {
+    return body.capacity();
+  }
+
+  MemoryCharge getCharge() {
+    return charge;
+  }
+
+  private void throwIfRefused() {
+    if (refusal != null) {
+      throw refusal;
+    }
   }
 
   char getType() {
@@ -23,6 +60,7 @@ final class FrontendMessage {
   }
 
   byte[] getBody() {
+    throwIfRefused();
     return body.array();
   }
 
@@ -40,7 +78,7 @@ final class FrontendMessage {
 
   /** Reads a zero-terminated UTF-8 string. */
   String readString() {
-    byte[] bytes = body.array();
+    byte[] bytes = getBody();
     int end = body.position();
     while (end < bytes.length && bytes[end] != 0) {
       end++;
@@ -52,6 +90,7 @@ final class FrontendMessage {
 
   /** Returns the index in {@link #getBody} of the first skipped byte. */
   int skipBytes(int byteCount) {
+    throwIfRefused();
     if (byteCount < 0 || byteCount > body.remaining()) {
       throw WharfException.format(
           SqlState.PROTOCOL_VIOLATION,

@@ -2,6 +2,7 @@ package io.wharf.server.protocol;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.netty.channel.ChannelConfig;
+import io.wharf.coordinator.client.ClientChannel.MemoryCharge;
 import io.wharf.error.WharfException;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -32,6 +33,10 @@ final class InboundQueue {
   @GuardedBy("lock")
   private long queuedBytes;
 
+  /** The charge of the message that is being processed. */
+  @GuardedBy("lock")
+  private MemoryCharge takenCharge = MemoryCharge.NONE;
+
   InboundQueue(ChannelConfig channelConfig) {
     this.channelConfig = channelConfig;
   }
@@ -49,7 +54,7 @@ final class InboundQueue {
     try {
       messages.add(message);
       addedCount.incrementAndGet();
-      queuedBytes += message.getBody().length + MESSAGE_OVERHEAD_BYTES;
+      queuedBytes += message.getRetainedBytes() + MESSAGE_OVERHEAD_BYTES;
       if (queuedBytes > MAX_QUEUED_BYTES) {
         channelConfig.setAutoRead(false);
       }
@@ -71,6 +76,7 @@ final class InboundQueue {
   FrontendMessage take(Runnable abortCheck) {
     lock.lock();
     try {
+      takenCharge.release();
       abortCheck.run();
       while (messages.isEmpty()) {
         if (isClosed()) {
@@ -80,8 +86,9 @@ final class InboundQueue {
         abortCheck.run();
       }
       FrontendMessage message = messages.remove();
+      takenCharge = message.getCharge();
       takenCount.incrementAndGet();
-      queuedBytes -= message.getBody().length + MESSAGE_OVERHEAD_BYTES;
+      queuedBytes -= message.getRetainedBytes() + MESSAGE_OVERHEAD_BYTES;
       if (queuedBytes < MAX_QUEUED_BYTES / 2 && !channelConfig.isAutoRead()) {
         channelConfig.setAutoRead(true);
       }

@@ -1,24 +1,104 @@
 package io.wharf.server.protocol;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.wharf.coordinator.client.ClientChannel.MemoryCharge;
 import io.wharf.coordinator.client.ClientSession.Prepared;
+import io.wharf.sql.ast.Statement;
 import io.wharf.sql.binder.ResultColumn;
+import io.wharf.sql.parser.Parser;
+import io.wharf.sql.parser.SourceStatement;
 import io.wharf.type.Type;
 import java.util.List;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The outcome of a Parse message.
- *
- * @param prepared null if the text holds no statement
- * @param parameterOids as the client declared them, or else as inferred
+ * The outcome of a Parse message. It retains the text but not the much larger syntax tree, which is
+ * parsed again once it has left a bounded cache.
  */
-record ParsedStatement(@Nullable Prepared prepared, int[] parameterOids) {
+final class ParsedStatement implements AutoCloseable {
+  private static final int OVERHEAD_BYTES = 256;
+  private static final int COLUMN_BYTES = 64;
+  private static final int PARAMETER_BYTES = 16;
+
+  private static final Cache<ParsedStatement, SourceStatement> SYNTAX_TREES =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumWeight(Runtime.getRuntime().maxMemory() / 16)
+          .<ParsedStatement, SourceStatement>weigher(
+              (_, source) -> Math.clamp(source.estimateHeapBytes(), 0, Integer.MAX_VALUE))
+          .build();
+
+  private final @Nullable String text; // Null if the text holds no statement.
+  private final List<Type> parameterTypes;
+  private final int[] parameterOids;
+  private final @Nullable List<ResultColumn> resultColumns;
+  private final long retainedBytes;
+  private final MemoryCharge charge;
+
+  /**
+   * Retains a statement, or throws the error of {@code memory}.
+   *
+   * @param prepared null if the text holds no statement
+   * @param parameterOids as the client declared them, or else as inferred
+   */
+  ParsedStatement(
+      @Nullable Prepared prepared, int[] parameterOids, LongFunction<MemoryCharge> memory) {
+    this.parameterOids = parameterOids;
+    text = prepared == null ? null : prepared.text();
+    parameterTypes = prepared == null ? List.of() : prepared.parameterTypes();
+    resultColumns = prepared == null ? null : prepared.resultColumns();
+    retainedBytes =
+        OVERHEAD_BYTES
+            + (text == null ? 0 : text.length())
+            + (long) PARAMETER_BYTES * parameterOids.length
+            + (resultColumns == null ? 0 : (long) COLUMN_BYTES * resultColumns.size());
+    charge = memory.apply(retainedBytes);
+    if (prepared != null) {
+      SYNTAX_TREES.put(this, new SourceStatement(prepared.statement(), prepared.text()));
+    }
+  }
+
+  boolean isEmpty() {
+    return text == null;
+  }
+
+  int getTextLength() {
+    return text == null ? 0 : text.length();
+  }
+
+  long getRetainedBytes() {
+    return retainedBytes;
+  }
+
+  /** Returns null if the text holds no statement. The caller must hold {@link PlanMemory}. */
+  @Nullable Prepared loadPrepared() {
+    if (text == null) {
+      return null;
+    }
+    SourceStatement cached = SYNTAX_TREES.getIfPresent(this);
+    Statement statement = cached != null ? cached.statement() : Parser.parse(text).getFirst();
+    return new Prepared(statement, text, parameterTypes, resultColumns);
+  }
+
+  int[] parameterOids() {
+    return parameterOids;
+  }
+
   List<Type> getParameterTypes() {
-    return prepared == null ? List.of() : prepared.parameterTypes();
+    return parameterTypes;
   }
 
   /** Returns null if the statement returns no rows. */
   @Nullable List<ResultColumn> getResultColumns() {
-    return prepared == null ? null : prepared.resultColumns();
+    return resultColumns;
+  }
+
+  /** Portals of the statement remain usable. */
+  @Override
+  public void close() {
+    SYNTAX_TREES.invalidate(this);
+    charge.release();
   }
 }

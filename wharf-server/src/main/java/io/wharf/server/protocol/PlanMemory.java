@@ -10,15 +10,18 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 
 /**
- * Bounds the syntax trees and plans of long statements, whose size follows that of their text.
- * Short statements never wait. Thread-safe.
+ * Bounds the syntax trees and plans of running and queued statements, whose size follows that of
+ * their text and parameters. The shortest statements, such as COMMIT, never wait. Thread-safe.
  */
 final class PlanMemory {
-  /** Shared by all sessions of the process. */
-  static final PlanMemory INSTANCE =
-      new PlanMemory(Runtime.getRuntime().maxMemory() / 4, Duration.ofSeconds(30));
+  private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(30);
+  private static final PlanMemory LONG_STATEMENTS =
+      new PlanMemory(Runtime.getRuntime().maxMemory() / 4, WAIT_TIMEOUT);
+  private static final PlanMemory ORDINARY_STATEMENTS =
+      new PlanMemory(Runtime.getRuntime().maxMemory() / 8, WAIT_TIMEOUT);
 
-  private static final int MIN_COUNTED_TEXT_LENGTH = 64 << 10;
+  private static final int MIN_COUNTED_TEXT_LENGTH = 1 << 10;
+  private static final int MIN_LONG_TEXT_LENGTH = 64 << 10;
   private static final int HEAP_BYTES_PER_CHARACTER = 100;
 
   /** A statement that runs alone may be this many times longer than those that run together. */
@@ -33,17 +36,26 @@ final class PlanMemory {
   /** Used when the shared memory is taken, so that one user cannot block the others' statements. */
   private final LoadingCache<String, Semaphore> reservesByUser;
 
+  /** Bounds the sum of the users' reserves. */
+  private final Semaphore reserveCharacters;
+
   /** The timeout restarts whenever a statement ends, so a queue that moves refuses none. */
   private volatile long lastReleaseNanos = System.nanoTime();
 
   PlanMemory(long limitBytes, Duration timeout) {
     this.sharedTextLength = Math.clamp(limitBytes / HEAP_BYTES_PER_CHARACTER, 1, Integer.MAX_VALUE);
     this.characters = new Semaphore(sharedTextLength, true);
+    this.reserveCharacters = new Semaphore(sharedTextLength / 2, true);
     this.timeout = timeout;
     this.reservesByUser =
         Caffeine.newBuilder()
             .weakValues()
             .build(_ -> new Semaphore(sharedTextLength / USER_RESERVE_RATIO, true));
+  }
+
+  /** Long statements have separate memory, so that an ordinary one never waits for them. */
+  static PlanMemory getInstance(int textLength) {
+    return textLength < MIN_LONG_TEXT_LENGTH ? ORDINARY_STATEMENTS : LONG_STATEMENTS;
   }
 
   /**
@@ -62,7 +74,7 @@ final class PlanMemory {
     if (textLength > maxTextLength) {
       throw WharfException.format(
           SqlState.OUT_OF_MEMORY,
-          "out of memory: the statement has %d characters, and the coordinator's heap allows %d: divide it, or load its rows with COPY",
+          "out of memory: the statement and its parameters count as %d characters, and the coordinator's heap allows %d: divide it, or load its rows with COPY",
           textLength,
           maxTextLength);
     }
@@ -70,23 +82,36 @@ final class PlanMemory {
     boolean usesReserve =
         permitCount <= sharedTextLength / USER_RESERVE_RATIO
             && (characters.hasQueuedThreads() || characters.availablePermits() < permitCount);
-    Semaphore permits = usesReserve ? reservesByUser.get(userName) : characters;
-    Runnable cancellationCheck = cancellationChecks.get();
+    Runnable waitCheck = createWaitCheck(textLength, cancellationChecks.get());
+    if (usesReserve) {
+      runWithPermits(
+          reservesByUser.get(userName),
+          permitCount,
+          waitCheck,
+          () -> runWithPermits(reserveCharacters, permitCount, waitCheck, action));
+    } else {
+      runWithPermits(characters, permitCount, waitCheck, action);
+    }
+  }
+
+  private Runnable createWaitCheck(int textLength, Runnable cancellationCheck) {
     long startNanos = System.nanoTime();
-    Completions.acquirePermits(
-        permits,
-        permitCount,
-        () -> {
-          cancellationCheck.run();
-          long nowNanos = System.nanoTime();
-          if (Math.min(nowNanos - startNanos, nowNanos - lastReleaseNanos) > timeout.toNanos()) {
-            throw WharfException.format(
-                SqlState.OUT_OF_MEMORY,
-                "out of memory: a statement of %d characters waited %d s for other long statements to end",
-                textLength,
-                timeout.toSeconds());
-          }
-        });
+    return () -> {
+      cancellationCheck.run();
+      long nowNanos = System.nanoTime();
+      if (Math.min(nowNanos - startNanos, nowNanos - lastReleaseNanos) > timeout.toNanos()) {
+        throw WharfException.format(
+            SqlState.OUT_OF_MEMORY,
+            "out of memory: a statement of %d characters waited %d s for other long statements to end",
+            textLength,
+            timeout.toSeconds());
+      }
+    };
+  }
+
+  private void runWithPermits(
+      Semaphore permits, int permitCount, Runnable waitCheck, Runnable action) {
+    Completions.acquirePermits(permits, permitCount, waitCheck);
     try {
       action.run();
     } finally {

@@ -1,5 +1,8 @@
 package io.wharf.server.protocol;
 
+import static java.util.Objects.requireNonNull;
+
+import io.wharf.coordinator.client.ClientChannel.MemoryCharge;
 import io.wharf.coordinator.client.ClientSession;
 import io.wharf.coordinator.client.ClientSession.Prepared;
 import io.wharf.error.SqlState;
@@ -13,14 +16,34 @@ final class Portal implements AutoCloseable {
   private final ParsedStatement statement;
   private final List<Constant> parameters;
   private final Formats resultFormats;
+  private final int parameterTextLength;
+  private final MemoryCharge charge;
   private boolean started;
   private boolean completed;
   private @Nullable PortalCursor cursor; // Null unless rows may remain.
 
-  Portal(ParsedStatement statement, List<Constant> parameters, Formats resultFormats) {
+  /** {@code parameterTextLength} is the estimate of {@link ParameterSizes}. */
+  Portal(
+      ParsedStatement statement,
+      List<Constant> parameters,
+      Formats resultFormats,
+      int parameterTextLength,
+      MemoryCharge charge) {
     this.statement = statement;
     this.parameters = parameters;
     this.resultFormats = resultFormats;
+    this.parameterTextLength = parameterTextLength;
+    this.charge = charge;
+  }
+
+  /** Returns the {@link PlanMemory} that the next Execute needs. Only the first one plans. */
+  int getPlannedTextLength() {
+    return started ? 0 : statement.getTextLength() + parameterTextLength;
+  }
+
+  /** Called when the session forgets the portal, which holds its parameters until then. */
+  void releaseMemory() {
+    charge.release();
   }
 
   ParsedStatement getStatement() {
@@ -33,13 +56,13 @@ final class Portal implements AutoCloseable {
 
   /** Sends up to {@code rowLimit} rows, then the message that ends an Execute. */
   void execute(ClientSession session, long rowLimit, RowCodec codec, MessageWriter writer) {
-    Prepared prepared = statement.prepared();
-    if (prepared == null) {
+    if (statement.isEmpty()) {
       writer.write('I');
       return;
     }
     if (!started) {
       started = true;
+      Prepared prepared = requireNonNull(statement.loadPrepared());
       cursor = new PortalCursor(session.execute(prepared, parameters), resultFormats);
     } else if (session.getTransactionStatus() == ClientSession.TransactionStatus.FAILED) {
       throw new WharfException(
@@ -48,7 +71,7 @@ final class Portal implements AutoCloseable {
     } else if (cursor != null) {
       cursor.resume();
     }
-    boolean returnsRows = prepared.resultColumns() != null;
+    boolean returnsRows = statement.getResultColumns() != null;
     if (cursor == null && !(completed && returnsRows)) {
       throw new WharfException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "portal cannot be run again");

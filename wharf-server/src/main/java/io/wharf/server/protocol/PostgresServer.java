@@ -46,11 +46,13 @@ public final class PostgresServer implements AutoCloseable {
       return;
     }
     InboundQueue queue = new InboundQueue(channel.config());
+    ClientMemory memory = new ClientMemory();
     FrameDecoder decoder =
-        new FrameDecoder(queue, options.tlsContext(), authenticator.trustsClients());
+        new FrameDecoder(queue, memory, options.tlsContext(), authenticator.trustsClients());
     channel.pipeline().addLast(decoder);
     ClientConnection connection =
-        new ClientConnection(channel, decoder, queue, authenticator, sessionLimit, drain, sessions);
+        new ClientConnection(
+            channel, decoder, queue, memory, authenticator, sessionLimit, drain, sessions);
     Thread.ofVirtual()
         .name("session")
         .start(

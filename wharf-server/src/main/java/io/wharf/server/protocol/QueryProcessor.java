@@ -2,6 +2,7 @@ package io.wharf.server.protocol;
 
 import static java.util.Objects.requireNonNull;
 
+import io.wharf.coordinator.client.ClientChannel.MemoryCharge;
 import io.wharf.coordinator.client.ClientSession;
 import io.wharf.coordinator.client.ClientSession.Prepared;
 import io.wharf.coordinator.client.ClientSession.TransactionStatus;
@@ -20,6 +21,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +35,7 @@ import org.slf4j.LoggerFactory;
 final class QueryProcessor implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(QueryProcessor.class);
   private static final String UNNAMED = "";
+  private static final int PARAMETER_BYTES = 64;
 
   private final ClientSession session;
   private final SessionChannel channel;
@@ -94,7 +97,7 @@ final class QueryProcessor implements AutoCloseable {
 
   /** Returns whether {@code message} starts an empty query, with which pools validate a session. */
   boolean isEmptyQuery(FrontendMessage message) {
-    FrontendMessage fields = new FrontendMessage(message.getType(), message.getBody());
+    FrontendMessage fields = message.duplicate();
     if (message.getType() == 'P' || message.getType() == 'B') {
       fields.readString();
     }
@@ -102,7 +105,7 @@ final class QueryProcessor implements AutoCloseable {
       case 'Q', 'P' -> fields.readString().isEmpty();
       case 'B' -> {
         ParsedStatement statement = statements.get(fields.readString());
-        yield statement != null && statement.prepared() == null;
+        yield statement != null && statement.isEmpty();
       }
       default -> false;
     };
@@ -110,18 +113,8 @@ final class QueryProcessor implements AutoCloseable {
 
   private void dispatch(FrontendMessage message) {
     switch (message.getType()) {
-      case 'Q' ->
-          PlanMemory.INSTANCE.runStatement(
-              session.getUserName(),
-              message.getBody().length,
-              session::beginWait,
-              () -> runSimpleQuery(message));
-      case 'P' ->
-          PlanMemory.INSTANCE.runStatement(
-              session.getUserName(),
-              message.getBody().length,
-              session::beginWait,
-              () -> parseStatement(message));
+      case 'Q' -> runWithPlanMemory(message.getBody().length, () -> runSimpleQuery(message));
+      case 'P' -> runWithPlanMemory(message.getBody().length, () -> parseStatement(message));
       case 'B' -> bindPortal(message);
       case 'D' -> describeTarget(message);
       case 'E' -> executePortal(message);
@@ -138,10 +131,15 @@ final class QueryProcessor implements AutoCloseable {
     }
   }
 
+  private void runWithPlanMemory(int textLength, Runnable action) {
+    PlanMemory.getInstance(textLength)
+        .runStatement(session.getUserName(), textLength, session::beginWait, action);
+  }
+
   private void runSimpleQuery(FrontendMessage message) {
     String text = message.readString();
     message.requireEnd();
-    statements.remove(UNNAMED);
+    channel.deallocate(UNNAMED);
     channel.closePortals(UNNAMED);
     List<SourceStatement> parsed = Parser.parseWithSources(text);
     if (parsed.isEmpty()) {
@@ -179,7 +177,7 @@ final class QueryProcessor implements AutoCloseable {
     Arrays.setAll(declaredOids, _ -> message.readInt());
     message.requireEnd();
     if (name.equals(UNNAMED)) {
-      statements.remove(UNNAMED);
+      channel.deallocate(UNNAMED);
     } else if (statements.containsKey(name)) {
       throw WharfException.format(
           SqlState.DUPLICATE_PREPARED_STATEMENT, "prepared statement \"%s\" already exists", name);
@@ -189,15 +187,18 @@ final class QueryProcessor implements AutoCloseable {
       throw new WharfException(
           SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
     }
+    message.getCharge().release();
+    LongFunction<MemoryCharge> memory = byteCount -> channel.reserveMemory(name, byteCount);
     statements.put(
         name,
         parsed.isEmpty()
-            ? new ParsedStatement(null, new int[0])
-            : prepareStatement(parsed.getFirst(), text, declaredOids));
+            ? new ParsedStatement(null, new int[0], memory)
+            : prepareStatement(parsed.getFirst(), text, declaredOids, memory));
     writer.write('1');
   }
 
-  private ParsedStatement prepareStatement(Statement statement, String text, int[] declaredOids) {
+  private ParsedStatement prepareStatement(
+      Statement statement, String text, int[] declaredOids, LongFunction<MemoryCharge> memory) {
     List<Type> declaredTypes = Arrays.stream(declaredOids).mapToObj(TypeOids::getType).toList();
     Prepared prepared = session.prepare(statement, text, declaredTypes);
     int[] oids = new int[prepared.parameterTypes().size()];
@@ -207,12 +208,20 @@ final class QueryProcessor implements AutoCloseable {
             i < declaredOids.length && declaredTypes.get(i).kind() != TypeKind.UNKNOWN
                 ? declaredOids[i]
                 : TypeOids.getOid(prepared.parameterTypes().get(i)));
-    return new ParsedStatement(prepared, oids);
+    return new ParsedStatement(prepared, oids, memory);
   }
 
   private void bindPortal(FrontendMessage message) {
     String name = message.readString();
     ParsedStatement statement = getStatement(message.readString());
+    int parameterTextLength =
+        ParameterSizes.estimateTextLength(message.duplicate(), statement.getParameterTypes());
+    runWithPlanMemory(
+        parameterTextLength, () -> createPortal(name, statement, message, parameterTextLength));
+  }
+
+  private void createPortal(
+      String name, ParsedStatement statement, FrontendMessage message, int parameterTextLength) {
     List<Constant> parameters = getCodec().readParameters(message, statement);
     Formats resultFormats = Formats.read(message);
     message.requireEnd();
@@ -225,7 +234,15 @@ final class QueryProcessor implements AutoCloseable {
     } else if (portals.containsKey(name)) {
       throw WharfException.format(SqlState.DUPLICATE_CURSOR, "portal \"%s\" already exists", name);
     }
-    portals.put(name, new Portal(statement, parameters, resultFormats));
+    message.getCharge().release();
+    // Each named portal retains its statement, even after that is closed.
+    long byteCount =
+        message.getRetainedBytes()
+            + (long) PARAMETER_BYTES * parameters.size()
+            + (name.equals(UNNAMED) ? 0 : statement.getRetainedBytes());
+    MemoryCharge charge = channel.reserveMemory(name, byteCount);
+    portals.put(
+        name, new Portal(statement, parameters, resultFormats, parameterTextLength, charge));
     writer.write('2');
   }
 
@@ -273,11 +290,8 @@ final class QueryProcessor implements AutoCloseable {
     message.requireEnd();
     TransactionStatus previousStatus = session.getTransactionStatus();
     try {
-      Prepared prepared = portal.getStatement().prepared();
-      PlanMemory.INSTANCE.runStatement(
-          session.getUserName(),
-          prepared == null ? 0 : prepared.text().length(),
-          session::beginWait,
+      runWithPlanMemory(
+          portal.getPlannedTextLength(),
           () ->
               portal.execute(
                   session, rowLimit > 0 ? rowLimit : Long.MAX_VALUE, getCodec(), writer));
@@ -290,7 +304,7 @@ final class QueryProcessor implements AutoCloseable {
 
   private void closeTarget(FrontendMessage message) {
     if (readIsStatement(message)) {
-      statements.remove(message.readString());
+      channel.deallocate(message.readString());
     } else {
       channel.closePortals(message.readString());
     }
@@ -390,6 +404,7 @@ final class QueryProcessor implements AutoCloseable {
 
   @Override
   public void close() {
+    statements.values().forEach(ParsedStatement::close);
     channel.abortCopyIn();
     channel.closePortals(null);
   }

@@ -21,13 +21,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class SessionChannel implements ClientChannel {
   private final InboundQueue queue;
+  private final ClientMemory memory;
   private final MessageWriter writer;
   private final Map<String, ParsedStatement> statements = new ConcurrentHashMap<>();
   private final Map<String, Portal> portals = new HashMap<>();
   private volatile @Nullable CopyInStream copyIn; // Null outside COPY FROM STDIN.
   private volatile @Nullable WharfException terminationCause; // Null unless terminated.
 
-  SessionChannel(InboundQueue queue, MessageWriter writer) {
+  SessionChannel(InboundQueue queue, ClientMemory memory, MessageWriter writer) {
+    this.memory = memory;
     this.queue = queue;
     this.writer = writer;
   }
@@ -49,6 +51,7 @@ final class SessionChannel implements ClientChannel {
     for (String key : name == null ? List.copyOf(portals.keySet()) : List.of(name)) {
       Portal portal = portals.remove(key);
       if (portal != null) {
+        portal.releaseMemory();
         portal.close();
         existed = true;
       }
@@ -60,6 +63,18 @@ final class SessionChannel implements ClientChannel {
   public BooleanSupplier markReceivedMessages() {
     long receivedCount = queue.getAddedCount();
     return () -> queue.getTakenCount() <= receivedCount;
+  }
+
+  @Override
+  public MemoryCharge reserveMemory(long byteCount) {
+    return memory.reserveBytes(byteCount);
+  }
+
+  /** Charges the statement or portal {@code name}, which retains {@code byteCount} other bytes. */
+  MemoryCharge reserveMemory(String name, long byteCount) {
+    return name.isEmpty()
+        ? memory.reserveBytesIfLarge(byteCount)
+        : reserveMemory(name.length() + byteCount);
   }
 
   @Override
@@ -146,9 +161,17 @@ final class SessionChannel implements ClientChannel {
   }
 
   @Override
+  @CanIgnoreReturnValue
   public boolean deallocate(@Nullable String name) {
-    return name == null
-        ? statements.keySet().removeIf(key -> !key.isEmpty())
-        : statements.remove(name) != null;
+    if (name == null) {
+      List<String> names = statements.keySet().stream().filter(key -> !key.isEmpty()).toList();
+      names.forEach(this::deallocate);
+      return !names.isEmpty();
+    }
+    ParsedStatement statement = statements.remove(name);
+    if (statement != null) {
+      statement.close();
+    }
+    return statement != null;
   }
 }

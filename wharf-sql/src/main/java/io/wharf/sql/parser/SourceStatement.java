@@ -5,6 +5,16 @@ import java.util.function.Consumer;
 
 /** A statement, and the part of a message that it was parsed from. */
 public record SourceStatement(Statement statement, String text) {
+  private static final int OVERHEAD_BYTES = 256;
+  private static final int HEAP_BYTES_PER_CHARACTER = 40;
+
+  /**
+   * Returns the size of the text and its syntax tree if the text is dense, as a list of rows is.
+   */
+  public long estimateHeapBytes() {
+    return OVERHEAD_BYTES + (long) HEAP_BYTES_PER_CHARACTER * text.length();
+  }
+
   /** Returns a hash that is equal for texts that differ only in literals or in their number. */
   public long computeFingerprint() {
     long hash = 0;

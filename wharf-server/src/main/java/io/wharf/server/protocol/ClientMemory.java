@@ -1,0 +1,84 @@
+package io.wharf.server.protocol;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.wharf.coordinator.client.ClientChannel.MemoryCharge;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.memory.MemoryPool;
+import io.wharf.memory.MemoryReservation;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Bounds what one connection retains: received messages, prepared statements and portals.
+ * Thread-safe.
+ *
+ * <p>Invariant: a reservation never waits, because only a client can release this memory.
+ */
+final class ClientMemory implements AutoCloseable {
+  private static final MemoryPool PROCESS_POOL =
+      new MemoryPool("clients", Runtime.getRuntime().maxMemory() / 4);
+  private static final long USER_LIMIT_BYTES = PROCESS_POOL.getLimitBytes() / 8 * 7;
+  private static final LoadingCache<String, MemoryPool> POOLS_BY_USER =
+      Caffeine.newBuilder()
+          .weakValues()
+          .build(userName -> PROCESS_POOL.createChild(userName, USER_LIMIT_BYTES));
+
+  private static final int MAX_UNCHARGED_BYTES = 64 << 10;
+
+  /**
+   * Small objects may exceed a full pool, since drivers also prepare BEGIN, COMMIT and ROLLBACK.
+   */
+  private static final int MAX_OVERDRAFT_BYTES = 32 << 10;
+
+  private static final int MAX_OVERDRAWING_OBJECT_BYTES = 1 << 10;
+
+  private MemoryReservation reservation = PROCESS_POOL.createReservation();
+  private long chargedBytes;
+  private boolean isClosed;
+
+  /** Moves the connection's charges to the pool of its authenticated user. */
+  synchronized void setUser(String userName) {
+    MemoryReservation userReservation = POOLS_BY_USER.get(userName).createReservation();
+    userReservation.resize(reservation.getBytes());
+    reservation.close();
+    reservation = userReservation;
+  }
+
+  /** Like {@link #reserveBytes}, for a kind of object of which a connection has only a few. */
+  MemoryCharge reserveBytesIfLarge(long byteCount) {
+    return byteCount > MAX_UNCHARGED_BYTES ? reserveBytes(byteCount) : MemoryCharge.NONE;
+  }
+
+  /** Throws 53200 if {@code byteCount} bytes do not fit. */
+  synchronized MemoryCharge reserveBytes(long byteCount) {
+    long totalBytes = chargedBytes + byteCount;
+    boolean mayOverdraw =
+        byteCount <= MAX_OVERDRAWING_OBJECT_BYTES
+            && totalBytes - reservation.getBytes() <= MAX_OVERDRAFT_BYTES;
+    if (isClosed || !(reservation.tryResize(totalBytes) || mayOverdraw)) {
+      throw WharfException.format(
+          SqlState.OUT_OF_MEMORY,
+          "out of memory: %d more bytes of messages, prepared statements and portals exceed the coordinator's limit of %d, or %d for one user; this session holds %d: retry later, or DEALLOCATE statements",
+          byteCount,
+          PROCESS_POOL.getLimitBytes(),
+          USER_LIMIT_BYTES,
+          chargedBytes);
+    }
+    chargedBytes = totalBytes;
+    AtomicLong unreleasedBytes = new AtomicLong(byteCount);
+    return () -> releaseBytes(unreleasedBytes.getAndSet(0));
+  }
+
+  private synchronized void releaseBytes(long byteCount) {
+    chargedBytes -= byteCount;
+    reservation.resize(Math.min(reservation.getBytes(), chargedBytes));
+  }
+
+  /** Releases all charges. */
+  @Override
+  public synchronized void close() {
+    isClosed = true;
+    reservation.close();
+  }
+}

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes keys of dictionary codes, bounded integers and few recent values as one mixed-radix
- * number. Not thread-safe.
+ * number. Every batch must have the same columns. Not thread-safe.
  *
  * <p>Invariant: while the layout is unchanged, equal codes mean equal keys.
  */

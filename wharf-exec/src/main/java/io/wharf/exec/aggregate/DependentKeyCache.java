@@ -19,11 +19,13 @@ import org.jspecify.annotations.Nullable;
 final class DependentKeyCache {
   private static final int MAX_CODES_PER_ROW = 16;
 
-  private final DenseKeyEncoder otherEncoder;
+  /** Replaced when the leading column changes, since an encoder serves one list of columns. */
+  private DenseKeyEncoder otherEncoder;
+
   private final Gatherer[] gatherers;
   private int leadingIndex;
 
-  /** Null before the first suitable batch. */
+  /** Null before the first suitable batch of the leading column. */
   private @Nullable Dictionary leadingDictionary;
 
   private long layoutVersion;
@@ -48,12 +50,17 @@ final class DependentKeyCache {
     if (index < 0) {
       return false;
     }
+    if (index != leadingIndex) {
+      leadingIndex = index;
+      leadingDictionary = null;
+      otherEncoder = new DenseKeyEncoder(gatherers.length - 1);
+    }
     DictionaryColumn leading = (DictionaryColumn) keys.getColumn(index);
     int[] otherIndexes = new int[gatherers.length - 1];
     Arrays.setAll(otherIndexes, i -> i < index ? i : i + 1);
     Batch others = keys.selectColumns(otherIndexes);
     if (otherEncoder.updateLayout(others) == 0
-        || !prepareEntries(index, leading.dictionary(), keys.rowCount())) {
+        || !prepareEntries(leading.dictionary(), keys.rowCount())) {
       return false;
     }
     int[] otherCodes = otherEncoder.encode(others);
@@ -86,11 +93,8 @@ final class DependentKeyCache {
     return index;
   }
 
-  private boolean prepareEntries(int index, Dictionary dictionary, int rowCount) {
-    if (index != leadingIndex
-        || !dictionary.equals(leadingDictionary)
-        || layoutVersion != otherEncoder.getLayoutVersion()) {
-      leadingIndex = index;
+  private boolean prepareEntries(Dictionary dictionary, int rowCount) {
+    if (!dictionary.equals(leadingDictionary) || layoutVersion != otherEncoder.getLayoutVersion()) {
       leadingDictionary = dictionary;
       layoutVersion = otherEncoder.getLayoutVersion();
       layoutRowCount = 0;

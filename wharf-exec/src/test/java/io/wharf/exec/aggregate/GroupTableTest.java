@@ -19,6 +19,7 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -71,6 +72,21 @@ class GroupTableTest {
               new DictionaryColumn(brands.get(batchIndex / 70 % 3), brandCodes, drawNulls()),
               new DictionaryColumn(products.get(batchIndex / 30 % 2), productCodes, drawNulls()));
         });
+  }
+
+  @Test
+  void groupsByDateBetweenDictionariesWhoseBatchesDifferInNulls() {
+    Dictionary cities = createDictionary(1000, 0);
+    Dictionary customers = createDictionary(3000, 0);
+    assertGroupsLikeMap(
+        List.of(Type.TEXT, Type.DATE, Type.TEXT),
+        _ ->
+            new Batch(
+                ROW_COUNT,
+                new DictionaryColumn(cities, random.ints(ROW_COUNT, 0, 6).toArray(), null),
+                LongColumn.ofUnbounded(random.longs(ROW_COUNT, 20_000, 20_002).toArray(), null),
+                new DictionaryColumn(
+                    customers, random.ints(ROW_COUNT, 0, 50).toArray(), drawNulls())));
   }
 
   private static void assertGroupsLikeMap(List<Type> types, IntFunction<Batch> batches) {

@@ -69,6 +69,18 @@ public record Field(
         List.of());
   }
 
+  public boolean isSystemField() {
+    return id >= LAST_UPDATED_SEQUENCE.id;
+  }
+
+  /**
+   * Returns whether the log's statistics of a file cover the values that scans read. Those of a
+   * system field omit the values that rows inherit.
+   */
+  public boolean hasFileStatistics() {
+    return !isSystemField() && ancestors.isEmpty();
+  }
+
   /** Returns the children of the type as fields, which are nullable except for the key of a map. */
   public List<Field> getChildren() {
     List<Field> children = new ArrayList<>();

@@ -3,7 +3,6 @@ package io.wharf.coordinator.rollup;
 import io.wharf.exec.cache.PlanKeys;
 import io.wharf.exec.operator.RowOperators;
 import io.wharf.exec.result.GroupStates;
-import io.wharf.exec.scan.SystemColumns;
 import io.wharf.schema.Field;
 import io.wharf.schema.PartitionField;
 import io.wharf.sql.binder.PartitionTransforms;
@@ -82,8 +81,7 @@ record RollupPlan(PlanNode.Aggregate aggregate, PlanNode.Aggregate extended, Pla
   private static boolean isTableFunction(PlanNode node) {
     if (node instanceof PlanNode.Scan scan) {
       return scan.version() instanceof ScanVersion.Current
-          && scan.columns().stream()
-              .noneMatch(column -> SystemColumns.isSystemField(column.field()));
+          && scan.columns().stream().noneMatch(column -> column.field().isSystemField());
     }
     return node instanceof PlanNode.Values
         || (RowOperators.isRowOperator(node)

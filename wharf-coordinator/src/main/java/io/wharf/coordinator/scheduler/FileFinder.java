@@ -125,8 +125,11 @@ public final class FileFinder {
       KeySet keys = keySets.get(filter.filterId());
       for (PlanNode.ScanColumn column : scan.columns()) {
         int keyIndex = filter.keys().indexOf(column.variable());
-        if (keys != null && keyIndex >= 0 && column.field().ancestors().isEmpty()) {
-          domains.computeIfAbsent(column.field().id(), _ -> keys.getDomain(keyIndex));
+        if (keys != null && keyIndex >= 0 && column.field().hasFileStatistics()) {
+          // The keys have the column's representation, but their type may have another bucket hash.
+          domains.computeIfAbsent(
+              column.field().id(),
+              _ -> new Domain(column.field().type(), keys.getDomain(keyIndex).ranges(), false));
         }
       }
     }

@@ -198,7 +198,7 @@ final class TaskFactory {
     List<FileVersion> remaining = new ArrayList<>(files);
     for (PlanNode.ScanColumn column : scan.columns()) {
       int keyIndex = filter.keys().indexOf(column.variable());
-      if (keyIndex >= 0) {
+      if (keyIndex >= 0 && column.field().hasFileStatistics()) {
         remaining.removeIf(
             version -> {
               ColumnStatistics statistics = PackedStatistics.find(version.file(), column.field());

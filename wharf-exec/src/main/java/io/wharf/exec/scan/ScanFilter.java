@@ -282,7 +282,7 @@ public final class ScanFilter {
   }
 
   boolean isTableColumn(int columnIndex) {
-    return !SystemColumns.isSystemField(fields.get(columnIndex));
+    return !fields.get(columnIndex).isSystemField();
   }
 
   private void addDomainConjunct(Variable variable, List<Expression> predicates) {

@@ -7,12 +7,8 @@ import io.wharf.storage.file.FileVersion;
  * The system fields of {@link Field}. A row that stores no value for one has the value {@code base
  * + step * position}.
  */
-public final class SystemColumns {
+final class SystemColumns {
   private SystemColumns() {}
-
-  public static boolean isSystemField(Field field) {
-    return field.id() >= Field.LAST_UPDATED_SEQUENCE.id();
-  }
 
   /**
    * Returns {@link FileVersion#UNASSIGNED} if rows that store no value for {@code field} are NULL.

@@ -6,6 +6,7 @@ import io.wharf.exec.cache.DataCache;
 import io.wharf.exec.cache.FileBundler;
 import io.wharf.exec.morsel.MorselSource;
 import io.wharf.exec.pipeline.TaskContext;
+import io.wharf.schema.Field;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
@@ -128,7 +129,7 @@ public final class TableScan implements BatchSource {
 
   /** A bundle has neither system columns nor a key index. */
   private List<FileVersion> bundleSmallFiles(List<FileVersion> listedFiles) {
-    if (filter.getFields().stream().anyMatch(SystemColumns::isSystemField)) {
+    if (filter.getFields().stream().anyMatch(Field::isSystemField)) {
       return listedFiles;
     }
     List<FileVersion> result = new ArrayList<>();

@@ -2,7 +2,6 @@ package io.wharf.sql.optimizer;
 
 import static java.util.Objects.requireNonNull;
 
-import io.wharf.schema.Field;
 import io.wharf.sql.collection.Lists;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
@@ -23,7 +22,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * Derives per-column domains from a predicate.
@@ -32,9 +30,6 @@ import java.util.Set;
  * does not hold, so domains can prune files and rows but cannot replace the predicate.
  */
 public final class DomainExtractor {
-  private static final Set<Field> SYSTEM_FIELDS =
-      Set.of(Field.ROW_ID, Field.LAST_UPDATED_SEQUENCE, Field.FILE_ID, Field.POSITION);
-
   private DomainExtractor() {}
 
   /** Returns the domains of the table columns that the filter restricts, keyed by field id. */
@@ -43,9 +38,7 @@ public final class DomainExtractor {
     Map<Integer, Domain> domainsByFieldId = new LinkedHashMap<>();
     for (ScanColumn column : scan.columns()) {
       Domain domain = domains.get(column.variable());
-      if (domain != null
-          && !SYSTEM_FIELDS.contains(column.field())
-          && column.field().ancestors().isEmpty()) {
+      if (domain != null && column.field().hasFileStatistics()) {
         domainsByFieldId.merge(column.field().id(), domain, Domains::intersect);
       }
     }

@@ -77,3 +77,20 @@ CREATE TABLE t (g int, x text, y int);
 INSERT INTO t VALUES (1, 'a', 1), (1, 'b', 2), (2, 'c', 3);
 SELECT g, (array_agg(x ORDER BY y DESC))[1] FROM t GROUP BY ROLLUP (g) ORDER BY 1; -- rows: 1|b 2|c NULL|c
 SELECT g, (array_agg(x ORDER BY y DESC))[1] FROM t WHERE y > 3 GROUP BY ROLLUP (g); -- rows: NULL|NULL
+
+-- case: elements of a timestamptz[] compare as instants outside UTC
+SET TIME ZONE 'Europe/Berlin';
+CREATE TABLE t (id int, at timestamptz, slots timestamptz[]);
+INSERT INTO t VALUES (1, '2024-01-01 10:00', '{"2024-01-01 10:00","2024-07-02 10:00"}'), (2, '2024-01-03 10:00', '{"2024-01-03 10:00"}'), (3, '2024-01-05 10:00', '{"2024-01-04 10:00"}');
+SELECT at = ANY (slots), slots @> ARRAY[at], slots && '{"2024-01-04 10:00"}', slots = ARRAY[at], slots IS DISTINCT FROM ARRAY[at] FROM t ORDER BY id; -- rows: t|t|f|f|t t|t|f|t|f f|f|t|f|t
+SELECT array_position(slots, at), array_remove(slots, at), array_to_string(slots, ','), slots::text[], to_jsonb(slots) ->> 0 FROM t WHERE id = 2; -- rows: 1|{}|2024-01-03 10:00:00+01|{"2024-01-03 10:00:00+01"}|2024-01-03T10:00:00+01:00
+SELECT id FROM t WHERE slots IN ('{"2024-01-03 10:00"}', '{}'); -- rows: 2
+SELECT id FROM t WHERE slots IN (SELECT ARRAY[at] FROM t); -- rows: 2
+SELECT id FROM t WHERE (id, slots) IN (SELECT id, ARRAY[at] FROM t); -- rows: 2
+SELECT id FROM t WHERE nullif(slots, ARRAY[at]) IS NULL AND CASE slots WHEN ARRAY[at] THEN true END; -- rows: 2
+SELECT id FROM t JOIN (SELECT ARRAY[at] AS slots FROM t) u USING (slots); -- rows: 2
+SELECT count(*) FROM (SELECT slots FROM t UNION SELECT ARRAY[at] FROM t) u; -- rows: 5
+SELECT slots FROM t INTERSECT SELECT ARRAY[at] FROM t; -- rows: {"2024-01-03 10:00:00+01"}
+SELECT count(DISTINCT slots), jsonb_array_length(jsonb_agg(DISTINCT slots)) FROM (SELECT slots FROM t UNION ALL SELECT ARRAY[at] FROM t) u; -- rows: 5|5
+SELECT count(*) OVER (PARTITION BY slots) FROM (SELECT slots FROM t UNION ALL SELECT ARRAY[at] FROM t) u ORDER BY 1; -- rows: 1 1 1 1 2 2
+DELETE FROM t WHERE at <> ALL (slots) RETURNING id; -- rows: 3

@@ -169,11 +169,13 @@ public record Type(TypeKind kind, int precision, int scale, Variant variant, Lis
 
   /**
    * Returns whether values that compare as equal can be told apart, such as 0 and -0, or 1 day and
-   * 24 hours.
+   * 24 hours. The text of a timestamptz[] is in the time zone in which it was written.
    */
   public boolean hasUnequalEquivalents() {
     return isArray()
-        ? kind == TypeKind.DECIMAL_ARRAY || getElementType().hasUnequalEquivalents()
+        ? kind == TypeKind.DECIMAL_ARRAY
+            || kind == TypeKind.TIMESTAMPTZ_ARRAY
+            || getElementType().hasUnequalEquivalents()
         : getPhysicalType() == PhysicalType.DOUBLE || kind == TypeKind.INTERVAL || isJson();
   }
 

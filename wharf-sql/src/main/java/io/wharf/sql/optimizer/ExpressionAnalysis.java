@@ -23,6 +23,7 @@ import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Join;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.Variable;
+import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
@@ -97,6 +98,14 @@ public final class ExpressionAnalysis {
           ScalarFunction.JSONB_SET,
           ScalarFunction.JSONB_INSERT);
 
+  /** They decode an operand into a buffer that is larger than the operand. */
+  private static final Set<ScalarFunction> DECODING_PREDICATES =
+      EnumSet.of(
+          ScalarFunction.ILIKE, ScalarFunction.ARRAY_CONTAINS, ScalarFunction.ARRAY_OVERLAPS);
+
+  /** Far below every size limit, also once the argument is compiled as a pattern or a path. */
+  private static final int MAX_LEAKPROOF_ARGUMENT_BYTES = 1024;
+
   private ExpressionAnalysis() {}
 
   public static boolean isVolatile(Expression expression) {
@@ -153,20 +162,30 @@ public final class ExpressionAnalysis {
   }
 
   /**
-   * Returns whether the author of {@code expression} cannot make it fail for a chosen row. Beyond
-   * {@link #mayFail}, that excludes the size limit of a string and the range of a timestamp.
+   * Returns whether {@code expression} fails for no row. Beyond {@link #mayFail}, that excludes the
+   * size limits of values and buffers, and the range of a timestamp.
    */
   static boolean isLeakproof(Expression expression) {
     return !mayFail(expression)
-        && !Expressions.containsMatch(
-            expression,
-            node ->
-                (node instanceof Call call
-                        && (call.function() == ScalarFunction.CONCAT
-                            || call.function() == ScalarFunction.CONCATENATE))
-                    || (node instanceof Cast cast
-                        && cast.operand().type().kind() == TypeKind.DATE
-                        && !(cast.operand() instanceof Variable)));
+        && !Expressions.containsMatch(expression, ExpressionAnalysis::mayExceedLimit);
+  }
+
+  private static boolean mayExceedLimit(Expression node) {
+    boolean hasVariableLength = node.type().getPhysicalType() == PhysicalType.BYTES;
+    if (node instanceof Call call) {
+      return (hasVariableLength && !isJsonbLookup(call))
+          || DECODING_PREDICATES.contains(call.function())
+          || call.arguments().stream()
+              .anyMatch(
+                  argument ->
+                      argument instanceof Constant(_, Value.BytesValue(byte[] bytes))
+                          && bytes.length > MAX_LEAKPROOF_ARGUMENT_BYTES);
+    }
+    if (node instanceof Cast cast) {
+      return cast.operand().type().kind() == TypeKind.DATE
+          || (hasVariableLength && !CastUnwrapper.preservesRepresentation(cast));
+    }
+    return hasVariableLength && (node instanceof Case || node instanceof Expression.Coalesce);
   }
 
   /**

@@ -67,7 +67,7 @@ final class FilterCopier {
     List<Expression> known = new ArrayList<>(conjuncts);
     if (node instanceof Filter || (node instanceof Join join && join.kind() == JoinKind.INNER)) {
       splitConjuncts(PlanNodes.getExpressions(node).getFirst()).stream()
-          .filter(ExpressionAnalysis::isLeakproof)
+          .filter(conjunct -> !ExpressionAnalysis.mayFail(conjunct))
           .forEach(known::add);
     }
     // DependentJoin itself orders the conjuncts of a filter, unless one is a join key.
@@ -102,11 +102,11 @@ final class FilterCopier {
    */
   private List<Expression> translateToInput(
       PlanNode node, PlanNode child, List<Expression> conjuncts) {
-    if (conjuncts.isEmpty()
-        || node instanceof Filter
-        || node instanceof Sort
-        || node instanceof Barrier) {
+    if (conjuncts.isEmpty() || node instanceof Filter || node instanceof Sort) {
       return conjuncts;
+    }
+    if (node instanceof Barrier) {
+      return conjuncts.stream().filter(ExpressionAnalysis::isLeakproof).toList();
     }
     List<Assignment> columns;
     if (node instanceof Project project) {

@@ -117,24 +117,24 @@ final class PredicatePushdown {
                     || node instanceof Barrier))) {
       return new Barrier(push(input, conjuncts));
     }
-    Set<Variable> partialColumns = new HashSet<>();
-    collectPartialColumns(input, partialColumns);
+    Set<Variable> fallibleColumns = new HashSet<>();
+    collectFallibleColumns(input, fallibleColumns);
     List<Expression> pushed = new ArrayList<>();
     List<Expression> kept = new ArrayList<>();
     for (Expression conjunct : MonotonicBounds.addBounds(conjuncts, context)) {
       boolean isSafe =
           ExpressionAnalysis.isLeakproof(conjunct)
-              && !ExpressionAnalysis.usesAny(conjunct, partialColumns);
+              && !ExpressionAnalysis.usesAny(conjunct, fallibleColumns);
       (isSafe ? pushed : kept).add(conjunct);
     }
     return addFilter(new Barrier(push(input, pushed)), kept);
   }
 
-  /** Adds the columns whose definition, once inlined, would make a conjunct partial. */
-  private static void collectPartialColumns(PlanNode node, Set<Variable> columns) {
+  /** Adds the columns whose definition, once inlined, could make a conjunct fail. */
+  private static void collectFallibleColumns(PlanNode node, Set<Variable> columns) {
     List<Assignment> definitions = new ArrayList<>();
     for (PlanNode child : PlanNodes.getChildren(node)) {
-      collectPartialColumns(child, columns);
+      collectFallibleColumns(child, columns);
       if (node instanceof UnionAll) {
         definitions.addAll(Plans.assignAll(node.outputs(), child.outputs()));
       } else if (node instanceof Project project) {
@@ -142,7 +142,7 @@ final class PredicatePushdown {
       }
     }
     for (Assignment definition : definitions) {
-      if (ExpressionAnalysis.isPartial(definition.expression())
+      if (!ExpressionAnalysis.isLeakproof(definition.expression())
           || ExpressionAnalysis.usesAny(definition.expression(), columns)) {
         columns.add(definition.variable());
       }

@@ -440,6 +440,27 @@ class PlannerTest {
   }
 
   @Test
+  void pushesNoConditionWithASizeOrRangeLimitBelowABarrier() {
+    for (String condition :
+        List.of(
+            "upper(CASE WHEN charge > 5 THEN 'long' ELSE '' END) = ''",
+            "btrim(note) = ''",
+            "CASE WHEN charge > 5 THEN 'long' ELSE note END = ''",
+            "CASE WHEN charge > 5 THEN square END = 1")) {
+      assertThat(
+              explain(
+                  "WITH s AS MATERIALIZED (SELECT *, id * id AS square FROM shipments JOIN hubs USING (hub_id))"
+                      + " SELECT id FROM s WHERE "
+                      + condition))
+          .as(condition)
+          .filteredOn(line -> line.startsWith("Scan shipments"))
+          .singleElement()
+          .asString()
+          .doesNotContain("where");
+    }
+  }
+
+  @Test
   void stopsJoinOrderingWhenCanceled() {
     String tables =
         IntStream.range(0, 100)

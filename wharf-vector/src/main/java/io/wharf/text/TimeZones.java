@@ -97,7 +97,7 @@ public final class TimeZones {
     return GREENWICH_ID.matcher(id).matches();
   }
 
-  static ZoneOffset createOffset(int secondsEast) {
+  public static ZoneOffset createOffset(int secondsEast) {
     try {
       return ZoneOffset.ofTotalSeconds(secondsEast);
     } catch (DateTimeException e) {

@@ -137,9 +137,7 @@ final class SessionCommandRunner {
       case SessionCommand.SetVariable set -> {
         Setting setting = Setting.get(set.name());
         transactions.changeSetting(
-            setting,
-            set.values().isEmpty() ? null : setting.normalize(String.join(", ", set.values())),
-            set.local());
+            setting, set.values().isEmpty() ? null : setting.normalize(set.values()), set.local());
         return "SET";
       }
       case SessionCommand.ResetVariable reset -> {

@@ -110,7 +110,7 @@ public final class SessionFactory {
     Settings settings = Settings.DEFAULTS;
     for (Map.Entry<String, String> entry : role.settings().entrySet()) {
       if (!RoleLimits.NAMES.contains(entry.getKey())) {
-        settings = settings.with(Setting.get(entry.getKey()), entry.getValue());
+        settings = settings.withRoleDefault(Setting.get(entry.getKey()), entry.getValue());
       }
     }
     return settings.withStartupParameters(startupParameters);

@@ -7,7 +7,6 @@ import io.wharf.error.WharfException;
 import io.wharf.text.TimeZones;
 import java.time.Duration;
 import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -38,6 +37,7 @@ public record Setting(
   private static final Pattern CUSTOM_NAME =
       Pattern.compile("(?!wharf\\.)[\\w$]{1,63}\\.[\\w$.]{1,191}");
 
+  private static final Pattern HOUR_COUNT = Pattern.compile("\\s*+[+-]?(\\d++\\.?\\d*+|\\.\\d++)");
   private static final Pattern SIZE = Pattern.compile("(\\d{1,10}) *(kB|MB|GB|TB)?");
   private static final Pattern DURATION = Pattern.compile("(\\d{1,9}) *(ms|s|min|h|d)?");
 
@@ -48,7 +48,7 @@ public record Setting(
   public static final Setting DATE_STYLE =
       new Setting("DateStyle", "ISO, MDY", true, Setting::normalizeDateStyle);
   public static final Setting SEARCH_PATH =
-      new Setting("search_path", "\"$user\", public", false, text -> text);
+      new Setting("search_path", "\"$user\", public", false, Setting::validateSearchPath);
   public static final Setting ROLE = new Setting("role", "none", false, text -> text);
   public static final Setting STATEMENT_TIMEOUT =
       new Setting("statement_timeout", "0", false, Setting::validateDuration);
@@ -183,10 +183,16 @@ public record Setting(
     }
   }
 
+  /** Like {@link #normalize(String)} for the list of values of a SET statement. */
+  public String normalize(List<String> values) {
+    return normalize(
+        equals(SEARCH_PATH) ? SearchPaths.formatNames(values) : String.join(", ", values));
+  }
+
   /** A number is hours east of UTC, unlike in zone names. */
   public static ZoneId parseTimeZone(String text) {
-    return text.matches("[+-]?(1[0-5]|\\d)")
-        ? ZoneOffset.ofHours(Integer.parseInt(text))
+    return HOUR_COUNT.matcher(text).matches()
+        ? TimeZones.createOffset((int) (Double.parseDouble(text) * 3600))
         : TimeZones.parseSessionZone(text);
   }
 
@@ -229,6 +235,11 @@ public record Setting(
       throw new IllegalArgumentException(
           "expected at most " + MAX_CUSTOM_VALUE_LENGTH + " characters");
     }
+    return text;
+  }
+
+  private static String validateSearchPath(String text) {
+    List<String> _ = SearchPaths.parseNames(text);
     return text;
   }
 

@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** The values of all settings, with those that statements read already parsed. Immutable. */
@@ -39,11 +38,7 @@ public final class Settings {
     this.timeZone = Setting.parseTimeZone(get(Setting.TIME_ZONE));
     this.dateOrder =
         get(Setting.DATE_STYLE).endsWith("DMY") ? DateOrder.DMY : DateOrder.UNSPECIFIED;
-    this.searchPath =
-        Pattern.compile(",")
-            .splitAsStream(get(Setting.SEARCH_PATH))
-            .map(name -> name.strip().replace("\"", ""))
-            .toList();
+    this.searchPath = List.copyOf(SearchPaths.parseNames(get(Setting.SEARCH_PATH)));
     this.statementTimeout = Setting.parseDuration(get(Setting.STATEMENT_TIMEOUT));
     this.lockTimeout = Setting.parseDuration(get(Setting.LOCK_TIMEOUT));
     this.idleInTransactionTimeout = Setting.parseDuration(get(Setting.IDLE_IN_TRANSACTION_TIMEOUT));
@@ -69,6 +64,12 @@ public final class Settings {
       settings = settings.with(setting, setting.normalize(entry.getValue()));
     }
     return settings;
+  }
+
+  /** Applies a value that ALTER ROLE has stored. */
+  public Settings withRoleDefault(Setting setting, String value) {
+    return with(
+        setting, setting.equals(Setting.SEARCH_PATH) ? SearchPaths.quoteStoredNames(value) : value);
   }
 
   public String get(Setting setting) {

@@ -87,7 +87,7 @@ final class AccessCommandRunner {
     if (name != null && !RoleLimits.NAMES.contains(name)) {
       Setting setting = Setting.get(name);
       name = setting.name();
-      value = value == null ? null : setting.normalize(value);
+      value = value == null ? null : setting.normalize(command.values());
     } else if (name != null && value != null) {
       RoleLimits.validate(name, value);
     }

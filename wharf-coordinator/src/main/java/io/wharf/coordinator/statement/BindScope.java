@@ -14,6 +14,7 @@ import io.wharf.sql.parser.SourceStatement;
 import io.wharf.sql.plan.ConstantEvaluator;
 import io.wharf.table.Snapshot;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -102,6 +103,13 @@ record BindScope(
   @Override
   public int getBackendProcessId() {
     return session.processId();
+  }
+
+  @Override
+  public List<String> listSettingNames() {
+    return session.getSettings().listDefined().stream()
+        .map(setting -> setting.name().toLowerCase(Locale.ROOT))
+        .toList();
   }
 
   @Override

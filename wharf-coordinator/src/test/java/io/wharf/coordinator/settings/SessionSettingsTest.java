@@ -25,4 +25,12 @@ class SessionSettingsTest {
     assertThat(settings.endTransaction().beginTransaction().current().isOn(Setting.READ_ONLY))
         .isTrue();
   }
+
+  @Test
+  void keepsLetterCaseOfStoredSearchPath() {
+    Settings settings =
+        Settings.DEFAULTS.withRoleDefault(Setting.SEARCH_PATH, "$user, Raw Data, \"a,b\"");
+
+    assertThat(settings.searchPath).containsExactly("$user", "Raw Data", "a,b");
+  }
 }

@@ -36,6 +36,9 @@ public interface BindContext {
   /** Returns null if there is no setting with the lower-case {@code name}. */
   @Nullable String findSetting(String name);
 
+  /** Returns the lower-case names for which {@link #findSetting} has a value. */
+  List<String> listSettingNames();
+
   /** Returns null if PREPARE has defined no statement with this {@code name}. */
   BoundStatement.@Nullable Prepare findPreparedStatement(String name);
 

@@ -3,11 +3,13 @@ package io.wharf.sql.binder;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.collection.Lists;
+import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expression.Call;
 import io.wharf.sql.plan.Expression.Constant;
 import io.wharf.sql.resolution.ArrayCalls;
 import io.wharf.sql.resolution.CastContext;
-import io.wharf.sql.resolution.Coercions;
+import io.wharf.text.ArrayText;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.util.List;
@@ -24,10 +26,7 @@ final class SessionFunctions {
     if (arguments.isEmpty()) {
       value = findSessionProperty(name, state);
     } else if (name.equals("current_setting") && arguments.size() <= 2) {
-      value =
-          arguments.getFirst() instanceof Constant
-              ? getSetting(arguments, state.getContext())
-              : CatalogCalls.call("pg_setting", arguments.getFirst(), state);
+      value = bindSetting(arguments, state);
     } else if (name.equals("current_schemas")) {
       value = ArrayCalls.construct(bindCurrentSchemas(arguments, state));
     }
@@ -74,21 +73,61 @@ final class SessionFunctions {
     };
   }
 
-  private static Expression getSetting(List<Expression> arguments, BindContext context) {
-    if (!(arguments.getFirst() instanceof Constant(_, Value.BytesValue name))
-        || !(arguments.getLast() instanceof Constant last)) {
-      throw createNonConstantError("current_setting");
+  private static Expression bindSetting(List<Expression> arguments, BindState state) {
+    BindContext context = state.getContext();
+    Expression name = state.coerce(arguments.getFirst(), Type.TEXT, CastContext.IMPLICIT);
+    Expression missingOk =
+        arguments.size() == 1
+            ? Expression.FALSE
+            : state.coerce(arguments.getLast(), Type.BOOLEAN, CastContext.IMPLICIT);
+    if (!(name instanceof Constant(_, Value.BytesValue literal))
+        || !(missingOk instanceof Constant(_, Value.LongValue _))) {
+      SharedOperands operands = state.getSharedOperands();
+      return createSettingLookup(operands.share(name, 2), operands.share(missingOk, 3), context);
     }
-    String value = context.findSetting(name.toString().toLowerCase(Locale.ROOT));
+    String value = context.findSetting(literal.toString().toLowerCase(Locale.ROOT));
     if (value != null) {
       return PlanBuilders.createText(value);
     }
-    if (arguments.size() == 2
-        && Coercions.coerce(last, Type.BOOLEAN, CastContext.IMPLICIT).equals(Expression.TRUE)) {
+    if (missingOk.equals(Expression.TRUE)) {
       return PlanBuilders.createNull(Type.TEXT);
     }
     throw WharfException.format(
-        SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"%s\"", name);
+        SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"%s\"", literal);
+  }
+
+  /** Looks {@code name} up in a constant array of the names of all settings. */
+  private static Expression createSettingLookup(
+      Expression name, Expression missingOk, BindContext context) {
+    List<String> names = context.listSettingNames();
+    Type arrayType = Type.TEXT.getArrayType();
+    Expression index =
+        new Call(
+            ScalarFunction.ARRAY_POSITION,
+            List.of(
+                new Constant(arrayType, Value.of(ArrayText.format(names))),
+                ArrayCalls.construct(
+                    List.of(new Call(ScalarFunction.LOWER, List.of(name), Type.TEXT)))),
+            Type.INTEGER);
+    Expression values =
+        new Constant(
+            arrayType,
+            Value.of(ArrayText.format(names.stream().map(context::findSetting).toList())));
+    Expression returnsNull =
+        new Expression.Or(
+            List.of(new Expression.IsNull(name), new Expression.IsNull(missingOk), missingOk));
+    Expression nullText = PlanBuilders.createNull(Type.TEXT);
+    Expression fallback =
+        PlanBuilders.createCase(
+            List.of(new Expression.When(returnsNull, nullText)),
+            new Expression.Fail(
+                SqlState.UNDEFINED_OBJECT,
+                "unrecognized configuration parameter in the argument of current_setting",
+                Type.TEXT));
+    return PlanBuilders.createCase(
+        List.of(new Expression.When(new Expression.IsNull(missingOk), nullText)),
+        new Expression.Coalesce(
+            List.of(ArrayCalls.getElement(values, index), fallback), Type.TEXT));
   }
 
   private static WharfException createNonConstantError(String functionName) {

@@ -76,8 +76,6 @@ CREATE FUNCTION col_description(id oid, number int) RETURN
 CREATE FUNCTION pg_get_userbyid(id oid) RETURN
   coalesce((SELECT name FROM system.roles WHERE oid = id), 'unknown (OID=' || id || ')');
 CREATE FUNCTION pg_encoding_to_char(encoding int) RETURN CASE encoding WHEN 6 THEN 'UTF8' ELSE '' END;
-CREATE FUNCTION pg_setting(input text) RETURN
-  (SELECT value FROM system.settings WHERE lower(name) = lower(input));
 
 -- Visibility and privileges.
 

@@ -172,6 +172,11 @@ public final class FakeSession implements BindContext, Catalog {
   }
 
   @Override
+  public List<String> listSettingNames() {
+    return List.of("timezone");
+  }
+
+  @Override
   public @Nullable String findSetting(String name) {
     return name.equals("timezone") ? "UTC" : null;
   }

@@ -48,9 +48,7 @@ record ExternalFileIo(ExternalFiles externalFiles) implements FileIO {
   public InputFile newInputFile(String location, long length) {
     byte[] content = new byte[Math.toIntExact(length)];
     try {
-      externalFiles
-          .open(new ExternalFile(normalizeLocation(location), length))
-          .read(0, content.length, content);
+      externalFiles.readRange(normalizeLocation(location), 0, content.length, content);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -159,8 +159,7 @@ final class S3Service {
       case "POST" -> {
         store.put(getObjectName.apply(request), List.copyOf(upload.partsByNumber().values()));
         uploadsById.remove(uploadId);
-        return S3Reply.ofXml(
-            200, "CompleteMultipartUploadResult", formatElement("Key", upload.key()));
+        return S3Reply.ofXml(200, "CompleteMultipartUploadResult", formatElement("ETag", uploadId));
       }
       case "DELETE" -> {
         uploadsById.remove(uploadId);

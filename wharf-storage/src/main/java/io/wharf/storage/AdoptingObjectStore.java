@@ -21,9 +21,7 @@ public final class AdoptingObjectStore extends ForwardingObjectStore {
       return;
     }
     try {
-      externalFiles
-          .open(new ExternalFiles.ExternalFile(name, offset + length))
-          .read(offset, length, target);
+      externalFiles.readRange(name, offset, length, target);
     } catch (NoSuchFileException e) {
       throw new WharfException(
           SqlState.UNDEFINED_FILE,

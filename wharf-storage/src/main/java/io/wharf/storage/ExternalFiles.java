@@ -7,8 +7,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.FileSystems;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.PathMatcher;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -21,6 +23,7 @@ import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Finds and reads files outside the warehouse. One instance serves a node. Thread-safe. */
 public final class ExternalFiles implements AutoCloseable {
@@ -169,11 +172,50 @@ public final class ExternalFiles implements AutoCloseable {
     return absent;
   }
 
+  /** Returns {@code location} without symbolic links, or unchanged if it is no existing path. */
+  public static String resolveLinks(String location) {
+    try {
+      return location.startsWith("/") ? Path.of(location).toRealPath().toString() : location;
+    } catch (NoSuchFileException _) {
+      return location;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns a reader that fails with 55000 rather than read two versions of {@code file}. */
   public RangeReader open(ExternalFile file) {
-    Matcher s3 = S3_LOCATION.matcher(file.location());
-    return s3.matches()
-        ? new S3File(file, openBucket(s3.group(1)), s3.group(2))
-        : new LocalFile(file);
+    return new SingleVersionReader(this, file);
+  }
+
+  /** Reads exactly {@code length} bytes of an immutable file. */
+  public void readRange(String location, long offset, int length, byte[] target)
+      throws IOException {
+    Matcher s3 = S3_LOCATION.matcher(location);
+    if (s3.matches()) {
+      openBucket(s3.group(1)).readRange(s3.group(2), offset, length, target);
+    } else {
+      LocalFiles.readRange(Path.of(location), offset, length, target);
+    }
+  }
+
+  /** Returns the version that was read, or null if the file changed during the read. */
+  SingleVersionReader.@Nullable Version readVersionedRange(
+      String location, long offset, int length, byte[] target) throws IOException {
+    Matcher s3 = S3_LOCATION.matcher(location);
+    if (s3.matches()) {
+      return openBucket(s3.group(1)).readVersionedRange(s3.group(2), offset, length, target);
+    }
+    Path path = Path.of(location);
+    SingleVersionReader.Version version = readVersion(path);
+    LocalFiles.readRange(path, offset, length, target);
+    return version.equals(readVersion(path)) ? version : null;
+  }
+
+  private static SingleVersionReader.Version readVersion(Path path) throws IOException {
+    BasicFileAttributes file = Files.readAttributes(path, BasicFileAttributes.class);
+    return new SingleVersionReader.Version(
+        file.fileKey() + " " + file.lastModifiedTime(), file.size());
   }
 
   S3ObjectStore openBucket(String bucket) {
@@ -191,39 +233,5 @@ public final class ExternalFiles implements AutoCloseable {
   @Override
   public void close() {
     storesByBucket.values().forEach(ObjectStore::close);
-  }
-
-  private record LocalFile(ExternalFile file) implements RangeReader {
-    @Override
-    public String getName() {
-      return file.location();
-    }
-
-    @Override
-    public long getSize() {
-      return file.size();
-    }
-
-    @Override
-    public void read(long offset, int length, byte[] target) throws IOException {
-      LocalFiles.readRange(Path.of(file.location()), offset, length, target);
-    }
-  }
-
-  private record S3File(ExternalFile file, ObjectStore bucket, String key) implements RangeReader {
-    @Override
-    public String getName() {
-      return file.location();
-    }
-
-    @Override
-    public long getSize() {
-      return file.size();
-    }
-
-    @Override
-    public void read(long offset, int length, byte[] target) throws IOException {
-      bucket.readRange(key, offset, length, target);
-    }
   }
 }

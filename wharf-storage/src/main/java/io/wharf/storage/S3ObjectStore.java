@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.ResponseBytes;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
@@ -47,6 +49,7 @@ public final class S3ObjectStore implements ObjectStore {
   /** Shorter than {@link #CALL_TIMEOUT}, so that the failure reports the service's last reply. */
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(55);
 
+  private static final Pattern CONTENT_RANGE = Pattern.compile("bytes \\d+-\\d+/(\\d+)");
   private static final int MAX_CONFLICT_ATTEMPTS = 8;
   private static final int NOT_FOUND = 404;
   private static final int CONFLICT = 409;
@@ -82,7 +85,10 @@ public final class S3ObjectStore implements ObjectStore {
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
             .overrideConfiguration(
                 configuration ->
-                    configuration.apiCallTimeout(CALL_TIMEOUT).retryStrategy(retryStrategy))
+                    configuration
+                        .apiCallTimeout(CALL_TIMEOUT)
+                        .retryStrategy(retryStrategy)
+                        .addExecutionInterceptor(new S3ResponseValidator()))
             .httpClientBuilder(
                 Apache5HttpClient.builder()
                     .maxConnections(MAX_CONNECTIONS)
@@ -233,14 +239,26 @@ public final class S3ObjectStore implements ObjectStore {
 
   @Override
   public byte[] getRange(String name, long offset, int length) throws IOException {
-    if (length == 0) {
-      return new byte[0];
-    }
+    return length == 0 ? new byte[0] : fetchRange(name, offset, length).asByteArrayUnsafe();
+  }
+
+  SingleVersionReader.Version readVersionedRange(
+      String name, long offset, int length, byte[] target) throws IOException {
+    ResponseBytes<GetObjectResponse> content = fetchRange(name, offset, length);
+    content.asByteBuffer().get(target, 0, length);
+    Matcher range = CONTENT_RANGE.matcher(String.valueOf(content.response().contentRange()));
+    return new SingleVersionReader.Version(
+        String.valueOf(content.response().eTag()),
+        range.matches() ? Long.valueOf(range.group(1)) : null);
+  }
+
+  private ResponseBytes<GetObjectResponse> fetchRange(String name, long offset, int length)
+      throws IOException {
     String range = "bytes=" + offset + "-" + (offset + length - 1);
     try {
-      byte[] content =
-          client.getObjectAsBytes(describeGet(name).range(range).build()).asByteArrayUnsafe();
-      if (content.length == length) {
+      ResponseBytes<GetObjectResponse> content =
+          client.getObjectAsBytes(describeGet(name).range(range).build());
+      if (content.asByteArrayUnsafe().length == length) {
         return content;
       }
     } catch (NoSuchKeyException _) {

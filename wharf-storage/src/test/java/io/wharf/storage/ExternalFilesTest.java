@@ -8,6 +8,7 @@ import io.wharf.error.SqlState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -55,5 +56,23 @@ class ExternalFilesTest {
         .hasMessageContaining("missing/*.parquet");
     assertFailsWith(SqlState.UNDEFINED_FILE, () -> readMatches("day=1"));
     assertFailsWith(SqlState.INVALID_PARAMETER_VALUE, () -> readMatches("[a"));
+  }
+
+  @Test
+  void refusesToReadTwoVersionsOfFile() throws IOException {
+    Path path = directory.resolve("a.parquet");
+    ExternalFiles.ExternalFile file = files.expand(path.toString()).getFirst();
+    RangeReader reader = files.open(file);
+    reader.read(0, 1, new byte[1]);
+
+    Path replacement = directory.resolve("b.parquet");
+    Files.setLastModifiedTime(replacement, Files.getLastModifiedTime(path));
+    Files.move(replacement, path, StandardCopyOption.ATOMIC_MOVE);
+    assertFailsWith(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, () -> reader.read(1, 1, new byte[1]));
+
+    Files.writeString(path, "longer than its listed size");
+    assertFailsWith(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, () -> files.open(file).read(0, 1, new byte[1]));
   }
 }

@@ -1,5 +1,6 @@
 package io.wharf.storage;
 
+import static io.wharf.storage.SqlStateAssertions.assertFailsWith;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -209,6 +210,26 @@ class S3ObjectStoreTest extends ObjectStoreContract {
       assertThat(matches).containsExactly(new ExternalFile(location + "/in/a.parquet", 12));
       assertThat(content).asString(UTF_8).isEqualTo("a.");
       assertThat(files.expand(location + "/**/*.parquet")).hasSize(2);
+    }
+  }
+
+  @Test
+  void refusesToReadTwoVersionsOfObject() throws IOException {
+    putText("a.csv", "old");
+    try (ExternalFiles files = new ExternalFiles(options)) {
+      ExternalFile file = files.expand(location + "/a.csv").getFirst();
+      RangeReader reader = files.open(file);
+      reader.read(0, 1, new byte[1]);
+
+      putText("a.csv", "new");
+      assertFailsWith(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, () -> reader.read(1, 1, new byte[1]));
+      for (String content : List.of("longer", "s")) {
+        putText("a.csv", content);
+        assertFailsWith(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            () -> files.open(file).read(1, 1, new byte[1]));
+      }
     }
   }
 }

@@ -133,7 +133,7 @@ final class DeleteResolver {
 
   private RoaringBitmap readVector(SourceFile.VectorDeletes vector) throws IOException {
     byte[] blob = new byte[vector.length()];
-    externalFiles.open(vector.file()).read(vector.offset(), blob.length, blob);
+    externalFiles.readRange(vector.file().location(), vector.offset(), blob.length, blob);
     return PuffinFiles.decode(
         blob,
         new DeletionVectorReference(

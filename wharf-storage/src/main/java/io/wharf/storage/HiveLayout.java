@@ -12,11 +12,14 @@ import java.io.IOException;
 import java.net.URLDecoder;
 import java.time.ZoneOffset;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The conventions of Hive and Spark for a directory of Parquet files: hidden names, and column
@@ -36,7 +39,8 @@ public final class HiveLayout {
 
   /**
    * Returns the files that match {@code pattern}, or all files below it if it ends with '/'. A
-   * wildcard matches a hidden name only if the pattern spells a hidden name of the same kind.
+   * wildcard matches a hidden name only if the pattern spells a hidden name of the same kind. A
+   * file to which symbolic links give several paths is returned once.
    */
   public static List<ExternalFile> listDataFiles(ExternalFiles externalFiles, String pattern)
       throws IOException {
@@ -57,28 +61,49 @@ public final class HiveLayout {
           "only hidden files match \"%s\": names that start with '.' or '_' are skipped",
           pattern);
     }
-    return files;
+    Map<String, ExternalFile> filesByRealPath = new LinkedHashMap<>();
+    for (ExternalFile file : files) {
+      String realPath = ExternalFiles.resolveLinks(file.location());
+      // A link such as "latest" may move, so the path without one is preferred.
+      if (!filesByRealPath.containsKey(realPath)
+          || realPath.endsWith(ExternalFiles.getMatchedPart(pattern, file.location()))) {
+        filesByRealPath.put(realPath, file);
+      }
+    }
+    return List.copyOf(filesByRealPath.values());
   }
 
   /** Returns, by field id, the values in the directory names of {@code path}. */
-  public static Map<Integer, Value> parseValues(List<Field> fields, String path) {
+  public static Map<Integer, Value> parseValues(
+      Function<String, @Nullable Field> fieldFinder, String path) {
     Map<Integer, Value> values = new HashMap<>();
     for (Matcher assignment = ASSIGNMENT.matcher(path); assignment.find(); ) {
-      for (Field field : fields) {
-        if (field.name().equalsIgnoreCase(assignment.group(1))) {
-          values.put(field.id(), parseValue(field, assignment.group(2), path));
-        }
+      Field field = fieldFinder.apply(decodeName(assignment.group(1)));
+      if (field != null) {
+        values.put(field.id(), parseValue(field, assignment.group(2), path));
       }
     }
     return values;
+  }
+
+  /** Some writers do not escape names, so a '%' may stand for itself. */
+  private static String decodeName(String text) {
+    try {
+      return decodeEscapes(text);
+    } catch (IllegalArgumentException _) {
+      return text;
+    }
+  }
+
+  private static String decodeEscapes(String text) {
+    return URLDecoder.decode(text.replace("+", "%2B"), UTF_8);
   }
 
   private static Value parseValue(Field field, String text, String path) {
     try {
       return text.equals(NULL_TEXT)
           ? Value.NULL
-          : new TextCodec(ZoneOffset.UTC)
-              .parse(field.type(), URLDecoder.decode(text.replace("+", "%2B"), UTF_8));
+          : new TextCodec(ZoneOffset.UTC).parse(field.type(), decodeEscapes(text));
     } catch (IllegalArgumentException | WharfException e) {
       throw new WharfException(
           SqlState.INVALID_TEXT_REPRESENTATION,

@@ -19,13 +19,17 @@ public final class NameMapping {
   private NameMapping() {}
 
   public static Map<String, Integer> getFieldIdsByName(TableDefinition table) {
+    return readFieldIds(table, PROPERTY_PREFIX);
+  }
+
+  static Map<String, Integer> readFieldIds(TableDefinition table, String prefix) {
     Map<String, Integer> fieldIds = new TreeMap<>();
     table
         .properties()
         .forEach(
             (key, value) -> {
-              if (key.startsWith(PROPERTY_PREFIX)) {
-                fieldIds.put(key.substring(PROPERTY_PREFIX.length()), Integer.parseInt(value));
+              if (key.startsWith(prefix)) {
+                fieldIds.put(key.substring(prefix.length()), Integer.parseInt(value));
               }
             });
     return fieldIds;

@@ -12,7 +12,7 @@ import io.wharf.exec.adopt.SourceFile;
 import io.wharf.exec.morsel.Priority;
 import io.wharf.protocol.maintenance.AdoptFiles;
 import io.wharf.protocol.task.StatementContext;
-import io.wharf.schema.Field;
+import io.wharf.schema.FieldNames;
 import io.wharf.schema.NameMapping;
 import io.wharf.schema.TableDefinition;
 import io.wharf.sql.plan.EvaluationContext;
@@ -68,16 +68,17 @@ public final class AdoptionService {
   public AdoptionPlan planAddFiles(
       TableState table, String pattern, long startSequence, Cancellation cancellation) {
     List<SourceFile> sources = new ArrayList<>();
+    FieldNames names = new FieldNames(table.getDefinition());
     try {
       for (ExternalFile file : HiveLayout.listDataFiles(externalFiles, pattern)) {
-        if (!table.hasAdopted(file.location())) {
-          List<Field> fields = table.getDefinition().fields();
+        if (!table.hasAdopted(file.location())
+            && !table.hasAdopted(ExternalFiles.resolveLinks(file.location()))) {
           String matchedPart = ExternalFiles.getMatchedPart(pattern, file.location());
           sources.add(
               new SourceFile(
                   file,
-                  HiveLayout.parseValues(fields, file.location()),
-                  Set.copyOf(HiveLayout.parseValues(fields, matchedPart).keySet()),
+                  HiveLayout.parseValues(names::findField, file.location()),
+                  Set.copyOf(HiveLayout.parseValues(names::findField, matchedPart).keySet()),
                   null));
         }
       }
@@ -105,13 +106,22 @@ public final class AdoptionService {
       List<SourceFile> sources,
       long startSequence,
       Cancellation cancellation) {
+    List<String> collectedDirectories =
+        Stream.of(ObjectNames.DATA_PREFIX, PublicationLease.LOCATION_PREFIX)
+            .map(prefix -> storeLocation + prefix)
+            .flatMap(
+                directory ->
+                    Stream.of(
+                        directory, ExternalFiles.resolveLinks(directory).replaceFirst("/?$", "/")))
+            .toList();
     for (SourceFile source : sources) {
-      if (Stream.of(ObjectNames.DATA_PREFIX, PublicationLease.LOCATION_PREFIX)
-          .anyMatch(prefix -> source.file().location().startsWith(storeLocation + prefix))) {
+      String location = source.file().location();
+      if (Stream.of(location, ExternalFiles.resolveLinks(location))
+          .anyMatch(path -> collectedDirectories.stream().anyMatch(path::startsWith))) {
         throw WharfException.format(
             SqlState.INVALID_PARAMETER_VALUE,
             "cannot adopt file \"%s\": it belongs to this warehouse, whose VACUUM may delete it",
-            source.file().location());
+            location);
       }
     }
     List<DataFile> files = new ArrayList<>();
@@ -135,6 +145,7 @@ public final class AdoptionService {
     changes.add(new Change.WriteRows(table.id(), mapped.schemaVersion(), files, Map.of()));
     changes.add(
         new Change.WriteRows(table.id(), mapped.schemaVersion(), List.of(), positionDeletes));
+
     return new AdoptionPlan(
         changes,
         files.size(),

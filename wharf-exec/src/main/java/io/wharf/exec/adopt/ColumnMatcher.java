@@ -3,6 +3,7 @@ package io.wharf.exec.adopt;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
+import io.wharf.schema.FieldNames;
 import io.wharf.schema.NameMapping;
 import io.wharf.schema.PartitionField;
 import io.wharf.schema.TableDefinition;
@@ -17,11 +18,13 @@ import java.util.concurrent.ConcurrentHashMap;
 /** Finds the table field that each column of a file holds. Thread-safe. */
 final class ColumnMatcher {
   private final TableDefinition table;
+  private final FieldNames names;
   private final Map<String, Integer> knownNames;
   private final Map<String, Integer> addedNames = new ConcurrentHashMap<>();
 
   ColumnMatcher(TableDefinition table) {
     this.table = table;
+    this.names = new FieldNames(table);
     this.knownNames = NameMapping.getFieldIdsByName(table);
   }
 
@@ -82,24 +85,27 @@ final class ColumnMatcher {
       }
       fieldIds.add(fieldId);
     }
-    for (int index = 0; index < fieldIds.size(); index++) {
-      if (footer.getColumns().get(index).hasNullType()
-          || (!hasIds && isOverridden(fieldIds.get(index), constantFieldIds))) {
-        fieldIds.set(index, NameMapping.NO_FIELD);
+    for (ParquetColumn column : footer.getColumns()) {
+      String name = column.getName();
+      Field renamed = names.getFieldsByFormerName().get(name);
+      if (!hasIds
+          && renamed != null
+          && !knownNames.containsKey(name)
+          && !fieldIds.contains(renamed.id())) {
+        throw WharfException.format(
+            SqlState.AMBIGUOUS_COLUMN,
+            "\"%s\" names a column of the table, but is also the former name of column \"%s\": use COPY",
+            name,
+            renamed.name());
       }
     }
+    fieldIds.replaceAll(
+        id -> !hasIds && isOverridden(id, constantFieldIds) ? NameMapping.NO_FIELD : id);
     return fieldIds;
   }
 
   private int resolveName(String name) {
-    Field field = table.findField(name);
-    if (field == null) {
-      field =
-          table.fields().stream()
-              .filter(other -> other.name().equalsIgnoreCase(name))
-              .findFirst()
-              .orElse(null);
-    }
+    Field field = names.findField(name);
     Integer knownId = knownNames.get(name);
     if (field == null) {
       return knownId == null ? NameMapping.NO_FIELD : knownId;

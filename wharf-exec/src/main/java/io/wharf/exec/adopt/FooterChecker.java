@@ -16,9 +16,11 @@ import io.wharf.storage.parquet.ParquetFooter;
 import io.wharf.type.Value;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Proves from a footer that a file's rows are valid rows of a table, and belong to one partition.
@@ -28,6 +30,7 @@ final class FooterChecker {
   private final SourceFile source;
   private final ParquetFooter footer;
   private final List<Integer> fieldIds;
+  private final Set<Integer> nullFieldIds = new HashSet<>();
   private final Map<Integer, Value> constants = new HashMap<>();
   private final List<Integer> widenedColumnIndexes = new ArrayList<>();
 
@@ -37,7 +40,12 @@ final class FooterChecker {
     this.table = table;
     this.source = source;
     this.footer = footer;
-    this.fieldIds = fieldIds;
+    this.fieldIds = new ArrayList<>(fieldIds);
+    for (int index = 0; index < fieldIds.size(); index++) {
+      if (footer.getColumns().get(index).hasNullType()) {
+        nullFieldIds.add(this.fieldIds.set(index, NameMapping.NO_FIELD));
+      }
+    }
   }
 
   /** Returns the file's columns that the table reads, or fails if one has an incompatible type. */
@@ -165,6 +173,10 @@ final class FooterChecker {
   /** Iceberg has a constant for each file only in a partition column. */
   private Value resolveConstant(Field field) {
     Value value = source.constants().get(field.id());
+    if (value == null && nullFieldIds.contains(field.id()) && !field.initialDefault().isNull()) {
+      constants.put(field.id(), Value.NULL);
+      return Value.NULL;
+    }
     if (value == null || (value.isNull() && field.initialDefault().isNull())) {
       return field.initialDefault();
     }

@@ -49,7 +49,7 @@ final class ColumnImport {
     if (column == null) {
       return createConstantSource(file, getDirectoryValue(file, footer));
     }
-    Value directoryValue = HiveLayout.parseValues(List.of(field), matchedPart).get(field.id());
+    Value directoryValue = findDirectoryValue(matchedPart);
     if (column.hasNullType()) {
       return createConstantSource(file, directoryValue == null ? Value.NULL : directoryValue);
     }
@@ -87,8 +87,13 @@ final class ColumnImport {
     };
   }
 
+  private @Nullable Value findDirectoryValue(String path) {
+    return HiveLayout.parseValues(name -> name.equalsIgnoreCase(field.name()) ? field : null, path)
+        .get(field.id());
+  }
+
   private Value getDirectoryValue(RangeReader file, ParquetFooter footer) {
-    Value value = HiveLayout.parseValues(List.of(field), file.getName()).get(field.id());
+    Value value = findDirectoryValue(file.getName());
     if (value == null) {
       throw WharfException.format(
           SqlState.BAD_COPY_FILE_FORMAT,

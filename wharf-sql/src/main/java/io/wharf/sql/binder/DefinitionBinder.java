@@ -122,6 +122,7 @@ final class DefinitionBinder {
     }
     if (create.copiesKeys()) {
       definition.copyKeys(source);
+      definition.copyFormerNames(source);
       indexes.copyIndexes(definition, source);
     }
     create.header().options().forEach(definition::setOption);

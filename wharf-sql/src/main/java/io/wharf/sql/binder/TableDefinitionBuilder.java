@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
+import io.wharf.schema.FieldNames;
 import io.wharf.schema.PartitionField;
 import io.wharf.schema.PartitionField.Transform;
 import io.wharf.schema.PartitionSpecs;
@@ -136,7 +137,12 @@ final class TableDefinitionBuilder {
   void renameColumn(String columnName, String newName) {
     Field field = resolveField(columnName);
     checkNameAvailable(newName);
+    addFormerName(columnName, field.id());
     replaceField(field, newName, field.nullable(), field.defaultExpression());
+  }
+
+  private void addFormerName(String formerName, int fieldId) {
+    properties.put(FieldNames.FORMER_NAME_PREFIX + formerName, String.valueOf(fieldId));
   }
 
   void dropNotNull(String columnName) {
@@ -237,6 +243,12 @@ final class TableDefinitionBuilder {
       TableProperty<?> deadline = TableProperty.PURGE_DEADLINE_DAYS;
       setOption(deadline.name(), String.valueOf(source.getProperty(deadline)));
     }
+  }
+
+  void copyFormerNames(TableDefinition source) {
+    new FieldNames(source)
+        .getFieldsByFormerName()
+        .forEach((formerName, field) -> addFormerName(formerName, resolveField(field.name()).id()));
   }
 
   void copyEraseSecret(TableDefinition source) {

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param fieldIds for each top-level column of the file, the field that it holds, or {@link
  *     NameMapping#NO_FIELD}
- * @param constants by field id, the value of each partition column that the file lacks, unless both
- *     it and the field's initial default are NULL
+ * @param constants by field id, the value of each partition column that the file lacks, and of each
+ *     column of Parquet's null type, unless both it and the field's initial default are NULL
  * @param widenedColumnIndexes the decimal columns of up to 18 digits whose field has more
  * @param hasNonIcebergTypes whether Iceberg readers may misread a column; false unless PASSED
  */

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wharf.coordinator.commit.CommitService;
 import io.wharf.coordinator.maintenance.MaintenanceCommits;
-import io.wharf.iceberg.RestCatalog;
 import io.wharf.schema.TableDefinition;
 import io.wharf.statistics.ColumnStatistics;
 import io.wharf.storage.file.Adoption;
@@ -15,13 +14,9 @@ import io.wharf.table.TableState;
 import io.wharf.table.format.FileCodec;
 import io.wharf.table.model.Change;
 import io.wharf.type.Value;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -30,51 +25,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.LogicalTypes;
 import org.apache.parquet.format.Statistics;
-import org.apache.parquet.format.Util;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
 /** ADD FILES and COPY with the files and directories of other writers. */
-class ForeignParquetTest {
+class ForeignParquetTest extends ExternalFileTestBase {
   /**
    * The schema that pyarrow stores for the columns s and ns, which are durations in those units.
    */
   private static final String ARROW_SCHEMA =
       "/////6AAAAAQAAAAAAAKAAwABgAFAAgACgAAAAABBAAMAAAACAAIAAAABAAIAAAABAAAAAIAAABAAAAABAAAANj///8AAAESEAAAABQAAAAEAAAAAAAAAAIAAABucwAAyv///wAAAwAQABQACAAGAAcADAAAABAAEAAAAAAAARIQAAAAGAAAAAQAAAAAAAAAAQAAAHMABgAIAAYABgAAAAAAAAAAAAAA";
-
-  private static final long QUERY_MEMORY_BYTES = 64 << 20;
-
-  private static InProcessCluster cluster;
-  private static SqlClient client;
-
-  @TempDir Path directory;
-
-  @BeforeAll
-  static void startCluster(@TempDir Path clusterDirectory) throws IOException {
-    cluster = new InProcessCluster(clusterDirectory, QUERY_MEMORY_BYTES);
-    client = cluster.connect(0);
-  }
-
-  @AfterAll
-  static void stopCluster() {
-    cluster.close();
-  }
-
-  @AfterEach
-  void dropTable() {
-    client.execute("DROP TABLE IF EXISTS t");
-  }
 
   @Test
   void copySkipsHiddenTextFiles() throws IOException {
@@ -460,46 +426,6 @@ class ForeignParquetTest {
     assertThat(loadPublishedTable()).contains("a column type that Iceberg lacks");
     client.execute("OPTIMIZE t");
     assertThat(loadPublishedTable()).contains("current-snapshot-id");
-  }
-
-  private static String loadPublishedTable() {
-    return new RestCatalog(cluster.getCommits(), cluster.store, "/store/")
-        .handleRequest("GET", List.of("v1", "namespaces", "public", "tables", "t"), null, "wharf")
-        .toString();
-  }
-
-  private String formatAddFiles(String pattern) {
-    return "ALTER TABLE t ADD FILES '" + directory + "/" + pattern + "'";
-  }
-
-  private String formatCopy(String pattern) {
-    return "COPY t FROM '" + directory + "/" + pattern + "' (FORMAT parquet)";
-  }
-
-  private Path writeFile(String name, String query) throws IOException {
-    Path file = directory.resolve(name);
-    Files.createDirectories(file.getParent());
-    try (SqlClient duckDb = new SqlClient("jdbc:duckdb:")) {
-      duckDb.execute("COPY (" + query + ") TO '" + file + "' (FORMAT parquet)");
-    }
-    return file;
-  }
-
-  private static void editFooter(Path file, Consumer<FileMetaData> editor) throws IOException {
-    byte[] content = Files.readAllBytes(file);
-    int footerEnd = content.length - 8;
-    ByteBuffer buffer = ByteBuffer.wrap(content).order(ByteOrder.LITTLE_ENDIAN);
-    int footerStart = footerEnd - buffer.getInt(footerEnd);
-    FileMetaData footer =
-        Util.readFileMetaData(
-            new ByteArrayInputStream(content, footerStart, footerEnd - footerStart));
-    editor.accept(footer);
-    ByteArrayOutputStream output = new ByteArrayOutputStream();
-    output.write(content, 0, footerStart);
-    Util.writeFileMetaData(footer, output);
-    buffer.putInt(footerEnd, output.size() - footerStart);
-    output.write(content, footerEnd, 8);
-    Files.write(file, output.toByteArray());
   }
 
   private static void exportValue(String expression, Path file) throws IOException, SQLException {

@@ -290,7 +290,10 @@ final class InProcessCluster implements AutoCloseable {
             null,
             IntStream.range(0, COORDINATOR_COUNT).mapToObj(this::getAddress).toList(),
             // Only a remote store is cached on disk. No node opens this URI.
-            URI.create(diskCacheBytes > 0 ? "s3://store" : "memory:/store"),
+            URI.create(
+                diskCacheBytes > 0
+                    ? "s3://store"
+                    : "memory:" + directory.toUri().getRawPath() + "store"),
             S3Options.DEFAULT,
             directory.resolve(nodeName),
             2,

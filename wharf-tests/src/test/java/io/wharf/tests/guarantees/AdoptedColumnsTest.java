@@ -1,0 +1,70 @@
+package io.wharf.tests.guarantees;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import org.apache.parquet.format.LogicalTypes;
+import org.junit.jupiter.api.Test;
+
+/** ADD FILES gives each column the values of the file or of its directory. */
+class AdoptedColumnsTest extends ExternalFileTestBase {
+  @Test
+  void readsNullTypeAsNullDespiteDefault() throws IOException {
+    editFooter(
+        writeFile("a.parquet", "SELECT 1 AS id, NULL AS channel"),
+        footer -> footer.getSchema().getLast().setLogicalType(LogicalTypes.UNKNOWN));
+    client.execute(
+        "CREATE TABLE t (id integer)", "ALTER TABLE t ADD channel text NOT NULL DEFAULT 'web'");
+    assertThat(client.tryExecute(formatAddFiles(""))).isEqualTo("23502");
+
+    client.execute("ALTER TABLE t ALTER channel DROP NOT NULL", formatAddFiles(""));
+    assertThat(client.query("TABLE t")).isEqualTo("1 null");
+    client.execute("OPTIMIZE t");
+    assertThat(client.query("TABLE t")).isEqualTo("1 null");
+  }
+
+  @Test
+  void matchesFormerNamesOfColumnsAndDirectories() throws IOException {
+    writeFile("hub=Kiel/a.parquet", "SELECT 1 AS id, 2 AS \"Weight\"");
+    client.execute(
+        "CREATE TABLE t (id integer, weight integer, hub text) WITH (partitioning = 'hub')",
+        "ALTER TABLE t RENAME hub TO origin",
+        "ALTER TABLE t RENAME weight TO mass",
+        "ALTER TABLE t RENAME mass TO grams",
+        formatAddFiles(""));
+    assertThat(client.query("TABLE t")).isEqualTo("1 2 Kiel");
+
+    writeFile("hub=Oslo/a.parquet", "SELECT 3 AS id, 4 AS mass");
+    client.execute(
+        "CREATE TABLE u (LIKE t INCLUDING ALL) WITH (partitioning = 'origin')",
+        "INSERT INTO u TABLE t",
+        "BEGIN; DROP TABLE t; ALTER TABLE u RENAME TO t; COMMIT", formatAddFiles("hub=Oslo/"));
+    assertThat(client.query("TABLE t ORDER BY id")).isEqualTo("1 2 Kiel, 3 4 Oslo");
+  }
+
+  @Test
+  void refusesReusedNameUnlessFileHasBothColumns() throws IOException {
+    writeFile("old.parquet", "SELECT 1 AS weight");
+    writeFile("new.parquet", "SELECT 2 AS grams, 3 AS weight");
+    client.execute(
+        "CREATE TABLE t (weight integer)",
+        "ALTER TABLE t RENAME weight TO grams",
+        "ALTER TABLE t ADD weight integer");
+
+    assertThat(client.tryExecute(formatAddFiles("old.parquet"))).isEqualTo("42702");
+    client.execute(formatAddFiles("new.parquet"));
+    assertThat(client.query("TABLE t")).isEqualTo("2 3");
+  }
+
+  @Test
+  void decodesColumnNamesOfDirectories() throws IOException {
+    writeFile("100%=x/r%C3%A9gion%20id=7/a.parquet", "SELECT 1 AS id");
+    client.execute(
+        "CREATE TABLE t (id integer, \"région id\" integer) WITH (partitioning = '\"région id\"')",
+        formatAddFiles(""));
+    assertThat(client.query("TABLE t")).isEqualTo("1 7");
+
+    client.execute(formatCopy(""));
+    assertThat(client.query("TABLE t")).isEqualTo("1 7, 1 7");
+  }
+}

@@ -1,0 +1,41 @@
+package io.wharf.schema;
+
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The present and former names by which other writers' files may refer to a table's columns. */
+public final class FieldNames {
+  /** Followed by a name that RENAME COLUMN replaced; the property's value is the field id. */
+  public static final String FORMER_NAME_PREFIX = "former_name.";
+
+  private final TableDefinition table;
+  private final Map<String, Field> fieldsByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+  private final Map<String, Field> fieldsByFormerName =
+      new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+
+  public FieldNames(TableDefinition table) {
+    this.table = table;
+    table.fields().forEach(field -> fieldsByName.putIfAbsent(field.name(), field));
+    NameMapping.getFieldIdsByName(table).forEach(this::addFormerName);
+    NameMapping.readFieldIds(table, FORMER_NAME_PREFIX).forEach(this::addFormerName);
+  }
+
+  private void addFormerName(String name, int fieldId) {
+    if (table.hasField(fieldId) && !table.getField(fieldId).name().equalsIgnoreCase(name)) {
+      fieldsByFormerName.putIfAbsent(name, table.getField(fieldId));
+    }
+  }
+
+  /** Prefers the exact name, then another letter case, then a former name; null without a match. */
+  public @Nullable Field findField(String name) {
+    Field field = table.findField(name);
+    return field != null ? field : fieldsByName.getOrDefault(name, fieldsByFormerName.get(name));
+  }
+
+  /** Returns a map whose keys ignore case. It has no dropped column. */
+  public Map<String, Field> getFieldsByFormerName() {
+    return Collections.unmodifiableMap(fieldsByFormerName);
+  }
+}

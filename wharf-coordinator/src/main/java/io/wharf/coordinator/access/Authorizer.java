@@ -11,10 +11,12 @@ import io.wharf.sql.binder.BuiltinCatalog;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.access.AccessControl;
+import io.wharf.table.commit.CatalogRead;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.IdempotencyKey;
 import io.wharf.table.model.Role;
 import io.wharf.table.model.Securable;
+import java.util.function.Consumer;
 
 /**
  * What one role may do.
@@ -23,13 +25,18 @@ import io.wharf.table.model.Securable;
  * catalog. So neither a pinned snapshot nor time travel brings a revoked privilege back.
  *
  * @param temporarySchemaName the session's schema, whose tables the role owns
+ * @param checkListener gets each requirement that the role has met, to be validated at COMMIT
  */
-public record Authorizer(Role role, Snapshot snapshot, String temporarySchemaName)
+public record Authorizer(
+    Role role, Snapshot snapshot, String temporarySchemaName, Consumer<CatalogRead> checkListener)
     implements AccessPolicy {
   /** Returns the privileges of {@code roleName} outside a statement, or throws 42704. */
   public static Authorizer of(String roleName, Snapshot snapshot) {
     return new Authorizer(
-        snapshot.getAccess().getRole(roleName), snapshot, TableDefinition.TEMPORARY_SCHEMA_PREFIX);
+        snapshot.getAccess().getRole(roleName),
+        snapshot,
+        TableDefinition.TEMPORARY_SCHEMA_PREFIX,
+        _ -> {});
   }
 
   @Override
@@ -49,7 +56,7 @@ public record Authorizer(Role role, Snapshot snapshot, String temporarySchemaNam
     Securable object = identifyView(view);
     require(object, Privilege.SELECT, "view " + view.name());
     Role owner = getAccess().getRole(getAccess().getList(object).ownerName());
-    return new Authorizer(owner, snapshot, temporarySchemaName);
+    return new Authorizer(owner, snapshot, temporarySchemaName, checkListener);
   }
 
   @Override
@@ -97,7 +104,7 @@ public record Authorizer(Role role, Snapshot snapshot, String temporarySchemaNam
 
   /** Throws unless the role is an administrator, as it must be to {@code action}. */
   public void requireAdministrator(String action) {
-    if (!role.isAdministrator()) {
+    if (!checkRequirement(new CatalogRead.Membership(role.name(), role.id(), null))) {
       throw WharfException.format(
           SqlState.INSUFFICIENT_PRIVILEGE, "permission denied: only a superuser may %s", action);
     }
@@ -118,7 +125,7 @@ public record Authorizer(Role role, Snapshot snapshot, String temporarySchemaNam
   }
 
   public void requireMembership(Role group) {
-    if (!canActAs(group.name())) {
+    if (!checkRequirement(new CatalogRead.Membership(role.name(), role.id(), group.name()))) {
       throw WharfException.format(
           SqlState.INSUFFICIENT_PRIVILEGE, "must be a member of role \"%s\"", group.name());
     }
@@ -140,7 +147,7 @@ public record Authorizer(Role role, Snapshot snapshot, String temporarySchemaNam
   }
 
   void requireOwner(Securable object, String description) {
-    if (!getAccess().isOwner(role, object)) {
+    if (!checkRequirement(new CatalogRead.Permission(role.name(), role.id(), object, null))) {
       throw new WharfException(SqlState.INSUFFICIENT_PRIVILEGE, "must be owner of " + description);
     }
   }
@@ -168,7 +175,7 @@ public record Authorizer(Role role, Snapshot snapshot, String temporarySchemaNam
   }
 
   private void require(Securable object, Privilege privilege, String description) {
-    if (!getAccess().hasPrivilege(role, object, privilege)) {
+    if (!checkRequirement(new CatalogRead.Permission(role.name(), role.id(), object, privilege))) {
       throw WharfException.format(
           SqlState.INSUFFICIENT_PRIVILEGE,
           "permission denied for %s: role \"%s\" lacks %s",
@@ -176,6 +183,15 @@ public record Authorizer(Role role, Snapshot snapshot, String temporarySchemaNam
           role.name(),
           privilege);
     }
+  }
+
+  /** The built-in role meets every requirement in every snapshot. */
+  private boolean checkRequirement(CatalogRead requirement) {
+    boolean isMet = role.isAdministrator() || requirement.holdsIn(snapshot);
+    if (isMet && !role.isBuiltIn()) {
+      checkListener.accept(requirement);
+    }
+    return isMet;
   }
 
   /** Privileges follow a view's name, so they must not be applied to an older definition. */

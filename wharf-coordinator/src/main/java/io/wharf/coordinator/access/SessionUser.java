@@ -6,8 +6,13 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Privilege;
 import io.wharf.table.Snapshot;
+import io.wharf.table.commit.CatalogRead;
 import io.wharf.table.commit.Transaction;
 import io.wharf.table.model.Role;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 
 /**
  * The roles of one session, as of its latest statement. Privileges are those of SET ROLE, but
@@ -20,6 +25,9 @@ public final class SessionUser {
   private volatile Authorizer authorizer;
 
   private Role loginRole;
+
+  /** The latest statement's requirements that committed privileges met. */
+  private Set<CatalogRead> accessReads = Set.of();
 
   /** Throws unless the authenticated role {@code name} may connect. */
   public SessionUser(CommitService commits, String name) {
@@ -49,14 +57,33 @@ public final class SessionUser {
   public void beginStatement(
       Snapshot snapshot, Transaction transaction, String roleSetting, String temporarySchemaName) {
     Snapshot newest = transaction.pinsSnapshot() ? commits.getLastKnownSnapshot() : snapshot;
+    Snapshot committed = transaction.pinsSnapshot() ? newest : transaction.getBase();
+    Set<CatalogRead> reads = ConcurrentHashMap.newKeySet();
+    accessReads = reads;
+    // Any other requirement is met through the transaction's changes, which had their own.
+    Consumer<CatalogRead> checkListener =
+        requirement -> {
+          if (requirement.holdsIn(committed)) {
+            reads.add(requirement);
+          }
+        };
     Role role = resolveCurrentRole(roleSetting, newest);
+    if (!loginRole.isBuiltIn()) {
+      checkListener.accept(
+          new CatalogRead.Membership(loginRole.name(), loginRole.id(), role.name()));
+    }
     authorizer =
         new Authorizer(
             role,
             transaction.pinsSnapshot() && !role.isAdministrator()
                 ? newest.overlay(transaction.listCatalogChanges())
                 : snapshot,
-            temporarySchemaName);
+            temporarySchemaName,
+            checkListener);
+  }
+
+  public List<CatalogRead> listAccessReads() {
+    return List.copyOf(accessReads);
   }
 
   private Role resolveCurrentRole(String roleSetting, Snapshot newest) {

@@ -17,6 +17,7 @@ import io.wharf.statistics.Domain;
 import io.wharf.storage.file.FileVersion;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
+import io.wharf.table.commit.CatalogRead;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.ErasureBatch;
 import java.time.Instant;
@@ -33,6 +34,7 @@ public final class SnapshotCatalog implements Catalog, Statistics {
 
   private final CatalogSources services;
   private final Snapshot snapshot;
+  private final CatalogLookups lookups;
 
   /** The one snapshot whose tombstones apply to all past versions; null until one is read. */
   private @Nullable Snapshot erasureSnapshot;
@@ -45,23 +47,28 @@ public final class SnapshotCatalog implements Catalog, Statistics {
 
   private record Selection(long tableId, ScanVersion version) {}
 
-  public SnapshotCatalog(CatalogSources services, Snapshot snapshot) {
-    this(services, snapshot, List.of());
+  public SnapshotCatalog(CatalogSources services, Snapshot snapshot, CatalogLookups lookups) {
+    this(services, snapshot, lookups, List.of());
   }
 
-  private SnapshotCatalog(CatalogSources services, Snapshot snapshot, List<Change> writtenChanges) {
+  private SnapshotCatalog(
+      CatalogSources services,
+      Snapshot snapshot,
+      CatalogLookups lookups,
+      List<Change> writtenChanges) {
+    this.lookups = lookups;
     this.writtenChanges = writtenChanges;
     this.services = services;
     this.snapshot = snapshot;
   }
 
   public SnapshotCatalog withSnapshot(Snapshot newer) {
-    return new SnapshotCatalog(services, newer);
+    return new SnapshotCatalog(services, newer, lookups);
   }
 
   /** Returns the catalog after the statement's own {@code changes}. */
   public SnapshotCatalog withChanges(List<Change> changes) {
-    return new SnapshotCatalog(services, snapshot.overlay(changes), changes);
+    return new SnapshotCatalog(services, snapshot.overlay(changes), lookups, changes);
   }
 
   @Override
@@ -82,20 +89,9 @@ public final class SnapshotCatalog implements Catalog, Statistics {
   /** An ERASE also hides rows from the transactions that began before it. */
   @Override
   public @Nullable Erasures findErasures(long tableId, long sequence) {
-    if (erasureSnapshot == null) {
-      erasureSnapshot = services.commits().getLastKnownSnapshot();
-    }
-    Snapshot newest = erasureSnapshot;
-    TableState dropped =
-        newest.findTable(tableId) == null ? getPastSnapshot(sequence).findTable(tableId) : null;
-    if (dropped != null) {
-      new DroppedTableHistory(
-              dropped.getDefinition(),
-              getPastSnapshot(sequence),
-              newest,
-              services.commits()::getSnapshot)
-          .requireNoLaterErasure();
-    }
+    requireReadableHistory(tableId, sequence);
+    lookups.addHistory(tableId);
+    Snapshot newest = getErasureSnapshot();
     List<ErasureBatch> batches = newest.getErasures(tableId);
     if (batches.isEmpty() || batches.getLast().lastSequence() <= sequence) {
       return null;
@@ -112,6 +108,35 @@ public final class SnapshotCatalog implements Catalog, Statistics {
         !newest.getKeyReassignments(tableId, sequence).bounds().isEmpty());
   }
 
+  @Override
+  public void requireReadableHistory(long tableId, long sequence) {
+    Snapshot past = getPastSnapshot(sequence);
+    TableState state = past.findTable(tableId);
+    if (state == null) {
+      return;
+    }
+    TableDefinition table = state.getDefinition();
+    Snapshot newest = getErasureSnapshot();
+    ReplacedTableHistory history =
+        new ReplacedTableHistory(table, past, newest, services.commits());
+    history.requireNoLaterErasure();
+    if (history.hasLostName()) {
+      lookups.addRead(
+          new CatalogRead.NoErasure(table.schemaName(), table.name(), newest.getSequence()));
+    }
+  }
+
+  private Snapshot getErasureSnapshot() {
+    if (erasureSnapshot == null) {
+      erasureSnapshot = services.commits().getLastKnownSnapshot();
+    }
+    return erasureSnapshot;
+  }
+
+  public CatalogLookups getLookups() {
+    return lookups;
+  }
+
   /** Returns whether the newest committed snapshot has the table, whatever this transaction did. */
   public boolean isCommittedTable(long tableId) {
     return services.commits().getLastKnownSnapshot().findTable(tableId) != null;
@@ -123,6 +148,7 @@ public final class SnapshotCatalog implements Catalog, Statistics {
 
   @Override
   public boolean hasSchema(String schemaName) {
+    lookups.addSchema(schemaName);
     return snapshot.getSchemaNames().contains(schemaName)
         || services.systemTables().findRelations(schemaName) != null;
   }
@@ -133,6 +159,7 @@ public final class SnapshotCatalog implements Catalog, Statistics {
     if (builtins != null) {
       return builtins.get(name);
     }
+    lookups.addRelation(schemaName, name);
     TableState table = snapshot.findTable(schemaName, name);
     if (table != null) {
       return new Table(table.getDefinition());
@@ -143,7 +170,9 @@ public final class SnapshotCatalog implements Catalog, Statistics {
 
   @Override
   public Catalog getVersion(long sequence) {
-    return new SnapshotCatalog(services, getPastSnapshot(sequence));
+    Snapshot past = getPastSnapshot(sequence);
+    // The names of a past version never change, so their lookups are not validated.
+    return new SnapshotCatalog(services, past, new CatalogLookups(past));
   }
 
   @Override
@@ -157,10 +186,12 @@ public final class SnapshotCatalog implements Catalog, Statistics {
 
   @Override
   public long getSequenceAt(long epochMicroseconds) {
+    long epochMillis = Math.floorDiv(epochMicroseconds, 1000);
+    // Later entries can still get such a timestamp, so only the statement's snapshot is stable.
     Snapshot past =
-        services
-            .commits()
-            .getSnapshot(Instant.ofEpochMilli(Math.floorDiv(epochMicroseconds, 1000)));
+        epochMillis >= lookups.committed.getTimestampMillis()
+            ? lookups.selectNewestVersion()
+            : services.commits().getSnapshot(Instant.ofEpochMilli(epochMillis));
     pastSnapshots.put(past.getSequence(), past);
     return past.getSequence();
   }

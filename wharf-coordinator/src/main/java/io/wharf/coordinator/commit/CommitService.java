@@ -26,6 +26,7 @@ import io.wharf.table.log.Checkpointer;
 import io.wharf.table.log.CommitLog;
 import io.wharf.table.log.LogRedactor;
 import io.wharf.table.log.LogSummaries;
+import io.wharf.table.model.Change;
 import io.wharf.table.model.CommitOutcome;
 import io.wharf.table.model.CommitRecord;
 import io.wharf.table.model.Reservation;
@@ -184,14 +185,8 @@ public final class CommitService implements ManagedCache, AutoCloseable {
     return callStore(() -> oldSnapshots.get(sequence));
   }
 
-  /** Returns the last snapshot that was committed by {@code time}, or throws 72000. */
+  /** Returns the last known snapshot that was committed by {@code time}, or throws 72000. */
   public Snapshot getSnapshot(Instant time) {
-    if (time.toEpochMilli() >= log.getLatest().getTimestampMillis()) {
-      Snapshot fresh = getFreshSnapshot();
-      if (time.toEpochMilli() >= fresh.getTimestampMillis()) {
-        return fresh;
-      }
-    }
     return callStore(() -> log.loadSnapshot(time));
   }
 
@@ -334,6 +329,11 @@ public final class CommitService implements ManagedCache, AutoCloseable {
   private void forgetHistory(long sequence) {
     log.forgetHistory(sequence);
     oldSnapshots.invalidateAll();
+  }
+
+  /** See {@link CommitLog#readChanges}. */
+  public List<Change> readChanges(long sequence) {
+    return callStore(() -> log.readChanges(sequence)).changes();
   }
 
   /** See {@link CommitLog#readWrittenFiles}. */

@@ -9,6 +9,7 @@ import io.wharf.schema.ViewDefinition;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.table.Snapshot;
 import io.wharf.table.model.Change;
+import io.wharf.table.model.ScanRead;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -25,6 +26,11 @@ public final class DefinitionRunner {
   }
 
   Results runAddFiles(StatementScope scope, BoundStatement.AddFiles add) {
+    // The statement skips the adopted locations, which a TRUNCATE resets.
+    scope
+        .transactions()
+        .getTransaction()
+        .record(List.of(ScanRead.ofNoRows(add.table())), List.of());
     return runAdoption(
         scope,
         "ALTER TABLE",

@@ -139,10 +139,12 @@ public final class KeyConstraints {
     DistributedPlan plan = scope.plan(lookup);
     try (Execution execution = executor.executeQuery(scope, plan)) {
       Batch row = execution.openCursor().nextBatch();
+      List<ScanRead> reads = executor.describeReads(scope, plan, execution);
       if (row != null) {
+        scope.recordFailedReads(() -> reads);
         throw describeViolation.apply(row);
       }
-      return executor.describeReads(scope, plan, execution);
+      return reads;
     }
   }
 }

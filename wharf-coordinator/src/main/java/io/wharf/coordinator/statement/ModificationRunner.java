@@ -9,7 +9,6 @@ import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.coordinator.scheduler.PlanInputs;
 import io.wharf.coordinator.scheduler.Scheduler;
 import io.wharf.coordinator.transaction.WriteResult;
-import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.TableDefinition;
 import io.wharf.sql.binder.BoundStatement;
@@ -78,14 +77,29 @@ public final class ModificationRunner {
 
   /** Runs the statement, and shows its finished execution to {@code observer}. */
   Results run(
-      StatementScope initialScope,
+      StatementScope scope,
       BoundStatement statement,
       BiConsumer<DistributedPlan, Execution> observer) {
-    StatementScope scope = initialScope;
     ModificationKind kind = ModificationKind.of(statement, scope.session(), externalFiles);
-    LogicalStatement.Modification modification = kind.modification();
     scope.transactions().requireWritable(kind.commandName());
-    DistributedPlan plan = scope.plan(modification);
+    DistributedPlan plan = scope.plan(kind.modification());
+    try {
+      return runPlan(scope, statement, kind, plan, observer);
+    } catch (WharfException e) {
+      scope.recordFailedReads(() -> executor.describeReads(scope, plan, null));
+      throw e;
+    }
+  }
+
+  private Results runPlan(
+      StatementScope initialScope,
+      BoundStatement statement,
+      ModificationKind kind,
+      DistributedPlan initialPlan,
+      BiConsumer<DistributedPlan, Execution> observer) {
+    StatementScope scope = initialScope;
+    DistributedPlan plan = initialPlan;
+    LogicalStatement.Modification modification = kind.modification();
     boolean isLong = Reservations.isLong(plan, scope.catalog());
     Transaction transaction = scope.transactions().getTransaction();
     if (isLong
@@ -96,10 +110,11 @@ public final class ModificationRunner {
         && Reservations.isRowLocal(modification, plan)) {
       return Results.ofWrite(createResult(kind, runInTwoPasses(scope, kind, plan)));
     }
+    boolean hasReads =
+        !plan.reads().isEmpty() || !scope.catalog().getLookups().listTombstoneReads().isEmpty();
     boolean reserves =
         kind.alwaysReserves()
-            || (!plan.reads().isEmpty()
-                && (scope.transactions().isRetryingAfterConflict() || isLong));
+            || (hasReads && (scope.transactions().isRetryingAfterConflict() || isLong));
     LogicalStatement.EraseGuard guard = modification.eraseGuard();
     ReadPrediction prediction = null;
     if (reserves) {
@@ -198,16 +213,14 @@ public final class ModificationRunner {
     List<ScanRead> reads = new ArrayList<>(kind.listImplicitReads());
     LogicalStatement.EraseGuard guard = kind.modification().eraseGuard();
     reads.addAll(prediction.getReads());
+    reads.addAll(scope.catalog().getLookups().listTombstoneReads());
     if (guard != null) {
       reads.addAll(keyConstraints.predictTombstoneReads(scope, guard));
     }
     return reads;
   }
 
-  /**
-   * Logs or extends the reservation, and then returns the scope on a newer snapshot, on which the
-   * plan is valid if no table was altered.
-   */
+  /** Logs or extends the reservation, and then returns the scope on a newer snapshot. */
   private static StatementScope reserveReads(
       StatementScope scope, ModificationKind kind, List<ScanRead> reads, boolean admitsNewRows) {
     LogicalStatement.Modification modification = kind.modification();
@@ -220,23 +233,7 @@ public final class ModificationRunner {
             reads,
             admitsNewRows,
             scope.cancellation());
-    StatementScope refreshed = scope.refreshSnapshot();
-    for (long tableId :
-        Stream.concat(reads.stream().map(ScanRead::tableId), Stream.of(modification.table().id()))
-            .toList()) {
-      TableState previous = before.findTable(tableId);
-      TableState current = refreshed.catalog().getSnapshot().findTable(tableId);
-      if (previous != null
-          && (current == null
-              || current.getDefinition().schemaVersion()
-                  != previous.getDefinition().schemaVersion())) {
-        throw WharfException.format(
-            SqlState.SERIALIZATION_FAILURE,
-            "table \"%s\" was altered or dropped concurrently",
-            previous.getDefinition().name());
-      }
-    }
-    return refreshed;
+    return scope.refreshSnapshot();
   }
 
   private WrittenRows recordChanges(
@@ -301,6 +298,9 @@ public final class ModificationRunner {
 
     preparation.awaitEnd(scope.cancellation());
     scope.transactions().recordChanges(reads, changes);
+    if (kind.commandName().equals(BoundStatement.ModifyKind.MERGE.name())) {
+      scope.transactions().getTransaction().recordMerge();
+    }
     return rows;
   }
 

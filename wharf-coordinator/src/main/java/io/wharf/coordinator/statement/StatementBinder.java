@@ -1,5 +1,6 @@
 package io.wharf.coordinator.statement;
 
+import io.wharf.coordinator.catalog.CatalogLookups;
 import io.wharf.coordinator.catalog.CatalogSources;
 import io.wharf.coordinator.catalog.SnapshotCatalog;
 import io.wharf.coordinator.settings.Setting;
@@ -15,6 +16,7 @@ import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.ScanVersion;
 import io.wharf.table.Snapshot;
+import io.wharf.table.commit.Transaction;
 import io.wharf.type.Type;
 import java.util.ArrayList;
 import java.util.List;
@@ -82,17 +84,39 @@ final class StatementBinder {
             transactions.getTransaction(),
             session.getSettings().get(Setting.ROLE),
             session.objects().getTemporarySchemaName());
+    CatalogLookups lookups = new CatalogLookups(transactions.getTransaction().getBase());
     BindScope scope =
         new BindScope(
-            session, source, startMicroseconds, new SnapshotCatalog(catalogSources, snapshot));
+            session,
+            source,
+            startMicroseconds,
+            new SnapshotCatalog(catalogSources, snapshot, lookups));
     try {
       BoundStatement bound = Binder.bind(source.statement(), parameterTypes, scope);
-      if (freshnessFailure != null && !readsOnlyExplicitVersions(bound)) {
+      if (freshnessFailure != null
+          && (lookups.requiresFreshSnapshot() || !readsOnlyExplicitVersions(bound))) {
         throw freshnessFailure;
       }
       return new Bound(scope, bound);
     } catch (WharfException e) {
+      recordBinding(scope, false);
       throw freshnessFailure == null ? e : freshnessFailure;
+    }
+  }
+
+  /**
+   * Has the transaction validate what the current statement was bound from. As with rows, that of a
+   * query is validated only if the snapshot is pinned.
+   */
+  void recordBinding(BindScope scope, boolean isWrite) {
+    Transaction transaction = transactions.getTransaction();
+    if (isWrite || transaction.pinsSnapshot()) {
+      CatalogLookups lookups = scope.catalog().getLookups();
+      transaction.recordCatalogReads(lookups.listCatalogReads());
+      transaction.record(lookups.listTombstoneReads(), List.of());
+    }
+    if (isWrite) {
+      transaction.recordCatalogReads(session.user().listAccessReads());
     }
   }
 

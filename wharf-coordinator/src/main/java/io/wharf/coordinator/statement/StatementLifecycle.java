@@ -16,6 +16,7 @@ import io.wharf.sql.binder.ResultColumn;
 import io.wharf.sql.parser.SourceStatement;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
+import io.wharf.table.commit.Transaction;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.time.Duration;
@@ -146,8 +147,7 @@ public final class StatementLifecycle {
     Results results =
         firstResult != null
             ? Results.ofWrite(firstResult)
-            : runner.run(
-                new StatementScope(bound.scope(), values, cancellation, false), bound.statement());
+            : runValidated(bound, values, intent != null);
     WriteResult write = results.getWrite();
     if (write != null) {
       transactions.completeWrite(write);
@@ -158,6 +158,26 @@ public final class StatementLifecycle {
           .bufferNotice("snapshot " + transactions.getTransaction().getSnapshotSequence());
     }
     return results;
+  }
+
+  /**
+   * The binding is recorded first, because the statement may move to a newer snapshot. Statements
+   * on roles and privileges are authorized while they run.
+   */
+  private Results runValidated(StatementBinder.Bound bound, List<Value> values, boolean isWrite) {
+    Transaction transaction = session.transactions().getTransaction();
+    binder.recordBinding(bound.scope(), isWrite);
+    try {
+      Results results =
+          runner.run(
+              new StatementScope(bound.scope(), values, cancellation, false), bound.statement());
+      if (isWrite) {
+        transaction.recordCatalogReads(session.user().listAccessReads());
+      }
+      return results;
+    } finally {
+      transaction.endStatement();
+    }
   }
 
   private StatementBinder.Bound bindForExecution(

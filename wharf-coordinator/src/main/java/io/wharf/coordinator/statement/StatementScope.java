@@ -7,8 +7,10 @@ import io.wharf.sql.distribution.Planner;
 import io.wharf.sql.plan.DistributedPlan;
 import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.table.model.Change;
+import io.wharf.table.model.ScanRead;
 import io.wharf.type.Value;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * One execution of one statement on one snapshot.
@@ -44,13 +46,20 @@ record StatementScope(
     return new StatementScope(binding, values, cancellation, profilesOperators);
   }
 
-  /** Returns this scope on a newer snapshot. */
+  /** Returns this scope on a newer snapshot, or throws 40001 if the binding is invalid in it. */
   StatementScope refreshSnapshot() {
     return withCatalog(catalog().withSnapshot(transactions().beginStatement(true)));
   }
 
   StatementScope withChanges(List<Change> changes) {
     return withCatalog(catalog().withChanges(changes));
+  }
+
+  /** An error reveals rows as a query does, and a savepoint lets the transaction act on it. */
+  void recordFailedReads(Supplier<List<ScanRead>> reads) {
+    if (transactions().getTransaction().pinsSnapshot()) {
+      transactions().getTransaction().record(reads.get(), List.of());
+    }
   }
 
   DistributedPlan plan(LogicalStatement statement) {

@@ -24,11 +24,13 @@ import io.wharf.table.model.ScanRead;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes read predicates, and has a {@link PredicateScanner} evaluate them. Thread-safe. */
@@ -68,7 +70,7 @@ public final class ReadPredicates implements PredicateEvaluator {
       TableDefinition table,
       StatementContext context,
       @Nullable Execution execution) {
-    PlanNode.Scan scan = read.scan();
+    PlanNode.Scan scan = removeSystemConjuncts(read.scan());
     List<PlanNode.DynamicFilter> dynamicFilters =
         execution == null
             ? List.of()
@@ -98,7 +100,9 @@ public final class ReadPredicates implements PredicateEvaluator {
                     inlineKeySets,
                     objectNames));
     boolean covered =
-        read.coveredByDeletes() && dynamicFilters.size() == scan.dynamicFilters().size();
+        read.coveredByDeletes()
+            && scan.filter().equals(read.scan().filter())
+            && dynamicFilters.size() == scan.dynamicFilters().size();
     return new ScanRead(
         table.id(),
         table.schemaVersion(),
@@ -132,6 +136,23 @@ public final class ReadPredicates implements PredicateEvaluator {
   static byte[] encodePredicate(ReadPredicate predicate) {
     byte[] message = MessageCodec.encode(predicate);
     return ByteBuffer.allocate(HEADER.length + message.length).put(HEADER).put(message).array();
+  }
+
+  /** Validation sees a row without its inherited row id, and at its address after compactions. */
+  private static PlanNode.Scan removeSystemConjuncts(PlanNode.Scan scan) {
+    List<Variable> systemVariables =
+        scan.columns().stream()
+            .filter(column -> column.field().isSystemField())
+            .map(PlanNode.ScanColumn::variable)
+            .toList();
+    Predicate<Expression> isStable =
+        expression ->
+            Collections.disjoint(Expressions.collectVariables(expression), systemVariables);
+    return isStable.test(scan.filter())
+        ? scan
+        : scan.withFilter(
+            Expressions.combineConjuncts(
+                Expressions.splitConjuncts(scan.filter()).stream().filter(isStable).toList()));
   }
 
   private static PlanNode.Scan reduceToPredicate(

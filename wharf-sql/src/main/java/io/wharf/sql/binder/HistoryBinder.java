@@ -60,6 +60,22 @@ final class HistoryBinder {
       throw WharfException.format(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a table", name);
     }
     state.getAccess().requireRead(table);
+    Catalog.Relation earlier =
+        state
+            .getContext()
+            .getCatalog()
+            .getVersion(from.sequence())
+            .findRelation(table.schemaName(), table.name());
+    if (earlier != null
+        && !(earlier instanceof Catalog.Table(TableDefinition previous)
+            && previous.id() == table.id())) {
+      throw WharfException.format(
+          SqlState.UNDEFINED_TABLE,
+          "table \"%s\" was replaced between versions %d and %d, so its rows cannot be paired: compare the versions with FOR VERSION AS OF",
+          table.name(),
+          from.sequence(),
+          to.sequence());
+    }
     VersionComparison comparison = new VersionComparison(table, from, to, state);
     PlanNode removed =
         describeChanges(table, comparison.selectRemovedRows(), "delete", "update_preimage", state);
@@ -93,6 +109,7 @@ final class HistoryBinder {
           table.name(),
           version.sequence());
     }
+    state.getContext().getCatalog().requireReadableHistory(table.id(), version.sequence());
     VersionComparison comparison =
         new VersionComparison(table, version, new ScanVersion.Unvalidated(), state);
     Side added = comparison.selectAddedRows();

@@ -11,6 +11,7 @@ import io.wharf.sql.plan.ScanVersion;
 import io.wharf.sql.plan.Variable;
 import io.wharf.type.Type;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads past versions without the rows that were erased since. A version of a row is hidden if it
@@ -62,9 +63,16 @@ final class PastRows {
     }
     ScanVersion tombstoneVersion = new ScanVersion.Difference(end, start);
     Variable rowId = KeyLookups.getColumn(scan, Field.ROW_ID);
+    Field predecessor = findPredecessor(table, key, start, state);
+    PlanNode.Scan extended =
+        predecessor == null
+                || scan.columns().stream()
+                    .anyMatch(column -> column.field().id() == predecessor.id())
+            ? scan
+            : RelationBinder.addColumns(scan, List.of(predecessor.withNullable(true)), state);
     PlanNode rows =
         removeMatches(
-            scan,
+            extended,
             rowId,
             RelationBinder.createScan(
                 TableKind.ROW_TOMBSTONES.describeTable(table.id()),
@@ -72,8 +80,9 @@ final class PastRows {
                 List.of(),
                 state));
     Expression pastKey = PlanBuilders.createNull(key.type());
-    for (PlanNode.ScanColumn column : scan.columns()) {
-      if (holdsEraseKey(column.field(), table, key)) {
+    for (PlanNode.ScanColumn column : extended.columns()) {
+      if (column.field().id() == key.id()
+          || (predecessor != null && column.field().id() == predecessor.id())) {
         pastKey = column.variable();
         rows =
             removeMatches(
@@ -102,10 +111,14 @@ final class PastRows {
     return new PlanNode.Barrier(rows);
   }
 
-  /** Returns whether {@code pastField} is {@code key}, or a dropped column of its name. */
-  private static boolean holdsEraseKey(Field pastField, TableDefinition table, Field key) {
-    return pastField.id() == key.id()
-        || (pastField.name().equals(key.name()) && !table.hasField(pastField.id()));
+  /**
+   * Returns the column that had the name of {@code key} in {@code version}, or null if none did.
+   */
+  private static @Nullable Field findPredecessor(
+      TableDefinition table, Field key, ScanVersion.Past version, BindState state) {
+    TableDefinition past =
+        state.getContext().getCatalog().getVersion(version.sequence()).findDefinition(table.id());
+    return past == null ? null : past.findField(key.name());
   }
 
   /**

@@ -85,10 +85,7 @@ final class RelationBinder {
             ? table.withNullableFields().fields()
             : table.fields();
     List<PlanNode.ScanColumn> columns =
-        Lists.mapAll(
-            Lists.concatenate(fields, systemFields),
-            field ->
-                new PlanNode.ScanColumn(state.allocateVariable(field.name(), field.type()), field));
+        createColumns(Lists.concatenate(fields, systemFields), state);
     return new PlanNode.Scan(
         state.allocateScanId(),
         table.id(),
@@ -99,6 +96,28 @@ final class RelationBinder {
         List.of(),
         false,
         Lists.mapAll(columns, PlanNode.ScanColumn::variable));
+  }
+
+  /** Returns {@code scan} with {@code fields} as further outputs. */
+  static PlanNode.Scan addColumns(PlanNode.Scan scan, List<Field> fields, BindState state) {
+    List<PlanNode.ScanColumn> columns = createColumns(fields, state);
+    return new PlanNode.Scan(
+        scan.scanId(),
+        scan.tableId(),
+        scan.tableName(),
+        scan.version(),
+        Lists.concatenate(scan.columns(), columns),
+        scan.filter(),
+        scan.dynamicFilters(),
+        scan.replicated(),
+        Lists.concatenate(scan.outputs(), Lists.mapAll(columns, PlanNode.ScanColumn::variable)));
+  }
+
+  private static List<PlanNode.ScanColumn> createColumns(List<Field> fields, BindState state) {
+    return Lists.mapAll(
+        fields,
+        field ->
+            new PlanNode.ScanColumn(state.allocateVariable(field.name(), field.type()), field));
   }
 
   static PlanNode createExternalInput(

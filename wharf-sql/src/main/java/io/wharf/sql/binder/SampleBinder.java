@@ -5,13 +5,10 @@ import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.ast.FromItem;
-import io.wharf.sql.collection.Lists;
 import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.resolution.CastContext;
-import io.wharf.sql.resolution.Coercions;
 import io.wharf.sql.resolution.FunctionCatalog;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
@@ -45,14 +42,11 @@ final class SampleBinder {
             "REPEATABLE needs the current version of a table, which \"%s\" is not",
             sample.table().name());
       }
-      List<PlanNode.ScanColumn> address =
-          Lists.mapAll(
-              List.of(Field.FILE_ID, Field.POSITION),
-              field ->
-                  new PlanNode.ScanColumn(
-                      state.allocateVariable(field.name(), field.type()), field));
-      plan = addColumns(scan, address);
-      draw = hashAddress(address, evaluateArgument(sample.seed(), state));
+      PlanNode.Scan extended =
+          RelationBinder.addColumns(
+              scan, List.of(Field.ROW_ID, Field.FILE_ID, Field.POSITION), state);
+      plan = extended;
+      draw = hashRow(extended, evaluateArgument(sample.seed(), state));
       limit *= BUCKET_COUNT;
     }
     Expression selects =
@@ -63,37 +57,24 @@ final class SampleBinder {
     return new FromBinder.Source(new PlanNode.Filter(plan, selects), source.namespace());
   }
 
-  private static Expression hashAddress(List<PlanNode.ScanColumn> address, double seed) {
+  /** A row keeps its id in a compaction. An uncommitted row has none, so its address is hashed. */
+  private static Expression hashRow(PlanNode.Scan scan, double seed) {
     Expression salt =
         new Expression.Constant(Type.BIGINT, Value.of(Hashing.mix(Double.doubleToLongBits(seed))));
-    Expression fileHash =
-        Coercions.coerce(
-            hashPair(salt, address.getFirst().variable()), Type.BIGINT, CastContext.IMPLICIT);
-    return hashPair(
+    Expression address =
         FunctionCatalog.resolveOperator(
-            "<<", List.of(fileHash, PlanBuilders.createInteger(Integer.SIZE))),
-        address.getLast().variable());
-  }
-
-  private static Expression hashPair(Expression first, Expression second) {
-    Expression key = FunctionCatalog.resolveOperator("#", List.of(first, second));
+            "#",
+            List.of(
+                KeyLookups.getColumn(scan, Field.FILE_ID),
+                KeyLookups.getColumn(scan, Field.POSITION)));
+    Expression identity =
+        new Expression.Coalesce(
+            List.of(KeyLookups.getColumn(scan, Field.ROW_ID), address), Type.BIGINT);
+    Expression key = FunctionCatalog.resolveOperator("#", List.of(salt, identity));
     return new Expression.Call(
         ScalarFunction.PARTITION_BUCKET,
         List.of(key, PlanBuilders.createInteger(BUCKET_COUNT)),
         Type.INTEGER);
-  }
-
-  private static PlanNode addColumns(PlanNode.Scan scan, List<PlanNode.ScanColumn> columns) {
-    return new PlanNode.Scan(
-        scan.scanId(),
-        scan.tableId(),
-        scan.tableName(),
-        scan.version(),
-        Lists.concatenate(scan.columns(), columns),
-        scan.filter(),
-        scan.dynamicFilters(),
-        scan.replicated(),
-        Lists.concatenate(scan.outputs(), Lists.mapAll(columns, PlanNode.ScanColumn::variable)));
   }
 
   private static double evaluateArgument(Expr argument, BindState state) {

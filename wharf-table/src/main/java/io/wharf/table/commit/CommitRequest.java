@@ -10,15 +10,27 @@ import java.util.UUID;
  * A statement or transaction that is ready to commit.
  *
  * @param snapshotSequence the snapshot in which {@code reads} and all positions are valid
+ * @param needsOwnVersion whether no other commit of its log entry may change the rows of a table
+ *     whose rows it changes
  */
 public record CommitRequest(
-    StatementSummary summary, long snapshotSequence, List<ScanRead> reads, List<Change> changes) {
+    StatementSummary summary,
+    long snapshotSequence,
+    List<ScanRead> reads,
+    List<CatalogRead> catalogReads,
+    List<Change> changes,
+    boolean needsOwnVersion) {
   /** Returns a request with a random id and no reads, as maintenance makes them. */
   public static CommitRequest of(long snapshotSequence, String commandTag, Change... changes) {
-    return new CommitRequest(
+    return of(
         new StatementSummary(UUID.randomUUID(), commandTag, 0, null),
         snapshotSequence,
-        List.of(),
         List.of(changes));
+  }
+
+  /** Returns a request with no reads. */
+  public static CommitRequest of(
+      StatementSummary summary, long snapshotSequence, List<Change> changes) {
+    return new CommitRequest(summary, snapshotSequence, List.of(), List.of(), changes, false);
   }
 }

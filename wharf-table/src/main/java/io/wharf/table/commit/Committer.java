@@ -111,6 +111,7 @@ public final class Committer {
     PositionLoader loader = getLoader(submission);
     Rebase rebase = new Rebase(submission.rebase);
     entry.getCommits().forEach(commit -> rebase.validateAgainst(commit, loader));
+    CatalogRead.requireAll(submission.catalogReads, rebase.getChanges(), entry.getSnapshot());
     submission.requireAboveWatermark(entry.getSnapshot());
     submission.requireKeyCapacity(entry.getSnapshot());
     DefinitionLimit.requireCatalogFits(entry.getSnapshot(), rebase.getChanges());

@@ -6,9 +6,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Conflicts on views, schemas and roles, which changes identify by name. A change was authorized
- * for the object that had the name in its snapshot, so it must not apply to a later one, or after a
- * change of owner.
+ * Conflicts on owners, and on the views, schemas and roles that changes identify by name. A change
+ * was authorized for the object that had the name in its snapshot, so it must not apply to a later
+ * one, or after a change of owner.
  */
 final class NameConflicts {
   private NameConflicts() {}
@@ -22,9 +22,7 @@ final class NameConflicts {
         committed instanceof Change.Grant || committed instanceof Change.SetComment
             ? null
             : findTarget(committed);
-    return target != null
-        && target.kind() != Securable.Kind.TABLE
-        && changes.stream().anyMatch(change -> target.equals(findTarget(change)));
+    return target != null && changes.stream().anyMatch(change -> target.equals(findTarget(change)));
   }
 
   private static boolean namesRole(Change change, String roleName) {
@@ -68,13 +66,13 @@ final class NameConflicts {
       case Change.DropSchema(String name) -> Securable.ofSchema(name);
       case Change.DropView drop -> Securable.ofView(drop.schemaName(), drop.name());
       case Change.ReplaceView(String name, var view) -> Securable.ofView(view.schemaName(), name);
+      case Change.DropTable(long tableId) -> Securable.ofTable(tableId);
       case Change.SetOwner set -> set.object();
       case Change.Grant grant -> grant.object();
       case Change.SetComment comment -> comment.object();
       case Change.CreateSchema _,
           Change.CreateTable _,
           Change.AlterTable _,
-          Change.DropTable _,
           Change.CreateView _,
           Change.PutRole _,
           Change.DropRole _,

@@ -94,7 +94,8 @@ final class Rebase {
         throw createConflict(otherId, "began to purge rows that its outputs may hold");
       }
       if (NameConflicts.redefinesTarget(change, changes)) {
-        throw createConflict(otherId, "altered or dropped a view, schema or role that it names");
+        throw createConflict(
+            otherId, "altered or dropped a table, view, schema or role that it names");
       }
       if (change instanceof Change.TableChange other && tableIds.contains(other.tableId())) {
         switch (other) {

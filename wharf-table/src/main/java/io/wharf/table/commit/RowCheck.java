@@ -77,6 +77,9 @@ record RowCheck(ScanRead read, UUID otherId, List<FileRows> rows) {
   /** Returns false only if the statistics of {@code file} exclude all of its rows. */
   private static boolean mayMatch(ScanRead read, DataFile file) {
     for (Map.Entry<Integer, Domain> entry : read.domains().entrySet()) {
+      if (entry.getValue().ranges().isEmpty() && !entry.getValue().nullAllowed()) {
+        return false;
+      }
       ColumnStatistics statistics =
           PackedStatistics.find(file, entry.getKey(), entry.getValue().type().getPhysicalType());
       if (statistics != null && !entry.getValue().mayOverlap(statistics, file.rowCount())) {

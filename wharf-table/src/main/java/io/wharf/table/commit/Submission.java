@@ -36,6 +36,8 @@ public final class Submission {
 
   final StatementSummary summary;
   final long snapshotSequence;
+  final List<CatalogRead> catalogReads;
+  final boolean needsOwnVersion;
 
   /** Whether another copy may still commit, so that a refusal counts only once it is logged. */
   final boolean resubmitted;
@@ -58,6 +60,9 @@ public final class Submission {
   /** How often the critical section exceeded its bound. */
   int deferralCount;
 
+  /** How often it was left out of an entry so that a commit has its own version. */
+  int exclusionCount;
+
   /** Null while the request may still commit. */
   CommitOutcome.@Nullable Aborted refusal;
 
@@ -75,6 +80,8 @@ public final class Submission {
     this.resubmitted = resubmitted;
     summary = request.summary();
     snapshotSequence = request.snapshotSequence();
+    catalogReads = request.catalogReads();
+    needsOwnVersion = request.needsOwnVersion();
     sequence = snapshotSequence;
     refusal = abortRequest;
     rebase = new Rebase(summary.id(), request.reads(), request.changes());

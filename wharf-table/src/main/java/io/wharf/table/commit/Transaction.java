@@ -12,6 +12,7 @@ import io.wharf.table.model.ScanRead;
 import io.wharf.table.model.StatementSummary;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,6 +34,9 @@ public final class Transaction {
   private final boolean pinsSnapshot;
   private List<ScanRead> reads = new ArrayList<>();
   private List<Change> changes = new ArrayList<>();
+  private final Set<CatalogRead> catalogReads = new LinkedHashSet<>();
+  private boolean hasEndedStatement;
+  private boolean hasMerged;
 
   /** Null before the first statement. */
   private @Nullable Snapshot base;
@@ -75,6 +79,11 @@ public final class Transaction {
     return (base != null ? base : validator.log.getLatest()).getSequence();
   }
 
+  /** Returns the snapshot that the latest statement read, without the transaction's changes. */
+  public Snapshot getBase() {
+    return requireNonNull(base, "no statement has begun");
+  }
+
   public int getChangeCount() {
     return changes.size();
   }
@@ -93,6 +102,8 @@ public final class Transaction {
     if (base == null || (!pinsSnapshot && newest.getSequence() > base.getSequence())) {
       if (base != null && !isUnused()) {
         rebase(base, newest);
+      } else {
+        CatalogRead.requireAll(catalogReads, changes, newest);
       }
       base = newest;
       overlay = null;
@@ -124,14 +135,32 @@ public final class Transaction {
     changes.addAll(effective);
   }
 
-  /** Returns whether no statement has recorded a read or a change. */
+  /** Records what the current statement was bound from. No rollback to a savepoint discards it. */
+  public void recordCatalogReads(List<CatalogRead> statementReads) {
+    catalogReads.addAll(statementReads);
+  }
+
+  /**
+   * Gives the commit a version of its own if it has an idempotency key, by which a user finds the
+   * versions before and after a MERGE.
+   */
+  public void recordMerge() {
+    hasMerged = true;
+  }
+
+  /** Notes that the client may have seen a result or an error from the current snapshot. */
+  public void endStatement() {
+    hasEndedStatement = true;
+  }
+
+  /** Returns whether no statement has recorded a read of rows or a change. */
   public boolean isUnused() {
     return reads.isEmpty() && changes.isEmpty();
   }
 
-  /** Lets the next statement pin a newer snapshot, if nothing was read or written in this one. */
+  /** Lets the first statement pin a newer snapshot, if it has read and written no row yet. */
   public void unpinIfUnused() {
-    if (isUnused()) {
+    if (isUnused() && !hasEndedStatement) {
       base = null;
     }
   }
@@ -170,7 +199,9 @@ public final class Transaction {
         new StatementSummary(id, commandTag, rowCount, idempotencyKey),
         getSnapshotSequence(),
         List.copyOf(reads),
-        List.copyOf(changes));
+        List.copyOf(catalogReads),
+        List.copyOf(changes),
+        hasMerged && idempotencyKey != null);
   }
 
   private void rebase(Snapshot from, Snapshot to) {
@@ -179,6 +210,7 @@ public final class Transaction {
       for (CommitRecord commit : validator.log.readCommits(from.getSequence(), to.getSequence())) {
         rebase.validateAgainst(commit, validator.loader);
       }
+      CatalogRead.requireAll(catalogReads, rebase.getChanges(), to);
       rebase.resolveChecks(validator.checker);
     } catch (IOException | RuntimeException e) {
       WharfException failure = WharfException.from(e);
@@ -203,7 +235,7 @@ public final class Transaction {
 
   private Snapshot updateOverlay() {
     if (overlay == null) {
-      overlay = requireNonNull(base, "no statement has begun");
+      overlay = getBase();
       overlaidCount = 0;
     }
     if (overlaidCount < changes.size()) {

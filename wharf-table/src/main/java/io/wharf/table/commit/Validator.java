@@ -193,6 +193,7 @@ public final class Validator {
           }
         }
         commits.forEach(commit -> rebase.validateAgainst(commit, positionLoader));
+        CatalogRead.requireAll(submission.catalogReads, rebase.getChanges(), snapshot);
         submission.rebase = rebase;
       } catch (DeferredException e) {
         throw e;

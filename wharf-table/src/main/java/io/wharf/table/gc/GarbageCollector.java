@@ -155,7 +155,7 @@ public final class GarbageCollector {
         editor.applyStatement(0, summary, changes);
         watermarked = editor.build();
       } else {
-        committer.accept(new CommitRequest(summary, before.getSequence(), List.of(), changes));
+        committer.accept(CommitRequest.of(summary, before.getSequence(), changes));
         watermarked = log.getLatest();
       }
     }
@@ -191,10 +191,9 @@ public final class GarbageCollector {
             });
     if (!changes.isEmpty()) {
       committer.accept(
-          new CommitRequest(
+          CommitRequest.of(
               new StatementSummary(environment.createId(), "VACUUM", 0, null),
               snapshot.getSequence(),
-              List.of(),
               changes));
     }
   }

@@ -1,5 +1,6 @@
 package io.wharf.table.model;
 
+import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
 import io.wharf.statistics.Domain;
 import io.wharf.storage.file.DeletionVector;
@@ -38,8 +39,18 @@ public record ScanRead(
   }
 
   public static ScanRead ofWholeTable(TableDefinition table) {
+    return ofDomains(table, Map.of());
+  }
+
+  /** Returns a read that no row matches, so only TRUNCATE, ALTER and DROP conflict with it. */
+  public static ScanRead ofNoRows(TableDefinition table) {
+    return ofDomains(
+        table, Map.of(Field.POSITION.id(), new Domain(Field.POSITION.type(), List.of(), false)));
+  }
+
+  private static ScanRead ofDomains(TableDefinition table, Map<Integer, Domain> domains) {
     return new ScanRead(
-        table.id(), table.schemaVersion(), Map.of(), new byte[0], List.of(), false, Map.of(), null);
+        table.id(), table.schemaVersion(), domains, new byte[0], List.of(), false, Map.of(), null);
   }
 
   public ScanRead withUnchangedPositions(Map<Long, DeletionVector> positions) {

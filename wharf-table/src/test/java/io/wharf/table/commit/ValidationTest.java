@@ -340,6 +340,8 @@ class ValidationTest {
             new IdempotencyKey("nightly", "digest", false)),
         request.snapshotSequence(),
         request.reads(),
-        request.changes());
+        request.catalogReads(),
+        request.changes(),
+        false);
   }
 }

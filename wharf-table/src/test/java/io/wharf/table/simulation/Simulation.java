@@ -139,10 +139,9 @@ final class Simulation {
   }
 
   CommitRequest createRequest(Snapshot snapshot, Change... changes) {
-    return new CommitRequest(
+    return CommitRequest.of(
         new StatementSummary(new UUID(random.nextLong(), random.nextLong()), "TEST", 0, null),
         snapshot.getSequence(),
-        List.of(),
         List.of(changes));
   }
 

@@ -1,0 +1,71 @@
+package io.wharf.coordinator.catalog;
+
+import io.wharf.schema.TableKind;
+import io.wharf.table.Snapshot;
+import io.wharf.table.commit.CatalogRead;
+import io.wharf.table.model.ScanRead;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+
+/**
+ * What one statement has looked up in its {@link SnapshotCatalog}. Thread-safe, because tasks bind
+ * views for the rows of system tables.
+ */
+public final class CatalogLookups {
+  private record RelationName(String schemaName, String name) {}
+
+  /** The statement's first snapshot, without the transaction's changes. */
+  final Snapshot committed;
+
+  private final Set<RelationName> relationNames = ConcurrentHashMap.newKeySet();
+  private final Set<CatalogRead> otherReads = ConcurrentHashMap.newKeySet();
+  private final Set<Long> historyTableIds = ConcurrentHashMap.newKeySet();
+  private volatile boolean requiresFreshSnapshot;
+
+  public CatalogLookups(Snapshot committed) {
+    this.committed = committed;
+  }
+
+  public List<CatalogRead> listCatalogReads() {
+    return Stream.concat(
+            relationNames.stream()
+                .map(name -> CatalogRead.Relation.of(name.schemaName(), name.name(), committed)),
+            otherReads.stream())
+        .toList();
+  }
+
+  /** Returns the reads of the tombstones that decide which rows of past versions are visible. */
+  public List<ScanRead> listTombstoneReads() {
+    return historyTableIds.stream()
+        .map(tableId -> ScanRead.ofWholeTable(TableKind.KEY_TOMBSTONES.describeTable(tableId)))
+        .toList();
+  }
+
+  /** Returns whether a timestamp has selected the statement's snapshot as the newest version. */
+  public boolean requiresFreshSnapshot() {
+    return requiresFreshSnapshot;
+  }
+
+  void addRelation(String schemaName, String name) {
+    relationNames.add(new RelationName(schemaName, name));
+  }
+
+  void addSchema(String name) {
+    addRead(new CatalogRead.Schema(name, committed.getSchemaNames().contains(name)));
+  }
+
+  void addRead(CatalogRead read) {
+    otherReads.add(read);
+  }
+
+  void addHistory(long tableId) {
+    historyTableIds.add(tableId);
+  }
+
+  Snapshot selectNewestVersion() {
+    requiresFreshSnapshot = true;
+    return committed;
+  }
+}

@@ -1,0 +1,172 @@
+package io.wharf.table.commit;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.schema.Privilege;
+import io.wharf.schema.ViewDefinition;
+import io.wharf.table.Snapshot;
+import io.wharf.table.TableState;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.DigestBuilder;
+import io.wharf.table.model.ErasureBatch;
+import io.wharf.table.model.Role;
+import io.wharf.table.model.Securable;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A fact about committed names, privileges or erasures that a statement was bound from.
+ *
+ * <p>Invariant: it holds in each snapshot that the transaction moves to, and in the state that its
+ * commit follows. Those never include the transaction's own changes.
+ */
+public sealed interface CatalogRead {
+  boolean holdsIn(Snapshot snapshot);
+
+  /** Returns what has happened if the fact no longer holds. */
+  String describeViolation();
+
+  /**
+   * Throws 40001 unless all {@code reads} hold in {@code snapshot}. If one of {@code changes}
+   * creates a name that is now in use, its more specific error is thrown instead.
+   */
+  static void requireAll(Collection<CatalogRead> reads, List<Change> changes, Snapshot snapshot) {
+    for (CatalogRead read : reads) {
+      if (!read.holdsIn(snapshot)) {
+        requireUnusedNames(changes, snapshot);
+        throw WharfException.format(
+            SqlState.SERIALIZATION_FAILURE,
+            "could not serialize access: %s concurrently",
+            read.describeViolation());
+      }
+    }
+  }
+
+  private static void requireUnusedNames(List<Change> changes, Snapshot snapshot) {
+    try {
+      Snapshot _ = snapshot.overlay(changes);
+    } catch (WharfException e) {
+      if (e.getSqlState() == SqlState.DUPLICATE_TABLE
+          || e.getSqlState() == SqlState.DUPLICATE_SCHEMA) {
+        throw e;
+      }
+    }
+  }
+
+  /**
+   * What a name refers to.
+   *
+   * @param identity a table's id and schema version, a view's digest, or empty if there is neither
+   */
+  record Relation(String schemaName, String name, String identity) implements CatalogRead {
+    public static Relation of(String schemaName, String name, Snapshot snapshot) {
+      TableState table = snapshot.findTable(schemaName, name);
+      if (table != null) {
+        return new Relation(
+            schemaName,
+            name,
+            table.getDefinition().id() + ":" + table.getDefinition().schemaVersion());
+      }
+      ViewDefinition view = snapshot.findView(schemaName, name);
+      return new Relation(
+          schemaName, name, view == null ? "" : DigestBuilder.computeDigest(view.toString()));
+    }
+
+    @Override
+    public boolean holdsIn(Snapshot snapshot) {
+      return equals(of(schemaName, name, snapshot));
+    }
+
+    @Override
+    public String describeViolation() {
+      return "relation \"%s.%s\" was created, altered or dropped".formatted(schemaName, name);
+    }
+  }
+
+  /** Whether a schema exists. */
+  record Schema(String name, boolean exists) implements CatalogRead {
+    @Override
+    public boolean holdsIn(Snapshot snapshot) {
+      return snapshot.getSchemaNames().contains(name) == exists;
+    }
+
+    @Override
+    public String describeViolation() {
+      return "schema \"%s\" was %s".formatted(name, exists ? "dropped" : "created");
+    }
+  }
+
+  /** No ERASE on a table of this name has committed after {@code sequence}. */
+  record NoErasure(String schemaName, String name, long sequence) implements CatalogRead {
+    @Override
+    public boolean holdsIn(Snapshot snapshot) {
+      return snapshot.getErasures().entrySet().stream()
+          .noneMatch(entry -> hasErasure(snapshot.findTable(entry.getKey()), entry.getValue()));
+    }
+
+    /** A null {@code table} was dropped, and may have been in any schema. */
+    private boolean hasErasure(@Nullable TableState table, List<ErasureBatch> batches) {
+      return (table == null || table.getDefinition().schemaName().equals(schemaName))
+          && batches.stream()
+              .anyMatch(batch -> batch.lastSequence() > sequence && batch.tableName().equals(name));
+    }
+
+    @Override
+    public String describeViolation() {
+      return "rows were erased from a table named \"%s\"".formatted(name);
+    }
+  }
+
+  /**
+   * The role {@code roleId} has {@code privilege} on {@code object}, or owns it if that is null.
+   */
+  record Permission(String roleName, long roleId, Securable object, @Nullable Privilege privilege)
+      implements CatalogRead {
+    @Override
+    public boolean holdsIn(Snapshot snapshot) {
+      Role role = findRole(roleName, roleId, snapshot);
+      return role != null
+          && (privilege == null
+              ? snapshot.getAccess().isOwner(role, object)
+              : snapshot.getAccess().hasPrivilege(role, object, privilege));
+    }
+
+    @Override
+    public String describeViolation() {
+      return "role \"%s\" lost %s a %s"
+          .formatted(
+              roleName,
+              privilege == null ? "the ownership of" : privilege + " on",
+              object.kind().name().toLowerCase(Locale.ROOT));
+    }
+  }
+
+  /**
+   * The role {@code roleId} is an administrator, or is in {@code groupName} unless that is null.
+   */
+  record Membership(String roleName, long roleId, @Nullable String groupName)
+      implements CatalogRead {
+    @Override
+    public boolean holdsIn(Snapshot snapshot) {
+      Role role = findRole(roleName, roleId, snapshot);
+      return role != null
+          && (role.isAdministrator()
+              || snapshot.getAccess().listInheritedRoles(role).contains(groupName));
+    }
+
+    @Override
+    public String describeViolation() {
+      return "role \"%s\" lost %s"
+          .formatted(
+              roleName,
+              groupName == null ? "SUPERUSER" : "its membership in \"" + groupName + "\"");
+    }
+  }
+
+  private static @Nullable Role findRole(String name, long id, Snapshot snapshot) {
+    Role role = snapshot.getAccess().findRole(name);
+    return role != null && role.id() == id ? role : null;
+  }
+}

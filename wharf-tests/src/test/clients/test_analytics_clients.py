@@ -160,6 +160,18 @@ pool_mode = transaction
         self.addCleanup(connection.close)
         return connection
 
+    def test_key_outside_its_transaction_disconnects_only_its_client(self):
+        job, other = self.open_connection(), self.open_connection()
+        job.autocommit = other.autocommit = True
+        other.cursor().execute("CREATE TABLE keyed_rows (id int)")
+        with self.assertRaisesRegex(psycopg2.Error, "BEGIN; SET LOCAL"):
+            job.cursor().execute("SET wharf.idempotency_key = 'job-1'")
+        with self.assertRaises(psycopg2.InterfaceError):
+            job.cursor().execute("INSERT INTO keyed_rows VALUES (1)")
+        with other.cursor() as cursor:
+            cursor.execute("INSERT INTO keyed_rows VALUES (2); TABLE keyed_rows")
+            self.assertEqual([(2,)], cursor.fetchall())
+
     def test_clients_share_one_session_in_transaction_mode(self):
         first, second = self.open_connection(), self.open_connection()
         with first, first.cursor() as cursor:

@@ -239,8 +239,6 @@ final class Scenarios {
       report.metrics.put(name + "_rows_per_second", (double) sourceRowCount / seconds);
     } else {
       report.errors.add("the MERGE from " + corrections.tableName + " was not acknowledged");
-      // The failed statement's idempotency key would make the session refuse the next load.
-      adminSession.close();
     }
     trial.verify(report);
   }

@@ -60,7 +60,6 @@ public final class CheckpointCodec {
       checkpoint.addResidualCopies(
           ErasureCodec.encodeCopies(added.tableId(), added.sequence(), added.copies()));
     }
-    checkpoint.setKeyAnnouncements(IdempotencyCodec.encodeAnnouncements(snapshot.keyAnnouncements));
     snapshot.keyReassignments.forEach(
         (tableId, ranges) ->
             checkpoint
@@ -108,8 +107,6 @@ public final class CheckpointCodec {
         editor.warehouseWatermark = watermark;
       }
     }
-    editor.keyAnnouncements =
-        IdempotencyCodec.decodeAnnouncements(checkpoint.getKeyAnnouncements());
     for (Stored.Checkpoint.KeyReassignments stored : checkpoint.getKeyReassignmentsList()) {
       editor.keyReassignments =
           editor.keyReassignments.plus(

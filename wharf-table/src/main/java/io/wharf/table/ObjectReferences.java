@@ -84,7 +84,6 @@ public final class ObjectReferences {
           Change.ReassignEraseKey _,
           Change.Erase _,
           Change.AdvancePurge _,
-          Change.IdempotencyChange _,
           Change.AddResidualCopies _,
           Change.RemoveResidualCopies _,
           Change.ProposeCoordinators _,

@@ -10,7 +10,6 @@ import io.wharf.table.model.Coordinators;
 import io.wharf.table.model.ErasureBatch;
 import io.wharf.table.model.GcWatermark;
 import io.wharf.table.model.IdempotencyKeys;
-import io.wharf.table.model.KeyAnnouncements;
 import io.wharf.table.model.Reservation;
 import io.wharf.table.model.SequenceRanges;
 import java.util.Collection;
@@ -45,7 +44,6 @@ public final class Snapshot {
   final ResidualCopies residualCopies;
   final PMap<Long, SequenceRanges> keyReassignments;
   final IdempotencyKeys idempotencyKeys;
-  final KeyAnnouncements keyAnnouncements;
 
   /** Returns the state before entry 0. */
   public static Snapshot createEmpty(UUID warehouseId) {
@@ -68,7 +66,6 @@ public final class Snapshot {
     residualCopies = ResidualCopies.EMPTY;
     keyReassignments = TreePMap.empty();
     idempotencyKeys = IdempotencyKeys.EMPTY;
-    keyAnnouncements = KeyAnnouncements.EMPTY;
   }
 
   Snapshot(SnapshotEditor editor) {
@@ -87,7 +84,6 @@ public final class Snapshot {
     residualCopies = editor.residualCopies;
     keyReassignments = editor.keyReassignments;
     idempotencyKeys = editor.idempotencyKeys;
-    keyAnnouncements = editor.keyAnnouncements;
   }
 
   public UUID getWarehouseId() {
@@ -159,10 +155,6 @@ public final class Snapshot {
   /** Returns null if there is no such view. */
   public @Nullable ViewDefinition findView(String schemaName, String name) {
     return namespace.views().get(new RelationNames.RelationName(schemaName, name));
-  }
-
-  public KeyAnnouncements getKeyAnnouncements() {
-    return keyAnnouncements;
   }
 
   public IdempotencyKeys getIdempotencyKeys() {

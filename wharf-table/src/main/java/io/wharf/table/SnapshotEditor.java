@@ -18,9 +18,9 @@ import io.wharf.table.model.Coordinators;
 import io.wharf.table.model.ErasureBatch;
 import io.wharf.table.model.GcWatermark;
 import io.wharf.table.model.IdempotencyKeys;
-import io.wharf.table.model.KeyAnnouncements;
 import io.wharf.table.model.PositionDeleteDigest;
 import io.wharf.table.model.Reservation;
+import io.wharf.table.model.Role;
 import io.wharf.table.model.Securable;
 import io.wharf.table.model.SequenceRanges;
 import io.wharf.table.model.StatementSummary;
@@ -53,7 +53,6 @@ public final class SnapshotEditor {
   ResidualCopies residualCopies;
   PMap<Long, SequenceRanges> keyReassignments;
   IdempotencyKeys idempotencyKeys;
-  KeyAnnouncements keyAnnouncements;
 
   /** Continues the entry of {@code base}, which is unaffected if an edit throws. */
   public SnapshotEditor(Snapshot base) {
@@ -72,7 +71,6 @@ public final class SnapshotEditor {
     residualCopies = base.residualCopies;
     keyReassignments = base.keyReassignments;
     idempotencyKeys = base.idempotencyKeys;
-    keyAnnouncements = base.keyAnnouncements;
   }
 
   /** Starts the entry after that of {@code previous}. */
@@ -103,7 +101,6 @@ public final class SnapshotEditor {
     }
     release(summary.id());
     if (summary.idempotencyKey() != null) {
-      keyAnnouncements = keyAnnouncements.commitKey(summary.idempotencyKey().name());
       CommitOutcome.Committed result =
           new CommitOutcome.Committed(sequence, position, summary.commandTag(), summary.rowCount());
       idempotencyKeys =
@@ -164,7 +161,13 @@ public final class SnapshotEditor {
         access =
             access.renameObject(Securable.ofView(view.schemaName(), name), Securable.ofView(view));
       }
-      case Change.AccessChange step -> access = access.apply(step, this::hasObject);
+      case Change.AccessChange step -> {
+        Role dropped = step instanceof Change.DropRole(String name) ? access.findRole(name) : null;
+        access = access.apply(step, this::hasObject);
+        if (dropped != null) {
+          idempotencyKeys = idempotencyKeys.removeDigests(dropped);
+        }
+      }
       case Change.CreateTable(TableDefinition definition) -> addTable(createEmptyTable(definition));
       case Change.AlterTable(TableDefinition definition) -> alterTable(definition);
       case Change.DropTable(long tableId) -> dropTable(tableId);
@@ -174,9 +177,6 @@ public final class SnapshotEditor {
         }
       }
       case Change.AdvancePurge step -> advancePurge(step);
-      case Change.IdempotencyChange step ->
-          keyAnnouncements =
-              keyAnnouncements.applyChange(step, idempotencyKeys, sequence, timestampMillis);
       case Change.ReassignEraseKey(long tableId) -> addKeyReassignments(tableId, sequence);
       case Change.AddResidualCopies added -> residualCopies = residualCopies.addCopies(added);
       case Change.RemoveResidualCopies removed -> removeResidualCopies(removed);
@@ -457,6 +457,5 @@ public final class SnapshotEditor {
       }
     }
     idempotencyKeys = idempotencyKeys.removeExpired(timestampMillis);
-    keyAnnouncements = keyAnnouncements.removeExpired(timestampMillis);
   }
 }

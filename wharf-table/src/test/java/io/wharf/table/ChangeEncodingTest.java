@@ -141,7 +141,6 @@ class ChangeEncodingTest {
         new Change.RemoveResidualCopies(
             7, 3, List.of(new ResidualCopy(ResidualCopy.Kind.LOCAL_DIRECTORY, "d"))),
         "da012109070000000000000010031a140a0f4c4f43414c5f4449524543544f5259120164");
-    assertEncoding(new Change.AnnounceKey("k", true), "e201050a016b1001");
     assertEncoding(
         new Change.AlterTable(
             new TableDefinition(
@@ -163,9 +162,6 @@ class ChangeEncodingTest {
         new Change.RecordVerification(
             7, List.of(new DataFile(8, "f", 3, 40, 1, List.of(), List.of(), List.of(), null))),
         "9a021d0907000000000000001212090800000000000000120166180320284001");
-    assertEncoding(new Change.ClaimKey("k"), "e201050a016b1801");
-    assertEncoding(
-        new Change.DeclareWrite("o", "k", "d", 3, 4), "e2010f0a016b220a0a016f12016418032004");
 
     assertThat(listVariants(Change.class))
         .as("variants of Change, each of which needs expected bytes")

@@ -216,16 +216,16 @@ final class ListWorkload implements Workload {
   private void runIdempotentAppend(RecordingSession firstSession) {
     ListKey key = drawKey(ListTable.INDEXED);
     int writeId = lastWriteId.incrementAndGet();
-    String sql = formatMerge(List.of(key), writeId);
-    Map<String, String> settings =
-        Map.of("wharf.idempotency_key", recorder.startTime + "/" + writeId);
+    String sql =
+        "SET LOCAL wharf.idempotency_key = '%s/%d'; %s"
+            .formatted(recorder.startTime, writeId, formatMerge(List.of(key), writeId));
     List<Call> attempts = new ArrayList<>();
     do {
       try (RecordingSession session =
           new RecordingSession(
               recorder,
               (firstSession.coordinatorIndex + attempts.size()) % recorder.getCoordinatorCount(),
-              settings)) {
+              Map.of())) {
         attempts.add(
             session.call(
                 "idempotent MERGE",

@@ -70,14 +70,8 @@ final class LongUpdateWorkload implements Workload {
         : List.of();
   }
 
-  /**
-   * Each statement differs, because Wharf takes equal writes around another session's retry of an
-   * idempotency key for that retry.
-   */
   private void incrementCounters(RecordingSession session) {
-    String sql =
-        "UPDATE history_counters SET counter = counter + 1 WHERE id % 2 = 0 AND id <> "
-            + lastEvenId.addAndGet(2);
+    String sql = "UPDATE history_counters SET counter = counter + 1 WHERE id % 2 = 0";
     session.call("long UPDATE", Category.OTHER, () -> session.commit(sql));
   }
 

@@ -100,10 +100,15 @@ final class RecordingSession implements AutoCloseable {
     return query(sql).getFirst().getFirst();
   }
 
-  /** Returns the row count. */
+  /** Returns the row count of the last statement in {@code sql}. */
   long execute(String sql) throws SQLException {
     try (Statement statement = session.getConnection().createStatement()) {
-      return statement.executeLargeUpdate(sql);
+      statement.execute(sql);
+      long rowCount;
+      do {
+        rowCount = statement.getLargeUpdateCount();
+      } while (statement.getMoreResults() || statement.getLargeUpdateCount() != -1);
+      return rowCount;
     }
   }
 

@@ -14,7 +14,8 @@ import java.util.stream.Stream;
  * views for the rows of system tables.
  */
 public final class CatalogLookups {
-  private record RelationName(String schemaName, String name) {}
+  /** The name of a table or view, which need not exist. */
+  public record RelationName(String schemaName, String name) {}
 
   /** The statement's first snapshot, without the transaction's changes. */
   final Snapshot committed;
@@ -22,6 +23,7 @@ public final class CatalogLookups {
   private final Set<RelationName> relationNames = ConcurrentHashMap.newKeySet();
   private final Set<CatalogRead> otherReads = ConcurrentHashMap.newKeySet();
   private final Set<Long> historyTableIds = ConcurrentHashMap.newKeySet();
+  private final Set<String> settingNames = ConcurrentHashMap.newKeySet();
   private volatile boolean requiresFreshSnapshot;
 
   public CatalogLookups(Snapshot committed) {
@@ -46,6 +48,19 @@ public final class CatalogLookups {
   /** Returns whether a timestamp has selected the statement's snapshot as the newest version. */
   public boolean requiresFreshSnapshot() {
     return requiresFreshSnapshot;
+  }
+
+  public List<RelationName> listRelationNames() {
+    return List.copyOf(relationNames);
+  }
+
+  /** Returns the names of the settings that the statement reads, in ascending order. */
+  public List<String> listSettingNames() {
+    return settingNames.stream().sorted().toList();
+  }
+
+  public void addSetting(String name) {
+    settingNames.add(name);
   }
 
   void addRelation(String schemaName, String name) {

@@ -105,7 +105,6 @@ public record Monitoring(
           Change.Release _,
           Change.RaiseWatermark _,
           Change.AdvancePurge _,
-          Change.IdempotencyChange _,
           Change.AddResidualCopies _,
           Change.RemoveResidualCopies _,
           Change.ProposeCoordinators _,

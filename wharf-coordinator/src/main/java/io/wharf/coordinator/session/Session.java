@@ -8,7 +8,6 @@ import io.wharf.coordinator.statement.SessionContext;
 import io.wharf.coordinator.statement.StatementLifecycle;
 import io.wharf.coordinator.transaction.Cursor;
 import io.wharf.coordinator.transaction.TransactionController;
-import io.wharf.coordinator.transaction.WriteIntent;
 import io.wharf.coordinator.workload.SessionDirectory;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
@@ -97,25 +96,24 @@ final class Session implements ClientSession, SessionDirectory.Member {
 
   @Override
   public StatementResult execute(Prepared prepared, List<Expression.Constant> parameters) {
+    transactions.countPreparedStatement();
     return execute(
         new SourceStatement(prepared.statement(), prepared.text()),
         prepared.text(),
         parameters,
-        prepared.resultColumns(),
-        WriteIntent.Delivery.PREPARED);
+        prepared.resultColumns());
   }
 
   @Override
   public StatementResult execute(SourceStatement statement, String displayedText) {
-    return execute(statement, displayedText, List.of(), null, WriteIntent.Delivery.SIMPLE_QUERY);
+    return execute(statement, displayedText, List.of(), null);
   }
 
   private StatementResult execute(
       SourceStatement source,
       String displayedText,
       List<Expression.Constant> parameters,
-      @Nullable List<ResultColumn> expectedColumns,
-      WriteIntent.Delivery delivery) {
+      @Nullable List<ResultColumn> expectedColumns) {
     requireUsableTransaction(source.statement());
     if (source.statement() instanceof SessionCommand.DeclareCursor declaration) {
       if (!declaration.withHold()) {
@@ -124,8 +122,7 @@ final class Session implements ClientSession, SessionDirectory.Member {
       SourceStatement query = new SourceStatement(declaration.query(), source.text());
       transactions
           .getCursors()
-          .declareCursor(
-              declaration, () -> execute(query, displayedText, parameters, null, delivery));
+          .declareCursor(declaration, () -> execute(query, displayedText, parameters, null));
       detachCancellation();
       return Results.ofTag("DECLARE CURSOR");
     }
@@ -143,7 +140,7 @@ final class Session implements ClientSession, SessionDirectory.Member {
     return activity.runStatement(
         source.statement(),
         displayedText,
-        () -> statements.runStatement(source, parameters, expectedColumns, delivery));
+        () -> statements.runStatement(source, parameters, expectedColumns));
   }
 
   /** A cancel request that arrives between two fetches must not end the cursor's query. */

@@ -15,6 +15,7 @@ import io.wharf.coordinator.statement.SessionContext;
 import io.wharf.coordinator.statement.SessionObjects;
 import io.wharf.coordinator.statement.StatementLifecycle;
 import io.wharf.coordinator.statement.StatementRunner;
+import io.wharf.coordinator.transaction.IdempotencyKeyScope;
 import io.wharf.coordinator.transaction.TransactionController;
 import io.wharf.coordinator.workload.AdmissionQueue;
 import io.wharf.coordinator.workload.LoadShedder;
@@ -113,6 +114,15 @@ public final class SessionFactory {
         settings = settings.withRoleDefault(Setting.get(entry.getKey()), entry.getValue());
       }
     }
-    return settings.withStartupParameters(startupParameters);
+    if (role.isAdministrator()) {
+      // A stored role may have a key, and an administrator must be able to connect to reset it.
+      settings = settings.with(Setting.IDEMPOTENCY_KEY, "");
+    }
+    settings = settings.withStartupParameters(startupParameters);
+    if (!settings.get(Setting.IDEMPOTENCY_KEY).isEmpty()) {
+      throw IdempotencyKeyScope.createScopeError(
+          "wharf.idempotency_key cannot be a start-up parameter or a role's default");
+    }
+    return settings;
   }
 }

@@ -1,7 +1,5 @@
 package io.wharf.coordinator.settings;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.text.TimeZones;
@@ -30,7 +28,7 @@ public record Setting(
     String defaultValue,
     boolean reported,
     @Nullable UnaryOperator<String> normalizer) {
-  private static final int MAX_IDEMPOTENCY_KEY_BYTES = 256;
+
   private static final int MAX_CUSTOM_VALUE_LENGTH = 16 << 10;
 
   /** The prefix {@code wharf} is reserved, so that a misspelled setting is an error. */
@@ -72,7 +70,7 @@ public record Setting(
   public static final Setting READ_MODE =
       new Setting("wharf.read_mode", "fresh", false, choose("fresh", "last_known"));
   public static final Setting IDEMPOTENCY_KEY =
-      new Setting("wharf.idempotency_key", "", false, Setting::validateIdempotencyKey);
+      new Setting("wharf.idempotency_key", "", false, UnaryOperator.identity());
   public static final Setting REPORT_VERSIONS =
       new Setting("wharf.report_versions", "off", false, Setting::normalizeBoolean);
   public static final Setting LOAD_SHEDDING =
@@ -251,14 +249,6 @@ public record Setting(
   private static String validateDuration(String text) {
     if (parseDuration(text).toMillis() > Integer.MAX_VALUE) {
       throw new IllegalArgumentException("expected at most " + Integer.MAX_VALUE + " ms");
-    }
-    return text;
-  }
-
-  private static String validateIdempotencyKey(String text) {
-    if (text.getBytes(UTF_8).length > MAX_IDEMPOTENCY_KEY_BYTES) {
-      throw new IllegalArgumentException(
-          "expected at most " + MAX_IDEMPOTENCY_KEY_BYTES + " bytes");
     }
     return text;
   }

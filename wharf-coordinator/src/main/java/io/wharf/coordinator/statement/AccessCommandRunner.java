@@ -4,8 +4,10 @@ import io.wharf.coordinator.access.Authorizer;
 import io.wharf.coordinator.access.PrivilegeCommands;
 import io.wharf.coordinator.access.RoleCommands;
 import io.wharf.coordinator.settings.Setting;
+import io.wharf.coordinator.transaction.IdempotencyKeyScope;
 import io.wharf.coordinator.workload.RoleLimits;
 import io.wharf.coordinator.workload.SessionDirectory;
+import io.wharf.error.WharfException;
 import io.wharf.sql.ast.AccessCommand;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.binder.ResultColumn;
@@ -86,6 +88,13 @@ final class AccessCommandRunner {
     String value = command.values().isEmpty() ? null : String.join(", ", command.values());
     if (name != null && !RoleLimits.NAMES.contains(name)) {
       Setting setting = Setting.get(name);
+      if (setting.equals(Setting.IDEMPOTENCY_KEY) && !command.values().isEmpty()) {
+        WharfException error =
+            IdempotencyKeyScope.createScopeError(
+                "wharf.idempotency_key cannot be a role's default");
+        scope.session().channel().terminate(error);
+        throw error;
+      }
       name = setting.name();
       value = value == null ? null : setting.normalize(command.values());
     } else if (name != null && value != null) {

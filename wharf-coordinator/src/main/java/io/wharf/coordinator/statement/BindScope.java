@@ -114,6 +114,7 @@ record BindScope(
 
   @Override
   public @Nullable String findSetting(String name) {
+    catalog.getLookups().addSetting(name);
     Setting setting = Setting.find(name);
     return setting == null || !session.getSettings().isDefined(setting)
         ? null

@@ -75,8 +75,7 @@ public final class StatementLifecycle {
   public Results runStatement(
       SourceStatement source,
       List<Expression.Constant> parameters,
-      @Nullable List<ResultColumn> expectedColumns,
-      WriteIntent.Delivery delivery) {
+      @Nullable List<ResultColumn> expectedColumns) {
     Cancellation own = new Cancellation(session.getSettings().statementTimeout);
     cancellation = own;
     long startMicroseconds = getStartMicroseconds();
@@ -85,7 +84,7 @@ public final class StatementLifecycle {
           () -> bindForExecution(source, parameters, expectedColumns, startMicroseconds);
       StatementBinder.Bound first = binding.get();
       Supplier<Results> execution =
-          () -> admitAndRun(first, binding, bound -> runOnce(bound, parameters, delivery));
+          () -> admitAndRun(first, binding, bound -> runOnce(bound, parameters));
       Results results =
           isSheddable(first)
               ? admission.runSheddableQuery(source.computeFingerprint(), own, execution)
@@ -132,13 +131,9 @@ public final class StatementLifecycle {
   }
 
   /** Runs the statement, unless its idempotency key shows that it has been applied. */
-  private Results runOnce(
-      StatementBinder.Bound bound,
-      List<Expression.Constant> parameters,
-      WriteIntent.Delivery delivery) {
+  private Results runOnce(StatementBinder.Bound bound, List<Expression.Constant> parameters) {
     TransactionController transactions = session.transactions();
-    WriteIntent intent =
-        WriteIntents.describeWrite(bound.scope(), bound.statement(), parameters, delivery);
+    WriteIntent intent = WriteIntents.describeWrite(bound.scope(), bound.statement(), parameters);
     if (isQuery(bound.statement())) {
       transactions.endBatch();
     }

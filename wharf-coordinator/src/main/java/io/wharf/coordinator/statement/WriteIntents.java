@@ -1,19 +1,28 @@
 package io.wharf.coordinator.statement;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.wharf.coordinator.catalog.CatalogLookups;
 import io.wharf.coordinator.transaction.WriteIntent;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.ViewDefinition;
 import io.wharf.sql.ast.Command;
 import io.wharf.sql.ast.Statement;
 import io.wharf.sql.binder.BoundStatement;
-import io.wharf.sql.collection.Lists;
 import io.wharf.sql.plan.Expression;
+import io.wharf.table.Snapshot;
 import io.wharf.table.model.DigestBuilder;
 import io.wharf.text.TextCodec;
+import io.wharf.type.TypeKind;
+import io.wharf.type.Value;
 import java.time.ZoneOffset;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,14 +30,13 @@ import org.jspecify.annotations.Nullable;
  * change to their input refuses the retries of transactions that were committed before it.
  */
 final class WriteIntents {
+  private static final int HEX_CHUNK_BYTES = 8192;
+
   private WriteIntents() {}
 
   /** Returns null if {@code statement} records no changes in its transaction. */
   static @Nullable WriteIntent describeWrite(
-      BindScope scope,
-      BoundStatement statement,
-      List<Expression.Constant> parameters,
-      WriteIntent.Delivery delivery) {
+      BindScope scope, BoundStatement statement, List<Expression.Constant> parameters) {
     BoundStatement executed = findExecutedStatement(statement);
     List<TableDefinition> targets = listTargets(executed);
     if (targets == null) {
@@ -49,26 +57,93 @@ final class WriteIntents {
                 : Long.toString(table.id()));
       }
     }
-    TextCodec codec = new TextCodec(ZoneOffset.UTC);
-    for (Expression.Constant parameter : parameters) {
-      arguments.addText(
-          parameter.value().isNull()
-              ? ""
-              : "=" + codec.format(parameter.type(), parameter.value()));
-    }
+    parameters.forEach(parameter -> addParameter(parameter, arguments));
+    Snapshot snapshot = scope.getSnapshot();
+    Map<Boolean, Set<Long>> targetIdsByExistence =
+        durableTargets.stream()
+            .map(TableDefinition::id)
+            .collect(
+                Collectors.partitioningBy(
+                    id -> snapshot.findTable(id) != null, Collectors.toSet()));
     return new WriteIntent(
         computeTextDigest(scope),
         arguments.build(),
-        (executed instanceof BoundStatement.Modify modify
-                ? modify.kind().name()
-                : executed.getClass().getSimpleName())
-            + Lists.mapAll(targets, TableDefinition::id),
-        !(executed instanceof BoundStatement.NoOperation)
-            && !changesOnlyTemporaryMetadata(executed)
-            && (targets.isEmpty() || !durableTargets.isEmpty()),
-        executed instanceof BoundStatement.Erase,
+        computeContextDigest(scope, executed),
+        requireNonNull(targetIdsByExistence.get(true)),
+        requireNonNull(targetIdsByExistence.get(false)),
+        scope.catalog().getLookups().listRelationNames().stream()
+            .map(name -> snapshot.findTable(name.schemaName(), name.name()))
+            .filter(Objects::nonNull)
+            .map(table -> table.getDefinition().id())
+            .collect(Collectors.toSet()),
+        getEffect(executed, !targets.isEmpty() && durableTargets.isEmpty()),
         executed instanceof BoundStatement.CopyFrom copy && copy.location() == null,
-        delivery);
+        executed instanceof BoundStatement.Modify && !executed.resultColumns().isEmpty());
+  }
+
+  private static WriteIntent.Effect getEffect(
+      BoundStatement statement, boolean hasOnlyTemporaryTargets) {
+    if (statement instanceof BoundStatement.NoOperation) {
+      return WriteIntent.Effect.NONE;
+    }
+    return hasOnlyTemporaryTargets || changesOnlyTemporaryMetadata(statement)
+        ? WriteIntent.Effect.TEMPORARY
+        : WriteIntent.Effect.DURABLE;
+  }
+
+  /** Adds the text form of {@code parameter}, without a copy of a wide value. */
+  private static void addParameter(Expression.Constant parameter, DigestBuilder digest) {
+    TypeKind kind = parameter.type().kind();
+    if (parameter.value() instanceof Value.BytesValue(byte[] bytes)
+        && kind != TypeKind.TIMESTAMPTZ_ARRAY) {
+      digest.addTextPart((kind == TypeKind.BYTEA ? "=\\x" : "=").getBytes(UTF_8));
+      if (kind == TypeKind.BYTEA) {
+        for (int start = 0; start < bytes.length; start += HEX_CHUNK_BYTES) {
+          int end = Math.min(bytes.length, start + HEX_CHUNK_BYTES);
+          digest.addTextPart(HexFormat.of().formatHex(bytes, start, end).getBytes(UTF_8));
+        }
+      } else {
+        digest.addTextPart(bytes);
+      }
+      digest.addText("");
+    } else {
+      digest.addText(
+          parameter.value().isNull()
+              ? ""
+              : "=" + new TextCodec(ZoneOffset.UTC).format(parameter.type(), parameter.value()));
+    }
+  }
+
+  /**
+   * DDL finds other relations in a retry than in its first run, as with IF NOT EXISTS, so the
+   * search path stands for its names.
+   */
+  private static String computeContextDigest(BindScope scope, BoundStatement statement) {
+    DigestBuilder digest = new DigestBuilder();
+    digest.addText(scope.getUserName());
+    CatalogLookups lookups = scope.catalog().getLookups();
+    if (changesExistingTableRows(statement)) {
+      Snapshot snapshot = scope.getSnapshot();
+      lookups.listRelationNames().stream()
+          .filter(
+              name ->
+                  snapshot.findTable(name.schemaName(), name.name()) != null
+                      || snapshot.findView(name.schemaName(), name.name()) != null)
+          .map(
+              name ->
+                  (TableDefinition.isTemporarySchema(name.schemaName()) ? "" : name.schemaName())
+                      + "."
+                      + name.name())
+          .sorted()
+          .forEach(digest::addText);
+    } else {
+      scope.getSearchPath().forEach(digest::addText);
+    }
+    lookups
+        .listSettingNames()
+        .forEach(
+            name -> digest.addText(name + "=" + Objects.toString(scope.findSetting(name), "")));
+    return digest.build();
   }
 
   /** The text of EXECUTE includes that of its PREPARE. */

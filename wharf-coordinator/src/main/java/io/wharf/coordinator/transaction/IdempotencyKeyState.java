@@ -4,6 +4,7 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.table.model.IdempotencyKey;
 import io.wharf.table.model.IdempotencyKeys;
+import java.util.Collections;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,24 +14,38 @@ import org.jspecify.annotations.Nullable;
  *
  * @param keyName the qualified key of the durable writes so far, or empty if they had none
  * @param repeated the first use of the key if the write was skipped, and otherwise null
+ * @param hasPermanentTarget whether a write, even one without an effect, was not temporary
+ * @param exposesWrittenRows whether RETURNING or a temporary table has got rows of a durable write,
+ *     which would be wrong if the commit discarded that write
  */
 record IdempotencyKeyState(
-    String keyName, WriteDigest digest, IdempotencyKeys.@Nullable Entry repeated) {
-  static final IdempotencyKeyState EMPTY = new IdempotencyKeyState("", WriteDigest.EMPTY, null);
-
-  /** In autocommit mode, pgjdbc commits a batch in parts of about 255 statements. */
-  static final int MAX_AUTOCOMMIT_BATCH_LENGTH = 250;
+    String keyName,
+    WriteDigest digest,
+    IdempotencyKeys.@Nullable Entry repeated,
+    boolean hasPermanentTarget,
+    boolean exposesWrittenRows) {
+  static final IdempotencyKeyState EMPTY =
+      new IdempotencyKeyState("", WriteDigest.EMPTY, null, false, false);
 
   /**
    * Returns the state after {@code write}, or throws 55000 if it could not be applied exactly once.
    *
    * @param currentKeyName the qualified value of the setting, or empty
+   * @param hasSavepoint whether the write may yet be rolled back, so that only the commit can
+   *     compare it
    */
   IdempotencyKeyState addWrite(
-      WriteIntent write, String currentKeyName, IdempotencyKeys committed, boolean isExplicit) {
+      WriteIntent write, String currentKeyName, IdempotencyKeys committed, boolean hasSavepoint) {
     WriteDigest next = digest.addWrite(write);
     if (!write.isDurable()) {
-      return new IdempotencyKeyState(keyName, next, repeated);
+      boolean readsWrittenRows =
+          repeated == null && !Collections.disjoint(write.readTableIds(), digest.targetIds());
+      return new IdempotencyKeyState(
+          keyName,
+          next,
+          repeated,
+          hasPermanentTarget || write.effect() == WriteIntent.Effect.NONE,
+          exposesWrittenRows || readsWrittenRows);
     }
     String name = resolveKeyName(currentKeyName);
     if (!currentKeyName.isEmpty() && !currentKeyName.equals(name)) {
@@ -38,32 +53,30 @@ record IdempotencyKeyState(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "a transaction cannot write under two idempotency keys: commit before setting another");
     }
-    if (!name.isEmpty()
-        && !isExplicit
-        && write.delivery() == WriteIntent.Delivery.PREPARED
-        && next.durableCount() > MAX_AUTOCOMMIT_BATCH_LENGTH) {
-      throw WharfException.format(
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "an idempotency key covers one transaction, but a driver commits a batch of more than %d"
-              + " statements in parts: turn autocommit off",
-          MAX_AUTOCOMMIT_BATCH_LENGTH);
-    }
     IdempotencyKeys.Entry earlier = repeated != null ? repeated : committed.findEntry(name);
-    if (earlier == null) {
-      return new IdempotencyKeyState(name, next, null);
-    }
-    if (repeated != null || !next.mayMatch(earlier.key())) {
+    if (earlier != null && !hasSavepoint && (repeated != null || !next.mayMatch(earlier.key()))) {
       throw earlier.createReuseError();
     }
-    boolean isSkipped =
-        next.durableCount() == 1
-            && !write.readsClientRows()
-            && earlier.isRepeatedBy(next.toStoredForm(name));
-    return new IdempotencyKeyState(name, next, isSkipped ? earlier : null);
+    if (earlier != null
+        && next.durableCount() == 1
+        && !write.readsClientRows()
+        && earlier.isRepeatedBy(next.toStoredForm(name))) {
+      if (write.returnsRows()) {
+        throw earlier.key().createLostResultError(earlier.result());
+      }
+      return new IdempotencyKeyState(name, next, earlier, true, false);
+    }
+    return new IdempotencyKeyState(
+        name, next, repeated, true, exposesWrittenRows || write.returnsRows());
   }
 
   IdempotencyKeyState addClientRows(String rowsDigest) {
-    return new IdempotencyKeyState(keyName, digest.addClientRows(rowsDigest), repeated);
+    return new IdempotencyKeyState(
+        keyName,
+        digest.addClientRows(rowsDigest),
+        repeated,
+        hasPermanentTarget,
+        exposesWrittenRows);
   }
 
   /** Returns the key to commit with, or null if there is none or no write is durable. */
@@ -74,7 +87,8 @@ record IdempotencyKeyState(
         : new IdempotencyKey(name, digest.toStoredForm(name), false);
   }
 
-  private String resolveKeyName(String currentKeyName) {
+  /** Returns the transaction's qualified key, or the empty string. */
+  String resolveKeyName(String currentKeyName) {
     return keyName.isEmpty() ? currentKeyName : keyName;
   }
 }

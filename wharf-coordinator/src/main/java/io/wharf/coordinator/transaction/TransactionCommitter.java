@@ -36,23 +36,19 @@ final class TransactionCommitter {
     this.channel = channel;
   }
 
-  /**
-   * Commits {@code request}, and returns whether its key had committed before.
-   *
-   * @param repeated null unless the request's write was skipped as a repetition of this entry
-   */
+  /** Commits {@code request}, and returns whether its key had committed before. */
   boolean commit(
       CommitRequest request,
-      IdempotencyKeys.@Nullable Entry repeated,
+      IdempotencyKeyState keyState,
       Settings settings,
       Cancellation cancellation) {
     IdempotencyKey key = request.summary().idempotencyKey();
-    IdempotencyKeys.Entry earlier = repeated;
+    IdempotencyKeys.Entry earlier = keyState.repeated();
     if (earlier == null && key != null) {
       earlier = commits.getLastKnownSnapshot().getIdempotencyKeys().findEntry(key.name());
-      if (earlier != null && !earlier.isRepeatedBy(key.digest())) {
-        throw earlier.createReuseError();
-      }
+    }
+    if (earlier != null && !earlier.isRepeatedBy(requireNonNull(key).digest())) {
+      throw earlier.createReuseError();
     }
     CommitOutcome.Committed result =
         earlier != null
@@ -60,6 +56,9 @@ final class TransactionCommitter {
             : commits.commit(request, settings.lockTimeout, cancellation::throwIfRequested);
     boolean isRepeated = earlier != null || (key != null && !commits.isOwnCommit(request, result));
     if (isRepeated) {
+      if (keyState.exposesWrittenRows()) {
+        throw requireNonNull(key).createLostResultError(result);
+      }
       commits.commit(
           selectTemporaryChanges(request), settings.lockTimeout, cancellation::throwIfRequested);
       channel.bufferNotice(

@@ -26,7 +26,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -41,28 +40,15 @@ public final class TransactionController {
   /** All that a rollback restores besides the changes. */
   private record RestorePoint(
       SessionSettings settings,
-      boolean isKeyInDoubt,
       IdempotencyKeyState keyState,
       @Nullable WriteResult lastWrite,
       long cursorDeclarationCount) {}
 
   private record Savepoint(String name, Transaction.Savepoint changes, RestorePoint state) {}
 
-  /**
-   * A batch whose first transaction was repeated. Its key did not cover the later transactions.
-   *
-   * @param isPipelined whether the client sent the current statement before that one's result
-   */
-  private record RepeatedBatch(String operation, BooleanSupplier isPipelined) {
-    boolean isContinuedBy(WriteIntent write) {
-      return write.operation().equals(operation) || isPipelined.getAsBoolean();
-    }
-  }
-
   private final CommitService commits;
-  private final ClientChannel channel;
   private final TransactionCommitter committer;
-  private final KeyAnnouncer keyAnnouncer;
+  private final IdempotencyKeyScope keyScope;
   private final SessionUser user;
   private final List<Savepoint> savepoints = new ArrayList<>();
   private final Cursors cursors = new Cursors();
@@ -86,28 +72,11 @@ public final class TransactionController {
   private long startMicroseconds;
   private boolean isRetryingAfterConflict;
 
-  /**
-   * Whether a transaction has failed since the idempotency key was set. The next write may then be
-   * its retry, which needs the key, or another job's, which would consume it.
-   */
-  private boolean isKeyInDoubt;
-
-  /** The {@link WriteIntent#operation} of the session's last durable write. */
-  private String lastOperation = "";
-
-  /** Null unless the last transaction was found committed in autocommit mode. */
-  private @Nullable RepeatedBatch repeatedBatch;
-
-  /** Whether the transaction has set the idempotency key for the session. */
-  private boolean hasSetSessionKey;
-
   public TransactionController(
       CommitService commits, ClientChannel channel, SessionUser user, Settings startupSettings) {
-
-    this.keyAnnouncer = new KeyAnnouncer(commits);
+    this.keyScope = new IdempotencyKeyScope(channel);
     this.commits = commits;
     this.committer = new TransactionCommitter(commits, channel);
-    this.channel = channel;
     this.user = user;
     this.settings = SessionSettings.of(startupSettings);
   }
@@ -118,22 +87,18 @@ public final class TransactionController {
 
   /**
    * Sets {@code setting} to the canonical {@code value}, or to its start-up value if that is null.
+   * The idempotency key is always local.
    */
   public void changeSetting(Setting setting, @Nullable String value, boolean local) {
     beginImplicit();
     if (setting.equals(Setting.ROLE) && value != null) {
       user.checkRoleSetting(value);
     }
-    if (setting.equals(Setting.IDEMPOTENCY_KEY) && (value == null || value.isEmpty())) {
-      keyAnnouncer.releaseKey(getCurrentKeyName());
+    boolean isKey = setting.equals(Setting.IDEMPOTENCY_KEY);
+    if (isKey) {
+      keyScope.setKey(user.getRole(), value == null ? "" : value, local, isExplicit());
     }
-    updateSettings(previous -> previous.with(setting, value, local));
-    if (setting.equals(Setting.IDEMPOTENCY_KEY)) {
-      isKeyInDoubt &= local;
-      endBatch();
-      hasSetSessionKey |= !local;
-      keyAnnouncer.endScript();
-    }
+    updateSettings(previous -> previous.with(setting, value, local || isKey));
   }
 
   public Cursors getCursors() {
@@ -208,7 +173,14 @@ public final class TransactionController {
 
   /** Notes that the current statement is not part of a repeated batch. */
   public void endBatch() {
-    repeatedBatch = null;
+    keyScope.endBatch();
+  }
+
+  /** Notes an Execute message. Throws 55000 if the idempotency key cannot cover its batch. */
+  public void countPreparedStatement() {
+    if (!isExplicit()) {
+      keyScope.countPreparedStatement(hasKey());
+    }
   }
 
   /**
@@ -263,39 +235,17 @@ public final class TransactionController {
    * @throws WharfException 55000 if the write could not be applied exactly once
    */
   public @Nullable WriteResult beginWrite(WriteIntent write) {
-    String keyName = getCurrentKeyName();
+    keyScope.markWriteAttempted();
     IdempotencyKeys committedKeys = commits.getLastKnownSnapshot().getIdempotencyKeys();
-    keyState = keyState.addWrite(write, keyName, committedKeys, isExplicit());
+    keyState = keyState.addWrite(write, getCurrentKeyName(), committedKeys, !savepoints.isEmpty());
     if (!write.isDurable()) {
       return null;
     }
-    lastOperation = write.operation();
-    if (keyState.digest().durableCount() == 1) {
-      keyAnnouncer.beginWrite(keyName);
-    }
+    keyScope.requireNoRepeatedBatch();
     IdempotencyKeys.Entry repeated = keyState.repeated();
-    if (repeated != null) {
-      return new WriteResult(repeated.result().commandTag(), repeated.result().rowCount());
-    }
-    String key = getSettings().get(Setting.IDEMPOTENCY_KEY);
-    if (isKeyInDoubt
-        && !key.isEmpty()
-        && key.equals(settings.session().get(Setting.IDEMPOTENCY_KEY))) {
-      throw WharfException.format(
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "a transaction with idempotency key \"%s\" did not commit: SET wharf.idempotency_key again"
-              + " to retry it, or RESET it before a different write",
-          key);
-    }
-    if (repeatedBatch != null && repeatedBatch.isContinuedBy(write)) {
-      throw new WharfException(
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "this write may continue a repeated batch, whose idempotency key covered only its first"
-              + " transaction: turn autocommit off, or RESET wharf.idempotency_key to write without a key");
-    }
-    endBatch();
-
-    return null;
+    return repeated != null && keyState.digest().durableCount() == 1
+        ? new WriteResult(repeated.result().commandTag(), repeated.result().rowCount())
+        : null;
   }
 
   /** Records what the current statement read and changed. */
@@ -319,8 +269,7 @@ public final class TransactionController {
    */
   public void commit(Cancellation cancellation) {
     try {
-      // A failure after the commit would report applied writes as rolled back.
-      announceSessionKey();
+      keyScope.requireKeyUsed(keyState, getCurrentKeyName());
       if (lastWrite != null) {
         commitWrites(lastWrite, cancellation);
       } else if (hasChanges()) {
@@ -336,9 +285,7 @@ public final class TransactionController {
 
   public void rollBack() {
     if (initialState != null) {
-      boolean hasFailed = status == TransactionStatus.FAILED || lastWrite != null;
       restoreState(initialState);
-      isKeyInDoubt |= hasFailed;
       endTransaction();
     }
   }
@@ -354,9 +301,9 @@ public final class TransactionController {
     beginImplicit();
     if (isExplicit()) {
       status = TransactionStatus.FAILED;
+      keyScope.markWriteAttempted();
     } else {
       rollBack();
-      isKeyInDoubt = true;
     }
   }
 
@@ -374,7 +321,11 @@ public final class TransactionController {
     requireExplicit("ROLLBACK TO SAVEPOINT");
     savepoints.subList(findSavepoint(name) + 1, savepoints.size()).clear();
     getTransaction().rollBackTo(savepoints.getLast().changes());
+    boolean hadKey = hasKey();
     restoreState(savepoints.getLast().state());
+    if (hadKey && !hasKey()) {
+      keyScope.markKeyRolledBack();
+    }
     status = TransactionStatus.IN_TRANSACTION;
   }
 
@@ -393,21 +344,12 @@ public final class TransactionController {
     if (key.isEmpty()) {
       throw new WharfException(SqlState.INVALID_PARAMETER_VALUE, "the idempotency key is empty");
     }
-    return committer.resolveKey(
-        IdempotencyKey.qualifyName(user.getRole(), Setting.IDEMPOTENCY_KEY.normalize(key)));
+    IdempotencyKey.requireValidName(user.getRole(), key);
+    return committer.resolveKey(IdempotencyKey.qualifyName(user.getRole(), key));
   }
 
-  /** Logs a key that the transaction has set for the session, unless its commit clears that key. */
-  private void announceSessionKey() {
-    String sessionKey = settings.session().get(Setting.IDEMPOTENCY_KEY);
-    if (hasSetSessionKey && !sessionKey.isEmpty() && !consumesCurrentKey()) {
-      keyAnnouncer.announceKey(IdempotencyKey.qualifyName(user.getRole(), sessionKey));
-    }
-  }
-
-  private boolean consumesCurrentKey() {
-    IdempotencyKey key = keyState.findCommitKey(getCurrentKeyName());
-    return key != null && key.name().equals(getCurrentKeyName());
+  private boolean hasKey() {
+    return !keyState.resolveKeyName(getCurrentKeyName()).isEmpty();
   }
 
   private void commitWrites(WriteResult write, Cancellation cancellation) {
@@ -416,27 +358,11 @@ public final class TransactionController {
     if (key == null && !hasChanges()) {
       return;
     }
-    Change declaration =
-        keyState.digest().durableCount() == 0
-            ? null
-            : keyAnnouncer.declareWrite(
-                user.getRole(), key == null ? "" : key.name(), keyState.digest());
-    if (declaration != null) {
-      getTransaction().record(List.of(), List.of(declaration));
-    }
     CommitRequest request = getTransaction().toRequest(write.commandTag(), write.rowCount(), key);
     boolean wasRepeated =
-        trackConflict(
-            () -> committer.commit(request, keyState.repeated(), getSettings(), cancellation));
-    if (consumesCurrentKey()) {
-      updateSettings(previous -> previous.with(Setting.IDEMPOTENCY_KEY, "", false));
-      isKeyInDoubt = false;
-    }
-    if (key != null && !isExplicit()) {
-      keyAnnouncer.beginScript(key.name(), wasRepeated);
-    }
+        trackConflict(() -> committer.commit(request, keyState, getSettings(), cancellation));
     if (wasRepeated && !isExplicit()) {
-      repeatedBatch = new RepeatedBatch(lastOperation, channel.markReceivedMessages());
+      keyScope.beginRepeatedBatch();
     }
   }
 
@@ -460,13 +386,11 @@ public final class TransactionController {
   }
 
   private RestorePoint captureState() {
-    return new RestorePoint(
-        settings, isKeyInDoubt, keyState, lastWrite, cursors.getDeclarationCount());
+    return new RestorePoint(settings, keyState, lastWrite, cursors.getDeclarationCount());
   }
 
   private void restoreState(RestorePoint state) {
     settings = state.settings();
-    isKeyInDoubt = state.isKeyInDoubt();
     keyState = state.keyState();
     lastWrite = state.lastWrite();
     cursors.closeDeclaredSince(state.cursorDeclarationCount());
@@ -484,7 +408,7 @@ public final class TransactionController {
     savepoints.clear();
     updateSettings(SessionSettings::endTransaction);
     status = TransactionStatus.IDLE;
-    hasSetSessionKey = false;
+    keyScope.endTransaction();
     cursors.closeWithoutHold();
   }
 

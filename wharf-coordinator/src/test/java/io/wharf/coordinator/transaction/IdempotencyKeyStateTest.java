@@ -8,6 +8,7 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.table.model.CommitOutcome;
 import io.wharf.table.model.IdempotencyKeys;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class IdempotencyKeyStateTest {
@@ -44,7 +45,8 @@ class IdempotencyKeyStateTest {
 
   private IdempotencyKeyState addWrite(IdempotencyKeyState state, String text, String keyName) {
     return state.addWrite(
-        new WriteIntent(text, "", "INSERT", true, false, false, WriteIntent.Delivery.PREPARED),
+        new WriteIntent(
+            text, "", "", Set.of(), Set.of(), Set.of(), WriteIntent.Effect.DURABLE, false, false),
         keyName,
         committed,
         false);

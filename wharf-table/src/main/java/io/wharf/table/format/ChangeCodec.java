@@ -77,8 +77,6 @@ public final class ChangeCodec {
                       .setTableId(erase.tableId())
                       .setKeyCount(erase.keyCount()));
           case Change.AdvancePurge step -> stored.setAdvancePurge(ErasureCodec.encodeStep(step));
-          case Change.IdempotencyChange step ->
-              stored.setIdempotency(IdempotencyCodec.encodeChange(step));
           case Change.ReassignEraseKey(long tableId) -> stored.setReassignEraseKey(tableId);
           case Change.AddResidualCopies added ->
               stored.setAddResidualCopies(
@@ -151,7 +149,8 @@ public final class ChangeCodec {
       case ERASE ->
           new Change.Erase(stored.getErase().getTableId(), stored.getErase().getKeyCount());
       case ADVANCE_PURGE -> ErasureCodec.decodeStep(stored.getAdvancePurge());
-      case IDEMPOTENCY -> IdempotencyCodec.decodeChange(stored.getIdempotency());
+      case IDEMPOTENCY ->
+          throw new IllegalArgumentException("the caller must skip an idempotency change");
       case REASSIGN_ERASE_KEY -> new Change.ReassignEraseKey(stored.getReassignEraseKey());
       case ADD_RESIDUAL_COPIES -> ErasureCodec.decodeAddedCopies(stored.getAddResidualCopies());
       case REMOVE_RESIDUAL_COPIES ->

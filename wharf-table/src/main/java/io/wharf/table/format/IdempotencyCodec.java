@@ -1,12 +1,8 @@
 package io.wharf.table.format;
 
-import io.wharf.error.SqlState;
-import io.wharf.error.WharfException;
-import io.wharf.table.model.Change;
 import io.wharf.table.model.CommitOutcome;
 import io.wharf.table.model.IdempotencyKey;
 import io.wharf.table.model.IdempotencyKeys;
-import io.wharf.table.model.KeyAnnouncements;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,87 +25,6 @@ public final class IdempotencyCodec {
             statement.getIdempotencyDigest(),
             statement.getIdempotencyAborted())
         : null;
-  }
-
-  static Stored.IdempotencyChange encodeChange(Change.IdempotencyChange change) {
-    Stored.IdempotencyChange.Builder stored = Stored.IdempotencyChange.newBuilder();
-    return (switch (change) {
-          case Change.AnnounceKey(String keyName, boolean followsFailedWrite) ->
-              stored.setKeyName(keyName).setAnnounceKey(followsFailedWrite);
-          case Change.ClaimKey(String keyName) -> stored.setKeyName(keyName).setClaimKey(true);
-          case Change.DeclareWrite write ->
-              stored
-                  .setKeyName(write.keyName())
-                  .setDeclareWrite(
-                      Stored.IdempotencyChange.DeclareWrite.newBuilder()
-                          .setOwnerPrefix(write.ownerPrefix())
-                          .setDigest(write.digest())
-                          .setStartSequence(write.startSequence())
-                          .setStartMillis(write.startMillis()));
-        })
-        .build();
-  }
-
-  static Change.IdempotencyChange decodeChange(Stored.IdempotencyChange stored) {
-    Stored.IdempotencyChange.DeclareWrite write = stored.getDeclareWrite();
-    return switch (stored.getKindCase()) {
-      case ANNOUNCE_KEY -> new Change.AnnounceKey(stored.getKeyName(), stored.getAnnounceKey());
-      case CLAIM_KEY -> new Change.ClaimKey(stored.getKeyName());
-      case DECLARE_WRITE ->
-          new Change.DeclareWrite(
-              write.getOwnerPrefix(),
-              stored.getKeyName(),
-              write.getDigest(),
-              write.getStartSequence(),
-              write.getStartMillis());
-      case KIND_NOT_SET ->
-          throw new WharfException(
-              SqlState.DATA_CORRUPTED, "stored idempotency change has no kind");
-    };
-  }
-
-  public static Stored.KeyAnnouncements encodeAnnouncements(KeyAnnouncements state) {
-    Stored.KeyAnnouncements.Builder stored = Stored.KeyAnnouncements.newBuilder();
-    for (KeyAnnouncements.Announcement announcement : state.getAnnouncements()) {
-      stored
-          .addAnnouncementsBuilder()
-          .setKeyName(announcement.name())
-          .setFirstSequence(announcement.firstSequence())
-          .setLastSequence(announcement.lastSequence())
-          .setRetry(announcement.isRetry())
-          .setClaimSequence(announcement.claimSequence())
-          .setTimestampMillis(announcement.timestampMillis());
-    }
-    for (KeyAnnouncements.KeylessWrite write : state.getKeylessWrites()) {
-      stored
-          .addKeylessWritesBuilder()
-          .setDigest(write.name())
-          .setStartSequence(write.startSequence())
-          .setTimestampMillis(write.timestampMillis());
-    }
-    return stored.build();
-  }
-
-  public static KeyAnnouncements decodeAnnouncements(Stored.KeyAnnouncements stored) {
-    KeyAnnouncements state = KeyAnnouncements.EMPTY;
-    for (Stored.KeyAnnouncements.Announcement entry : stored.getAnnouncementsList()) {
-      state =
-          state.addAnnouncement(
-              new KeyAnnouncements.Announcement(
-                  entry.getKeyName(),
-                  entry.getFirstSequence(),
-                  entry.getLastSequence(),
-                  entry.getRetry(),
-                  entry.getClaimSequence(),
-                  entry.getTimestampMillis()));
-    }
-    for (Stored.KeyAnnouncements.KeylessWrite write : stored.getKeylessWritesList()) {
-      state =
-          state.addKeylessWrite(
-              new KeyAnnouncements.KeylessWrite(
-                  write.getDigest(), write.getStartSequence(), write.getTimestampMillis()));
-    }
-    return state;
   }
 
   public static List<Stored.Checkpoint.Result> encodeKeys(IdempotencyKeys keys) {

@@ -183,7 +183,7 @@ public final class LogStore {
         manifestNames.add(change.getManifestName());
         Change prefetched = manifests.asMap().remove(change.getManifestName());
         changes.add(prefetched != null ? prefetched : readManifest(change.getManifestName()));
-      } else {
+      } else if (!change.hasIdempotency()) {
         changes.add(ChangeCodec.decode(change));
       }
     }

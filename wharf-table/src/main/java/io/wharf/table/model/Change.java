@@ -183,33 +183,6 @@ public sealed interface Change {
   /** Declares that the statement has given an existing row of a table another erase key. */
   record ReassignEraseKey(long tableId) implements Change {}
 
-  /** A change to the {@link KeyAnnouncements}. */
-  sealed interface IdempotencyChange extends Change {}
-
-  /**
-   * Records that a session has set an idempotency key for a later transaction.
-   *
-   * @param followsFailedWrite whether the write after that session's previous SET of the key ran in
-   *     it
-   */
-  record AnnounceKey(String keyName, boolean followsFailedWrite) implements IdempotencyChange {}
-
-  /**
-   * Records that no write that starts from now on in another session belongs to the key's last SET.
-   */
-  record ClaimKey(String keyName) implements IdempotencyChange {}
-
-  /**
-   * Identifies the statement's writes, so that it fails if they repeat those of an announced key.
-   *
-   * @param keyName empty if the statement has no key
-   * @param startSequence the newest sequence at its first write, whose timestamp is {@code
-   *     startMillis}
-   */
-  record DeclareWrite(
-      String ownerPrefix, String keyName, String digest, long startSequence, long startMillis)
-      implements IdempotencyChange {}
-
   /** Announces the next coordinator list, which suspends read barriers by peers. */
   record ProposeCoordinators(List<String> proposed) implements Change {}
 

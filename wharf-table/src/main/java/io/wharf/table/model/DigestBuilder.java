@@ -36,6 +36,11 @@ public final class DigestBuilder {
     digest.update((byte) 0xFF);
   }
 
+  /** Adds UTF-8 to the text that the next {@link #addText} ends. */
+  public void addTextPart(byte[] part) {
+    digest.update(part);
+  }
+
   /** Returns a stream that adds the bytes that are read through it. */
   public InputStream wrapStream(InputStream input) {
     return new DigestInputStream(input, digest);

@@ -1,5 +1,9 @@
 package io.wharf.table.model;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -7,11 +11,12 @@ import java.util.regex.Pattern;
  * A client's name for one transaction, bound to what the transaction wrote.
  *
  * @param name unique in the warehouse: see {@link #qualifyName}
- * @param digest identifies the statements and their parameters; empty if the key was stored without
- *     one, or is aborted
+ * @param digest an encoded {@link TransactionDigest}; empty if the key was stored without one, is
+ *     aborted, or its role was dropped
  * @param aborted whether the key records that no transaction has committed with it, or ever will
  */
 public record IdempotencyKey(String name, String digest, boolean aborted) {
+  private static final int MAX_NAME_BYTES = 256;
   private static final Pattern OWNER_PREFIX = Pattern.compile("(?:\"[^\"]*+\")++\\.");
 
   /** Returns the stored name of {@code key}, so that no user's key discards another's write. */
@@ -19,23 +24,43 @@ public record IdempotencyKey(String name, String digest, boolean aborted) {
     return owner.isBuiltIn() ? key : "\"" + owner.name().replace("\"", "\"\"") + "\"." + key;
   }
 
+  /** Throws 22023 unless {@code owner} may use the unqualified {@code key}. */
+  public static void requireValidName(Role owner, String key) {
+    int byteCount = key.getBytes(UTF_8).length;
+    if (byteCount > MAX_NAME_BYTES) {
+      throw WharfException.format(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "wharf.idempotency_key has %d bytes: expected at most %d",
+          byteCount,
+          MAX_NAME_BYTES);
+    }
+    if (owner.isBuiltIn() && OWNER_PREFIX.matcher(key).lookingAt()) {
+      throw WharfException.format(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "wharf.idempotency_key '%s' starts with a quoted name and a period, which denote the key of another user",
+          key);
+    }
+  }
+
   public boolean isOwnedBy(Role role) {
     return getOwnerPrefix().equals(qualifyName(role, ""));
   }
 
   /**
-   * Returns whether the key was committed by writes whose chained digest is {@code writesDigest}.
+   * Returns the error for a retry that needs rows of the first run, whose commit is {@code result}.
    */
-  boolean coversWrites(String writesDigest) {
-    return digest.endsWith(DigestBuilder.computeDigest(name, writesDigest));
+  public WharfException createLostResultError(CommitOutcome.Committed result) {
+    return WharfException.format(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+        "the transaction with idempotency key \"%s\" is already committed at version %d with result \"%s\", and was not applied again:"
+            + " the rows that it gave to RETURNING or to a temporary table are not stored, so query the table instead",
+        getUnqualifiedName(),
+        result.sequence(),
+        result.commandTag());
   }
 
   String getOwnerPrefix() {
-    return getOwnerPrefix(name);
-  }
-
-  static String getOwnerPrefix(String keyName) {
-    Matcher prefix = OWNER_PREFIX.matcher(keyName);
+    Matcher prefix = OWNER_PREFIX.matcher(name);
     return prefix.lookingAt() ? prefix.group() : "";
   }
 

@@ -41,28 +41,30 @@ public final class IdempotencyKeys {
      * does if the key was stored without a digest.
      */
     public boolean isRepeatedBy(String digest) {
-      return !key.digest().isEmpty() && key.digest().equals(digest);
+      return !key.digest().isEmpty()
+          && TransactionDigest.decode(key.digest()).isRepeatedBy(TransactionDigest.decode(digest));
     }
 
     /** Returns the error for a transaction that has this key, but does not repeat this one. */
     public WharfException createReuseError() {
-      if (key.digest().isEmpty() && !key.aborted()) {
+      if (key.aborted()) {
         return WharfException.format(
             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-            "idempotency key \"%s\" was committed at version %d with result \"%s\", but without a digest"
-                + " of its statements: this transaction is not applied, and needs a new key unless it is a retry",
+            "idempotency key \"%s\" was resolved as not committed at version %d: this transaction is not applied, and needs a new key",
             key.getUnqualifiedName(),
-            result.sequence(),
-            result.commandTag());
+            result.sequence());
       }
+      // A true retry can differ too, so this must not advise a new key.
       return WharfException.format(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "idempotency key \"%s\" was %s at version %d: this transaction is not applied, and needs a new key",
+          "idempotency key \"%s\" was committed at version %d with result \"%s\", but %s: this transaction is not applied."
+              + " If it is a retry, its first run is committed, as RESOLVE IDEMPOTENCY KEY shows",
           key.getUnqualifiedName(),
-          key.aborted()
-              ? "resolved as not committed"
-              : "committed with different statements, parameters or data",
-          result.sequence());
+          result.sequence(),
+          result.commandTag(),
+          key.digest().isEmpty()
+              ? "by a dropped role or without a digest of its statements"
+              : "with different statements, parameters, tables, settings or data");
     }
   }
 
@@ -111,6 +113,17 @@ public final class IdempotencyKeys {
     return new IdempotencyKeys(
         entriesByName.plus(entry.key().name(), entry),
         entriesByOwner.plus(owner, entriesByOwner.getOrDefault(owner, NO_ENTRIES).plus(entry)));
+  }
+
+  /** Makes the keys of the dropped role {@code owner} refuse every write of a later namesake. */
+  public IdempotencyKeys removeDigests(Role owner) {
+    IdempotencyKeys keys = this;
+    for (Entry entry :
+        entriesByOwner.getOrDefault(IdempotencyKey.qualifyName(owner, ""), NO_ENTRIES)) {
+      IdempotencyKey key = new IdempotencyKey(entry.key().name(), "", entry.key().aborted());
+      keys = keys.addEntry(new Entry(key, entry.result(), entry.timestampMillis()));
+    }
+    return keys;
   }
 
   public IdempotencyKeys removeExpired(long nowMillis) {

@@ -453,8 +453,8 @@ class AccessTest extends InProcessClusterTest {
   @Test
   void commitsShowOnlyOwnIdempotencyKeys() {
     run("GRANT ALL ON t TO :user");
-    first.execute("SET wharf.idempotency_key = 'private-key'", "DELETE FROM t WHERE false");
-    user.execute("SET wharf.idempotency_key = 'own-key'", "DELETE FROM t WHERE false");
+    first.execute("SET wharf.idempotency_key = 'private-key'; DELETE FROM t WHERE false");
+    user.execute("SET wharf.idempotency_key = 'own-key'; DELETE FROM t WHERE false");
     assertThat(
             user.query(
                 "SELECT idempotency_key FROM system.commits WHERE idempotency_key IS NOT NULL"))
@@ -464,9 +464,9 @@ class AccessTest extends InProcessClusterTest {
   @Test
   void idempotencyKeyOfOneUserDiscardsNoWriteOfAnother() {
     run("GRANT INSERT ON t TO :user");
-    String setKey = expand("SET wharf.idempotency_key = ':schema'");
-    user.execute(setKey, "INSERT INTO t VALUES (4, 0)", setKey, "INSERT INTO t VALUES (4, 0)");
-    first.execute(setKey, "INSERT INTO t VALUES (6, 0)");
+    String setKey = expand("SET wharf.idempotency_key = ':schema'; ");
+    user.execute(setKey + "INSERT INTO t VALUES (4, 0)", setKey + "INSERT INTO t VALUES (4, 0)");
+    first.execute(setKey + "INSERT INTO t VALUES (6, 0)");
     assertThat(first.query("SELECT id FROM t WHERE id > 3 ORDER BY id")).isEqualTo("4, 6");
   }
 

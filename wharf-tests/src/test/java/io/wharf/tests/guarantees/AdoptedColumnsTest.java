@@ -38,7 +38,8 @@ class AdoptedColumnsTest extends ExternalFileTestBase {
     client.execute(
         "CREATE TABLE u (LIKE t INCLUDING ALL) WITH (partitioning = 'origin')",
         "INSERT INTO u TABLE t",
-        "BEGIN; DROP TABLE t; ALTER TABLE u RENAME TO t; COMMIT", formatAddFiles("hub=Oslo/"));
+        "BEGIN; DROP TABLE t; ALTER TABLE u RENAME TO t; COMMIT",
+        formatAddFiles("hub=Oslo/"));
     assertThat(client.query("TABLE t ORDER BY id")).isEqualTo("1 2 Kiel, 3 4 Oslo");
   }
 

@@ -1,11 +1,14 @@
 package io.wharf.tests.guarantees;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wharf.storage.ObjectStore;
 import io.wharf.storage.ObjectStores;
 import io.wharf.storage.S3Options;
 import java.nio.file.Path;
+import java.sql.PreparedStatement;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,12 +36,12 @@ class ReleasedStoreTest {
           .as("the first load, without the erased customer")
           .isEqualTo("9900 0 240800.00");
 
-      client.execute("SET wharf.idempotency_key = 'job-1'");
-      assertThat(client.tryExecute("INSERT INTO sales.parcels (id) VALUES (10002)"))
+      assertThat(
+              client.tryExecute(
+                  "SET LOCAL wharf.idempotency_key = 'job-1'; INSERT INTO sales.parcels (id) VALUES (10002)"))
           .as("a key without a digest acknowledges no write")
           .isEqualTo("55000");
       assertThat(client.query("RESOLVE IDEMPOTENCY KEY 'job-1'")).matches("t \\d+ 0 INSERT 0 1 1");
-      client.execute("RESET wharf.idempotency_key");
       assertThat(client.tryExecute("INSERT INTO sales.parcels (id) VALUES (1)")).isEqualTo("23505");
       assertThat(client.execute("INSERT INTO sales.parcels (id, customer_id) VALUES (42, 42)"))
           .isZero();
@@ -47,6 +50,35 @@ class ReleasedStoreTest {
       cluster.restartNodes();
 
       assertCurrentState(cluster);
+    }
+  }
+
+  @Test
+  void replaysKeyAnnouncementsAndRecognizesRetriesOfStoredKeys(@TempDir Path directory)
+      throws Exception {
+    try (ObjectStore store = unpackStore("keys.tar.gz", directory);
+        InProcessCluster cluster = new InProcessCluster(directory, store)) {
+      SqlClient client = cluster.connect(0);
+      client.execute(
+          "SET LOCAL wharf.idempotency_key = 'announced'; INSERT INTO events (id) VALUES (1)",
+          "SET LOCAL wharf.idempotency_key = 'several'; INSERT INTO events (id) VALUES (2); UPDATE events SET id = id + 10");
+      try (PreparedStatement insert =
+          client
+              .getConnection()
+              .prepareStatement(
+                  "SET LOCAL wharf.idempotency_key = 'parameters'; INSERT INTO events VALUES (?, ?, ?)")) {
+        insert.setInt(1, 3);
+        insert.setString(2, "Zürich");
+        insert.setBytes(3, "z".repeat(10_000).getBytes(UTF_8));
+        insert.execute();
+      }
+      assertThatThrownBy(
+              () ->
+                  client.execute(
+                      "SET LOCAL wharf.idempotency_key = 'announced'; DELETE FROM events"))
+          .hasMessageContaining("SQLSTATE 55000")
+          .hasMessageNotContaining("new key");
+      assertThat(client.query("SELECT id FROM events ORDER BY id")).isEqualTo("3, 11, 12");
     }
   }
 

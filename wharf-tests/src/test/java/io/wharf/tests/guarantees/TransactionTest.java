@@ -122,28 +122,29 @@ class TransactionTest extends InProcessClusterTest {
 
   @Test
   void idempotencyKeyCoversOneCommitAndReturnsItsResult() {
-    assertThat(first.execute(setKey(), "DELETE FROM t WHERE id > 1")).isEqualTo(2);
-    assertThat(second.execute(setKey(), "DELETE FROM t WHERE id > 1")).isEqualTo(2);
+    assertThat(first.execute("BEGIN", setKey(), "DELETE FROM t WHERE id > 1")).isEqualTo(2);
+    first.execute("COMMIT");
+    assertThat(second.execute("BEGIN", setKey(), "DELETE FROM t WHERE id > 1")).isEqualTo(2);
+    second.execute("COMMIT");
     second.execute(INCREMENT);
     assertDurableResult(ROWS, "1 1");
   }
 
   @Test
   void idempotencyKeyCoversExplicitTransaction() {
-    first.execute(setKey(), "BEGIN", INCREMENT, "INSERT INTO t VALUES (4, 0)");
-    second.execute(setKey(), "BEGIN", INCREMENT, "INSERT INTO t VALUES (4, 0)", "COMMIT");
+    first.execute("BEGIN", setKey(), INCREMENT, "INSERT INTO t VALUES (4, 0)");
+    second.execute("BEGIN", setKey(), INCREMENT, "INSERT INTO t VALUES (4, 0)", "COMMIT");
     first.execute("COMMIT");
-    second.execute(setKey(), "BEGIN", INCREMENT, "INSERT INTO t VALUES (4, 0)", "COMMIT");
+    second.execute("BEGIN", setKey(), INCREMENT, "INSERT INTO t VALUES (4, 0)", "COMMIT");
     assertDurableResult(ROWS, "1 1, 2 0, 3 0, 4 0");
   }
 
   @Test
   void idempotencyKeyKeepsImplicitTransactionAtomic() {
-    first.execute(setKey());
-    assertThat(first.tryExecute(INCREMENT + "; SELECT 1 / 0")).isEqualTo("22012");
+    assertThat(first.tryExecute(setKey() + "; " + INCREMENT + "; SELECT 1 / 0")).isEqualTo("22012");
     assertThat(second.query(ROWS)).isEqualTo("1 0, 2 0, 3 0");
     for (int run = 0; run < 2; run++) {
-      first.execute(setKey(), INCREMENT + "; INSERT INTO t VALUES (4, 0)");
+      first.execute(setKey() + "; " + INCREMENT + "; INSERT INTO t VALUES (4, 0)");
     }
     assertDurableResult(ROWS, "1 1, 2 0, 3 0, 4 0");
   }
@@ -151,27 +152,23 @@ class TransactionTest extends InProcessClusterTest {
   @Test
   void keyOfFailedRerunDoesNotDiscardNextWrite() {
     String create = "CREATE TABLE copied AS SELECT * FROM t";
-    first.execute(setKey(), create, setKey());
-    assertThat(first.tryExecute(create)).isEqualTo("42P07");
-    assertThat(first.tryExecute(INCREMENT)).isEqualTo("55000");
-    first.execute("BEGIN", "RESET wharf.idempotency_key", "ROLLBACK");
-    assertThat(first.tryExecute(INCREMENT)).isEqualTo("55000");
-    first.execute("RESET wharf.idempotency_key", INCREMENT);
+    first.execute(setKey() + "; " + create);
+    assertThat(first.tryExecute(setKey() + "; " + create)).isEqualTo("42P07");
+    first.execute(INCREMENT);
     assertDurableResult(ROWS, "1 1, 2 0, 3 0");
   }
 
   @Test
-  void keyOfRolledBackTransactionMustBeSetAgain() {
-    first.execute(setKey(), "BEGIN", INCREMENT, "ROLLBACK");
-    assertThat(first.tryExecute("DELETE FROM t")).isEqualTo("55000");
-    first.execute(setKey(), INCREMENT);
+  void keyOfRolledBackTransactionStaysUnused() {
+    first.execute("BEGIN", setKey(), INCREMENT, "ROLLBACK", "DELETE FROM t WHERE false");
+    first.execute(setKey() + "; " + INCREMENT);
     assertDurableResult(ROWS, "1 1, 2 0, 3 0");
   }
 
   @Test
   void idempotencyKeyCoversCopyFromClient() throws IOException, SQLException {
     for (int run = 0; run < 2; run++) {
-      first.execute(setKey());
+      first.execute("BEGIN", setKey());
       assertThat(
               first
                   .getConnection()
@@ -179,6 +176,7 @@ class TransactionTest extends InProcessClusterTest {
                   .getCopyAPI()
                   .copyIn("COPY t FROM STDIN (FORMAT csv)", new StringReader("4,0\n")))
           .isOne();
+      first.execute("COMMIT");
     }
     assertDurableResult(ROWS, "1 0, 2 0, 3 0, 4 0");
   }
@@ -190,8 +188,7 @@ class TransactionTest extends InProcessClusterTest {
     pause.awaitCall();
     first.getConnection().abort(Runnable::run);
     assertThat(lost.join()).startsWith("08");
-    second.execute(setKey());
-    CompletableFuture<String> rerun = second.startExecution(INCREMENT);
+    CompletableFuture<String> rerun = second.startExecution(setKey() + "; " + INCREMENT);
     pause.resume();
     assertThat(rerun.join()).isEqualTo(SUCCESS);
     assertDurableResult(ROWS, "1 1, 2 0, 3 0");

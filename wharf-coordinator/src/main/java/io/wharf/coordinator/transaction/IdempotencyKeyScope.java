@@ -1,0 +1,129 @@
+package io.wharf.coordinator.transaction;
+
+import io.wharf.coordinator.client.ClientChannel;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.table.model.IdempotencyKey;
+import io.wharf.table.model.Role;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Refuses each use of an idempotency key that would leave a write of its client outside the key's
+ * transaction. Where the client could continue with that write, the refusal ends the connection, so
+ * that no other client of a pool inherits it. Savepoints do not restore this state. Confined to the
+ * session's thread.
+ */
+public final class IdempotencyKeyScope {
+  /** In autocommit mode, pgjdbc commits a batch in parts of 255 statements. */
+  private static final int MAX_AUTOCOMMIT_BATCH_LENGTH = 250;
+
+  private final ClientChannel channel;
+  private boolean isSetWithoutLocal;
+  private boolean hasAttemptedWrite;
+
+  /** Whether the transaction's key was invalid or rolled back, and was not set or reset since. */
+  private boolean isKeyLost;
+
+  private int preparedStatementCount;
+
+  /** Whether the current message was sent before the result of a repeated implicit transaction. */
+  private BooleanSupplier continuesRepeatedBatch = () -> false;
+
+  IdempotencyKeyScope(ClientChannel channel) {
+    this.channel = channel;
+  }
+
+  /**
+   * Returns the error for a key outside its write's transaction, with {@code cause} as its start.
+   */
+  public static WharfException createScopeError(String cause) {
+    return WharfException.format(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+        "%s: set the key inside the transaction of its write, as in"
+            + " BEGIN; SET LOCAL wharf.idempotency_key = '...'; INSERT ...; COMMIT",
+        cause);
+  }
+
+  /** Notes a SET of {@code key}, which is empty for a RESET. Throws 22023 if it is invalid. */
+  void setKey(Role owner, String key, boolean local, boolean isExplicit) {
+    try {
+      IdempotencyKey.requireValidName(owner, key);
+    } catch (WharfException e) {
+      isKeyLost = true;
+      throw isExplicit ? e : terminateConnection(e);
+    }
+    isKeyLost = false;
+    isSetWithoutLocal = !local;
+    endBatch();
+  }
+
+  void markKeyRolledBack() {
+    isKeyLost = true;
+  }
+
+  /** Notes a write, or a failed statement, which may have been one. */
+  void markWriteAttempted() {
+    hasAttemptedWrite = true;
+  }
+
+  /** Throws 55000 if a driver may be about to split the batch of an implicit transaction. */
+  void countPreparedStatement(boolean hasKey) {
+    // The statement that sets the key does not count.
+    if (preparedStatementCount++ > MAX_AUTOCOMMIT_BATCH_LENGTH && hasKey) {
+      throw WharfException.format(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "an idempotency key covers one transaction, but a driver commits a batch of more than %d"
+              + " statements in parts: turn autocommit off",
+          MAX_AUTOCOMMIT_BATCH_LENGTH);
+    }
+  }
+
+  /** Notes that an implicit transaction was found committed. */
+  void beginRepeatedBatch() {
+    continuesRepeatedBatch = channel.markReceivedMessages();
+  }
+
+  void endBatch() {
+    continuesRepeatedBatch = () -> false;
+  }
+
+  /** Called before each durable write. */
+  void requireNoRepeatedBatch() {
+    if (continuesRepeatedBatch.getAsBoolean()) {
+      throw terminateConnection(
+          createScopeError(
+              "this write continues a repeated batch, whose idempotency key covered only its first transaction"));
+    }
+  }
+
+  /**
+   * Throws 55000 unless the transaction may commit the writes of {@code state}.
+   *
+   * @param currentKeyName the qualified value of the setting, or empty
+   */
+  void requireKeyUsed(IdempotencyKeyState state, String currentKeyName) {
+    String keyName = state.resolveKeyName(currentKeyName);
+    // Without LOCAL, the client may expect the key to last until a later durable write.
+    boolean hasWrite = isSetWithoutLocal ? state.hasPermanentTarget() : hasAttemptedWrite;
+    if (!currentKeyName.isEmpty() && !(hasWrite && keyName.equals(currentKeyName))) {
+      throw terminateConnection(
+          createScopeError(
+              "wharf.idempotency_key was set in a transaction that has no write for it"));
+    }
+    if (isKeyLost && keyName.isEmpty() && state.digest().durableCount() > 0) {
+      throw createScopeError(
+          "this transaction is not applied, because ROLLBACK TO SAVEPOINT undid the SET of its idempotency key");
+    }
+  }
+
+  void endTransaction() {
+    hasAttemptedWrite = false;
+    isKeyLost = false;
+    preparedStatementCount = 0;
+  }
+
+  private WharfException terminateConnection(WharfException cause) {
+    channel.terminate(cause);
+    return cause;
+  }
+}

@@ -73,6 +73,11 @@ public interface ClientChannel {
    */
   boolean deallocate(@Nullable String name);
 
+  /** Returns an action that closes the portals that were created after this call. */
+  default Runnable markPortals() {
+    return () -> {};
+  }
+
   /** Closes the portal with this name, or all if it is null. Returns whether one existed. */
   default boolean closePortals(@Nullable String name) {
     return false;

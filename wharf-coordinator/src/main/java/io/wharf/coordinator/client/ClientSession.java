@@ -29,12 +29,14 @@ public interface ClientSession extends AutoCloseable {
    * A statement with resolved types.
    *
    * @param resultColumns null if the statement returns no rows
+   * @param isQuery whether it only reads, so that it may start before the client asks for rows
    */
   record Prepared(
       Statement statement,
       String text,
       List<Type> parameterTypes,
-      @Nullable List<ResultColumn> resultColumns) {}
+      @Nullable List<ResultColumn> resultColumns,
+      boolean isQuery) {}
 
   /**
    * Binds a statement. The types of parameters that are undeclared or {@link Type#UNKNOWN} are

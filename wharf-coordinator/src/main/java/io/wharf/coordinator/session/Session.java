@@ -62,17 +62,20 @@ final class Session implements ClientSession, SessionDirectory.Member {
           statement,
           text,
           prepare(declaration.query(), text, declaredTypes).parameterTypes(),
-          null);
+          null,
+          false);
     }
     if (statement instanceof SessionCommand.Fetch fetch && fetch.returnsRows()) {
       return new Prepared(
           statement,
           text,
           List.of(),
-          transactions.getCursors().getCursor(fetch.cursorName()).getColumns());
+          transactions.getCursors().getCursor(fetch.cursorName()).getColumns(),
+          false);
     }
     if (statement instanceof SessionCommand command) {
-      return new Prepared(statement, text, List.of(), SessionCommandRunner.describe(command));
+      return new Prepared(
+          statement, text, List.of(), SessionCommandRunner.describe(command), false);
     }
     BoundStatement bound;
     try {
@@ -91,7 +94,8 @@ final class Session implements ClientSession, SessionDirectory.Member {
         bound.parameterTypes(),
         bound.resultColumns().isEmpty() && !(bound instanceof BoundStatement.Select)
             ? null
-            : bound.resultColumns());
+            : bound.resultColumns(),
+        bound instanceof BoundStatement.Select);
   }
 
   @Override

@@ -44,9 +44,11 @@ public final class TransactionController {
       @Nullable WriteResult lastWrite,
       long cursorDeclarationCount) {}
 
-  private record Savepoint(String name, Transaction.Savepoint changes, RestorePoint state) {}
+  private record Savepoint(
+      String name, Transaction.Savepoint changes, RestorePoint state, Runnable closeLaterPortals) {}
 
   private final CommitService commits;
+  private final ClientChannel channel;
   private final TransactionCommitter committer;
   private final IdempotencyKeyScope keyScope;
   private final SessionUser user;
@@ -77,6 +79,7 @@ public final class TransactionController {
     this.keyScope = new IdempotencyKeyScope(channel);
     this.commits = commits;
     this.committer = new TransactionCommitter(commits, channel);
+    this.channel = channel;
     this.user = user;
     this.settings = SessionSettings.of(startupSettings);
   }
@@ -309,7 +312,9 @@ public final class TransactionController {
 
   public void createSavepoint(String name) {
     requireExplicit("SAVEPOINT");
-    savepoints.add(new Savepoint(name, getTransaction().createSavepoint(), captureState()));
+    savepoints.add(
+        new Savepoint(
+            name, getTransaction().createSavepoint(), captureState(), channel.markPortals()));
   }
 
   public void releaseSavepoint(String name) {
@@ -320,6 +325,7 @@ public final class TransactionController {
   public void rollBackToSavepoint(String name) {
     requireExplicit("ROLLBACK TO SAVEPOINT");
     savepoints.subList(findSavepoint(name) + 1, savepoints.size()).clear();
+    savepoints.getLast().closeLaterPortals().run();
     getTransaction().rollBackTo(savepoints.getLast().changes());
     boolean hadKey = hasKey();
     restoreState(savepoints.getLast().state());

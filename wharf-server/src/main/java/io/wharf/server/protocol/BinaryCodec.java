@@ -114,7 +114,13 @@ final class BinaryCodec {
       case INTERVAL -> {
         long microseconds = input.getLong();
         int days = input.getInt();
-        yield new Value.Int128Value(Intervals.packHigh(input.getInt(), days), microseconds);
+        int months = input.getInt();
+        if (months == days
+            && ((days == Integer.MAX_VALUE && microseconds == Long.MAX_VALUE)
+                || (days == Integer.MIN_VALUE && microseconds == Long.MIN_VALUE))) {
+          throw DateTimes.createRangeError("interval"); // PostgreSQL's encoding of infinity.
+        }
+        yield new Value.Int128Value(Intervals.packHigh(months, days), microseconds);
       }
       case UUID -> new Value.Int128Value(input.getLong(), input.getLong());
       case BYTEA -> {

@@ -14,6 +14,7 @@ final class CopyInStream extends InputStream {
   private ByteBuffer data = ByteBuffer.allocate(0);
   private boolean done;
   private volatile boolean aborted;
+  private volatile boolean hasReceivedData;
 
   CopyInStream(InboundQueue queue) {
     this.queue = queue;
@@ -23,6 +24,11 @@ final class CopyInStream extends InputStream {
   void abort() {
     aborted = true;
     queue.wakeReaders();
+  }
+
+  /** Returns whether a read has taken a message other than Flush and Sync. */
+  boolean hasReceivedData() {
+    return hasReceivedData;
   }
 
   @Override
@@ -46,6 +52,9 @@ final class CopyInStream extends InputStream {
   private boolean fillData() {
     while (!data.hasRemaining() && !done) {
       FrontendMessage message = queue.take(this::checkAborted);
+      if (message.getType() != 'H' && message.getType() != 'S') {
+        hasReceivedData = true;
+      }
       switch (message.getType()) {
         case 'd' -> data = ByteBuffer.wrap(message.getBody());
         case 'c' -> done = true;

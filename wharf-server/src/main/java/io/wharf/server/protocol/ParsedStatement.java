@@ -34,6 +34,7 @@ final class ParsedStatement implements AutoCloseable {
   private final List<Type> parameterTypes;
   private final int[] parameterOids;
   private final @Nullable List<ResultColumn> resultColumns;
+  private final boolean isQuery;
   private final long retainedBytes;
   private final MemoryCharge charge;
 
@@ -49,6 +50,7 @@ final class ParsedStatement implements AutoCloseable {
     text = prepared == null ? null : prepared.text();
     parameterTypes = prepared == null ? List.of() : prepared.parameterTypes();
     resultColumns = prepared == null ? null : prepared.resultColumns();
+    isQuery = prepared != null && prepared.isQuery();
     retainedBytes =
         OVERHEAD_BYTES
             + (text == null ? 0 : text.length())
@@ -62,6 +64,10 @@ final class ParsedStatement implements AutoCloseable {
 
   boolean isEmpty() {
     return text == null;
+  }
+
+  boolean isQuery() {
+    return isQuery;
   }
 
   int getTextLength() {
@@ -79,7 +85,7 @@ final class ParsedStatement implements AutoCloseable {
     }
     SourceStatement cached = SYNTAX_TREES.getIfPresent(this);
     Statement statement = cached != null ? cached.statement() : Parser.parse(text).getFirst();
-    return new Prepared(statement, text, parameterTypes, resultColumns);
+    return new Prepared(statement, text, parameterTypes, resultColumns, isQuery);
   }
 
   int[] parameterOids() {

@@ -11,13 +11,18 @@ import io.wharf.sql.plan.Expression.Constant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A statement with its parameters. It runs at most once, from its first Execute message. */
+/**
+ * A statement with its parameters. It runs at most once, from its first Execute message or {@link
+ * #startQuery}.
+ */
 final class Portal implements AutoCloseable {
   private final ParsedStatement statement;
   private final List<Constant> parameters;
   private final Formats resultFormats;
   private final int parameterTextLength;
   private final MemoryCharge charge;
+  private final long ordinal;
+  private @Nullable WharfException startFailure; // Null unless startQuery has failed.
   private boolean started;
   private boolean completed;
   private @Nullable PortalCursor cursor; // Null unless rows may remain.
@@ -28,7 +33,9 @@ final class Portal implements AutoCloseable {
       List<Constant> parameters,
       Formats resultFormats,
       int parameterTextLength,
-      MemoryCharge charge) {
+      MemoryCharge charge,
+      long ordinal) {
+    this.ordinal = ordinal;
     this.statement = statement;
     this.parameters = parameters;
     this.resultFormats = resultFormats;
@@ -54,6 +61,31 @@ final class Portal implements AutoCloseable {
     return resultFormats;
   }
 
+  /** Returns how many portals the session had created before this one. */
+  long getOrdinal() {
+    return ordinal;
+  }
+
+  boolean isUnstartedQuery() {
+    return !started && statement.isQuery();
+  }
+
+  /** Fixes the snapshot of a query. The first Execute reports a failure. */
+  void startQuery(ClientSession session) {
+    try {
+      cursor = startStatement(session);
+      cursor.suspend();
+    } catch (WharfException e) {
+      startFailure = e;
+    }
+  }
+
+  private PortalCursor startStatement(ClientSession session) {
+    started = true;
+    Prepared prepared = requireNonNull(statement.loadPrepared());
+    return new PortalCursor(session.execute(prepared, parameters), resultFormats);
+  }
+
   /** Sends up to {@code rowLimit} rows, then the message that ends an Execute. */
   void execute(ClientSession session, long rowLimit, RowCodec codec, MessageWriter writer) {
     if (statement.isEmpty()) {
@@ -61,13 +93,13 @@ final class Portal implements AutoCloseable {
       return;
     }
     if (!started) {
-      started = true;
-      Prepared prepared = requireNonNull(statement.loadPrepared());
-      cursor = new PortalCursor(session.execute(prepared, parameters), resultFormats);
+      cursor = startStatement(session);
     } else if (session.getTransactionStatus() == ClientSession.TransactionStatus.FAILED) {
       throw new WharfException(
           SqlState.IN_FAILED_SQL_TRANSACTION,
           "current transaction is aborted, commands ignored until end of transaction block");
+    } else if (startFailure != null) {
+      throw startFailure;
     } else if (cursor != null) {
       cursor.resume();
     }

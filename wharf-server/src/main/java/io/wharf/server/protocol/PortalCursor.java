@@ -34,7 +34,11 @@ final class PortalCursor implements AutoCloseable {
       while (nextRow == batch.rowCount()) {
         Batch nextBatch = result.nextBatch();
         if (nextBatch == null) {
-          return result.getCommandTag();
+          String tag = result.getCommandTag();
+          // As in PostgreSQL, the tag counts only the rows of this call.
+          return result.getColumns() != null && tag.startsWith("SELECT ")
+              ? "SELECT " + sentCount
+              : tag;
         }
         batch = nextBatch;
         nextRow = 0;
@@ -43,6 +47,10 @@ final class PortalCursor implements AutoCloseable {
     }
     result.suspend();
     return null;
+  }
+
+  void suspend() {
+    result.suspend();
   }
 
   void resume() {

@@ -59,7 +59,7 @@ final class QueryProcessor implements AutoCloseable {
   /** Handles any message but Terminate. Throws only if the connection cannot continue. */
   void process(FrontendMessage message) {
     char type = message.getType();
-    if (skippingUntilSync && type != 'S') {
+    if (channel.skipMessageOfCopy(type) || (skippingUntilSync && type != 'S')) {
       return;
     }
     boolean endsCycle = type == 'Q' || type == 'S' || type == 'F';
@@ -111,7 +111,27 @@ final class QueryProcessor implements AutoCloseable {
     };
   }
 
+  /**
+   * A query reads the snapshot of its Bind. Its Execute nearly always follows at once, so it starts
+   * earlier only if {@code message} runs another statement, or lets the client see BindComplete.
+   */
+  private void startBoundQueries(FrontendMessage message) {
+    char type = message.getType();
+    boolean keepsPortals =
+        type == 'S' && session.getTransactionStatus() == TransactionStatus.IN_TRANSACTION;
+    if (portals.isEmpty() || !(keepsPortals || type == 'H' || type == 'Q' || type == 'E')) {
+      return;
+    }
+    Portal executed = type == 'E' ? portals.get(message.duplicate().readString()) : null;
+    for (Portal portal : portals.values()) {
+      if (portal.isUnstartedQuery() && !portal.equals(executed)) {
+        runWithPlanMemory(portal.getPlannedTextLength(), () -> portal.startQuery(session));
+      }
+    }
+  }
+
   private void dispatch(FrontendMessage message) {
+    startBoundQueries(message);
     switch (message.getType()) {
       case 'Q' -> runWithPlanMemory(message.getBody().length, () -> runSimpleQuery(message));
       case 'P' -> runWithPlanMemory(message.getBody().length, () -> parseStatement(message));
@@ -242,7 +262,14 @@ final class QueryProcessor implements AutoCloseable {
             + (name.equals(UNNAMED) ? 0 : statement.getRetainedBytes());
     MemoryCharge charge = channel.reserveMemory(name, byteCount);
     portals.put(
-        name, new Portal(statement, parameters, resultFormats, parameterTextLength, charge));
+        name,
+        new Portal(
+            statement,
+            parameters,
+            resultFormats,
+            parameterTextLength,
+            charge,
+            channel.allocatePortalOrdinal()));
     writer.write('2');
   }
 

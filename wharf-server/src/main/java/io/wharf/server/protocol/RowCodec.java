@@ -70,6 +70,11 @@ final class RowCodec {
         continue;
       }
       int start = message.skipBytes(length);
+      while (statement.parameterOids()[parameters.size()] == TypeOids.BPCHAR
+          && length > 0
+          && message.getBody()[start + length - 1] == ' ') {
+        length--; // A char(n) is held without its padding.
+      }
       if (statement.parameterOids()[parameters.size()] == TypeOids.OID
           && formats.isBinary(parameters.size())
           && length == Integer.BYTES) {

@@ -25,6 +25,8 @@ final class SessionChannel implements ClientChannel {
   private final MessageWriter writer;
   private final Map<String, ParsedStatement> statements = new ConcurrentHashMap<>();
   private final Map<String, Portal> portals = new HashMap<>();
+  private long portalCount;
+  private BooleanSupplier precedesCopyData = () -> false;
   private volatile @Nullable CopyInStream copyIn; // Null outside COPY FROM STDIN.
   private volatile @Nullable WharfException terminationCause; // Null unless terminated.
 
@@ -60,6 +62,34 @@ final class SessionChannel implements ClientChannel {
   }
 
   @Override
+  public Runnable markPortals() {
+    long firstOrdinal = portalCount;
+    return () ->
+        Map.copyOf(portals)
+            .forEach(
+                (name, portal) -> {
+                  if (portal.getOrdinal() >= firstOrdinal) {
+                    closePortals(name);
+                  }
+                });
+  }
+
+  long allocatePortalOrdinal() {
+    return portalCount++;
+  }
+
+  /**
+   * Returns whether a message of {@code type} is a Sync or Flush that the client sent before it saw
+   * CopyInResponse. The protocol ignores those, even if the copy fails before it reads them.
+   */
+  boolean skipMessageOfCopy(char type) {
+    if (type != 'S' && type != 'H') {
+      precedesCopyData = () -> false;
+    }
+    return precedesCopyData.getAsBoolean();
+  }
+
+  @Override
   public BooleanSupplier markReceivedMessages() {
     long receivedCount = queue.getAddedCount();
     return () -> queue.getTakenCount() <= receivedCount;
@@ -92,6 +122,8 @@ final class SessionChannel implements ClientChannel {
   public InputStream beginCopyIn(int columnCount, boolean isBinary) {
     CopyInStream stream = new CopyInStream(queue);
     copyIn = stream;
+    BooleanSupplier precedesResponse = markReceivedMessages();
+    precedesCopyData = () -> !stream.hasReceivedData() && precedesResponse.getAsBoolean();
     writer.writeCopyResponse('G', columnCount, isBinary);
     writer.flush();
     return stream;

@@ -13,12 +13,12 @@ import java.util.stream.Collectors;
 /** The types of parameters that clients declare by OID. */
 final class TypeOids {
   static final int OID = 26;
+  static final int BPCHAR = 1042;
 
   private static final int INT2VECTOR = 22;
   private static final int OID_ARRAY = 1028;
   private static final int CHAR = 18;
   private static final int NAME = 19;
-  private static final int BPCHAR = 1042;
 
   private static final Map<Integer, TypeKind> KINDS_BY_OID =
       Arrays.stream(TypeKind.values())

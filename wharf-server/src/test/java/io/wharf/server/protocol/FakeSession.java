@@ -111,7 +111,8 @@ final class FakeSession implements ClientSession {
         types,
         text.startsWith("SELECT")
             ? resultTypes.stream().map(type -> new ResultColumn("c", type)).toList()
-            : null);
+            : null,
+        text.startsWith("SELECT"));
   }
 
   @Override

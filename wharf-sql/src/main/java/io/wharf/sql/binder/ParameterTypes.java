@@ -47,6 +47,29 @@ final class ParameterTypes {
     Expressions.getChildren(expression).forEach(this::inferFrom);
   }
 
+  /**
+   * Throws 42P08 if {@code value} is a parameter whose type another use has decided since it was
+   * bound, and that type may lose part of a value of {@code target}.
+   */
+  void requireConsistentType(Expression value, Type target) {
+    if (!(value instanceof Expression.Parameter(int index, Type type))
+        || type.kind() != TypeKind.UNKNOWN
+        || undecided.get(index)) {
+      return;
+    }
+    Type decided = types.get(index);
+    if (decided.kind() != target.kind()
+        && !(decided.isString() && target.isString())
+        && !(decided.isInteger() && target.isInteger())) {
+      throw WharfException.format(
+          SqlState.AMBIGUOUS_PARAMETER,
+          "inconsistent types deduced for parameter $%d: %s versus %s",
+          index + 1,
+          decided.kind().getSqlName(),
+          target.kind().getSqlName());
+    }
+  }
+
   /** Refuses parameters in a statement that cannot have any. */
   void checkUnused() {
     if (!referenced.isEmpty()) {

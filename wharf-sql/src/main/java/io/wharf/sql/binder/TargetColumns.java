@@ -16,10 +16,9 @@ import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * Binds what a statement stores in the columns of one table. A row has one value for each field.
@@ -48,6 +47,7 @@ final class TargetColumns {
 
   /** Converts {@code value} for storing it in {@code field}. */
   static Expression convertValue(Expression value, Field field, BindState state) {
+    state.getParameters().requireConsistentType(value, field.type());
     if (!Coercions.canCoerce(value.type(), field.type(), CastContext.ASSIGNMENT)) {
       throw WharfException.format(
           SqlState.DATATYPE_MISMATCH,
@@ -89,19 +89,32 @@ final class TargetColumns {
     return fields.subList(0, valueCount);
   }
 
-  /** Binds {@code values}, which may be DEFAULT, for the corresponding {@code fields}. */
+  /**
+   * Binds {@code values}, which may be DEFAULT, for the corresponding {@code fields}. All are bound
+   * before any is converted, so that no column decides the type of another one's parameter.
+   */
   List<Expression> bindValues(List<Expr> values, List<Field> fields, Scope scope) {
+    List<Expression> bound = bindUnconvertedValues(values, fields, scope);
+    for (int index = 0; index < bound.size(); index++) {
+      try {
+        if (!(values.get(index) instanceof Expr.Default)) {
+          bound.set(index, convertValue(bound.get(index), fields.get(index), state));
+        }
+      } catch (WharfException e) {
+        throw e.withPosition(values.get(index).position());
+      }
+    }
+    return bound;
+  }
+
+  private List<Expression> bindUnconvertedValues(
+      List<Expr> values, List<Field> fields, Scope scope) {
     List<Expression> bound = new ArrayList<>(values.size());
     for (Expr value : values) {
-      Field field = fields.get(bound.size());
-      try {
-        bound.add(
-            value instanceof Expr.Default
-                ? bindDefault(field)
-                : convertValue(scope.bind(value), field, state));
-      } catch (WharfException e) {
-        throw e.withPosition(value.position());
-      }
+      bound.add(
+          value instanceof Expr.Default
+              ? bindDefault(fields.get(bound.size()))
+              : scope.bind(value));
     }
     return bound;
   }
@@ -120,26 +133,36 @@ final class TargetColumns {
   List<Expression> bindAssignments(
       List<DataChange.SetClause> clauses, List<Expression> oldRow, Scope scope) {
     List<Expression> row = new ArrayList<>(oldRow);
-    Set<Field> assigned = new HashSet<>();
+    Map<Field, Integer> positionsByField = new LinkedHashMap<>();
     for (DataChange.SetClause clause : clauses) {
       List<Field> fields = Lists.mapAll(clause.columnNames(), name -> resolveField(table, name));
       List<Expression> values = bindAssignedValues(clause, fields, scope);
       for (int index = 0; index < fields.size(); index++) {
         Field field = fields.get(index);
-        if (!assigned.add(field)) {
+        if (positionsByField.put(field, clause.value().position()) != null) {
           throw WharfException.format(
               SqlState.SYNTAX_ERROR, "multiple assignments to same column \"%s\"", field.name());
         }
-        row.set(table.fields().indexOf(field), convertValue(values.get(index), field, state));
+        row.set(table.fields().indexOf(field), values.get(index));
       }
     }
+    // As in bindValues, no conversion precedes the binding of another value.
+    positionsByField.forEach(
+        (field, position) -> {
+          int index = table.fields().indexOf(field);
+          try {
+            row.set(index, convertValue(row.get(index), field, state));
+          } catch (WharfException e) {
+            throw e.withPosition(position);
+          }
+        });
     return row;
   }
 
   private List<Expression> bindAssignedValues(
       DataChange.SetClause clause, List<Field> fields, Scope scope) {
     if (!clause.parenthesized()) {
-      return bindValues(List.of(clause.value()), fields, scope);
+      return bindUnconvertedValues(List.of(clause.value()), fields, scope);
     }
     if (clause.value() instanceof Expr.Row row) {
       if (row.elements().stream().anyMatch(Expr.Star.class::isInstance)) {
@@ -148,7 +171,7 @@ final class TargetColumns {
             "* is not supported in the ROW() of a multiple-column UPDATE item");
       }
       checkValueCount(row.elements().size(), fields);
-      return bindValues(row.elements(), fields, scope);
+      return bindUnconvertedValues(row.elements(), fields, scope);
     }
     if (clause.value() instanceof Expr.ScalarSubquery subquery) {
       PlanNode plan = ExpressionBinder.bindSubquery(subquery.query(), scope);

@@ -1,0 +1,205 @@
+package io.wharf.tests.guarantees;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.BufferedOutputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.util.StringJoiner;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Portals and parameters, in message sequences that the JDBC driver does not send. */
+class ExtendedProtocolTest extends InProcessClusterTest {
+  private static final short ZERO = 0;
+  private static final short ONE = 1;
+  private static final int BPCHAR_OID = 1042;
+  private static final int INTERVAL_OID = 1186;
+
+  private Socket socket;
+  private DataOutputStream output;
+
+  @BeforeEach
+  void openSocket() throws IOException {
+    createTable(3);
+    socket = new Socket(InetAddress.getLoopbackAddress(), cluster.getClientPort(0));
+    output = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
+    writeBody(3 << 16, "user", "wharf", "search_path", getSchemaName(), "");
+    readUntil('Z');
+  }
+
+  @AfterEach
+  void closeSocket() throws IOException {
+    socket.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void queryReadsTheSnapshotOfItsBind(boolean isOwnWrite) throws IOException {
+    runQuery("BEGIN");
+    bindPortal("p", "SELECT count(*) FROM t");
+    sendSync();
+    if (isOwnWrite) {
+      runQuery("DELETE FROM t");
+    } else {
+      second.execute("DELETE FROM t");
+    }
+    assertThat(executePortal("p", 0)).isEqualTo("3, SELECT 1");
+  }
+
+  @Test
+  void bindHasNoEffectAndLeavesErrorsToExecute() throws IOException {
+    runQuery("BEGIN");
+    bindPortal("write", "DELETE FROM t RETURNING id");
+    bindPortal("setting", "SELECT set_config('TimeZone', 'Asia/Tokyo', false)");
+    bindPortal("failing", "SELECT 1 / 0");
+    assertThat(sendSync()).isEmpty();
+    assertThat(runQuery("SELECT count(*) || current_setting('TimeZone') FROM t"))
+        .isEqualTo("3UTC, SELECT 1");
+    assertThat(executePortal("failing", 0)).isEqualTo("22012");
+  }
+
+  @Test
+  void rollbackToSavepointClosesOnlyLaterPortals() throws IOException {
+    runQuery("BEGIN");
+    bindPortal("earlier", "SELECT count(*) FROM t");
+    runQuery("SAVEPOINT s; INSERT INTO t VALUES (4, 0)");
+    bindPortal("later", "SELECT id FROM t");
+    executePortal("later", 1);
+    bindPortal("", "ROLLBACK TO s");
+    assertThat(executePortal("", 0)).isEqualTo("ROLLBACK");
+    assertThat(executePortal("earlier", 0)).isEqualTo("3, SELECT 1");
+    assertThat(executePortal("later", 0)).isEqualTo("34000");
+  }
+
+  @Test
+  void commandTagCountsTheRowsOfTheLastExecute() throws IOException {
+    bindPortal("p", "SELECT id FROM t ORDER BY id");
+    writeMessage('E', "p", 2);
+    assertThat(executePortal("p", 0)).isEqualTo("1, 2, 3, SELECT 1");
+  }
+
+  @Test
+  void copyThatFailsBeforeItsDataGetsOneReadyForQuery() throws IOException {
+    bindPortal("", "COPY t FROM STDIN (FORMAT csv, FORCE_NULL (missing))");
+    writeMessage('E', "", 0);
+    writeMessage('S');
+    assertThat(readUntil('E')).startsWith("42");
+    writeMessage('c');
+    sendSync();
+    assertThat(runQuery("SELECT 7")).isEqualTo("7, SELECT 1");
+  }
+
+  @Test
+  void refusesWriteThatIsPipelinedBehindRepeatedKey() throws IOException {
+    String job = "SET LOCAL wharf.idempotency_key = 'batch'; INSERT INTO t VALUES (4, 0)";
+    String remainder = "UPDATE t SET v = v + 1";
+    runQuery(job);
+    runQuery(remainder);
+    writeMessage('Q', job);
+    writeMessage('Q', remainder);
+    assertThat(readUntil('E')).isEqualTo("SET, INSERT 0 1, 55000");
+    assertDurableResult("SELECT count(*), sum(v) FROM t", "4 4");
+  }
+
+  @Test
+  void bpcharParameterLosesItsPadding() throws IOException {
+    writeMessage('P', "", "SELECT 'ab'::char(4) = $1", ONE, BPCHAR_OID);
+    writeMessage('B', "", "", ZERO, ONE, 4, "ab  ".getBytes(UTF_8), ZERO);
+    assertThat(executePortal("", 0)).isEqualTo("t, SELECT 1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {Integer.MIN_VALUE, Integer.MAX_VALUE})
+  void refusesBinaryInfiniteInterval(int limit) throws IOException {
+    writeMessage('P', "", "SELECT $1", ONE, INTERVAL_OID);
+    writeMessage('B', "", "", ONE, ONE, ONE, 16, limit, limit < 0 ? 0 : -1, limit, limit, ZERO);
+    assertThat(executePortal("", 0)).isEqualTo("22008");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO events (day, created_at) VALUES ($1, $1)",
+        "INSERT INTO events (day, created_at) VALUES ($1, $1::timestamp)",
+        "INSERT INTO events (day, created_at) SELECT $1, $1",
+        "UPDATE events SET day = $1, created_at = $1",
+        "MERGE INTO events USING t ON false WHEN NOT MATCHED THEN INSERT (day, created_at) VALUES ($1, $1)"
+      })
+  void refusesParameterWhoseUsesNeedDifferentTypes(String sql) {
+    first.execute(
+        "CREATE TABLE events (day date, created_at timestamp, code varchar(8), note text)",
+        "PREPARE strings AS INSERT INTO events (code, note) VALUES ($1, $1)",
+        "PREPARE declared (timestamp) AS " + sql);
+    assertThat(first.tryExecute("PREPARE inferred AS " + sql)).isEqualTo("42P08");
+  }
+
+  private void bindPortal(String name, String sql) throws IOException {
+    writeMessage('P', "", sql, ZERO);
+    writeMessage('B', name, "", ZERO, ZERO, ZERO);
+  }
+
+  private String executePortal(String name, int rowLimit) throws IOException {
+    writeMessage('E', name, rowLimit);
+    return sendSync();
+  }
+
+  private String sendSync() throws IOException {
+    writeMessage('S');
+    return readUntil('Z');
+  }
+
+  private String runQuery(String sql) throws IOException {
+    writeMessage('Q', sql);
+    return readUntil('Z');
+  }
+
+  private void writeMessage(char type, Object... fields) throws IOException {
+    output.write(type);
+    writeBody(fields);
+  }
+
+  private void writeBody(Object... fields) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    DataOutputStream body = new DataOutputStream(bytes);
+    for (Object field : fields) {
+      switch (field) {
+        case String text -> body.write((text + "\0").getBytes(UTF_8));
+        case Short number -> body.writeShort(number);
+        case Integer number -> body.writeInt(number);
+        default -> body.write((byte[]) field);
+      }
+    }
+    output.writeInt(Integer.BYTES + bytes.size());
+    bytes.writeTo(output);
+  }
+
+  /**
+   * Returns the single-column rows, command tags and SQLSTATEs up to a message of {@code lastType}.
+   */
+  private String readUntil(char lastType) throws IOException {
+    output.flush();
+    DataInputStream input = new DataInputStream(socket.getInputStream());
+    StringJoiner results = new StringJoiner(", ");
+    int type;
+    do {
+      type = input.readByte();
+      String body = new String(input.readNBytes(input.readInt() - Integer.BYTES), UTF_8);
+      switch (type) {
+        case 'D' -> results.add(body.substring(Short.BYTES + Integer.BYTES));
+        case 'C' -> results.add(body.trim());
+        case 'E' -> results.add(body.substring(body.indexOf("\0C") + 2).substring(0, 5));
+        default -> {}
+      }
+    } while (type != lastType);
+    return results.toString();
+  }
+}

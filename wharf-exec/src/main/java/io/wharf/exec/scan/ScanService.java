@@ -108,6 +108,25 @@ public final class ScanService {
     }
   }
 
+  /**
+   * Returns for each field about the bytes of its largest chunk and of that one's decoded pages.
+   */
+  public long[] estimateDecoderBytes(DataFile file, List<Field> fields) {
+    CachedFile footer = cache.readFile(file, cache.openUncached(file, new LongAdder()));
+    long[] byteCounts = new long[fields.size()];
+    for (CachedFile.Segment segment : footer.segments()) {
+      for (int index = 0; index < byteCounts.length; index++) {
+        ColumnChunk chunk = footer.findChunk(segment, fields.get(index));
+        if (chunk != null) {
+          long decodedBytes = chunk.getStringBytes() + 2L * Long.BYTES * segment.rowCount();
+          byteCounts[index] =
+              Math.max(byteCounts[index], chunk.getCompressedBytes() + decodedBytes);
+        }
+      }
+    }
+    return byteCounts;
+  }
+
   /** Returns a new bitmap of the positions of {@code deleted}. */
   public RoaringBitmap readDeletedPositions(DeletionVector deleted) {
     RoaringBitmap positions = new RoaringBitmap();

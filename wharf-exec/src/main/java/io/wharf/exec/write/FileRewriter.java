@@ -43,7 +43,9 @@ public final class FileRewriter {
     this.table = table;
     this.context = context;
     this.fields =
-        Stream.concat(table.fields().stream(), Stream.of(Field.ROW_ID, Field.LAST_UPDATED_SEQUENCE))
+        Stream.concat(
+                table.fields().stream(),
+                Stream.of(Field.ROW_ID.withUniqueName(table.fields()), Field.LAST_UPDATED_SEQUENCE))
             .toList();
   }
 
@@ -123,7 +125,8 @@ public final class FileRewriter {
   private void readRows(List<FileVersion> inputs, Consumer<Batch> consumer) {
     for (FileVersion input : inputs) {
       AtomicInteger rowCount = new AtomicInteger();
-      scanService.readFile(
+      ColumnGroupReader.readFile(
+          scanService,
           input,
           fields,
           context.task(),

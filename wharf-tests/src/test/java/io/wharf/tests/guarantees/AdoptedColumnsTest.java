@@ -3,6 +3,8 @@ package io.wharf.tests.guarantees;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.parquet.format.LogicalTypes;
 import org.junit.jupiter.api.Test;
 
@@ -67,5 +69,28 @@ class AdoptedColumnsTest extends ExternalFileTestBase {
 
     client.execute(formatCopy(""));
     assertThat(client.query("TABLE t")).isEqualTo("1 7, 1 7");
+  }
+
+  @Test
+  void compactsRowGroupThatExceedsMemory() throws IOException {
+    String columns =
+        IntStream.range(0, 40)
+            .mapToObj(index -> "id * %d AS c%d".formatted(index, index))
+            .collect(Collectors.joining(", "));
+    String rows =
+        "SELECT id, repeat('x', (id % 99)::int) AS note, "
+            + columns
+            + " FROM generate_series(1, 150000::bigint) s(id)";
+    writeFile("a.parquet", rows);
+    client.execute(
+        "CREATE TABLE t AS " + rows + " WITH NO DATA",
+        formatAddFiles(""),
+        "DELETE FROM t WHERE id % 3 = 0",
+        "OPTIMIZE t");
+
+    assertThat(
+            client.queryLong(
+                "SELECT count(*) FROM t WHERE id % 3 > 0 AND length(note) = id % 99 AND c20 = 20 * id AND c39 = 39 * id"))
+        .isEqualTo(100_000);
   }
 }

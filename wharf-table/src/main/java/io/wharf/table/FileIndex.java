@@ -129,7 +129,7 @@ final class FileIndex {
     spanningIndexes = editor.spanningIndexes;
   }
 
-  private static UUID digestLocation(String location) {
+  static UUID digestLocation(String location) {
     return UUID.nameUUIDFromBytes(location.getBytes(UTF_8));
   }
 

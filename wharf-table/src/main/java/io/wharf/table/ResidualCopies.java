@@ -89,7 +89,7 @@ public record ResidualCopies(PMap<Long, PMap<ResidualCopy, Long>> sequencesByTab
     return changes;
   }
 
-  private static List<ResidualCopy> listOriginals(Stream<DataFile> files) {
+  static List<ResidualCopy> listOriginals(Stream<DataFile> files) {
     return files
         .map(DataFile::objectName)
         .filter(ExternalFiles::isLocation)

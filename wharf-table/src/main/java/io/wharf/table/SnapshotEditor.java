@@ -178,6 +178,8 @@ public final class SnapshotEditor {
       }
       case Change.AdvancePurge step -> advancePurge(step);
       case Change.ReassignEraseKey(long tableId) -> addKeyReassignments(tableId, sequence);
+      case Change.AddAdoptedLocations added ->
+          putTable(getTable(added.tableId()).addAdoptedLocations(added.digests()));
       case Change.AddResidualCopies added -> residualCopies = residualCopies.addCopies(added);
       case Change.RemoveResidualCopies removed -> removeResidualCopies(removed);
       case Change.Truncate(long tableId) -> {

@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -200,6 +201,12 @@ public final class TableState {
   /** Returns the files that no spanning index covers. */
   public List<FileVersion> listUncoveredFiles() {
     return files.pruneByIndexes(List.of(), files.spanningIndexes.keySet(), List.of());
+  }
+
+  TableState addAdoptedLocations(List<UUID> digests) {
+    FileIndex.Editor editor = new FileIndex.Editor(files);
+    digests.forEach(editor::addAdoptedLocation);
+    return new TableState(definition, editor.build(), nextRowId, columnStatistics);
   }
 
   TableState replaceIndexes(Change.ReplaceIndexes change) {

@@ -22,6 +22,7 @@ import io.wharf.storage.HiveLayout;
 import io.wharf.storage.ObjectNames;
 import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.DeletionVector;
+import io.wharf.table.AdoptionHistory;
 import io.wharf.table.TableState;
 import io.wharf.table.gc.PublicationLease;
 import io.wharf.table.model.Change;
@@ -146,6 +147,16 @@ public final class AdoptionService {
     changes.add(
         new Change.WriteRows(table.id(), mapped.schemaVersion(), List.of(), positionDeletes));
 
+    changes.addAll(
+        AdoptionHistory.planAliases(
+            table.id(),
+            files.stream()
+                .map(DataFile::objectName)
+                .flatMap(
+                    location ->
+                        Stream.of(ExternalFiles.resolveLinks(location))
+                            .filter(realPath -> !realPath.equals(location)))
+                .toList()));
     return new AdoptionPlan(
         changes,
         files.size(),

@@ -320,7 +320,7 @@ public final class SnapshotCatalog implements Catalog, Statistics {
     return excluded == null ? included : services.commits().subtractRows(included, excluded);
   }
 
-  private Snapshot getPastSnapshot(long sequence) {
+  public Snapshot getPastSnapshot(long sequence) {
     return pastSnapshots.computeIfAbsent(sequence, services.commits()::getSnapshot);
   }
 }

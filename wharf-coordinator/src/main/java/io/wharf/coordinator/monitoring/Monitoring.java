@@ -105,6 +105,7 @@ public record Monitoring(
           Change.Release _,
           Change.RaiseWatermark _,
           Change.AdvancePurge _,
+          Change.AddAdoptedLocations _,
           Change.AddResidualCopies _,
           Change.RemoveResidualCopies _,
           Change.ProposeCoordinators _,

@@ -77,6 +77,9 @@ public final class DefinitionRunner {
                   scope.withChanges(changes), alter.table(), alter.uniqueCheck()),
               List.of());
     }
+    if (!alter.table().name().equals(alter.previous().name())) {
+      InheritedAdoptions.recordRename(scope, alter.table());
+    }
     return define(scope, alter.commandTag(), changes);
   }
 

@@ -99,6 +99,8 @@ public final class EraseRunner {
           restore.source().name());
     }
     long rowCount = runPart(scope, restore.creation());
+    InheritedAdoptions.recordInheritance(
+        scope, restore.source().id(), restore.sequence(), restore.getTable().id());
     if (TableKeys.findEraseKey(restore.source()) != null) {
       long _ =
           runPart(

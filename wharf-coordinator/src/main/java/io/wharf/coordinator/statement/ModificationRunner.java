@@ -281,6 +281,9 @@ public final class ModificationRunner {
     LogicalStatement.EraseGuard guard = modification.eraseGuard();
     Predicate<Fragment> countsKeys =
         fragment -> guard != null && fragment.root().outputs().equals(List.of(guard.keyHash()));
+    if (kind instanceof ModificationKind.Restore) {
+      InheritedAdoptions.recordRestore(scope, modification);
+    }
     // RESTORE inserts rows under their old row ids.
     if (execution.sumRowCounts(countsKeys) > 0
         || (guard != null

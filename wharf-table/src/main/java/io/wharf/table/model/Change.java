@@ -180,6 +180,9 @@ public sealed interface Change {
   record RemoveResidualCopies(long tableId, long sequence, List<ResidualCopy> copies)
       implements Change {}
 
+  /** Makes ADD FILES skip the locations that have {@code digests}, until the next TRUNCATE. */
+  record AddAdoptedLocations(long tableId, List<UUID> digests) implements Change {}
+
   /** Declares that the statement has given an existing row of a table another erase key. */
   record ReassignEraseKey(long tableId) implements Change {}
 

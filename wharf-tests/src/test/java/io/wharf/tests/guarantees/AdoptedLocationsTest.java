@@ -1,0 +1,93 @@
+package io.wharf.tests.guarantees;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A table adopts each file once, and tracks its original until that is deleted. */
+class AdoptedLocationsTest extends ExternalFileTestBase {
+  private static final String COPY_TABLE =
+      "CREATE TABLE u (LIKE t INCLUDING ALL); INSERT INTO u TABLE t; BEGIN;";
+  private static final String LAST_ERASURE_STATE =
+      "SELECT state FROM system.erasures ORDER BY last_sequence DESC LIMIT 1";
+
+  private Path original;
+
+  @BeforeEach
+  void createTable() throws IOException {
+    original = writeFile("day1/a.parquet", "SELECT unnest([1, 2, 3]) AS id");
+    client.execute("CREATE TABLE t (id integer) WITH (erase_key = 'id')");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DROP TABLE t; RESTORE TABLE t TO VERSION AS OF %d",
+        "TRUNCATE t; RESTORE TABLE t TO VERSION AS OF %d",
+        COPY_TABLE + "ERASE FROM u LIKE t; DROP TABLE t; ALTER TABLE u RENAME TO t; COMMIT",
+        "OPTIMIZE t;"
+            + COPY_TABLE
+            + "ALTER TABLE t RENAME TO v; ALTER TABLE u RENAME TO t; COMMIT; DROP TABLE v"
+      })
+  void keepsAdoptionsOfReplacedTable(String script) throws IOException {
+    client.execute(formatAddFiles(""), "DELETE FROM t WHERE id = 1");
+    long version = cluster.getCommits().getFreshSnapshot().getSequence();
+    client.execute(script.formatted(version).split(";"));
+
+    client.execute(formatAddFiles(""));
+    assertThat(client.query("SELECT id FROM t ORDER BY id")).isEqualTo("2, 3");
+
+    client.execute("ERASE FROM t WHERE id = 2", "OPTIMIZE t PURGE", "VACUUM RETAIN '0 seconds'");
+    assertThat(client.query(LAST_ERASURE_STATE)).isEqualTo("residual");
+    Files.delete(original);
+    client.execute("VACUUM");
+    assertThat(client.query(LAST_ERASURE_STATE)).isEqualTo("purged");
+  }
+
+  @Test
+  void emptyCopyOfTableAdoptsTheSameFiles() {
+    client.execute(
+        formatAddFiles(""),
+        "ALTER TABLE t RENAME TO source",
+        "CREATE TABLE t (LIKE source INCLUDING ALL)",
+        formatAddFiles(""),
+        "DROP TABLE source");
+
+    assertThat(client.queryLong("SELECT count(*) FROM t")).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "current/", "day1/"})
+  void loadsLinkedFileOnce(String firstPattern) throws IOException {
+    Files.createSymbolicLink(directory.resolve("current"), Path.of("day1"));
+    client.execute(formatAddFiles(firstPattern), "DELETE FROM t WHERE id = 1");
+
+    client.execute(formatAddFiles("current/"), formatAddFiles("day1/"), formatAddFiles(""));
+
+    assertThat(client.query("SELECT id FROM t ORDER BY id")).isEqualTo("2, 3");
+    assertThat(client.execute(formatCopy(""))).isEqualTo(3);
+  }
+
+  @Test
+  void prefersPathWithoutLink() throws IOException {
+    Path link = Files.createSymbolicLink(directory.resolve("current"), Path.of("day1"));
+    client.execute(formatAddFiles(""));
+    Files.delete(link);
+
+    assertThat(client.query("SELECT id FROM t ORDER BY id")).isEqualTo("1, 2, 3");
+  }
+
+  @Test
+  void refusesLinkIntoStore() throws IOException {
+    Path stored = writeFile(storeDirectory + "/data/1/a.parquet", "SELECT 1 AS id");
+    Files.createSymbolicLink(directory.resolve("link.parquet"), stored);
+
+    assertThat(client.tryExecute(formatAddFiles("link.parquet"))).isEqualTo("22023");
+  }
+}

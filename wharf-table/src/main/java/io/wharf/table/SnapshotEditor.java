@@ -78,6 +78,8 @@ public final class SnapshotEditor {
     SnapshotEditor editor = new SnapshotEditor(previous);
     editor.sequence++;
     editor.timestampMillis = Math.max(previous.timestampMillis, nowMillis);
+    editor.idempotencyKeys =
+        previous.idempotencyKeys.limitAging(editor.timestampMillis - previous.timestampMillis);
     editor.committer = committer;
     return editor;
   }

@@ -23,6 +23,7 @@ import org.pcollections.TreePSet;
 public final class IdempotencyKeys {
   static final Duration RETENTION = Duration.ofDays(7);
   static final Duration MIN_RETENTION = Duration.ofHours(1);
+  private static final Duration MAX_CLOCK_STEP = Duration.ofDays(1);
   static final int MAX_COUNT = 200_000;
 
   public static final IdempotencyKeys EMPTY =
@@ -122,6 +123,24 @@ public final class IdempotencyKeys {
         entriesByOwner.getOrDefault(IdempotencyKey.qualifyName(owner, ""), NO_ENTRIES)) {
       IdempotencyKey key = new IdempotencyKey(entry.key().name(), "", entry.key().aborted());
       keys = keys.addEntry(new Entry(key, entry.result(), entry.timestampMillis()));
+    }
+    return keys;
+  }
+
+  /**
+   * Accounts for {@code stepMillis} between two log entries. A long step may be a jump of the
+   * clock, so keys age by at most {@link #MAX_CLOCK_STEP}.
+   */
+  public IdempotencyKeys limitAging(long stepMillis) {
+    long excessMillis = stepMillis - MAX_CLOCK_STEP.toMillis();
+    if (excessMillis <= 0) {
+      return this;
+    }
+    IdempotencyKeys keys = EMPTY;
+    for (Entry entry : getEntries()) {
+      keys =
+          keys.addEntry(
+              new Entry(entry.key(), entry.result(), entry.timestampMillis() + excessMillis));
     }
     return keys;
   }

@@ -6,10 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.table.Snapshot;
+import io.wharf.table.SnapshotEditor;
 import io.wharf.table.format.IdempotencyCodec;
 import io.wharf.table.format.Stored;
 import io.wharf.table.model.IdempotencyKeys.Entry;
+import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 class IdempotencyKeysTest {
@@ -19,6 +23,16 @@ class IdempotencyKeysTest {
     long lastMillis = 1 + IdempotencyKeys.RETENTION.toMillis();
     assertThat(keys.removeExpired(lastMillis).getEntries()).hasSize(1);
     assertThat(keys.removeExpired(lastMillis + 1).getEntries()).isEmpty();
+  }
+
+  @Test
+  void clockJumpAgesKeysByOneDay() {
+    Snapshot snapshot = commitKey(Snapshot.createEmpty(new UUID(0, 0)), 0);
+    for (int day = 100; day < 107; day++) {
+      snapshot = commitKey(snapshot, day);
+      assertThat(snapshot.getIdempotencyKeys().findEntry("day-0")).isNotNull();
+    }
+    assertThat(commitKey(snapshot, 107).getIdempotencyKeys().findEntry("day-0")).isNull();
   }
 
   @Test
@@ -68,6 +82,16 @@ class IdempotencyKeysTest {
     assertThat(entry.isRepeatedBy("any")).isFalse();
     assertThat(entry.isRepeatedBy("")).isFalse();
     assertThat(entry.createReuseError()).hasMessageContainingAll("version 4", "INSERT 0 3");
+  }
+
+  private static Snapshot commitKey(Snapshot previous, int day) {
+    SnapshotEditor editor =
+        SnapshotEditor.beginEntry(previous, Duration.ofDays(day).toMillis(), "committer");
+    IdempotencyKey key = new IdempotencyKey("day-" + day, "digest", false);
+    var _ =
+        editor.applyStatement(
+            0, new StatementSummary(new UUID(0, day), "DELETE 0", 0, key), List.of());
+    return editor.build();
   }
 
   private static Entry createEntry(String name, long timestampMillis) {

@@ -7,6 +7,7 @@ import io.wharf.protocol.rollup.ChangeKey;
 import io.wharf.rpc.Clock;
 import io.wharf.schema.TableDefinition;
 import io.wharf.sql.collection.Lists;
+import io.wharf.storage.file.DataFile;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.log.AppliedEntry;
@@ -22,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -134,6 +136,11 @@ final class ChangeLog {
     if (state == null || state.hasUntrustedFiles()) {
       return null;
     }
+    if (!tables.containsKey(tableId)
+        && state.getFiles().stream()
+            .anyMatch(file -> isRedacted(state.getDefinition(), file.file()))) {
+      return null;
+    }
     // The rows have not changed since, so the log may as well start there.
     long version = getVersion(tableId);
     TrackedTable table =
@@ -200,7 +207,14 @@ final class ChangeLog {
           case Change.WriteRows write -> {
             lastChangeSequences.put(tableId, sequence);
             TrackedTable table = tables.get(tableId);
-            if (table != null) {
+            if (table != null
+                && Stream.concat(
+                        write.addedFiles().stream(),
+                        write.positionDeletes().keySet().stream()
+                            .map(fileId -> requireNonNull(commit.markedFiles().get(fileId))))
+                    .anyMatch(file -> isRedacted(table.definition, file))) {
+              closeTable(tableId);
+            } else if (table != null) {
               recordWrite(
                   table,
                   FileChange.splitWrite(
@@ -225,6 +239,14 @@ final class ChangeLog {
         }
       }
     }
+  }
+
+  /**
+   * Returns whether a purge cleared the file's partition values before this node read its entry.
+   */
+  private static boolean isRedacted(TableDefinition table, DataFile file) {
+    return file.partitionValues().isEmpty()
+        && !table.partitionSpecs().getSpec(file.partitionSpecId()).isEmpty();
   }
 
   private void recordWrite(

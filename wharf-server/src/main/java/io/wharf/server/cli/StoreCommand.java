@@ -205,6 +205,12 @@ abstract class StoreCommand implements Callable<Integer> {
         description = "Restores the rows of keys that were erased after the backup.")
     boolean ignoresLaterErasures;
 
+    @Option(
+        names = "--allow-unproven-erasures",
+        description =
+            "Applies the erasures that --erasures-from still holds, even if it may lack others.")
+    boolean allowsUnprovenErasures;
+
     @Mixin BackupServiceOptions backupOptions = new BackupServiceOptions();
 
     @Override
@@ -215,7 +221,12 @@ abstract class StoreCommand implements Callable<Integer> {
               erasureUri.isPresent() ? openExisting(erasureUri.get(), options) : null;
           ObjectStore store = ObjectStores.open(storeUri, options)) {
         return printReport(
-            "restored", Restore.run(backup, store, erasureSource, ignoresLaterErasures));
+            "restored",
+            Restore.run(
+                backup,
+                store,
+                erasureSource,
+                erasureSource == null ? ignoresLaterErasures : allowsUnprovenErasures));
       }
     }
   }

@@ -1,37 +1,29 @@
 package io.wharf.table.backup;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
-import io.wharf.schema.KeyedHash;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
 import io.wharf.schema.TableKind;
+import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
-import io.wharf.storage.RangeReader;
-import io.wharf.storage.file.Adoption;
 import io.wharf.storage.file.DataFile;
-import io.wharf.storage.file.DeletionVector;
 import io.wharf.storage.file.FileVersion;
-import io.wharf.storage.file.PuffinFiles;
-import io.wharf.storage.parquet.ColumnReader;
-import io.wharf.storage.parquet.ParquetColumn;
-import io.wharf.storage.parquet.ParquetFooter;
-import io.wharf.storage.parquet.RowGroup;
 import io.wharf.table.ErasureRetention;
 import io.wharf.table.Snapshot;
 import io.wharf.table.SnapshotEditor;
 import io.wharf.table.TableState;
+import io.wharf.table.log.CommitLog;
 import io.wharf.table.log.Corruption;
 import io.wharf.table.model.Change;
-import io.wharf.table.model.ErasureBatch;
+import io.wharf.table.model.SequenceRanges;
 import io.wharf.table.model.StatementSummary;
 import io.wharf.type.Value;
-import io.wharf.vector.ColumnVector;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -39,54 +31,85 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.ObjIntConsumer;
-import java.util.stream.IntStream;
-import org.roaringbitmap.RoaringBitmap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Repeats on a restored snapshot the ERASE statements that followed its backup. Only their
- * tombstones exist, so it hashes the erase key of every row to find the rows to delete.
+ * Repeats on a restored snapshot the ERASE statements that followed its backup.
+ *
+ * <p>Invariant: a table either gets every later erasure, or is reported as unproven.
  */
 final class LaterErasures {
-  private static final int ROWS_PER_READ = 8192;
-  private static final int MAX_CACHED_KEY_COUNT = 1 << 16;
-
   private final ObjectStore source;
   private final ObjectStore target;
-  private final ReachableObjects addedObjects = new ReachableObjects();
-  private final List<Change> changes = new ArrayList<>();
+  private final Snapshot saved;
+  private final Snapshot newer;
 
-  private LaterErasures(ObjectStore source, ObjectStore target) {
+  /** Null if {@code source} is a backup, which has no history. */
+  private final @Nullable CommitLog sourceLog;
+
+  private final ReachableObjects addedObjects = new ReachableObjects();
+  private final Map<String, String> sourceNames = new HashMap<>();
+  private final List<Change> changes = new ArrayList<>();
+  private final Set<String> unprovenCauses = new TreeSet<>();
+
+  private LaterErasures(Snapshot saved, ObjectStore source, ObjectStore target) throws IOException {
+    this.saved = saved;
     this.source = source;
     this.target = target;
+    StoreContent content = StoreContent.identify(source);
+    sourceLog =
+        switch (content) {
+          case WAREHOUSE -> StoreContent.openCompleteLog(source);
+          case BACKUP -> null;
+          case NOTHING, UNFINISHED_RESTORE ->
+              throw content.createError("--erasures-from", "a warehouse or a backup");
+        };
+    newer = sourceLog == null ? StoreContent.readBackupSnapshot(source) : sourceLog.getLatest();
+    requireDescendant(newer, saved);
   }
 
   /**
    * Returns {@code saved}, whose objects are in {@code target}, with the erasures of {@code
    * source}. Copies their tombstones, and adds them to {@code storedNames}.
+   *
+   * @param allowsUnproven false to throw 0A000 if a table may lack an erasure
    */
   static Snapshot apply(
-      Snapshot saved, ObjectStore source, ObjectStore target, Set<String> storedNames)
+      Snapshot saved,
+      ObjectStore source,
+      ObjectStore target,
+      Set<String> storedNames,
+      boolean allowsUnproven)
       throws IOException {
-    Snapshot newer = readNewerSnapshot(source, saved);
-    LaterErasures erasures = new LaterErasures(source, target);
+    LaterErasures erasures = new LaterErasures(saved, source, target);
     for (TableState table : saved.getTables()) {
-      erasures.addChanges(table, saved, newer);
+      if (TableKind.of(table.getDefinition()) == TableKind.USER) {
+        erasures.addChanges(table);
+      }
+    }
+    if (!allowsUnproven && !erasures.unprovenCauses.isEmpty()) {
+      throw WharfException.format(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "%s\nRestore a newer backup. Or add --allow-unproven-erasures, and repeat these tables' erasures from your own records before you admit clients",
+          String.join("\n", erasures.unprovenCauses));
     }
     if (erasures.changes.isEmpty()) {
       return saved;
     }
     List<Corruption> corruptions =
-        new ObjectPass(source).copyObjects(erasures.addedObjects, Map.of(), target, storedNames);
+        new ObjectPass(source)
+            .copyObjects(erasures.addedObjects, erasures.sourceNames, target, storedNames);
     if (!corruptions.isEmpty()) {
       throw ObjectPass.createCorruptionError("restore", corruptions);
     }
     // The tombstones' names hold the source's sequences, which the new log must not be behind.
     Snapshot base =
         PortableSnapshots.rebase(
-            saved, saved.getWarehouseId(), Math.max(saved.getSequence(), newer.getSequence()));
+            saved,
+            saved.getWarehouseId(),
+            Math.max(saved.getSequence(), erasures.newer.getSequence()));
     // Every later ERASE follows the backup, so a deadline that counts from it misses none of
     // theirs.
     SnapshotEditor editor = SnapshotEditor.beginEntry(base, saved.getTimestampMillis(), "");
@@ -95,15 +118,7 @@ final class LaterErasures {
     return editor.build();
   }
 
-  private static Snapshot readNewerSnapshot(ObjectStore source, Snapshot saved) throws IOException {
-    StoreContent content = StoreContent.identify(source);
-    Snapshot newer =
-        switch (content) {
-          case WAREHOUSE -> StoreContent.openCompleteLog(source).getLatest();
-          case BACKUP -> StoreContent.readBackupSnapshot(source);
-          case NOTHING, UNFINISHED_RESTORE ->
-              throw content.createError("--erasures-from", "a warehouse or a backup");
-        };
+  private static void requireDescendant(Snapshot newer, Snapshot saved) {
     // A warehouse that was itself restored has another id, but the same table ids.
     if (!newer.getWarehouseId().equals(saved.getWarehouseId())
         && saved.getTables().stream()
@@ -118,154 +133,160 @@ final class LaterErasures {
           Instant.ofEpochMilli(newer.getTimestampMillis()),
           Instant.ofEpochMilli(saved.getTimestampMillis()));
     }
-    return newer;
   }
 
-  private void addChanges(TableState table, Snapshot saved, Snapshot newer) throws IOException {
-    TableDefinition definition = table.getDefinition();
-    if (newer.findTable(definition.id()) == null) {
-      requireNoErasuresAfterDrop(definition, newer);
-    }
-    if (countErasedKeys(newer, definition) == 0) {
-      return;
-    }
-    long tombstoneTableId = TableKind.KEY_TOMBSTONES.getTableId(definition.id());
-    TableState savedTombstones = saved.findTable(tombstoneTableId);
-    TableState newerTombstones = newer.findTable(tombstoneTableId);
-    if (savedTombstones == null || newerTombstones == null) {
-      if (countErasedKeys(newer, definition) > countErasedKeys(saved, definition)) {
-        throw createUnrepeatableError(
-            definition,
-            savedTombstones == null ? "got its erase key" : "was dropped, with its tombstones");
-      }
-      return;
+  private void addChanges(TableState table) {
+    TableSuccessors successors = new TableSuccessors(table.getDefinition(), saved, newer);
+    TableDefinition definition = adoptEraseKey(table.getDefinition());
+    long tableId = definition.id();
+    checkDroppedTombstones(definition, successors);
+
+    List<TableDefinition> owners = new ArrayList<>(successors.listLiveTables());
+    TableState present = newer.findTable(tableId);
+    if (present != null) {
+      owners.addFirst(present.getDefinition());
     }
     Set<Value> savedHashes = new HashSet<>();
-    for (FileVersion version : savedTombstones.getFiles()) {
-      readColumn(target, version.file(), TableKeys.KEY_HASH, (hash, _) -> savedHashes.add(hash));
-    }
+    listTombstoneFiles(saved, tableId)
+        .forEach(file -> savedHashes.addAll(ErasedRowFinder.readHashes(target, file)));
     Set<Value> addedHashes = new HashSet<>();
     List<DataFile> addedFiles = new ArrayList<>();
-    for (FileVersion version : newerTombstones.getFiles()) {
-      Set<Value> hashes = new HashSet<>();
-      readColumn(source, version.file(), TableKeys.KEY_HASH, (hash, _) -> hashes.add(hash));
-      hashes.removeIf(savedHashes::contains);
-      if (addedHashes.addAll(hashes)) {
-        addedFiles.add(version.file());
-        addedObjects.acceptFile(version.file());
-      }
-    }
-    if (!addedFiles.isEmpty()) {
-      changes.add(
-          new Change.WriteRows(
-              definition.id(),
-              definition.schemaVersion(),
-              List.of(),
-              findRows(table, addedHashes)));
-      changes.add(
-          new Change.WriteRows(
-              tombstoneTableId,
-              savedTombstones.getDefinition().schemaVersion(),
-              addedFiles,
-              Map.of()));
-      changes.add(new Change.Erase(definition.id(), addedHashes.size()));
-    }
-  }
-
-  /** A rebuilt table has a new id, so its erasures are not those of the backup's table. */
-  private static void requireNoErasuresAfterDrop(TableDefinition dropped, Snapshot newer) {
-    TableState successor = newer.findTable(dropped.schemaName(), dropped.name());
-    if (successor != null && countErasedKeys(newer, successor.getDefinition()) > 0) {
-      throw createUnrepeatableError(dropped, "was replaced by a table that has erasures");
-    }
-    if (newer.getErasures(dropped.id()).isEmpty() && ErasureRetention.mayOmitDroppedTables(newer)) {
-      throw createUnrepeatableError(dropped, "was dropped, and its erasures are no longer known");
-    }
-  }
-
-  private static WharfException createUnrepeatableError(TableDefinition table, String cause) {
-    return WharfException.format(
-        SqlState.FEATURE_NOT_SUPPORTED,
-        "cannot repeat the erasures of table \"%s\": since the backup it %s",
-        table.name(),
-        cause);
-  }
-
-  private static long countErasedKeys(Snapshot snapshot, TableDefinition table) {
-    return snapshot.getErasures(table.id()).stream().mapToLong(ErasureBatch::keyCount).sum();
-  }
-
-  /** Returns, by file id, the live rows whose erase key has one of {@code hashes}. */
-  private Map<Long, DeletionVector> findRows(TableState table, Set<Value> hashes) {
-    Map<Long, DeletionVector> positionDeletes = new ConcurrentHashMap<>();
-    StoreContent.createEnvironment(target)
-        .runInParallel(
-            table.getFiles(),
-            version -> {
-              RoaringBitmap positions =
-                  findPositions(table.getDefinition(), version.file(), hashes);
-              positions.andNot(PuffinFiles.read(target, version.deleted()));
-              if (!positions.isEmpty()) {
-                positionDeletes.put(version.file().id(), DeletionVector.of(positions));
-              }
-            });
-    return positionDeletes;
-  }
-
-  private RoaringBitmap findPositions(TableDefinition table, DataFile file, Set<Value> hashes) {
-    KeyedHash hasher =
-        new KeyedHash(requireNonNull(table.properties().get(TableKeys.ERASE_SECRET)));
-    Map<Value, Boolean> isErasedByKey = new HashMap<>();
-    RoaringBitmap positions = new RoaringBitmap();
-    readColumn(
-        target,
-        file,
-        requireNonNull(TableKeys.findEraseKey(table)),
-        (key, position) -> {
-          if (isErasedByKey.size() == MAX_CACHED_KEY_COUNT) {
-            isErasedByKey.clear();
-          }
-          if (!key.isNull()
-              && isErasedByKey.computeIfAbsent(key, _ -> hashes.contains(hashKey(hasher, key)))) {
-            positions.add(position);
-          }
-        });
-    return positions;
-  }
-
-  private static Value hashKey(KeyedHash hasher, Value key) {
-    byte[] text =
-        switch (key) {
-          case Value.LongValue(long number) -> Long.toString(number).getBytes(UTF_8);
-          case Value.Int128Value(long high, long low) ->
-              new UUID(high, low).toString().getBytes(UTF_8);
-          case Value.BytesValue(byte[] bytes) -> bytes;
-          default -> throw new IllegalArgumentException("an erase key is " + key.getClass());
-        };
-    return hasher.hashBytes(text, 0, text.length);
-  }
-
-  /** Passes each row's value and position to {@code visitor}. */
-  private static void readColumn(
-      ObjectStore store, DataFile file, Field field, ObjIntConsumer<Value> visitor) {
-    RangeReader input = RangeReader.of(store, file.objectName(), file.byteSize());
-    ParquetFooter footer = file.readFooter(input);
-    ParquetColumn column = Adoption.findColumn(file.adoption(), footer, field.id());
-    if (column == null) {
-      Value constant = file.getConstant(field);
-      IntStream.range(0, file.rowCount()).forEach(position -> visitor.accept(constant, position));
-      return;
-    }
-    ColumnReader reader = new ColumnReader();
-    for (RowGroup group : footer.getRowGroups()) {
-      reader.open(input, group.getChunk(column));
-      for (int start = 0; start < group.getRowCount(); start += ROWS_PER_READ) {
-        int rowCount = Math.min(ROWS_PER_READ, group.getRowCount() - start);
-        ColumnVector values = reader.readRange(start, rowCount);
-        for (int row = 0; row < rowCount; row++) {
-          visitor.accept(values.getValue(row), (int) group.getFirstRow() + start + row);
+    for (TableDefinition owner : owners) {
+      for (DataFile file : listTombstoneFiles(newer, owner.id())) {
+        Set<Value> hashes = ErasedRowFinder.readHashes(source, file);
+        hashes.removeIf(hash -> savedHashes.contains(hash) || addedHashes.contains(hash));
+        if (hashes.isEmpty()) {
+          continue;
+        }
+        if (owner.id() != tableId) {
+          addUnprovenCause(
+              definition,
+              "probably was replaced by a table that has erasures, \"%s.%s\""
+                  .formatted(owner.schemaName(), owner.name()));
+        }
+        if (TableSuccessors.hasSameSecret(owner, definition)) {
+          addedHashes.addAll(hashes);
+          addedFiles.add(addTombstoneFile(tableId, file));
+        } else if (owner.id() == tableId) {
+          addUnprovenCause(definition, "got the column of its erase key");
         }
       }
     }
+    if (addedFiles.isEmpty()) {
+      return;
+    }
+
+    ErasedRowFinder finder = new ErasedRowFinder(definition, addedHashes);
+    readReassignments(definition, finder);
+    if (!definition.equals(table.getDefinition())) {
+      changes.add(new Change.AlterTable(definition));
+    }
+    changes.add(
+        new Change.WriteRows(
+            tableId, definition.schemaVersion(), List.of(), finder.findRows(target, table)));
+    TableDefinition tombstones = TableKind.KEY_TOMBSTONES.describeTable(tableId);
+    changes.add(
+        new Change.WriteRows(tombstones.id(), tombstones.schemaVersion(), addedFiles, Map.of()));
+    changes.add(new Change.Erase(tableId, addedHashes.size()));
+  }
+
+  /**
+   * Returns {@code table} with the erase key and secret that it has in {@code newer}. They change
+   * only while a table has no tombstones, so the backup has none under another secret.
+   */
+  private TableDefinition adoptEraseKey(TableDefinition table) {
+    TableState present = newer.findTable(table.id());
+    if (present == null || TableSuccessors.hasSameSecret(present.getDefinition(), table)) {
+      return table;
+    }
+    Field key = TableKeys.findEraseKey(present.getDefinition());
+    if (key == null || !table.hasField(key.id())) {
+      return table;
+    }
+    Map<String, String> properties = new HashMap<>(table.properties());
+    for (String name : List.of(TableKeys.ERASE_FIELD_ID, TableKeys.ERASE_SECRET)) {
+      properties.put(name, requireNonNull(present.getDefinition().properties().get(name)));
+    }
+    return table.withProperties(properties);
+  }
+
+  private void checkDroppedTombstones(TableDefinition table, TableSuccessors successors) {
+    if (successors.hasDroppedErasures()) {
+      addUnprovenCause(
+          table, "probably was replaced by a table that was dropped with its tombstones");
+    }
+    if (newer.findTable(table.id()) != null) {
+      return;
+    }
+    if (successors.hasLaterErasures(table.id())) {
+      addUnprovenCause(table, "was dropped, with its tombstones");
+    } else if (ErasureRetention.mayOmitDroppedTables(newer)) {
+      addUnprovenCause(table, "was dropped, and its erasures are no longer known");
+    }
+  }
+
+  /**
+   * A row of the backup may have got an erased key later, which only the source's history shows.
+   */
+  private void readReassignments(TableDefinition table, ErasedRowFinder finder) {
+    SequenceRanges sequences = newer.getKeyReassignments(table.id(), saved.getSequence());
+    if (sequences.bounds().isEmpty()) {
+      return;
+    }
+    long oldestSequence = newer.getWatermark(table.id()).snapshotSequence();
+    if (oldestSequence > saved.getSequence()) {
+      addUnprovenCause(
+          table, "had erase keys assigned in versions that --erasures-from no longer holds");
+    }
+    if (sourceLog == null) {
+      return;
+    }
+    try {
+      for (long sequence : sequences.removeUpTo(oldestSequence).streamSequences().toArray()) {
+        sourceLog
+            .readWrittenFiles(table.id(), List.of(sequence))
+            .forEach(file -> finder.addReassignments(source, file));
+      }
+    } catch (WharfException | UncheckedIOException e) {
+      addUnprovenCause(
+          table, "had erase keys assigned in a version that is unreadable: " + e.getMessage());
+    }
+  }
+
+  /**
+   * Returns {@code file} under the table's own prefix, whose watermark garbage collection applies.
+   */
+  private DataFile addTombstoneFile(long tableId, DataFile file) {
+    String name =
+        ObjectNames.getTablePrefix(TableKind.KEY_TOMBSTONES.getTableId(tableId))
+            + file.objectName().substring(file.objectName().lastIndexOf('/') + 1);
+    sourceNames.put(name, file.objectName());
+    sourceNames.put(ObjectNames.getIndexName(name), ObjectNames.getIndexName(file.objectName()));
+    DataFile copy =
+        new DataFile(
+            DataFile.createId(),
+            name,
+            file.rowCount(),
+            file.byteSize(),
+            file.partitionSpecId(),
+            file.partitionValues(),
+            file.statistics(),
+            file.indexedFieldIds(),
+            null);
+    addedObjects.acceptFile(copy);
+    return copy;
+  }
+
+  private void addUnprovenCause(TableDefinition table, String cause) {
+    unprovenCauses.add(
+        "cannot repeat the erasures of table \"%s.%s\": since the backup it %s"
+            .formatted(table.schemaName(), table.name(), cause));
+  }
+
+  private static List<DataFile> listTombstoneFiles(Snapshot snapshot, long ownerId) {
+    TableState tombstones = snapshot.findTable(TableKind.KEY_TOMBSTONES.getTableId(ownerId));
+    return tombstones == null
+        ? List.of()
+        : tombstones.getFiles().stream().map(FileVersion::file).toList();
   }
 }

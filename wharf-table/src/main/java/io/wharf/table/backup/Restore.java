@@ -31,21 +31,20 @@ public final class Restore {
    * Runs or resumes a restore.
    *
    * @param erasureSource a warehouse or a newer backup whose erasures are repeated, or null
-   * @param ignoresLaterErasures whether {@code erasureSource} may be null although a table has an
-   *     erase key
+   * @param allowsUnprovenErasures whether to proceed although an erased row may return
    */
   public static CopyReport run(
       ObjectStore backup,
       ObjectStore target,
       @Nullable ObjectStore erasureSource,
-      boolean ignoresLaterErasures)
+      boolean allowsUnprovenErasures)
       throws IOException {
     StoreContent content = StoreContent.identify(backup);
     if (content != StoreContent.BACKUP) {
       throw content.createError("the source", "a backup");
     }
     Snapshot saved = StoreContent.readBackupSnapshot(backup);
-    if (erasureSource == null && !ignoresLaterErasures) {
+    if (erasureSource == null && !allowsUnprovenErasures) {
       requireNoEraseKey(saved);
     }
     ObjectStores.verifyPutIfAbsent(target);
@@ -60,7 +59,8 @@ public final class Restore {
     Snapshot erased =
         erasureSource == null
             ? saved
-            : LaterErasures.apply(saved, erasureSource, target, storedNames);
+            : LaterErasures.apply(
+                saved, erasureSource, target, storedNames, allowsUnprovenErasures);
     Environment environment = StoreContent.createEnvironment(target);
     Snapshot restored =
         PortableSnapshots.rebase(erased, environment.createId(), erased.getSequence());

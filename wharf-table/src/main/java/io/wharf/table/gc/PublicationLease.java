@@ -18,6 +18,9 @@ public record PublicationLease(long tableId, long sequence, long expiryMillis, U
   private static final Pattern NAME_PATTERN =
       Pattern.compile(LEASE_PREFIX + "(\\d{1,19})_(\\d{1,19})_(\\d{1,19})_([0-9a-f-]{36})");
 
+  private static final Pattern SERIES_OBJECT_PATTERN =
+      Pattern.compile("(" + TABLE_PREFIX + "\\d{1,19}/[0-9a-f-]{36}/)[^/]+");
+
   public String getObjectName() {
     return LEASE_PREFIX + tableId + "_" + sequence + "_" + expiryMillis + "_" + seriesId;
   }
@@ -37,6 +40,12 @@ public record PublicationLease(long tableId, long sequence, long expiryMillis, U
 
   public static String getSeriesPrefix(long tableId, UUID seriesId) {
     return getTablePrefix(tableId) + seriesId + "/";
+  }
+
+  /** Returns null if {@code objectName} is in no series, so that Wharf did not write it. */
+  static @Nullable String findSeriesPrefix(String objectName) {
+    Matcher matcher = SERIES_OBJECT_PATTERN.matcher(objectName);
+    return matcher.matches() ? matcher.group(1) : null;
   }
 
   /** Returns null if {@code objectName} is not the name of a lease. */

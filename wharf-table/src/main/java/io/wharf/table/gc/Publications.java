@@ -82,7 +82,8 @@ record Publications(List<PublicationLease> liveLeases, List<ObjectInfo> expiredL
       }
     }
     for (ObjectInfo object : published) {
-      if (!liveSeries.contains(object.name().substring(0, object.name().lastIndexOf('/') + 1))) {
+      String seriesPrefix = PublicationLease.findSeriesPrefix(object.name());
+      if (seriesPrefix != null && !liveSeries.contains(seriesPrefix)) {
         garbage.add(object);
       }
     }

@@ -56,10 +56,11 @@ public final class CommitLog {
     history = new LogHistory(latest, maxHistoryBytes);
   }
 
-  /** Reads the log up to its tail, and creates the warehouse if there is none. */
+  /** Reads the log up to its tail, and creates the warehouse if there is none; XX001 at a gap. */
   public static CommitLog open(Environment environment, long maxHistoryBytes) throws IOException {
+    LogContinuity.requireFirstSlotOrNoWarehouse(environment.store());
     CommitLog log = new CommitLog(environment, maxHistoryBytes);
-    log.readToTail();
+    LogContinuity.requireNoGap(environment.store(), log.readToTail().getSequence() + 1);
     return log;
   }
 
@@ -131,7 +132,8 @@ public final class CommitLog {
    *
    * @return false if another entry won the slot
    * @throws IOException if the outcome is unknown
-   * @throws WharfException 53100 if the store is full; the entry was not written then
+   * @throws WharfException 53100 if the store is full, or XX001 if it has lost the slot; the entry
+   *     was not written then
    */
   public boolean append(AppliedEntry entry) throws IOException {
     long sequence = entry.snapshot().getSequence();
@@ -139,6 +141,10 @@ public final class CommitLog {
     byte[] winner = null;
     for (int attempt = 0; attempt < APPEND_ATTEMPTS && winner == null; attempt++) {
       try {
+        // A node that takes over may be far behind, where an absent slot is not the tail.
+        if (!entry.snapshot().getCommitter().equals(latest.getCommitter())) {
+          LogContinuity.requireNoGap(environment.store(), sequence);
+        }
         // A collision may be with an earlier attempt of this write, so the slot's content decides.
         winner =
             environment.store().putIfAbsent(LogStore.getSlotName(sequence), entry.bytes())

@@ -30,6 +30,7 @@ public final class WarehouseIds {
 
   /** Creates a warehouse first if the store is empty. */
   public static UUID getOrCreateId(Environment environment) throws IOException {
+    LogContinuity.requireFirstSlotOrNoWarehouse(environment.store());
     LogStore _ = new LogStore(environment);
     return requireNonNull(findId(environment.store()));
   }

@@ -1,0 +1,82 @@
+package io.wharf.table.log;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.storage.ObjectNames;
+import io.wharf.storage.ObjectStore;
+import java.io.IOException;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/**
+ * Distinguishes a slot that was never written from one that the store has lost, by the objects that
+ * can only follow it. Each check lists first and reads the slot last, so a concurrent commit
+ * passes.
+ */
+final class LogContinuity {
+  /**
+   * Slots are never freed, so only two blocks of 10,000 are listed. A longer gap has checkpoints.
+   */
+  private static final int BLOCK_DIGITS = 4;
+
+  private static final long BLOCK_SLOT_COUNT = Math.powExact(10L, BLOCK_DIGITS);
+
+  private static final Pattern NUMBERED_NAME =
+      Pattern.compile(
+          "(%s|%s)00\\d{18}".formatted(LogStore.SLOT_PREFIX, LogStore.CHECKPOINT_PREFIX));
+
+  private LogContinuity() {}
+
+  /** Throws XX001 if slot 0 is absent from a store that holds objects of a warehouse. */
+  static void requireFirstSlotOrNoWarehouse(ObjectStore store) throws IOException {
+    if (store.get(LogStore.getSlotName(0)) != null) {
+      return;
+    }
+    for (String prefix :
+        List.of(LogStore.CHECKPOINT_PREFIX, LogStore.SLOT_PREFIX, ObjectNames.DATA_PREFIX)) {
+      for (ObjectStore.ObjectInfo object : store.list(prefix)) {
+        if (isNumbered(object.name()) || ObjectNames.parse(object.name()) != null) {
+          requireSlot(store, 0, object.name());
+          return;
+        }
+      }
+    }
+  }
+
+  /** Throws XX001 if slot {@code sequence} is absent, but a later slot or checkpoint exists. */
+  static void requireNoGap(ObjectStore store, long sequence) throws IOException {
+    for (String prefix :
+        List.of(
+            getBlockPrefix(sequence),
+            getBlockPrefix(sequence + BLOCK_SLOT_COUNT),
+            LogStore.CHECKPOINT_PREFIX)) {
+      for (ObjectStore.ObjectInfo object : store.list(prefix)) {
+        String name = object.name();
+        if (isNumbered(name) && Long.parseLong(name.substring(name.indexOf('/') + 1)) >= sequence) {
+          requireSlot(store, sequence, name);
+          return;
+        }
+      }
+    }
+  }
+
+  private static void requireSlot(ObjectStore store, long sequence, String laterName)
+      throws IOException {
+    if (store.get(LogStore.getSlotName(sequence)) == null) {
+      throw WharfException.format(
+          SqlState.DATA_CORRUPTED,
+          "object \"%s\" is missing, but the later object \"%s\" exists: put the log entry back, or restore a backup into an empty store",
+          LogStore.getSlotName(sequence),
+          laterName);
+    }
+  }
+
+  private static boolean isNumbered(String name) {
+    return NUMBERED_NAME.matcher(name).matches();
+  }
+
+  private static String getBlockPrefix(long sequence) {
+    String name = LogStore.getSlotName(sequence);
+    return name.substring(0, name.length() - BLOCK_DIGITS);
+  }
+}

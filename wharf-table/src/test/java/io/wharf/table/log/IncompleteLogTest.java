@@ -1,0 +1,72 @@
+package io.wharf.table.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.wharf.error.SqlState;
+import io.wharf.storage.MemoryObjectStore;
+import io.wharf.storage.ObjectNames;
+import io.wharf.storage.ObjectStore;
+import io.wharf.table.Environment;
+import java.io.IOException;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+
+/** No node opens or extends a log that has lost entries. */
+class IncompleteLogTest {
+  private final ObjectStore store = new MemoryObjectStore();
+  private final Environment environment =
+      new Environment(store, new SplittableRandom(1), () -> 0, Runnable::run);
+
+  @Test
+  void refusesToOpenLogWithGap() throws IOException {
+    writeLogWithGap();
+    assertMissingSlot(1, this::openLog);
+  }
+
+  @Test
+  void laggingNodeDoesNotFillGap() throws IOException {
+    CommitLog follower = openLog();
+    writeLogWithGap();
+    assertMissingSlot(1, () -> appendEntry(follower, "follower"));
+  }
+
+  @Test
+  void createsNoWarehouseOverLaterEntries() throws IOException {
+    appendEntry(openLog(), "committer");
+    store.delete(LogStore.getSlotName(0));
+    assertMissingSlot(0, this::openLog);
+  }
+
+  @Test
+  void createsNoWarehouseOverTableObjects() throws IOException {
+    store.put(ObjectNames.create(1, 1, ObjectNames.Kind.PARQUET), List.of());
+    assertMissingSlot(0, this::openLog);
+  }
+
+  private void writeLogWithGap() throws IOException {
+    CommitLog log = openLog();
+    for (int index = 0; index < 3; index++) {
+      appendEntry(log, "committer");
+    }
+    store.delete(LogStore.getSlotName(1));
+    store.delete(LogStore.getSlotName(2));
+  }
+
+  private CommitLog openLog() throws IOException {
+    return CommitLog.open(environment, CommitLog.DEFAULT_HISTORY_BYTES);
+  }
+
+  private void appendEntry(CommitLog log, String committer) throws IOException {
+    log.append(new EntryBuilder(environment, log.getLatest(), committer).build());
+  }
+
+  private void assertMissingSlot(long sequence, ThrowingCallable action) throws IOException {
+    assertThatThrownBy(action)
+        .hasFieldOrPropertyWithValue("sqlState", SqlState.DATA_CORRUPTED)
+        .hasMessageContaining(LogStore.getSlotName(sequence));
+    assertThat(store.get(LogStore.getSlotName(sequence))).isNull();
+  }
+}

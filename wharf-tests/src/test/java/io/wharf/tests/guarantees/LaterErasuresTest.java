@@ -1,0 +1,111 @@
+package io.wharf.tests.guarantees;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.wharf.error.SqlState;
+import io.wharf.storage.MemoryObjectStore;
+import io.wharf.storage.ObjectStore;
+import io.wharf.table.backup.Backup;
+import io.wharf.table.backup.Restore;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A restore repeats every ERASE that followed its backup, or refuses. */
+class LaterErasuresTest {
+  private static final String ERASE = "ERASE FROM t WHERE customer = 42;";
+  private static final String SWAP =
+      "CREATE TABLE u (LIKE t INCLUDING ALL); INSERT INTO u SELECT * FROM t;"
+          + "ALTER TABLE t RENAME TO old; ALTER TABLE u RENAME TO t;";
+  private static final String REBUILD = SWAP + "DROP TABLE old;";
+
+  @TempDir Path directory;
+  private final ObjectStore backup = new MemoryObjectStore();
+  private final ObjectStore restored = new MemoryObjectStore();
+  private InProcessCluster cluster;
+  private SqlClient client;
+
+  @BeforeEach
+  void createBackup() throws IOException {
+    cluster = new InProcessCluster(directory.resolve("original"));
+    client = cluster.connect(0);
+    client.execute(
+        "CREATE TABLE t (id integer, customer bigint) WITH (erase_key = 'customer')",
+        "INSERT INTO t VALUES (1, 42), (2, NULL), (3, 7), (4, 8)");
+    Backup.run(cluster.store, backup, false);
+  }
+
+  @AfterEach
+  void stopCluster() throws IOException {
+    cluster.reset();
+    cluster.close();
+  }
+
+  @Test
+  void repeatsErasuresUnderReplacedSecret() throws IOException {
+    client.execute(
+        "CREATE TABLE other (customer bigint) WITH (erase_key = 'customer')",
+        "ERASE FROM other WHERE customer = 42",
+        "ERASE FROM t LIKE other");
+    assertRestoredIds(false, "2, 3, 4");
+  }
+
+  @Test
+  void deletesRowsThatGotErasedKeyUnlessAssignmentWasUndone() throws IOException {
+    client.execute(
+        "UPDATE t SET customer = 42",
+        "DELETE FROM t WHERE id = 3",
+        "UPDATE t SET customer = 8 WHERE id = 4",
+        ERASE);
+    assertRestoredIds(false, "4");
+  }
+
+  @Test
+  void acceptsStagingTableWithCopiedTombstones() throws IOException {
+    client.execute(ERASE, "CREATE TABLE staging (LIKE t INCLUDING ALL)");
+    assertRestoredIds(false, "2, 3, 4");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        SWAP + ERASE,
+        REBUILD + ERASE + "ALTER TABLE t RENAME TO renamed",
+        REBUILD + ERASE + REBUILD,
+        "UPDATE t SET customer = 9 WHERE id = 4;" + ERASE + "OPTIMIZE t PURGE; VACUUM t"
+      })
+  void repeatsUnprovenErasuresOnlyOnRequest(String statements) throws IOException {
+    client.execute(statements.split(";"));
+    assertRefusal();
+    assertRestoredIds(true, "2, 3, 4");
+  }
+
+  @Test
+  void refusesErasuresOfDroppedSuccessor() {
+    client.execute((REBUILD + ERASE + "DROP TABLE t").split(";"));
+    assertRefusal();
+  }
+
+  private void assertRefusal() {
+    assertThatThrownBy(() -> Restore.run(backup, restored, cluster.store, false))
+        .hasFieldOrPropertyWithValue("sqlState", SqlState.FEATURE_NOT_SUPPORTED)
+        .hasMessageContaining("\"public.t\"");
+  }
+
+  private void assertRestoredIds(boolean allowsUnprovenErasures, String expectedIds)
+      throws IOException {
+    Restore.run(backup, restored, cluster.store, allowsUnprovenErasures);
+    try (InProcessCluster copy = new InProcessCluster(directory.resolve("copy"), restored)) {
+      SqlClient copyClient = copy.connect(0);
+      copyClient.execute("INSERT INTO t VALUES (5, 42)");
+      assertThat(copyClient.query("SELECT id FROM t ORDER BY 1")).isEqualTo(expectedIds);
+      copy.reset();
+    }
+  }
+}

@@ -10,8 +10,8 @@ import java.util.UUID;
  * A statement or transaction that is ready to commit.
  *
  * @param snapshotSequence the snapshot in which {@code reads} and all positions are valid
- * @param needsOwnVersion whether no other commit of its log entry may change the rows of a table
- *     whose rows it changes
+ * @param needsOwnVersion whether no other commit of its log entry may change a table that it
+ *     changes
  */
 public record CommitRequest(
     StatementSummary summary,

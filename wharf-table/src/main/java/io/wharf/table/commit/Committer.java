@@ -66,7 +66,10 @@ public final class Committer {
       }
     }
     // Small statements go first, so that none has to examine a large one in this step.
-    submissions.sort(Comparator.comparing(Committer::isLarge));
+    // One that an earlier entry excluded precedes them, so that it cannot starve.
+    submissions.sort(
+        Comparator.<Submission>comparingInt(submission -> -submission.exclusionCount)
+            .thenComparing(Committer::isLarge));
 
     // Leaving statements out only removes checks, so one round of evaluation is enough.
     EntryBuilder entry = new EntryBuilder(log.getEnvironment(), base, address);
@@ -93,6 +96,10 @@ public final class Committer {
       if (submission.refusal != null) {
         entry.addRefusal(submission.summary, submission.refusal);
         candidates.add(new Candidate(submission, List.of()));
+        continue;
+      }
+      if (candidates.stream().anyMatch(earlier -> earlier.submission().excludes(submission))) {
+        submission.exclusionCount++;
         continue;
       }
       try {

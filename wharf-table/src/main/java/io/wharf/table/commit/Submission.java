@@ -16,6 +16,7 @@ import io.wharf.table.model.Reservation;
 import io.wharf.table.model.ScanRead;
 import io.wharf.table.model.StatementSummary;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -37,7 +38,8 @@ public final class Submission {
   final StatementSummary summary;
   final long snapshotSequence;
   final List<CatalogRead> catalogReads;
-  final boolean needsOwnVersion;
+  private final boolean needsOwnVersion;
+  private final Set<Long> changedTableIds = new HashSet<>();
 
   /** Whether another copy may still commit, so that a refusal counts only once it is logged. */
   final boolean resubmitted;
@@ -82,6 +84,11 @@ public final class Submission {
     snapshotSequence = request.snapshotSequence();
     catalogReads = request.catalogReads();
     needsOwnVersion = request.needsOwnVersion();
+    for (Change change : request.changes()) {
+      if (change instanceof Change.TableChange tableChange) {
+        changedTableIds.add(tableChange.tableId());
+      }
+    }
     sequence = snapshotSequence;
     refusal = abortRequest;
     rebase = new Rebase(summary.id(), request.reads(), request.changes());
@@ -100,6 +107,12 @@ public final class Submission {
   /** Returns null if the submission needs the committer's next step. */
   public @Nullable CommitOutcome getOutcome() {
     return outcome;
+  }
+
+  /** Returns whether this request and {@code other} must commit in different log entries. */
+  boolean excludes(Submission other) {
+    return (needsOwnVersion || other.needsOwnVersion)
+        && !Collections.disjoint(changedTableIds, other.changedTableIds);
   }
 
   void refuse(RuntimeException failure) {

@@ -90,12 +90,11 @@ class CatalogValidationTest extends InProcessClusterTest {
 
   @Test
   void longWriteKeepsSnapshotThatQueryWithoutScanPinned() {
-    createTable(10_000);
+    createTable(1_000_000);
     first.execute("BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT 1");
     second.execute("INSERT INTO t VALUES (0, 0)");
 
-    assertThat(first.execute("CREATE TABLE u AS SELECT id FROM t JOIN t s USING (id)"))
-        .isEqualTo(10_000);
+    assertThat(first.execute("CREATE TABLE u AS TABLE t")).isEqualTo(1_000_000);
   }
 
   @Test

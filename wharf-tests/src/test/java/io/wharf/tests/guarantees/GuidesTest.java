@@ -5,15 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs the SQL of the guides, with psql's {@code \gset} and variables. */
 class GuidesTest extends InProcessClusterTest {
@@ -24,12 +27,22 @@ class GuidesTest extends InProcessClusterTest {
   private static final Pattern VARIABLE = Pattern.compile("(?<= ):(\\w+)");
 
   @ParameterizedTest
-  @ValueSource(strings = {"nightly-merge.md", "privacy-request.md"})
-  void guideReturnsWhatItSays(String fileName) throws IOException {
+  @CsvSource({
+    "nightly-merge.md, false",
+    "nightly-merge.md, true",
+    "privacy-request.md, false",
+    "privacy-request.md, true"
+  })
+  void guideReturnsWhatItSays(String fileName, boolean hasOtherWriters) throws IOException {
     String guide =
         Files.readString(Path.of(System.getProperty("wharf.root"), "docs", "guides", fileName));
     String script =
-        BLOCK.matcher(guide).results().map(block -> block.group(1)).collect(Collectors.joining());
+        BLOCK
+            .matcher(guide)
+            .results()
+            .map(block -> block.group(1))
+            .collect(Collectors.joining())
+            .replace("'corrections-", "'" + getSchemaName());
     Map<String, String> variables = new HashMap<>();
     int checkedCount = 0;
     for (Matcher statement = STATEMENT.matcher(script); statement.find(); ) {
@@ -40,6 +53,8 @@ class GuidesTest extends InProcessClusterTest {
       if (statement.group(3) != null) {
         assertThat(first.query(sql)).as(sql).isEqualTo(statement.group(3));
         checkedCount++;
+      } else if (hasOtherWriters && (sql.equals("COMMIT") || sql.startsWith("ERASE"))) {
+        commitBesideOtherWriters(sql);
       } else if (statement.group(2).equals(";")) {
         first.execute(sql);
       } else {
@@ -48,5 +63,27 @@ class GuidesTest extends InProcessClusterTest {
       }
     }
     assertThat(checkedCount).isEqualTo(3);
+  }
+
+  /** Offers {@code sql} and other writes of its table to one log entry, and then undoes those. */
+  private void commitBesideOtherWriters(String sql) {
+    List<SqlClient> writers = Stream.generate(() -> connect(0)).limit(4).toList();
+    InProcessCluster.Pause pause = cluster.pauseNextCall(InProcessCluster.StoreCall::appendsToLog);
+    List<CompletableFuture<String>> writes = new ArrayList<>();
+    writes.add(connect(0).startExecution("CREATE TABLE earlier (id integer)"));
+    pause.awaitCall();
+    writes.add(first.startExecution(sql));
+    for (SqlClient writer : writers) {
+      writes.add(
+          writer.startExecution(
+              "INSERT INTO shipments VALUES (%1$d, %1$d, '2026-03-01')"
+                  .formatted(100 + writes.size())));
+      Concurrency.waitUntil(
+          "all commits are submitted",
+          () -> cluster.getCommits().countRunnableCommits() >= writes.size());
+    }
+    pause.resume();
+    assertThat(writes).map(CompletableFuture::join).containsOnly(SqlClient.SUCCESS);
+    second.execute("DELETE FROM shipments WHERE shipment_id >= 100");
   }
 }

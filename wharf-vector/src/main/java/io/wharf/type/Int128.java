@@ -211,7 +211,8 @@ public final class Int128 {
       Decimals.checkUnderflow(
           new BigDecimal(toBigInteger(dividendHigh, dividendLow), type.scale() - exponent)
               .divide(new BigDecimal(toBigInteger(divisorHigh, divisorLow)), QUOTIENT_PRECISION),
-          type);
+          type,
+          Decimals.MIN_SIGNIFICANT_DIGITS);
     }
     return requirePrecision(type);
   }
@@ -394,7 +395,7 @@ public final class Int128 {
    */
   @CanIgnoreReturnValue
   public Int128 setSignificant(BigDecimal value, Type type) {
-    Decimals.checkUnderflow(value, type);
+    Decimals.checkUnderflow(value, type, Decimals.MIN_SIGNIFICANT_DIGITS);
     return set(value, type);
   }
 

@@ -140,8 +140,6 @@ final class DistinctSplitter {
   }
 
   private static boolean hasResultAsState(AggregateCall call) {
-    Type stateType = call.function().getStateType(call.argumentTypes(), false);
-    // A serialized state is a bytea, and the result of the same call may be one too.
-    return stateType.kind() != TypeKind.BYTEA && stateType.equals(call.output().type());
+    return call.function().getStateType(call.argumentTypes(), false).equals(call.output().type());
   }
 }

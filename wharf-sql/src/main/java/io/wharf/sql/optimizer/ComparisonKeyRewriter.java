@@ -83,7 +83,7 @@ final class ComparisonKeyRewriter {
           window.input(),
           replaceEqualityKeys(window.partitionKeys()),
           replaceSortKeys(window.ordering()),
-          replaceSortKeys(window.tieBreakers()),
+          window.tieBreakers(),
           Lists.mapAll(window.calls(), this::rewriteWindowCall),
           window.rankLimit());
     }

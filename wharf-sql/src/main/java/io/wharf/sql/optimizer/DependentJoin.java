@@ -298,9 +298,7 @@ final class DependentJoin {
                 input.plan(),
                 unite(window.partitionKeys(), input.getKeys()),
                 window.ordering(),
-                window.ordering().isEmpty()
-                    ? concatenate(input.ordering(), window.tieBreakers())
-                    : window.tieBreakers(),
+                window.tieBreakers(),
                 window.calls(),
                 /* rankLimit= */ 0));
       }
@@ -456,7 +454,7 @@ final class DependentJoin {
               new Aggregate(
                   input.plan(),
                   unite(aggregate.keys(), input.getKeys()),
-                  addInputOrdering(aggregate, input),
+                  aggregate.calls(),
                   Step.SINGLE))
           .withOrdering(List.of());
     }
@@ -472,7 +470,7 @@ final class DependentJoin {
       PlanNode driver, Map<Variable, Variable> domain, Aggregate aggregate, Unnested input) {
     List<AggregateCall> calls = new ArrayList<>();
     List<Assignment> counts = new ArrayList<>();
-    for (AggregateCall call : addInputOrdering(aggregate, input)) {
+    for (AggregateCall call : aggregate.calls()) {
       switch (call.function()) {
         case COUNT, REGR_COUNT, APPROX_COUNT_DISTINCT -> {
           Variable count = context.duplicate(call.output());
@@ -494,26 +492,6 @@ final class DependentJoin {
             grouped,
             substitute(combineConjuncts(input.predicates()), domain)),
         counts);
-  }
-
-  /**
-   * Unnesting removes the sorts of {@code input}, so a call that observes the order sorts itself.
-   */
-  private static List<AggregateCall> addInputOrdering(Aggregate aggregate, Unnested input) {
-    return aggregate.calls().stream()
-        .map(
-            call ->
-                call.function().isOrderSensitive() && call.ordering().isEmpty() && !call.distinct()
-                    ? new AggregateCall(
-                        call.output(),
-                        call.function(),
-                        call.arguments(),
-                        call.argumentTypes(),
-                        false,
-                        call.filter(),
-                        input.ordering())
-                    : call)
-        .toList();
   }
 
   private Unnested unnestLimit(Limit limit) {

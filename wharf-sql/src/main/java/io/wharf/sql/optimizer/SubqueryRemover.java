@@ -53,13 +53,12 @@ final class SubqueryRemover {
           when project.assignments().stream()
               .anyMatch(
                   assignment -> ExpressionAnalysis.containsSubquery(assignment.expression())) -> {
-        OrderedPlan input = OrderedPlan.exposeKeys(project.input());
-        SubqueryJoiner joiner = new SubqueryJoiner(input.plan(), context);
+        SubqueryJoiner joiner = new SubqueryJoiner(project.input(), context);
         List<Assignment> assignments =
             mapAll(
                 project.assignments(),
                 old -> new Assignment(old.variable(), joiner.replaceSubqueries(old.expression())));
-        yield new Project(input.restoreOrder(joiner.getPlan()), assignments);
+        yield new Project(joiner.getPlan(), assignments);
       }
       case Join join ->
           selectColumns(

@@ -226,9 +226,7 @@ public final class Coercions {
     }
 
     for (Expression expression : expressions) {
-      boolean adoptsType =
-          (common.equals(Type.OID_ARRAY) && expression.type().equals(Type.UNKNOWN))
-              || (common.isBlankPadded() && expression instanceof Constant(_, Value.NullValue _));
+      boolean adoptsType = common.equals(Type.OID_ARRAY) && expression.type().equals(Type.UNKNOWN);
       if (!expression.type().equals(common) && !adoptsType) {
         if (common.kind() == TypeKind.DECIMAL) {
           return getCommonNumericType(expressions);

@@ -11,6 +11,7 @@ import io.wharf.sql.plan.Expression.Call;
 import io.wharf.sql.plan.Expression.Comparison;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
+import io.wharf.type.Value;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -127,7 +128,7 @@ public final class FunctionCatalog {
           i < signature.parameters().size()
               ? coerceArgument(
                   i == 0 && PADDING_SENSITIVE_NAMES.contains(name)
-                      ? BlankPadding.padToLength(arguments.get(i))
+                      ? restorePadding(arguments.get(i))
                       : arguments.get(i),
                   signature.parameters().get(i))
               : Coercions.resolveUnknown(arguments.get(i)));
@@ -138,6 +139,15 @@ public final class FunctionCatalog {
         signature.result() == TypeKind.DECIMAL
             ? NumericResultTypes.getResultType(function, coerced)
             : Type.of(signature.result()));
+  }
+
+  private static Expression restorePadding(Expression argument) {
+    Type type = argument.type();
+    return type.isBlankPadded() && type.precision() > 0
+        ? resolveFunction(
+            "rpad",
+            List.of(argument, new Expression.Constant(Type.INTEGER, Value.of(type.precision()))))
+        : argument;
   }
 
   private static Expression coerceArgument(Expression argument, TypeKind parameter) {

@@ -116,6 +116,8 @@ final class TableDefinitionBuilder {
   }
 
   void dropColumn(String columnName) {
+    // Files with this name now mean the dropped column, not one that had the name earlier.
+    properties.remove(FieldNames.FORMER_NAME_PREFIX + columnName);
     Field field = resolveField(columnName);
     if (TableKeys.getUniqueKey(build()).contains(field)
         || field.equals(TableKeys.findEraseKey(build()))

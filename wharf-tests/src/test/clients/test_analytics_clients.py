@@ -14,6 +14,7 @@ import uuid
 import adbc_driver_postgresql.dbapi
 import asyncpg
 import ibis
+import psycopg
 import psycopg2
 import psycopg2.errors
 import pyarrow
@@ -161,12 +162,14 @@ pool_mode = transaction
         return connection
 
     def test_key_outside_its_transaction_disconnects_only_its_client(self):
-        job, other = self.open_connection(), self.open_connection()
+        # After a FATAL error, psycopg2 reports only that the connection was closed.
+        job, other = psycopg.connect(port=self.port), self.open_connection()
+        self.addCleanup(job.close)
         job.autocommit = other.autocommit = True
         other.cursor().execute("CREATE TABLE keyed_rows (id int)")
-        with self.assertRaisesRegex(psycopg2.Error, "BEGIN; SET LOCAL"):
+        with self.assertRaisesRegex(psycopg.Error, "BEGIN; SET LOCAL"):
             job.cursor().execute("SET wharf.idempotency_key = 'job-1'")
-        with self.assertRaises(psycopg2.InterfaceError):
+        with self.assertRaises(psycopg.OperationalError):
             job.cursor().execute("INSERT INTO keyed_rows VALUES (1)")
         with other.cursor() as cursor:
             cursor.execute("INSERT INTO keyed_rows VALUES (2); TABLE keyed_rows")

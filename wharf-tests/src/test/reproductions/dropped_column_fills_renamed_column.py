@@ -1,6 +1,4 @@
 """ADD FILES reads a dropped column's values into a column that had its name earlier."""
-import sys
-sys.path.insert(0, "/work/shared/bugs")
 import psycopg, pyarrow as pa, pyarrow.parquet as pq
 from harness import IS_CONTROL, Cluster, expect_equal, run_case
 

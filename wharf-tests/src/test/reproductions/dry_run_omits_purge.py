@@ -1,6 +1,4 @@
 """VACUUM t DRY RUN reports 0 objects, and the same VACUUM then deletes the table's history."""
-import sys
-sys.path[:0] = ["/work/shared/bugs", "/work/shared/bugs/operator", "/work/shared/bugs/connectors"]
 from _store_tools import Nodes, create_directory
 from harness import IS_CONTROL, expect_equal, run_case
 

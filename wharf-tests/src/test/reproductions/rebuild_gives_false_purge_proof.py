@@ -1,6 +1,4 @@
 """After the manual's rebuild, the privacy guide's proof says `purged` while the table's live file holds the customer."""
-import sys
-sys.path[:0] = ["/work/shared/bugs", "/work/shared/bugs/operator"]
 import time
 import pyarrow.parquet
 from _store_tools import Nodes, create_directory, fetch_rows

@@ -1,5 +1,4 @@
 """A resent autocommit batch must leave 3 rows. --control sends no retry."""
-import sys; sys.path.insert(0,"/work/shared/bugs")
 import time
 from harness import *
 def check_retries():

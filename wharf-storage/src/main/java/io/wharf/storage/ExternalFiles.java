@@ -164,6 +164,11 @@ public final class ExternalFiles implements AutoCloseable {
         for (ObjectStore.ObjectInfo object : openBucket(s3.group(1)).list(s3.group(2))) {
           remaining.remove("s3://" + s3.group(1) + "/" + object.name());
         }
+        if (!remaining.isEmpty()) {
+          for (String name : openBucket(s3.group(1)).listVersionedNames(s3.group(2))) {
+            remaining.remove("s3://" + s3.group(1) + "/" + name);
+          }
+        }
       } else {
         remaining.removeIf(location -> !Files.notExists(Path.of(location)));
       }

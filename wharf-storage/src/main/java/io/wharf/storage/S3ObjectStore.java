@@ -50,6 +50,12 @@ public final class S3ObjectStore implements ObjectStore {
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(55);
 
   private static final Pattern CONTENT_RANGE = Pattern.compile("bytes \\d+-\\d+/(\\d+)");
+
+  /** The objects that can exceed one part. Other programs may share a bucket's root. */
+  private static final Pattern OWN_NAME =
+      Pattern.compile(
+          "(data|iceberg/tables|iceberg/locations)/\\d+/.*|(checkpoints|backup|gc/summaries)/\\d{20}.*|log/\\d{20}");
+
   private static final int MAX_CONFLICT_ATTEMPTS = 8;
   private static final int NOT_FOUND = 404;
   private static final int CONFLICT = 409;
@@ -303,7 +309,8 @@ public final class S3ObjectStore implements ObjectStore {
           client
               .listMultipartUploadsPaginator(request -> request.bucket(bucket).prefix(keyPrefix))
               .uploads()) {
-        if (upload.initiated().isBefore(cutoff)) {
+        if (upload.initiated().isBefore(cutoff)
+            && OWN_NAME.matcher(upload.key().substring(keyPrefix.length())).matches()) {
           abortUpload(upload.key(), upload.uploadId());
         }
       }
@@ -318,6 +325,17 @@ public final class S3ObjectStore implements ObjectStore {
       S3Versions.deleteNoncurrent(client, bucket, keyPrefix + prefix);
     } catch (SdkException e) {
       throw createFailure("delete noncurrent versions under", prefix, e);
+    }
+  }
+
+  /** Returns the names under {@code prefix} that have a version, current or not. */
+  List<String> listVersionedNames(String prefix) throws IOException {
+    try {
+      return S3Versions.listVersions(client, bucket, keyPrefix + prefix).stream()
+          .map(version -> version.key().substring(keyPrefix.length()))
+          .toList();
+    } catch (SdkException e) {
+      throw createFailure("list versions under", prefix, e);
     }
   }
 

@@ -1,7 +1,9 @@
 package io.wharf.storage;
 
+import java.util.List;
 import java.util.stream.Gatherers;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.ObjectVersion;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** The object versions of an S3 bucket. */
@@ -13,18 +15,10 @@ final class S3Versions {
 
   /** Keeps the delete markers, which have no content, so no deleted object can reappear. */
   static void deleteNoncurrent(S3Client client, String bucket, String keyPrefix) {
-    if (!hasVersions(client, bucket)) {
-      return;
-    }
+    // A page continues from the last version of the one before, so the listing ends first.
     var _ =
-        client
-            .listObjectVersionsPaginator(request -> request.bucket(bucket).prefix(keyPrefix))
-            .versions()
-            .stream()
+        listVersions(client, bucket, keyPrefix).stream()
             .filter(version -> !version.isLatest())
-            // A page continues from the last version of the one before, so the listing ends first.
-            .toList()
-            .stream()
             .gather(
                 Gatherers.mapConcurrent(
                     CONCURRENT_DELETES,
@@ -36,6 +30,17 @@ final class S3Versions {
                                     .key(version.key())
                                     .versionId(version.versionId()))))
             .count();
+  }
+
+  /** Returns an empty list if the bucket has never had versioning. */
+  static List<ObjectVersion> listVersions(S3Client client, String bucket, String keyPrefix) {
+    return hasVersions(client, bucket)
+        ? client
+            .listObjectVersionsPaginator(request -> request.bucket(bucket).prefix(keyPrefix))
+            .versions()
+            .stream()
+            .toList()
+        : List.of();
   }
 
   /** A bucket whose versioning is suspended still has its earlier versions. */

@@ -16,6 +16,7 @@ import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -230,6 +231,47 @@ class S3ObjectStoreTest extends ObjectStoreContract {
             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
             () -> files.open(file).read(1, 1, new byte[1]));
       }
+    }
+  }
+
+  @Test
+  void fileIsNotAbsentWhileBucketKeepsItsVersion() throws IOException {
+    try (S3Client client = createClient();
+        ExternalFiles files = new ExternalFiles(options)) {
+      client.createBucket(request -> request.bucket("originals"));
+      client.putBucketVersioning(
+          request ->
+              request
+                  .bucket("originals")
+                  .versioningConfiguration(versioning -> versioning.status("Enabled")));
+      try (ObjectStore bucket = ObjectStores.open(URI.create("s3://originals/day"), options)) {
+        bucket.put("a.parquet", List.of(ByteBuffer.allocate(1)));
+        bucket.delete("a.parquet");
+        List<String> locations = List.of("s3://originals/day/a.parquet");
+        assertThat(files.listAbsentLocations(locations)).isEmpty();
+
+        bucket.deleteNoncurrentVersions("");
+        assertThat(files.listAbsentLocations(locations)).isEqualTo(locations);
+      }
+    }
+  }
+
+  @Test
+  void abortsOnlyUploadsOfWarehouseObjects() throws IOException {
+    try (S3Client client = createClient()) {
+      client.createBucket(request -> request.bucket("shared"));
+      String ownKey = ObjectNames.create(1, 1, ObjectNames.Kind.PARQUET);
+      for (String key : List.of(ownKey, "data/video.mp4", "exports/a.csv")) {
+        client.createMultipartUpload(request -> request.bucket("shared").key(key));
+      }
+
+      try (ObjectStore root = new S3ObjectStore("shared", "", options)) {
+        root.removeAbandonedWrites(Duration.ofMinutes(-1));
+      }
+
+      assertThat(client.listMultipartUploads(request -> request.bucket("shared")).uploads())
+          .map(upload -> upload.key())
+          .containsExactlyInAnyOrder("data/video.mp4", "exports/a.csv");
     }
   }
 }

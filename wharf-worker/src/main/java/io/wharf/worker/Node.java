@@ -1,6 +1,8 @@
 package io.wharf.worker;
 
+import io.wharf.error.WharfException;
 import io.wharf.exec.cache.DiskCache;
+import io.wharf.exec.cache.DiskCacheSweeper;
 import io.wharf.exec.cache.StoreReader;
 import io.wharf.protocol.cache.LocalDirectoryId;
 import io.wharf.rpc.RpcNode;
@@ -77,21 +79,25 @@ public record Node(
 
     ExternalFiles externalFiles = new ExternalFiles(configuration.s3Options());
     ObjectStore scannedStore = new AdoptingObjectStore(store, externalFiles);
+    DiskCacheSweeper sweeper =
+        new DiskCacheSweeper(configuration.localDirectory().resolve("cache"));
+    if (configuration.diskCacheBytes() == 0) {
+      deleteCacheFiles(sweeper);
+    }
     StoreReader storeReader =
         new StoreReader(
             scannedStore,
             isRemote,
             configuration.diskCacheBytes() > 0
                 ? new DiskCache(
-                    configuration.localDirectory().resolve("cache"),
-                    warehouseId.toString(),
-                    configuration.diskCacheBytes())
+                    sweeper.directory(), warehouseId.toString(), configuration.diskCacheBytes())
                 : null,
             BackgroundThreads::execute);
     CacheRegistry caches = new CacheRegistry(directoryId);
     TaskService tasks =
         new TaskService(
             configuration, rpc, scannedStore, storeReader, caches, externalFiles, spillDirectory);
+    caches.registerCache(sweeper);
     return new Node(
         store,
         storeReader,
@@ -115,6 +121,15 @@ public record Node(
           .warn("--store holds no warehouse: waiting for a coordinator to create one");
     }
     return warehouseId;
+  }
+
+  /** Logs a failure, which each purge then repeats and reports. */
+  private static void deleteCacheFiles(DiskCacheSweeper sweeper) {
+    try {
+      sweeper.retainObjects(_ -> false);
+    } catch (WharfException e) {
+      LoggerFactory.getLogger(Node.class).warn("--disk-cache is 0: {}", e.getMessage());
+    }
   }
 
   @Override

@@ -81,12 +81,17 @@ public final class DiskCache {
         if (extent != null) {
           extents.add(extent);
           writeTimes.put(extent, Files.getLastModifiedTime(file).toInstant());
-        } else if (fileName.matches("[0-9a-f]{16}-.*")) {
+        } else if (isCacheFile(fileName)) {
           // No purge would find a file of another format version.
           Files.delete(file);
         }
       }
     }
+  }
+
+  /** Returns whether any release may have written a file named {@code fileName}. */
+  static boolean isCacheFile(String fileName) {
+    return fileName.matches("[0-9a-f]{16}-.*");
   }
 
   /** Returns what the names of an object's cache files start with. */

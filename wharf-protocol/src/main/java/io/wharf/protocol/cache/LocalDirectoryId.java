@@ -10,6 +10,7 @@ import java.net.URLEncoder;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
+import java.util.regex.Pattern;
 
 /**
  * Identifies a node's local directory. A node registers it in the store before it reads a row, so
@@ -19,6 +20,10 @@ import java.util.UUID;
  */
 public record LocalDirectoryId(NodeAddress address, UUID pathDigest) {
   private static final String OBJECT_PREFIX = "nodes/";
+
+  /** A cluster's directory, which may be the store's too, has other files under the prefix. */
+  private static final Pattern OBJECT_NAME =
+      Pattern.compile(OBJECT_PREFIX + "[^/]+%3A\\d+_[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
 
   public static LocalDirectoryId of(NodeAddress address, Path directory) {
     return new LocalDirectoryId(
@@ -37,7 +42,9 @@ public record LocalDirectoryId(NodeAddress address, UUID pathDigest) {
 
   public static List<LocalDirectoryId> listRegistered(ObjectStore store) throws IOException {
     return store.list(OBJECT_PREFIX).stream()
-        .map(object -> parseObjectName(object.name()))
+        .map(ObjectStore.ObjectInfo::name)
+        .filter(OBJECT_NAME.asMatchPredicate())
+        .map(LocalDirectoryId::parseObjectName)
         .toList();
   }
 

@@ -2,6 +2,7 @@ package io.wharf.table.backup;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
 import io.wharf.table.CheckpointCodec;
 import io.wharf.table.Snapshot;
@@ -96,6 +97,9 @@ public final class Backup {
     }
     StoreContent.createEnvironment(target)
         .runInParallel(List.copyOf(obsoleteNames), target::delete);
-    target.removeAbandonedWrites(Duration.ofHours(1));
+    target.removeAbandonedWrites(Duration.ZERO);
+    // The deleted objects may hold rows that have been purged since.
+    target.deleteNoncurrentVersions(ObjectNames.DATA_PREFIX);
+    target.deleteNoncurrentVersions(StoreContent.SNAPSHOT_PREFIX);
   }
 }

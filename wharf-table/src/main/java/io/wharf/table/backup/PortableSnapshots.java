@@ -7,10 +7,13 @@ import io.wharf.table.CheckpointCodec;
 import io.wharf.table.Snapshot;
 import io.wharf.table.format.ChangeCodec;
 import io.wharf.table.format.Envelope;
+import io.wharf.table.format.ErasureCodec;
 import io.wharf.table.format.Stored;
 import io.wharf.table.format.ValueCodec;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.GcWatermark;
+import io.wharf.table.model.ResidualCopy;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -35,6 +38,7 @@ final class PortableSnapshots {
     Stored.Checkpoint.Builder checkpoint =
         toBuilder(snapshot.overlay(drops)).clearCommitter().clearCoordinators().clearReservations();
     for (Stored.Checkpoint.Table.Builder table : checkpoint.getTablesBuilderList()) {
+      List<ResidualCopy> originals = new ArrayList<>();
       for (Stored.Checkpoint.File.Builder file : table.getFilesBuilderList()) {
         String location = file.getFile().getObjectName();
         if (ExternalFiles.isLocation(location)) {
@@ -48,7 +52,14 @@ final class PortableSnapshots {
                   ObjectNames.Kind.PARQUET);
           file.getFileBuilder().setObjectName(name);
           locationsByName.put(name, location);
+          originals.add(new ResidualCopy(ResidualCopy.Kind.ADOPTED_FILE, location));
         }
+      }
+      if (!originals.isEmpty()) {
+        // The originals have left the table, and hold the rows of every later purge.
+        checkpoint.addResidualCopies(
+            ErasureCodec.encodeCopies(
+                table.getDefinition().getId(), snapshot.getSequence() + 1, originals));
       }
     }
     return build(checkpoint);

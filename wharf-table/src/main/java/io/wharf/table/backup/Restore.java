@@ -12,6 +12,7 @@ import io.wharf.table.TableState;
 import io.wharf.table.format.Envelope;
 import io.wharf.table.log.Corruption;
 import io.wharf.table.log.LogStore;
+import io.wharf.table.model.ResidualCopy;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
@@ -68,8 +69,21 @@ public final class Restore {
     StoreContent.claim(target, Envelope.RESTORE_MARKER, saved.getWarehouseId());
     storedNames.removeAll(ReachableObjects.of(restored).getNames());
     environment.runInParallel(List.copyOf(storedNames), target::delete);
+    registerResidualDirectories(target, restored);
     LogStore.createLog(environment, restored);
     return new CopyReport(restored, objects.getNames().size(), pass.getByteCount());
+  }
+
+  /** Without its registration, a purge would take a node's directory for wiped. */
+  private static void registerResidualDirectories(ObjectStore target, Snapshot restored)
+      throws IOException {
+    for (long tableId : restored.getErasures().keySet()) {
+      for (ResidualCopy copy : restored.getResidualCopies().getSequences(tableId).keySet()) {
+        if (copy.kind() == ResidualCopy.Kind.LOCAL_DIRECTORY) {
+          target.put(copy.location(), List.of());
+        }
+      }
+    }
   }
 
   private static void requireNoEraseKey(Snapshot saved) {

@@ -12,8 +12,11 @@ import io.wharf.coordinator.maintenance.Compactor;
 import io.wharf.exec.cache.DiskCache;
 import io.wharf.iceberg.RestCatalog;
 import io.wharf.protocol.cache.LocalDirectoryId;
+import io.wharf.rpc.NodeAddress;
 import io.wharf.server.cli.WharfCommand;
 import io.wharf.storage.DirectoryObjectStore;
+import io.wharf.storage.ForwardingObjectStore;
+import io.wharf.storage.MemoryObjectStore;
 import io.wharf.storage.ObjectStore;
 import io.wharf.storage.RangeReader;
 import io.wharf.storage.file.DataFile;
@@ -26,6 +29,8 @@ import io.wharf.storage.parquet.RowGroup;
 import io.wharf.table.Environment;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
+import io.wharf.table.backup.Backup;
+import io.wharf.table.backup.Restore;
 import io.wharf.table.gc.PublicationLease;
 import io.wharf.table.log.CommitLog;
 import io.wharf.tests.guarantees.InProcessCluster.Pause;
@@ -608,5 +613,78 @@ class PurgeTest {
       }
     }
     return false;
+  }
+
+  @Test
+  void restoredWarehouseStillWaitsForAbsentNodes() throws IOException {
+    client.execute("ERASE FROM t WHERE customer = " + CUSTOMER, "OPTIMIZE t PURGE");
+    cluster.store.put(
+        LocalDirectoryId.of(NodeAddress.parse("127.0.0.1:1"), directory).getObjectName(),
+        List.of());
+    client.execute("VACUUM t");
+    ObjectStore backup = new MemoryObjectStore();
+    ObjectStore restored = new MemoryObjectStore();
+    Backup.run(cluster.store, backup, false);
+    Restore.run(backup, restored, cluster.store, false);
+
+    try (InProcessCluster copy = new InProcessCluster(directory.resolve("copy"), restored)) {
+      SqlClient session = copy.connect(0);
+      session.execute("VACUUM t");
+      assertThat(session.query("SELECT state FROM system.erasures")).isEqualTo("residual");
+    }
+  }
+
+  @Test
+  void backupUpdateDeletesNoncurrentVersions() throws IOException {
+    List<String> prefixes = new ArrayList<>();
+    ObjectStore backup =
+        new ForwardingObjectStore(new MemoryObjectStore()) {
+          @Override
+          public void deleteNoncurrentVersions(String prefix) {
+            prefixes.add(prefix);
+          }
+        };
+    Backup.run(cluster.store, backup, false);
+    client.execute("ERASE FROM t WHERE customer = " + CUSTOMER, "OPTIMIZE t PURGE", "VACUUM t");
+    prefixes.clear();
+
+    Backup.run(cluster.store, backup, true);
+
+    assertThat(prefixes).contains("data/", "backup/");
+  }
+
+  @Test
+  void purgeDeletesFilesOfDisabledDiskCache() throws IOException {
+    client.execute("SELECT max(name), max(customer) FROM t");
+    cluster.close();
+    assertThat(String.join(" ", findTraces())).contains(".extent");
+    for (LocalDirectoryId previous : LocalDirectoryId.listRegistered(cluster.store)) {
+      cluster.store.delete(previous.getObjectName());
+    }
+    cluster = new InProcessCluster(directory, cluster.store);
+    client = cluster.connect(0);
+
+    client.execute("ERASE FROM t WHERE customer = " + CUSTOMER, "OPTIMIZE t PURGE", "VACUUM t");
+
+    assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("purged");
+    assertThat(findTraces()).isEmpty();
+  }
+
+  /** Not even a superuser can delete a directory that is not empty. */
+  @Test
+  void purgeIsNotReportedWhileCacheFileCannotBeDeleted() throws IOException {
+    client.execute("SELECT max(name), max(customer) FROM t");
+    client.execute("ERASE FROM t WHERE customer = " + CUSTOMER, "OPTIMIZE t PURGE");
+    Path cacheFile =
+        directory.resolve(
+            "worker-0/cache/0000000000000001-0000000000000001-0000000000000000-00000001.extent");
+    Path content = Files.writeString(Files.createDirectory(cacheFile).resolve("content"), NAME);
+
+    assertThat(client.tryExecute("VACUUM t")).isEqualTo("58030");
+    assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("rewritten");
+
+    Files.delete(content);
+    client.execute("VACUUM t");
+    assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("purged");
   }
 }

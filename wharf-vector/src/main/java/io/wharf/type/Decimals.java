@@ -20,7 +20,7 @@ public final class Decimals {
   public static final Type COLUMN_TYPE =
       Type.decimal(Type.MAX_DECIMAL_PRECISION, 9).withVariant(Type.Variant.UNCONSTRAINED);
 
-  /** The significant digits that a rounded quotient, mean, root, logarithm or float must keep. */
+  /** The significant digits that an inexact result must keep when it is rounded. */
   public static final int MIN_SIGNIFICANT_DIGITS = 6;
 
   private static final long[] POWERS_OF_TEN =
@@ -175,11 +175,11 @@ public final class Decimals {
 
   /**
    * Throws 22003 if {@code type} is inexact, and rounding {@code value} to its scale changes it and
-   * keeps fewer than {@code digitCount} significant digits.
+   * keeps fewer than {@link #MIN_SIGNIFICANT_DIGITS} digits.
    */
-  public static void checkUnderflow(BigDecimal value, Type type, int digitCount) {
+  public static void checkUnderflow(BigDecimal value, Type type) {
     if (type.isInexact()
-        && (long) value.precision() - value.scale() + type.scale() < digitCount
+        && (long) value.precision() - value.scale() + type.scale() < MIN_SIGNIFICANT_DIGITS
         && value.stripTrailingZeros().scale() > type.scale()) {
       throw createUnderflowError(type);
     }

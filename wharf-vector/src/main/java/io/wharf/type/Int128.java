@@ -211,8 +211,7 @@ public final class Int128 {
       Decimals.checkUnderflow(
           new BigDecimal(toBigInteger(dividendHigh, dividendLow), type.scale() - exponent)
               .divide(new BigDecimal(toBigInteger(divisorHigh, divisorLow)), QUOTIENT_PRECISION),
-          type,
-          Decimals.MIN_SIGNIFICANT_DIGITS);
+          type);
     }
     return requirePrecision(type);
   }
@@ -395,7 +394,7 @@ public final class Int128 {
    */
   @CanIgnoreReturnValue
   public Int128 setSignificant(BigDecimal value, Type type) {
-    Decimals.checkUnderflow(value, type, Decimals.MIN_SIGNIFICANT_DIGITS);
+    Decimals.checkUnderflow(value, type);
     return set(value, type);
   }
 

@@ -122,7 +122,7 @@ final class ExactVarianceAccumulator implements Accumulator {
     boolean deviation =
         function == AggregateFunction.STDDEV_POP || function == AggregateFunction.STDDEV_SAMP;
     BigDecimal result = deviation ? variance.sqrt(PRECISION) : variance;
-    Decimals.checkUnderflow(result, resultType, Decimals.MIN_SIGNIFICANT_DIGITS);
+    Decimals.checkUnderflow(result, resultType);
     output.appendValue(Decimals.toValue(resultType, result));
   }
 

@@ -62,11 +62,15 @@ final class CastFunctions {
                       Double.isInfinite(call.getDouble(0)),
                       call.getDouble(0) == 0)
               : call -> call.returnDouble(call.getBigDecimal(0).floatValue());
-      case DOUBLE -> call -> call.returnDouble(call.loadAccumulator(0).toDouble(source.scale()));
+      case DOUBLE ->
+          fromFloat
+              ? call -> call.returnDouble(call.getDouble(0))
+              : call -> call.returnDouble(call.loadAccumulator(0).toDouble(source.scale()));
       case INTERVAL -> call -> call.returnWords(call.loadAccumulator(0));
       default ->
           switch (source.kind()) {
             case TIMESTAMPTZ -> call -> returnInstant(call, call.getLong(0));
+            case TIME -> call -> call.returnLong(target.roundMicroseconds(call.getLong(0)));
             case DATE ->
                 call -> returnLocalTimestamp(call, DateTimes.createTimestamp(call.getLong(0), 0));
             default -> call -> returnLocalTimestamp(call, call.getLow(0));
@@ -149,12 +153,13 @@ final class CastFunctions {
   }
 
   private static void roundUnlessUnderflow(Invocation call) {
-    Int128 value = call.loadAccumulator(0);
-    int sign = value.getSign();
-    if (value.rescale(call.getResultType().scale() - call.getType(0).scale()).getSign() != sign) {
-      throw Decimals.createUnderflowError(call.getResultType());
+    Int128 value =
+        call.loadAccumulator(0).rescale(call.getResultType().scale() - call.getType(0).scale());
+    if (value.mayUnderflow()) {
+      call.returnDecimal(call.getBigDecimal(0));
+    } else {
+      call.returnExact(value);
     }
-    call.returnExact(value);
   }
 
   private static void convertFloatToExact(Invocation call) {

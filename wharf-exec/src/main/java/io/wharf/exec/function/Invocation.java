@@ -10,7 +10,6 @@ import io.wharf.text.TextBuffer;
 import io.wharf.text.TextCodec;
 import io.wharf.text.Utf8;
 import io.wharf.type.DateTimes;
-import io.wharf.type.Decimals;
 import io.wharf.type.Int128;
 import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
@@ -273,15 +272,6 @@ final class Invocation {
   /** Rounds {@code value} to the decimal result type. */
   void returnDecimal(BigDecimal value) {
     returnExact(accumulator.setSignificant(value, resultType));
-  }
-
-  /**
-   * Like {@link #returnDecimal} for a product or a power, which underflows only if it keeps no
-   * significant digit: sums of squares and of decayed weights normally have very small terms.
-   */
-  void returnProduct(BigDecimal value) {
-    Decimals.checkUnderflow(value, resultType, 1);
-    returnExact(accumulator.set(value, resultType));
   }
 
   /** Returns an interval or a UUID. */

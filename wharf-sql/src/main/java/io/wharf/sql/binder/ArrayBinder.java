@@ -4,6 +4,7 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.ast.Query;
+import io.wharf.sql.ast.TypeName;
 import io.wharf.sql.collection.Lists;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.function.ScalarFunction;
@@ -40,6 +41,28 @@ final class ArrayBinder {
       throw new WharfException(SqlState.FEATURE_NOT_SUPPORTED, "field selection is not supported");
     }
     return ArrayCalls.getElement(operand, PlanBuilders.createInteger(index + 1));
+  }
+
+  /** Binds {@code ARRAY[...]::type}, which casts each element without a common type between. */
+  static Expression bindTypedConstructor(
+      Expr.ArrayConstructor constructor, TypeName typeName, Scope scope) {
+    List<Expression> elements = scope.bindAll(constructor.elements());
+    Type type = TypeResolver.resolveType(typeName);
+    // The cast of a whole array lets each numeric keep its own scale.
+    boolean castsWholeArray =
+        !type.isArray()
+            || elements.stream().anyMatch(element -> element.type().isArray())
+            || (type.kind() == TypeKind.DECIMAL_ARRAY
+                && elements.stream()
+                    .map(Expression::type)
+                    .allMatch(source -> source.isString() || source.equals(Type.UNKNOWN)));
+    return TypeResolver.castTo(
+        ArrayCalls.construct(
+            castsWholeArray
+                ? elements
+                : Lists.mapAll(
+                    elements, element -> TypeResolver.castTo(element, typeName.getElementType()))),
+        typeName);
   }
 
   /** Binds {@code ARRAY(query)}, which keeps the order of the query's ORDER BY. */

@@ -2,6 +2,7 @@ package io.wharf.sql.binder;
 
 import io.wharf.sql.collection.Lists;
 import io.wharf.sql.function.AggregateFunction;
+import io.wharf.sql.optimizer.ExpressionAnalysis;
 import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
@@ -76,10 +77,15 @@ record BoundAggregate(
   }
 
   /**
-   * Returns an equivalent whose arguments are evaluated once, although DISTINCT also sorts by them.
+   * Returns an equivalent whose arguments are evaluated once, although DISTINCT or ORDER BY also
+   * sorts by them.
    */
   BoundAggregate shareDistinctArguments(BindState state) {
     return distinct
+            || ordering.stream()
+                .map(SortExpression::expression)
+                .filter(arguments::contains)
+                .anyMatch(ExpressionAnalysis::isVolatile)
         ? withArguments(
             Lists.mapAll(arguments, argument -> state.getSharedOperands().share(argument, 2)))
         : this;

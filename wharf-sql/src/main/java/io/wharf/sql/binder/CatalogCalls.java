@@ -5,6 +5,7 @@ import io.wharf.sql.ast.Definition;
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.ast.TypeName;
 import io.wharf.sql.plan.Expression;
+import io.wharf.sql.resolution.BlankPadding;
 import io.wharf.sql.resolution.CastContext;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
@@ -48,6 +49,9 @@ final class CatalogCalls {
     if (isReferenceType(cast.type())) {
       return convertToOid(scope.bind(cast.operand()), cast.type().name(), scope.state());
     }
+    if (cast.operand() instanceof Expr.ArrayConstructor constructor && cast.type().array()) {
+      return ArrayBinder.bindTypedConstructor(constructor, cast.type(), scope);
+    }
     Expression operand = scope.bind(cast.operand());
     return TypeResolver.castTo(
         TypeResolver.resolveType(cast.type()).isString()
@@ -65,7 +69,7 @@ final class CatalogCalls {
   static Expression convertResultColumn(Expression value, BindState state) {
     return state.getCatalogColumns().isVector(value)
         ? new Expression.Cast(value, value.type().withVariant(Type.Variant.INT2VECTOR), true)
-        : formatCatalogColumn(value, state);
+        : formatCatalogColumn(BlankPadding.prepareOutput(value), state);
   }
 
   /** Returns the text of {@code value} if it is one of the {@link CatalogColumns}, else itself. */

@@ -189,11 +189,18 @@ final class ComparisonBinder {
 
   /**
    * As in PostgreSQL, two or more elements without a column take their common type with the
-   * operand. That differs from comparing each by itself only if the common type is real.
+   * operand, and each other element is compared by itself. One type for the whole list gives the
+   * same result, except with floats and char(n).
    */
   private Expression testListMembership(Expression operand, List<Expression> elements) {
     List<Expression> operands = Lists.concatenate(List.of(operand), elements);
-    if (operands.stream().noneMatch(value -> value.type().equals(Type.REAL))) {
+    if (operands.stream()
+        .map(Expression::type)
+        .noneMatch(
+            type ->
+                type.equals(Type.REAL)
+                    || type.isBlankPadded()
+                    || (type.equals(Type.DOUBLE) && !type.equals(operand.type())))) {
       return testMembership(operand, elements);
     }
     // Reports operands that cannot be compared.

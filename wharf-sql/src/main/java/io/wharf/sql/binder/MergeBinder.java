@@ -265,6 +265,13 @@ final class MergeBinder {
             clauses,
             clause -> PlanBuilders.createInteger(clause.operation.getCode()),
             PlanBuilders.createInteger(RowOperation.NONE.getCode()));
+    for (int index = 0; index < clauses.size(); index++) {
+      state
+          .getSharedOperands()
+          .guardRows(
+              clauses.get(index).row,
+              PlanBuilders.compareWith(clauseIndex, ComparisonOperator.EQUAL, index));
+    }
     List<Expression> row =
         IntStream.range(0, target.row().size())
             .mapToObj(index -> selectColumnValue(clauseIndex, clauses, index))

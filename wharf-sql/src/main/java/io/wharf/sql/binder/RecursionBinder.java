@@ -64,12 +64,15 @@ final class RecursionBinder {
       return null;
     }
     List<Variable> assumedColumns = seedColumns;
-    List<Variable> columns = unifyColumns(assumedColumns, step);
-    // A wider column can widen another one that is computed from it.
-    while (!Expressions.getTypes(columns).equals(Expressions.getTypes(assumedColumns))) {
+    List<Variable> columns = unifyColumns(seedColumns, assumedColumns, step, false);
+    // A wider column can widen another one that is computed from it. A scale that still grows
+    // after one round for each column grows in every iteration.
+    for (int round = 1;
+        !Expressions.getTypes(columns).equals(Expressions.getTypes(assumedColumns));
+        round++) {
       assumedColumns = columns;
       step = bindStep(union.operands().getLast(), assumedColumns, names, scope);
-      columns = unifyColumns(assumedColumns, step);
+      columns = unifyColumns(seedColumns, assumedColumns, step, round >= columns.size());
     }
     PlanNode.Recursion recursion =
         new PlanNode.Recursion(
@@ -89,13 +92,17 @@ final class RecursionBinder {
   }
 
   /** A column has the seed's type, and its length or precision only if the step keeps that. */
-  private List<Variable> unifyColumns(List<Variable> seedColumns, BoundQuery step) {
+  private List<Variable> unifyColumns(
+      List<Variable> seedColumns,
+      List<Variable> assumedColumns,
+      BoundQuery step,
+      boolean roundsGrowingScales) {
     if (step.columns().size() != seedColumns.size()) {
       throw new WharfException(
           SqlState.SYNTAX_ERROR, "each UNION query must have the same number of columns");
     }
     List<Variable> columns = new ArrayList<>();
-    for (Variable column : seedColumns) {
+    for (Variable column : assumedColumns) {
       Type stepType = step.columns().get(columns.size()).requireValue().type();
       Type type =
           Coercions.getCommonType(
@@ -109,9 +116,18 @@ final class RecursionBinder {
             column.type(),
             type);
       }
-      boolean mayGainDigits = type.kind() == TypeKind.DECIMAL && !stepType.equals(column.type());
-      columns.add(
-          state.allocateVariable(column.name(), mayGainDigits ? Decimals.DEFAULT_TYPE : type));
+      if (type.kind() == TypeKind.DECIMAL && !stepType.equals(column.type())) {
+        int roundedScale =
+            Math.max(Decimals.DEFAULT_TYPE.scale(), seedColumns.get(columns.size()).type().scale());
+        int scale = type.isInexact() ? Math.min(type.scale(), roundedScale) : type.scale();
+        type =
+            roundsGrowingScales && type.scale() > column.type().scale()
+                ? Decimals.createType(Type.MAX_DECIMAL_PRECISION, roundedScale)
+                    .withVariant(Type.Variant.INEXACT)
+                : Decimals.inheritVariant(
+                    Decimals.createType(Type.MAX_DECIMAL_PRECISION, scale), type);
+      }
+      columns.add(state.allocateVariable(column.name(), type));
     }
     return columns;
   }

@@ -3,7 +3,6 @@ package io.wharf.sql.binder;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.ast.WindowSpecification;
-import io.wharf.sql.collection.Lists;
 import io.wharf.sql.optimizer.ExpressionAnalysis;
 import io.wharf.sql.optimizer.PlanCopier;
 import io.wharf.sql.plan.Expression;
@@ -93,12 +92,17 @@ final class SelectCalls {
       volatileCalls.add(call);
     }
     int variant = index < 0 ? volatileCalls.size() - 1 : index;
-    return Lists.mapAll(
-        arguments,
-        argument ->
-            ExpressionAnalysis.isVolatile(argument)
-                ? PlanBuilders.createVariant(argument, variant)
-                : argument);
+    List<Expression> separated = new ArrayList<>();
+    for (Expression argument : arguments) {
+      Expression unique = argument;
+      if (ExpressionAnalysis.isVolatile(argument)) {
+        do {
+          unique = PlanBuilders.createVariant(unique, variant + 1);
+        } while (separated.contains(unique));
+      }
+      separated.add(unique);
+    }
+    return separated;
   }
 
   Variable addGrouping(List<Expression> arguments) {

@@ -14,6 +14,7 @@ import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.Variable;
 import io.wharf.sql.plan.VariableAllocator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -68,6 +69,22 @@ final class SharedOperands {
       definitions.put(column, new Subquery(SubqueryKind.SCALAR, plan, null, column.type()));
     }
     return List.copyOf(plan.outputs());
+  }
+
+  /** Makes each row subquery that {@code values} use produce no row unless {@code guard} holds. */
+  void guardRows(List<Expression> values, Expression guard) {
+    Set<PlanNode> plans = new HashSet<>();
+    for (Expression value : values) {
+      for (Variable column : Expressions.collectVariables(value)) {
+        if (definitions.get(column) instanceof Subquery row
+            && row.plan().outputs().contains(column)) {
+          plans.add(row.plan());
+        }
+      }
+    }
+    for (PlanNode plan : plans) {
+      List<Expression> _ = shareRow(new PlanNode.Filter(plan, guard));
+    }
   }
 
   /** Applies {@code mapper} to the definition of {@code variable}, if it is a shared operand. */

@@ -13,14 +13,18 @@ import io.wharf.sql.resolution.Coercions;
 import io.wharf.text.ArrayText;
 import io.wharf.text.TextCodec;
 import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
 import java.time.ZoneOffset;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +42,10 @@ final class StoredText {
 
   private static final int WHOLE_LITERAL = -1;
 
+  /** The text of each kind starts with the text of the kinds before it. */
+  private static final List<TypeKind> WIDENING_KINDS =
+      List.of(TypeKind.DATE, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
+
   private final BindContext context;
   private final RelationResolver relations;
 
@@ -48,8 +56,12 @@ final class StoredText {
   private final boolean migrates;
 
   /** A conversion keeps the literal's {@link Value} object, which so identifies it. */
-  private final IdentityHashMap<Value, Occurrence> unconverted = new IdentityHashMap<>();
+  private final IdentityHashMap<Value, Occurrence> occurrences = new IdentityHashMap<>();
 
+  /** The index in {@link #WIDENING_KINDS}, or -1, of the type as which a literal was evaluated. */
+  private final IdentityHashMap<Value, Integer> evaluatedRanks = new IdentityHashMap<>();
+
+  private final Set<Value> textValues = Collections.newSetFromMap(new IdentityHashMap<>());
   private final Map<Expr.Literal, String> evaluatedTexts = new HashMap<>();
 
   StoredText(BindContext context, RelationResolver relations, boolean migrates) {
@@ -64,7 +76,7 @@ final class StoredText {
         observeLiteral(value, literal, WHOLE_LITERAL);
       } else {
         // As in PostgreSQL, 'now'::text is converted at each use.
-        unconverted.remove(value);
+        occurrences.remove(value);
       }
     }
     if (expression instanceof Expr.Cast(Expr.Literal literal, TypeName type, _)
@@ -89,36 +101,68 @@ final class StoredText {
 
   void observeLiteral(Value value, Expr.Literal literal, int elementIndex) {
     if (relations.isInStatementText() && !value.isNull()) {
-      unconverted.put(value, new Occurrence(literal, elementIndex));
+      occurrences.put(value, new Occurrence(literal, elementIndex));
     }
   }
 
   void observeConversions(Expression expression) {
     if (expression instanceof Expression.Cast(Constant(_, Value value), Type type, _)
-        && Coercions.isDateTime(type)
-        && !(migrates && Coercions.isRelativeDate(value.toString()))
-        && unconverted.remove(value)
-            instanceof Occurrence(Expr.Literal literal, int elementIndex)) {
-      TextCodec codec = new TextCodec(ZoneOffset.UTC);
-      String text =
-          codec.format(
-              type,
-              migrates
-                  ? codec.parse(type, value.toString())
-                  : context.getConstantEvaluator().evaluate(expression));
-      if (elementIndex != WHOLE_LITERAL) {
-        List<@Nullable String> elements =
-            ArrayText.parse(evaluatedTexts.getOrDefault(literal, literal.text()));
-        elements.set(elementIndex, text);
-        text = ArrayText.format(elements);
-      }
-      evaluatedTexts.put(literal, text);
+        && Coercions.isDateTime(type)) {
+      observeDateTime(value, type);
+    } else if (expression instanceof Constant(Type type, Value value) && type.isString()) {
+      textValues.add(value);
+    } else {
+      Expressions.getChildren(expression).forEach(this::observeConversions);
     }
-    Expressions.getChildren(expression).forEach(this::observeConversions);
+  }
+
+  /** BETWEEN and row comparisons may read one literal as several types. The widest is stored. */
+  private void observeDateTime(Value value, Type type) {
+    int rank = WIDENING_KINDS.indexOf(type.kind());
+    if ((migrates && Coercions.isRelativeDate(value.toString()))
+        || rank <= evaluatedRanks.getOrDefault(value, Integer.MIN_VALUE)
+        || !(occurrences.get(value)
+            instanceof Occurrence(Expr.Literal literal, int elementIndex))) {
+      return;
+    }
+    evaluatedRanks.put(value, rank);
+    String text =
+        type.kind() == TypeKind.TIMESTAMPTZ
+            ? formatInstant(value)
+            : new TextCodec(ZoneOffset.UTC).format(type, evaluateLiteral(value, type));
+    if (elementIndex != WHOLE_LITERAL) {
+      List<@Nullable String> elements =
+          ArrayText.parse(evaluatedTexts.getOrDefault(literal, literal.text()));
+      elements.set(elementIndex, text);
+      text = ArrayText.format(elements);
+    }
+    evaluatedTexts.put(literal, text);
+  }
+
+  /** Keeps the local time of {@code literal}, which a date or a timestamp reads without offset. */
+  private String formatInstant(Value literal) {
+    Value.LongValue instant = (Value.LongValue) evaluateLiteral(literal, Type.TIMESTAMPTZ);
+    Value.LongValue local = (Value.LongValue) evaluateLiteral(literal, Type.TIMESTAMP);
+    long offsetSeconds = TimeUnit.MICROSECONDS.toSeconds(local.value() - instant.value());
+    return new TextCodec(ZoneOffset.ofTotalSeconds((int) offsetSeconds))
+        .format(Type.TIMESTAMPTZ, instant);
+  }
+
+  private Value evaluateLiteral(Value literal, Type type) {
+    return migrates
+        ? new TextCodec(ZoneOffset.UTC).parse(type, literal.toString())
+        : context
+            .getConstantEvaluator()
+            .evaluate(new Expression.Cast(new Constant(Type.TEXT, literal), type, true));
   }
 
   /** Returns the form to store of {@code text}, which has been bound. */
   String rewrite(String text, boolean allowsTemporaryRelations) {
+    if (!migrates && evaluatedRanks.keySet().stream().anyMatch(textValues::contains)) {
+      throw new WharfException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "a view or a default cannot read one literal both as a date or time and as text: cast the literal");
+    }
     Map<Integer, Edit> editsByOffset = new TreeMap<>(Comparator.reverseOrder());
     evaluatedTexts.forEach(
         (literal, value) -> {

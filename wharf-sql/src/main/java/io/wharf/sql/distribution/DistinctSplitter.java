@@ -140,6 +140,8 @@ final class DistinctSplitter {
   }
 
   private static boolean hasResultAsState(AggregateCall call) {
-    return call.function().getStateType(call.argumentTypes(), false).equals(call.output().type());
+    Type stateType = call.function().getStateType(call.argumentTypes(), false);
+    // A serialized state is a bytea, and the result of the same call may be one too.
+    return stateType.kind() != TypeKind.BYTEA && stateType.equals(call.output().type());
   }
 }

@@ -193,7 +193,7 @@ final class CastUnwrapper {
    */
   private boolean hasFixedOffsetNear(Cast cast, Constant constant) {
     if (cast.operand().type().kind() != TypeKind.TIMESTAMP
-        || cast.type().kind() != TypeKind.TIMESTAMPTZ) {
+        || !cast.type().equals(Type.TIMESTAMPTZ)) {
       return false;
     }
     Set<Long> offsets = new HashSet<>();

@@ -83,7 +83,7 @@ final class ComparisonKeyRewriter {
           window.input(),
           replaceEqualityKeys(window.partitionKeys()),
           replaceSortKeys(window.ordering()),
-          window.tieBreakers(),
+          replaceSortKeys(window.tieBreakers()),
           Lists.mapAll(window.calls(), this::rewriteWindowCall),
           window.rankLimit());
     }

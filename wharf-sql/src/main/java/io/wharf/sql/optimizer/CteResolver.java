@@ -82,15 +82,19 @@ final class CteResolver {
           Plans.containsVolatileCall(plan)
               && !isCorrelated(plan)
               && ancestors.stream().anyMatch(CteResolver::isCorrelated);
-      return isRepeated ? context.share(normalizer.apply(plan)) : plan;
+      return isRepeated ? shareInOrder(plan) : plan;
     }
     // PostgreSQL materializes it, so the rows that it drops raise no error in its consumers.
     if (isCheap(plan)) {
       return Plans.containsSubquery(plan) ? Plans.addBarrier(plan) : plan;
     }
-    return isCorrelated(plan)
-        ? Plans.addBarrier(TieBreaker.rewrite(plan))
-        : context.share(normalizer.apply(plan));
+    return isCorrelated(plan) ? Plans.addBarrier(TieBreaker.rewrite(plan)) : shareInOrder(plan);
+  }
+
+  private PlanNode shareInOrder(PlanNode plan) {
+    OrderedPlan ordered = OrderedPlan.exposeKeys(plan);
+    return Plans.selectColumns(
+        ordered.restoreOrder(context.share(normalizer.apply(ordered.plan()))), plan.outputs());
   }
 
   private static boolean isCorrelated(PlanNode plan) {

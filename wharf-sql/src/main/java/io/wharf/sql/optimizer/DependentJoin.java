@@ -298,7 +298,9 @@ final class DependentJoin {
                 input.plan(),
                 unite(window.partitionKeys(), input.getKeys()),
                 window.ordering(),
-                window.tieBreakers(),
+                window.ordering().isEmpty()
+                    ? concatenate(input.ordering(), window.tieBreakers())
+                    : window.tieBreakers(),
                 window.calls(),
                 /* rankLimit= */ 0));
       }
@@ -454,7 +456,7 @@ final class DependentJoin {
               new Aggregate(
                   input.plan(),
                   unite(aggregate.keys(), input.getKeys()),
-                  aggregate.calls(),
+                  addInputOrdering(aggregate, input),
                   Step.SINGLE))
           .withOrdering(List.of());
     }
@@ -470,7 +472,7 @@ final class DependentJoin {
       PlanNode driver, Map<Variable, Variable> domain, Aggregate aggregate, Unnested input) {
     List<AggregateCall> calls = new ArrayList<>();
     List<Assignment> counts = new ArrayList<>();
-    for (AggregateCall call : aggregate.calls()) {
+    for (AggregateCall call : addInputOrdering(aggregate, input)) {
       switch (call.function()) {
         case COUNT, REGR_COUNT, APPROX_COUNT_DISTINCT -> {
           Variable count = context.duplicate(call.output());
@@ -492,6 +494,26 @@ final class DependentJoin {
             grouped,
             substitute(combineConjuncts(input.predicates()), domain)),
         counts);
+  }
+
+  /**
+   * Unnesting removes the sorts of {@code input}, so a call that observes the order sorts itself.
+   */
+  private static List<AggregateCall> addInputOrdering(Aggregate aggregate, Unnested input) {
+    return aggregate.calls().stream()
+        .map(
+            call ->
+                call.function().isOrderSensitive() && call.ordering().isEmpty() && !call.distinct()
+                    ? new AggregateCall(
+                        call.output(),
+                        call.function(),
+                        call.arguments(),
+                        call.argumentTypes(),
+                        false,
+                        call.filter(),
+                        input.ordering())
+                    : call)
+        .toList();
   }
 
   private Unnested unnestLimit(Limit limit) {

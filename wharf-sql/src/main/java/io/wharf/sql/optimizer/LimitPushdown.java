@@ -2,6 +2,7 @@ package io.wharf.sql.optimizer;
 
 import static io.wharf.sql.collection.Lists.mapAll;
 
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
 import io.wharf.sql.plan.PlanNode.Barrier;
@@ -47,11 +48,7 @@ final class LimitPushdown {
                               call ->
                                   call.function().isOrderSensitive()
                                       && call.ordering().isEmpty())));
-      case Window window ->
-          PlanNodes.mapChildren(
-              node,
-              child ->
-                  rewrite(child, window.partitionKeys().isEmpty() && window.ordering().isEmpty()));
+      case Window window -> rewriteWindow(window);
       case PlanNode.Scan _,
           PlanNode.ExternalInput _,
           PlanNode.Values _,
@@ -64,6 +61,27 @@ final class LimitPushdown {
           PlanNode.ExchangeInput _ ->
           PlanNodes.mapChildren(node, child -> rewrite(child, false));
     };
+  }
+
+  /** A window without an ordering, as for DISTINCT ON, sees each partition in the input's order. */
+  private static PlanNode rewriteWindow(Window window) {
+    OrderedPlan input = OrderedPlan.exposeKeys(window.input());
+    if (window.partitionKeys().isEmpty()
+        || !window.ordering().isEmpty()
+        || input.keys().isEmpty()) {
+      return PlanNodes.mapChildren(
+          window,
+          child -> rewrite(child, window.partitionKeys().isEmpty() && window.ordering().isEmpty()));
+    }
+    return Plans.selectColumns(
+        new Window(
+            rewrite(input.plan(), false),
+            window.partitionKeys(),
+            window.ordering(),
+            Lists.concatenate(input.keys(), window.tieBreakers()),
+            window.calls(),
+            window.rankLimit()),
+        window.outputs());
   }
 
   private static PlanNode pushLimit(PlanNode input, Limit limit) {

@@ -53,12 +53,13 @@ final class SubqueryRemover {
           when project.assignments().stream()
               .anyMatch(
                   assignment -> ExpressionAnalysis.containsSubquery(assignment.expression())) -> {
-        SubqueryJoiner joiner = new SubqueryJoiner(project.input(), context);
+        OrderedPlan input = OrderedPlan.exposeKeys(project.input());
+        SubqueryJoiner joiner = new SubqueryJoiner(input.plan(), context);
         List<Assignment> assignments =
             mapAll(
                 project.assignments(),
                 old -> new Assignment(old.variable(), joiner.replaceSubqueries(old.expression())));
-        yield new Project(joiner.getPlan(), assignments);
+        yield new Project(input.restoreOrder(joiner.getPlan()), assignments);
       }
       case Join join ->
           selectColumns(

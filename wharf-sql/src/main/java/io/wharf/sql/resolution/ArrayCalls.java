@@ -171,6 +171,10 @@ public final class ArrayCalls {
         Coercions.promoteComparisonOperands(
                 "=", List.of(operand, new Constant(elementType, Value.NULL)))
             .getFirst();
+    if (compared.type().isBlankPadded() && elementType.kind() == TypeKind.VARCHAR) {
+      typedArray =
+          Coercions.coerce(typedArray, Type.character(0).getListType(), CastContext.IMPLICIT);
+    }
     // Each numeric element has its own scale, so numeric operands need no common one.
     Expression value =
         compared.type().kind() == TypeKind.DECIMAL

@@ -226,7 +226,9 @@ public final class Coercions {
     }
 
     for (Expression expression : expressions) {
-      boolean adoptsType = common.equals(Type.OID_ARRAY) && expression.type().equals(Type.UNKNOWN);
+      boolean adoptsType =
+          (common.equals(Type.OID_ARRAY) && expression.type().equals(Type.UNKNOWN))
+              || (common.isBlankPadded() && expression instanceof Constant(_, Value.NullValue _));
       if (!expression.type().equals(common) && !adoptsType) {
         if (common.kind() == TypeKind.DECIMAL) {
           return getCommonNumericType(expressions);

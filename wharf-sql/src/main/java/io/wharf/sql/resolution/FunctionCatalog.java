@@ -11,7 +11,6 @@ import io.wharf.sql.plan.Expression.Call;
 import io.wharf.sql.plan.Expression.Comparison;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
-import io.wharf.type.Value;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -128,7 +127,7 @@ public final class FunctionCatalog {
           i < signature.parameters().size()
               ? coerceArgument(
                   i == 0 && PADDING_SENSITIVE_NAMES.contains(name)
-                      ? restorePadding(arguments.get(i))
+                      ? BlankPadding.padToLength(arguments.get(i))
                       : arguments.get(i),
                   signature.parameters().get(i))
               : Coercions.resolveUnknown(arguments.get(i)));
@@ -139,15 +138,6 @@ public final class FunctionCatalog {
         signature.result() == TypeKind.DECIMAL
             ? NumericResultTypes.getResultType(function, coerced)
             : Type.of(signature.result()));
-  }
-
-  private static Expression restorePadding(Expression argument) {
-    Type type = argument.type();
-    return type.isBlankPadded() && type.precision() > 0
-        ? resolveFunction(
-            "rpad",
-            List.of(argument, new Expression.Constant(Type.INTEGER, Value.of(type.precision()))))
-        : argument;
   }
 
   private static Expression coerceArgument(Expression argument, TypeKind parameter) {

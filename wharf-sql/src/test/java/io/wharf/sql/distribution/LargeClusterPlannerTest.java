@@ -35,6 +35,14 @@ class LargeClusterPlannerTest {
   }
 
   @Test
+  void splitsDistinctCountOnlyBesideCallsWhoseResultIsTheirState() {
+    String template = "SELECT count(DISTINCT account_id), %s FROM orders";
+    assertThat(explain(template.formatted("max(note)"))).contains("account_id_range");
+    assertThat(explain(template.formatted("max_by(note::bytea, store_id)")))
+        .doesNotContain("account_id_range");
+  }
+
+  @Test
   void gathersFewGroupsThroughRelays() {
     assertThat(
             explain("SELECT region, count(*) FROM orders JOIN stores USING (store_id) GROUP BY 1"))

@@ -124,6 +124,20 @@ class DifferentialTest {
   }
 
   @Test
+  void readsAndChangesMixedFilesLikePostgres() {
+    assertThat(Outcome.execute(postgres, MixedFileCases.CREATE_TABLE).message()).isEmpty();
+    assertThat(
+            Outcome.execute(wharf, MixedFileCases.CREATE_TABLE + MixedFileCases.TABLE_OPTIONS)
+                .message())
+        .isEmpty();
+    for (String sql : MixedFileCases.generateStatements(new Choices(SEED))) {
+      Outcome expected = Outcome.execute(postgres, sql);
+      assertThat(expected.message()).as(sql).isEmpty();
+      assertThat(expected.findDifference(Outcome.execute(wharf, sql), false)).as(sql).isEmpty();
+    }
+  }
+
+  @Test
   void copiesColumnsLikePostgres() {
     for (String sql :
         List.of(

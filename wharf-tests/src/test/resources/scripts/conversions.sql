@@ -1,0 +1,81 @@
+-- case: a recursion keeps the digits of an exact numeric
+CREATE TABLE t (n numeric(10, 0), rate numeric(24, 20), price numeric(10, 2));
+INSERT INTO t VALUES (1, 0.12345678901234567891, 100);
+WITH RECURSIVE r(n) AS (SELECT n + 0 FROM t UNION ALL SELECT n + 1 FROM r WHERE n < 3) SELECT 'H' || n FROM r ORDER BY n; -- rows: H1 H2 H3
+WITH RECURSIVE r(x) AS (SELECT rate + 0 FROM t UNION ALL SELECT x + 1 FROM r WHERE x < 1) SELECT x::text FROM r ORDER BY 1; -- rows: 0.12345678901234567891 1.12345678901234567891
+WITH RECURSIVE r(x) AS (SELECT price + 0 FROM t UNION ALL SELECT round(x / 3, 2) FROM r WHERE x > 20) SELECT x FROM r ORDER BY 1; -- rows: 11.11 33.33 100.00
+WITH RECURSIVE r(x, y) AS (SELECT price + 0, n + 0 FROM t UNION ALL SELECT x * 1.05, x FROM r WHERE x < 120) SELECT max(x) = 121.550625, max(y) = 115.7625 FROM r; -- rows: t|t
+
+-- case: a literal of a view that is read as several types keeps each value
+CREATE TABLE t (id int, day date, at timestamp);
+INSERT INTO t VALUES (1, '2023-06-01', '2023-06-01'), (2, '2024-01-01', '2024-01-01 03:00');
+SET TIME ZONE 'Europe/Berlin';
+CREATE VIEW by_day AS SELECT id FROM t WHERE '2024-01-01' BETWEEN day AND now();
+CREATE VIEW by_offset AS SELECT id FROM t WHERE '2024-01-01 04:00+09' BETWEEN at AND now();
+SET TIME ZONE 'America/New_York';
+CREATE VIEW by_time AS SELECT id FROM t WHERE '2024-01-01' BETWEEN at AND now();
+SET DateStyle = 'ISO, DMY';
+CREATE VIEW by_style AS SELECT id FROM t WHERE '01/06/2023 10:00' NOT BETWEEN day AND at;
+SET TIME ZONE 'Asia/Tokyo';
+SELECT id FROM by_day ORDER BY id; -- rows: 1 2
+SELECT id FROM by_offset ORDER BY id; -- rows: 1 2
+SELECT id FROM by_time; -- rows: 1
+SELECT id FROM by_style ORDER BY id; -- rows: 1 2
+
+-- Wharf-only case: a view cannot read one literal as an instant and as text
+CREATE TABLE t (label text);
+CREATE VIEW v AS SELECT '2024-01-01' BETWEEN now() AND label FROM t; -- error: 0A000
+
+-- case: a cast of an array constructor converts each element
+CREATE TABLE t (id bigint, amount numeric(12, 2), weight real, volume float8, day date, at timestamp);
+INSERT INTO t VALUES (9007199254740993, 1234567.89, 1.5, 2.5, '2024-01-31', '2024-01-31 10:00');
+SELECT (ARRAY[amount, weight]::numeric[])[1] = amount, ARRAY[id, volume]::text[], ARRAY[day, at]::text[] FROM t; -- rows: t|{9007199254740993,2.5}|{2024-01-31,"2024-01-31 10:00:00"}
+SELECT ARRAY[1, 'a', true, NULL]::text[], ARRAY['1.5', '2.25']::numeric[], ARRAY[]::int[], ARRAY['abc']::varchar(2)[]; -- rows: {1,a,true,NULL}|{1.5,2.25}|{}|{ab}
+CREATE VIEW v AS SELECT ARRAY['2024-01-01']::timestamptz[] AS cutoffs;
+SET TIME ZONE 'Asia/Tokyo';
+SELECT cutoffs[1] FROM v; -- rows: 2024-01-01 09:00:00+09
+
+-- case: a comparison sees the rounding of a cast to timestamptz(p)
+CREATE TABLE t (id int, at timestamp);
+INSERT INTO t VALUES (1, '2024-01-01 12:00:00.2'), (2, '2024-01-01 23:59:59.6');
+SELECT id FROM t WHERE at::timestamptz(0) = '2024-01-01 12:00'; -- rows: 1
+SELECT id FROM t WHERE at::timestamptz(0) IN ('2024-01-02', '2024-01-03'); -- rows: 2
+DELETE FROM t WHERE at::timestamptz(0) < '2024-01-02' RETURNING id; -- rows: 1
+
+-- case: a conversion to time(p) keeps 24:00
+CREATE TABLE t (closes time, rounded time(0));
+INSERT INTO t VALUES ('24:00'), ('23:59:59.7');
+UPDATE t SET rounded = closes;
+SELECT rounded::text, rounded::time(3)::text FROM t; -- rows: 24:00:00|24:00:00 24:00:00|24:00:00
+
+-- case: an array of real converts to double precision
+CREATE TABLE t (weight real, sizes real[]);
+INSERT INTO t VALUES (1.5, '{1.5,2.25}');
+SELECT sizes::float8[], weight * 1.5 = ANY (sizes) FROM t; -- rows: {1.5,2.25}|t
+
+-- case: IN and ANY choose types as PostgreSQL does
+CREATE TABLE t (code char(4), label varchar(10), labels varchar(10)[], id bigint, volume float8);
+INSERT INTO t VALUES ('ab', 'ab  ', '{"ab  "}', 9007199254740993, 0);
+SELECT code IN (label, 'x'::text), code = ANY (labels), code = ANY (labels::text[]) FROM t; -- rows: t|t|f
+SELECT label IN ('ab'::char(3), 'b'::char(3)), code IN ('ab '::text, 'b'::text), code IN ('ab ', 'b') FROM t; -- rows: f|t|t
+SELECT id IN (9007199254740992, volume) FROM t; -- rows: f
+
+-- case: char(n) keeps its padding in CASE and COALESCE
+CREATE TABLE t (id int, code char(4), wide char(6));
+INSERT INTO t VALUES (1, 'ab', 'c'), (2, NULL, 'd');
+SELECT concat(coalesce(code, ''), '.'), concat(coalesce(code, wide), '.'), coalesce(code, 'x') || '.' FROM t ORDER BY id; -- rows: ab  .|ab  .|ab. .|d     .|x.
+SELECT CASE WHEN id = 1 THEN code END, id FROM t ORDER BY id; -- rows: ab  |1 NULL|2
+SELECT CASE WHEN id = 1 THEN code ELSE 'x' END, id FROM t WHERE id = 1; -- rows: ab  |1
+SELECT coalesce(code, '') LIKE 'a%' FROM t GROUP BY coalesce(code, '') ORDER BY 1; -- rows: f t
+SELECT coalesce(code, '') LIKE 'ab', octet_length(coalesce(code, '')), coalesce(code, 'x ') = 'x' FROM t ORDER BY id; -- rows: f|4|f f|0|t
+
+-- Wharf-only case: every inexact numeric keeps six significant digits
+CREATE TABLE t (n numeric, x numeric(30, 15));
+INSERT INTO t VALUES (1, 0.000000001234567);
+SELECT x * x FROM t; -- error: 22003
+SELECT power(n / 3, 30) FROM t; -- error: 22003
+SELECT exp(-30 * n) FROM t; -- error: 22003
+UPDATE t SET n = n / 30000; -- error: 22003
+SELECT n, round(x * x, 2), round(exp(-30 * n), 2) FROM t; -- rows: 1|0.00|0.00
+INSERT INTO t SELECT n / 3000 FROM t UNION ALL SELECT n / 1000000 FROM t;
+SELECT n::text FROM t ORDER BY 1; -- rows: 0.000001 0.000333333 1

@@ -3,8 +3,10 @@ package io.wharf.coordinator.commit;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.protocol.commit.CommitMessages.CancelCommit;
 import io.wharf.protocol.commit.CommitMessages.SubmitCommit;
 import io.wharf.protocol.commit.CommitMessages.SubmitReply;
+import io.wharf.rpc.Acknowledgement;
 import io.wharf.rpc.Clock;
 import io.wharf.table.commit.Committer;
 import io.wharf.table.commit.Submission;
@@ -13,8 +15,11 @@ import io.wharf.table.log.CommitLog;
 import io.wharf.table.model.CommitOutcome;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -36,6 +41,7 @@ final class CommitQueue implements AutoCloseable {
   private final String address;
   private final Clock clock;
   private final BlockingQueue<Waiter> waiters = new LinkedBlockingQueue<>();
+  private final Map<Submission, UUID> statementIdsBySubmission = new ConcurrentHashMap<>();
 
   @GuardedBy("this")
   private boolean closed;
@@ -67,6 +73,25 @@ final class CommitQueue implements AutoCloseable {
   SubmitReply handleSubmit(SubmitCommit submit) {
     Submission submission =
         new Submission(submit.request(), submit.resubmitted(), submit.abortRequest());
+    statementIdsBySubmission.put(submission, submit.request().summary().id());
+    try {
+      return runSubmission(submit, submission);
+    } finally {
+      statementIdsBySubmission.remove(submission);
+    }
+  }
+
+  Acknowledgement handleCancel(CancelCommit cancel) {
+    statementIdsBySubmission.forEach(
+        (submission, statementId) -> {
+          if (statementId.equals(cancel.statementId())) {
+            submission.cancel(cancel.cause());
+          }
+        });
+    return Acknowledgement.INSTANCE;
+  }
+
+  private SubmitReply runSubmission(SubmitCommit submit, Submission submission) {
     // A sender that is ahead saw an entry of this node that is written but not yet applied here.
     boolean takesLease =
         submit.takesLease() || submit.leaseSequence() > log.getLatest().getSequence();

@@ -1,7 +1,9 @@
 package io.wharf.coordinator.commit;
 
+import io.wharf.error.Completions;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.protocol.commit.CommitMessages.CancelCommit;
 import io.wharf.protocol.commit.CommitMessages.SubmitCommit;
 import io.wharf.protocol.commit.CommitMessages.SubmitReply;
 import io.wharf.rpc.Clock;
@@ -89,7 +91,7 @@ final class CommitRouter {
     CommitOutcome.Aborted abortRequest = null;
     long backoffNanos = 0;
     while (true) {
-      switch (submit(request, resolutionDeadline != null, abortRequest)) {
+      switch (submit(request, resolutionDeadline != null, abortRequest, cancellationCheck)) {
         case CommitOutcome.Committed committed -> {
           return committed;
         }
@@ -155,7 +157,10 @@ final class CommitRouter {
   }
 
   private CommitOutcome submit(
-      CommitRequest request, boolean resubmitted, CommitOutcome.@Nullable Aborted abortRequest) {
+      CommitRequest request,
+      boolean resubmitted,
+      CommitOutcome.@Nullable Aborted abortRequest,
+      Runnable cancellationCheck) {
     while (true) {
       Snapshot known = log.getLatest();
       String holder = known.getCommitter();
@@ -175,7 +180,11 @@ final class CommitRouter {
                     resubmitted,
                     !target.equals(holder),
                     abortRequest));
-        SubmitReply reply = forwards ? awaitReply(call, holder) : clock.join(call);
+        SubmitReply reply =
+            awaitReply(
+                call,
+                forwards ? holder : null,
+                () -> forwardCancellation(request, target, cancellationCheck));
         follower.awaitSequence(reply.sequence(), target);
         outcome = reply.outcome();
       } catch (CompletionException | WharfException e) {
@@ -191,11 +200,32 @@ final class CommitRouter {
     }
   }
 
-  /** Gives up if {@code holder} misses its heartbeats, or if it writes no entry for too long. */
-  private SubmitReply awaitReply(CompletableFuture<SubmitReply> call, String holder) {
+  /** Only the reply tells whether the cancellation came in time. */
+  private void forwardCancellation(
+      CommitRequest request, String target, Runnable cancellationCheck) {
+    try {
+      cancellationCheck.run();
+    } catch (WharfException e) {
+      transport.notify(
+          NodeAddress.parse(target),
+          new CancelCommit(request.summary().id(), CommitOutcome.Aborted.from(e)));
+    }
+  }
+
+  /**
+   * Gives up if {@code holder} misses its heartbeats, or if it writes no entry for too long.
+   *
+   * @param holder null if the call went to this node
+   */
+  private SubmitReply awaitReply(
+      CompletableFuture<SubmitReply> call, @Nullable String holder, Runnable pollAction) {
     long sequence = log.getLatest().getSequence();
     Deadline deadline = Deadline.after(clock, STALL_TIMEOUT);
     while (!clock.awaitCompletion(call, POLL_NANOS)) {
+      pollAction.run();
+      if (holder == null) {
+        continue;
+      }
       Snapshot known = log.getLatest();
       if (known.getSequence() > sequence && known.getCommitter().equals(holder)) {
         sequence = known.getSequence();
@@ -206,6 +236,6 @@ final class CommitRouter {
             NodeAddress.parse(holder), "no reply to a commit", false);
       }
     }
-    return call.join();
+    return Completions.join(call);
   }
 }

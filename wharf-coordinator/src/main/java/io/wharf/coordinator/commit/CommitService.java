@@ -207,8 +207,8 @@ public final class CommitService implements ManagedCache, AutoCloseable {
   }
 
   /**
-   * Also runs {@code cancellationCheck} while it waits for a reservation, which a {@link
-   * WharfException} ends.
+   * Also runs {@code cancellationCheck} while it waits for a reservation or a predicate. A {@link
+   * WharfException} ends the wait.
    */
   public CommitOutcome.Committed commit(
       CommitRequest request, Duration lockTimeout, Runnable cancellationCheck) {
@@ -360,6 +360,7 @@ public final class CommitService implements ManagedCache, AutoCloseable {
     Transport transport = runtime.transport();
     follower.registerHandlers();
     transport.register(CommitMessages.SubmitCommit.class, queue::handleSubmit);
+    transport.register(CommitMessages.CancelCommit.class, queue::handleCancel);
     transport.register(CommitMessages.RenewReservations.class, reservations::handleRenewal);
     transport.register(CommitMessages.TakeLease.class, handover::handleTakeLease);
     queue.start(runtime.committerExecutor());

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 public final class Cancellation {
 
   private final long timeoutNanos;
+  private final Runnable parentCheck;
   private volatile long startNanos = System.nanoTime();
   private volatile boolean requested;
   private volatile boolean preempted;
@@ -20,6 +21,12 @@ public final class Cancellation {
 
   /** Creates a cancellation that also fires after {@code timeout}, unless that is zero. */
   public Cancellation(Duration timeout) {
+    this(timeout, () -> {});
+  }
+
+  /** Creates a cancellation that also fires when {@code parentCheck} throws. */
+  public Cancellation(Duration timeout, Runnable parentCheck) {
+    this.parentCheck = parentCheck;
     this.timeoutNanos = timeout.isZero() ? Long.MAX_VALUE : timeout.toNanos();
   }
 
@@ -47,6 +54,7 @@ public final class Cancellation {
   }
 
   public void throwIfRequested() {
+    parentCheck.run();
     WharfException error = failure;
     if (error != null) {
       throw error;

@@ -131,9 +131,11 @@ public final class Scheduler implements AutoCloseable {
 
   /** Runs a plan that commits wait for, and that therefore never waits for admission. */
   public Execution executeImmediately(
-      List<Fragment> fragments, PlanInputs inputs, StatementContext context) {
-    return execute(
-        fragments, inputs, context, admission.createTicket(false), new Cancellation(Duration.ZERO));
+      List<Fragment> fragments,
+      PlanInputs inputs,
+      StatementContext context,
+      Cancellation cancellation) {
+    return execute(fragments, inputs, context, admission.createTicket(false), cancellation);
   }
 
   private Execution execute(

@@ -1,5 +1,6 @@
 package io.wharf.coordinator.validation;
 
+import io.wharf.coordinator.scheduler.Cancellation;
 import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.coordinator.scheduler.PlanInputs;
 import io.wharf.coordinator.scheduler.ResultCursor;
@@ -24,6 +25,7 @@ import io.wharf.type.Type;
 import io.wharf.type.Value;
 import io.wharf.vector.Batch;
 import io.wharf.worker.LocalInputs;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -55,32 +57,61 @@ final class PredicateScanner {
     }
   }
 
+  private record Question(ReadPredicate predicate, Runnable cancellationCheck) {}
+
   private final Scheduler scheduler;
   private final Semaphore largeScanPermits = new Semaphore(MAX_LARGE_SCAN_COUNT, true);
-  private final SharedPasses<Rows, ReadPredicate> passes =
+  private final SharedPasses<Rows, Question> passes =
       new SharedPasses<>(
-          (rows, predicates) -> findMatches(predicates, rows.files()), Thread::startVirtualThread);
+          (rows, questions) -> answerQuestions(questions, rows.files()),
+          Thread::startVirtualThread);
 
   PredicateScanner(Scheduler scheduler) {
     this.scheduler = scheduler;
   }
 
   /** Returns whether any live row of {@code files}, of which there are some, matches. */
-  boolean matchesAnyRow(ReadPredicate predicate, int schemaVersion, List<FileVersion> files) {
+  boolean matchesAnyRow(
+      ReadPredicate predicate,
+      int schemaVersion,
+      List<FileVersion> files,
+      Runnable cancellationCheck) {
+    Question question = new Question(predicate, cancellationCheck);
     return PlanKeys.isReproducible(predicate.scan())
-        ? Completions.join(
+        ? Completions.await(
             passes.ask(
-                new Rows(schemaVersion, predicate.evaluation().getConventions(), files), predicate))
-        : findMatches(List.of(predicate), files).get(0);
+                new Rows(schemaVersion, predicate.evaluation().getConventions(), files), question),
+            cancellationCheck)
+        : answerQuestions(List.of(question), files).get(0);
+  }
+
+  private BitSet answerQuestions(List<Question> questions, List<FileVersion> files) {
+    Cancellation cancellation =
+        new Cancellation(Duration.ZERO, () -> throwIfAllCanceled(questions));
+    return findMatches(questions.stream().map(Question::predicate).toList(), files, cancellation);
+  }
+
+  private static void throwIfAllCanceled(List<Question> questions) {
+    for (int index = 0; index < questions.size(); index++) {
+      try {
+        questions.get(index).cancellationCheck().run();
+        return;
+      } catch (WharfException e) {
+        if (index == questions.size() - 1) {
+          throw e;
+        }
+      }
+    }
   }
 
   /**
    * A row on which a predicate fails would have changed its statement's outcome, so it was read. A
    * shared scan does not tell whose failure it is.
    */
-  private BitSet findMatches(List<ReadPredicate> predicates, List<FileVersion> files) {
+  private BitSet findMatches(
+      List<ReadPredicate> predicates, List<FileVersion> files, Cancellation cancellation) {
     try {
-      return scanWithPermit(predicates, files);
+      return scanWithPermit(predicates, files, cancellation);
     } catch (WharfException e) {
       if (!e.getSqlState().isDataException()) {
         throw e;
@@ -90,24 +121,27 @@ final class PredicateScanner {
     for (int index = 0; index < predicates.size(); index++) {
       matches.set(
           index,
-          predicates.size() == 1 || findMatches(List.of(predicates.get(index)), files).get(0));
+          predicates.size() == 1
+              || findMatches(List.of(predicates.get(index)), files, cancellation).get(0));
     }
     return matches;
   }
 
-  private BitSet scanWithPermit(List<ReadPredicate> predicates, List<FileVersion> files) {
+  private BitSet scanWithPermit(
+      List<ReadPredicate> predicates, List<FileVersion> files, Cancellation cancellation) {
     if (files.stream().mapToLong(FileVersion::getLiveRowCount).sum() < MIN_LARGE_ROW_COUNT) {
-      return scan(predicates, files);
+      return scan(predicates, files, cancellation);
     }
-    largeScanPermits.acquireUninterruptibly();
+    Completions.acquirePermits(largeScanPermits, 1, cancellation::throwIfRequested);
     try {
-      return scan(predicates, files);
+      return scan(predicates, files, cancellation);
     } finally {
       largeScanPermits.release();
     }
   }
 
-  private BitSet scan(List<ReadPredicate> predicates, List<FileVersion> files) {
+  private BitSet scan(
+      List<ReadPredicate> predicates, List<FileVersion> files, Cancellation cancellation) {
     ReadPredicate first = predicates.getFirst();
     boolean isSmall =
         files.stream().mapToLong(version -> version.file().rowCount()).sum() <= MAX_LOCAL_ROW_COUNT;
@@ -130,7 +164,8 @@ final class PredicateScanner {
     StatementContext context =
         scheduler.createContext(first.evaluation(), 0, Priority.INTERACTIVE, false);
     BitSet matches = new BitSet();
-    try (Execution execution = scheduler.executeImmediately(List.of(fragment), inputs, context)) {
+    try (Execution execution =
+        scheduler.executeImmediately(List.of(fragment), inputs, context, cancellation)) {
       ResultCursor cursor = execution.openCursor();
       for (Batch batch = cursor.nextBatch(); batch != null; batch = cursor.nextBatch()) {
         for (int index = 0; index < predicates.size(); index++) {

@@ -116,13 +116,18 @@ public final class ReadPredicates implements PredicateEvaluator {
 
   @Override
   public boolean matchesAnyRow(ScanRead read, List<FileVersion> files) {
+    return matchesAnyRow(read, files, () -> {});
+  }
+
+  @Override
+  public boolean matchesAnyRow(ScanRead read, List<FileVersion> files, Runnable cancellationCheck) {
     // Another release's predicate is taken to match every row, which can only add conflicts.
     ReadPredicate predicate = decodePredicate(read.predicate());
     if (predicate == null) {
       return files.stream().anyMatch(version -> version.getLiveRowCount() > 0);
     }
 
-    return scanner.matchesAnyRow(predicate, read.schemaVersion(), files);
+    return scanner.matchesAnyRow(predicate, read.schemaVersion(), files, cancellationCheck);
   }
 
   /** Returns null if {@code encoded} is empty, or is from a build whose records differ. */

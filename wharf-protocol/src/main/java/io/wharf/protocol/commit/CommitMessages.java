@@ -62,6 +62,10 @@ public final class CommitMessages {
    */
   public record SubmitReply(@Nullable CommitOutcome outcome, long sequence) {}
 
+  /** Ends the validation of a statement's submissions, unless they are being logged. */
+  public record CancelCommit(UUID statementId, CommitOutcome.Aborted cause)
+      implements Request<Acknowledgement> {}
+
   /** Asks a peer to become the committer, once it has read the log up to {@code sequence}. */
   public record TakeLease(long sequence) implements Request<Long> {}
 }

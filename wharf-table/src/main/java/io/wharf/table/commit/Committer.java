@@ -1,6 +1,7 @@
 package io.wharf.table.commit;
 
 import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.storage.file.DataFile;
 import io.wharf.table.Snapshot;
 import io.wharf.table.format.ChangeCodec;
@@ -20,6 +21,8 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,12 +31,18 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: a statement is logged only if it has passed every statement before it, and all of
  * its row checks were negative. Whatever this step cannot settle cheaply, it defers to {@link
- * Validator#prepare}. After {@link #MAX_DEFERRALS} such rounds the bound is lifted, since only the
- * commits of one round remain; so validation ends under any stream of writers.
+ * Validator#prepare}. After {@link #MAX_DEFERRALS} such rounds the bound on rows is lifted, since
+ * only the commits of one round remain. Predicates always have a timeout, and a statement that
+ * still exceeds it after {@link #MAX_TOTAL_DEFERRALS} is refused; so validation ends under any
+ * stream of writers.
  */
 public final class Committer {
   private static final int MAX_DEFERRALS = 3;
+  private static final int MAX_TOTAL_DEFERRALS = 6;
   private static final long EVALUATION_TIMEOUT_MILLIS = 200;
+
+  /** After twice this time without an entry, another coordinator takes the lease. */
+  private static final long LONG_EVALUATION_TIMEOUT_MILLIS = 1000;
 
   /** A submission in a tentative entry, and the checks on which its place there depends. */
   private record Candidate(Submission submission, List<RowCheck> checks) {}
@@ -123,7 +132,10 @@ public final class Committer {
     submission.requireKeyCapacity(entry.getSnapshot());
     DefinitionLimit.requireCatalogFits(entry.getSnapshot(), rebase.getChanges());
     List<RowCheck> checks = rebase.getOpenChecks();
-    checks.addAll(submission.collectReservationChecks(rebase.getChanges(), entry.getSnapshot()));
+    // Safety needs no reservation, so another statement's predicate never causes a refusal.
+    if (submission.deferralCount < MAX_TOTAL_DEFERRALS) {
+      checks.addAll(submission.collectReservationChecks(rebase.getChanges(), entry.getSnapshot()));
+    }
     if (RowCheck.estimateCost(checks) > Validator.MAX_CRITICAL_SECTION_COST) {
       loader.requireUnbounded();
     }
@@ -151,14 +163,26 @@ public final class Committer {
 
   /** Returns the submissions whose checks are all negative. */
   private List<Submission> evaluateChecks(List<Candidate> candidates) {
+    AtomicBoolean hasEnded = new AtomicBoolean();
+    Runnable cancellationCheck =
+        () -> {
+          if (hasEnded.get()) {
+            throw new WharfException(SqlState.QUERY_CANCELED, "the evaluation has timed out");
+          }
+        };
     List<CompletableFuture<Boolean>> matches = new ArrayList<>();
     for (Candidate candidate : candidates) {
       Submission submission = candidate.submission();
-      CompletableFuture<Boolean> match = validator.checker.matchesAny(candidate.checks());
       matches.add(
-          submission.deferralCount < MAX_DEFERRALS
-              ? match.orTimeout(EVALUATION_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
-              : match);
+          validator
+              .checker
+              .withCancellationCheck(cancellationCheck)
+              .matchesAny(candidate.checks())
+              .orTimeout(
+                  submission.deferralCount < MAX_DEFERRALS
+                      ? EVALUATION_TIMEOUT_MILLIS
+                      : LONG_EVALUATION_TIMEOUT_MILLIS,
+                  TimeUnit.MILLISECONDS));
     }
     List<Submission> cleared = new ArrayList<>();
     for (int i = 0; i < candidates.size(); i++) {
@@ -168,11 +192,13 @@ public final class Committer {
           cleared.add(submission);
         }
       } catch (CompletionException e) {
-        if (submission.deferralCount++ >= MAX_DEFERRALS) {
-          submission.refuse(e);
+        boolean hasTimedOut = e.getCause() instanceof TimeoutException;
+        if (submission.deferralCount++ >= (hasTimedOut ? MAX_TOTAL_DEFERRALS : MAX_DEFERRALS)) {
+          submission.refuse(hasTimedOut ? submission.createSlowValidationError() : e);
         }
       }
     }
+    hasEnded.set(true);
     return cleared;
   }
 

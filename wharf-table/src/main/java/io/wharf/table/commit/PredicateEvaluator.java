@@ -11,4 +11,10 @@ public interface PredicateEvaluator {
    * not marked as committed, since their deletion vectors only select the rows to test.
    */
   boolean matchesAnyRow(ScanRead read, List<FileVersion> files);
+
+  /** May also stop early, once {@code cancellationCheck} throws. */
+  default boolean matchesAnyRow(
+      ScanRead read, List<FileVersion> files, Runnable cancellationCheck) {
+    return matchesAnyRow(read, files);
+  }
 }

@@ -27,11 +27,26 @@ final class RowChecker {
   private final PredicateEvaluator evaluator;
   private final PositionLoader loader;
   private final Executor executor;
+  private final Runnable cancellationCheck;
 
   RowChecker(PredicateEvaluator evaluator, PositionLoader loader, Executor executor) {
+    this(evaluator, loader, executor, () -> {});
+  }
+
+  private RowChecker(
+      PredicateEvaluator evaluator,
+      PositionLoader loader,
+      Executor executor,
+      Runnable cancellationCheck) {
+    this.cancellationCheck = cancellationCheck;
     this.evaluator = evaluator;
     this.loader = loader;
     this.executor = executor;
+  }
+
+  /** Returns a checker whose waits and evaluations end once {@code check} throws. */
+  RowChecker withCancellationCheck(Runnable check) {
+    return new RowChecker(evaluator, loader, executor, check);
   }
 
   CompletableFuture<Boolean> matchesAny(List<RowCheck> checks) {
@@ -50,7 +65,7 @@ final class RowChecker {
     List<List<RowCheck>> groups = groupByRead(checks);
     List<CompletableFuture<Boolean>> matches = groups.stream().map(this::startEvaluation).toList();
     for (int index = 0; index < groups.size(); index++) {
-      if (Completions.join(matches.get(index))) {
+      if (Completions.await(matches.get(index), cancellationCheck)) {
         return isolateMatch(groups.get(index));
       }
     }
@@ -69,7 +84,7 @@ final class RowChecker {
     while (candidates.stream().map(RowCheck::otherId).distinct().count() > 1) {
       List<RowCheck> cheaper = candidates.subList(0, candidates.size() / 2);
       candidates =
-          Completions.join(startEvaluation(cheaper))
+          Completions.await(startEvaluation(cheaper), cancellationCheck)
               ? cheaper
               : candidates.subList(cheaper.size(), candidates.size());
     }
@@ -127,6 +142,6 @@ final class RowChecker {
               false));
     }
     ScanRead read = checks.getFirst().read();
-    return evaluator.matchesAnyRow(read, versions);
+    return evaluator.matchesAnyRow(read, versions, cancellationCheck);
   }
 }

@@ -70,6 +70,15 @@ public final class Submission {
 
   @Nullable CommitOutcome outcome;
 
+  /** How long the last evaluation of its open checks took outside the critical section. */
+  long lastEvaluationMillis;
+
+  /** How many consecutive slow evaluations each took at least as long as the one before. */
+  int growingEvaluationCount;
+
+  /** Null unless the submitter has canceled the statement. */
+  private volatile CommitOutcome.@Nullable Aborted cancellation;
+
   /**
    * Starts a submission.
    *
@@ -113,6 +122,25 @@ public final class Submission {
   boolean excludes(Submission other) {
     return (needsOwnVersion || other.needsOwnVersion)
         && !Collections.disjoint(changedTableIds, other.changedTableIds);
+  }
+
+  /** Ends a wait for a predicate with {@code cause}. Called from any thread. */
+  public void cancel(CommitOutcome.Aborted cause) {
+    cancellation = cause;
+  }
+
+  void throwIfCanceled() {
+    CommitOutcome.Aborted cause = cancellation;
+    if (cause != null) {
+      throw cause.toException();
+    }
+  }
+
+  WharfException createSlowValidationError() {
+    return WharfException.format(
+        SqlState.SERIALIZATION_FAILURE,
+        "could not serialize access: other statements change rows faster than the condition of statement %s is evaluated on them",
+        summary.id());
   }
 
   void refuse(RuntimeException failure) {

@@ -23,6 +23,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +40,8 @@ public final class Validator {
   private static final int MAX_INLINE_CHANGE_BYTES = 64 << 10;
   private static final int MAX_CATCH_UP_ROUNDS = 4;
   private static final int MAX_ENTRIES_BEHIND = 8;
+  private static final long MIN_SLOW_EVALUATION_MILLIS = 2000;
+  private static final int MAX_GROWING_EVALUATION_COUNT = 4;
 
   final CommitLog log;
   final PositionLoader loader;
@@ -101,7 +104,7 @@ public final class Validator {
         if (submission.deferred
             || RowCheck.estimateCost(submission.rebase.getOpenChecks())
                 > MAX_CRITICAL_SECTION_COST / 2) {
-          submission.rebase.resolveChecks(checker);
+          resolveOpenChecks(submission);
         }
         checkReservations(submission, snapshot);
         if (submission.outcome != null) {
@@ -116,6 +119,28 @@ public final class Validator {
         return;
       }
     }
+  }
+
+  /** Each round checks the rows that arrived during the last, so rounds that grow never end. */
+  private void resolveOpenChecks(Submission submission) {
+    if (submission.rebase.getOpenChecks().isEmpty()) {
+      return;
+    }
+    if (submission.growingEvaluationCount == MAX_GROWING_EVALUATION_COUNT) {
+      throw submission.createSlowValidationError();
+    }
+    long startMillis = log.getEnvironment().clockMillis().getAsLong();
+    submission.rebase.resolveChecks(getChecker(submission));
+    long durationMillis = log.getEnvironment().clockMillis().getAsLong() - startMillis;
+    submission.growingEvaluationCount =
+        durationMillis >= Math.max(MIN_SLOW_EVALUATION_MILLIS, submission.lastEvaluationMillis)
+            ? submission.growingEvaluationCount + 1
+            : 0;
+    submission.lastEvaluationMillis = durationMillis;
+  }
+
+  private RowChecker getChecker(Submission submission) {
+    return checker.withCancellationCheck(submission::throwIfCanceled);
   }
 
   private Snapshot advance(Submission submission) {
@@ -165,47 +190,81 @@ public final class Validator {
     if (!log.hasCommitsAfter(submission.sequence)) {
       positionLoader.requireUnbounded();
     }
-    List<CommitRecord> commits;
+    CommitPass pass = new CommitPass(submission, positionLoader);
+    pass.runStep(() -> submission.requireAboveWatermark(snapshot));
+    if (positionLoader.equals(loader)) {
+      pass.runStep(() -> prefetchDeletes(submission.rebase));
+    }
     try {
-      commits = log.readCommits(submission.sequence, snapshot.getSequence());
+      log.visitCommits(submission.sequence, snapshot.getSequence(), pass::visit);
     } catch (IOException | WharfException e) {
       failToReadHistory(submission, WharfException.from(e));
       return;
     }
-    // Another copy can only have been logged after the request's snapshot.
-    for (CommitRecord commit : commits) {
-      if (commit.summary().id().equals(submission.summary.id())) {
-        submission.outcome = commit.getOutcome();
-        return;
-      }
+    if (pass.earlierOutcome != null) {
+      submission.outcome = pass.earlierOutcome;
+      return;
     }
-    if (submission.refusal == null) {
-      boolean mayReadStore = positionLoader.equals(loader);
-      try {
-        submission.requireAboveWatermark(snapshot);
-        Rebase rebase = new Rebase(submission.rebase);
-        if (mayReadStore) {
-          // Otherwise each commit would load a few of the vectors, in its own round trip.
-          for (Change change : rebase.getChanges()) {
-            if (change instanceof Change.WriteRows write) {
-              loader.prefetch(write.positionDeletes().values());
-            }
-          }
-        }
-        commits.forEach(commit -> rebase.validateAgainst(commit, positionLoader));
-        CatalogRead.requireAll(submission.catalogReads, rebase.getChanges(), snapshot);
-        submission.rebase = rebase;
-      } catch (DeferredException e) {
-        throw e;
-      } catch (RuntimeException e) {
-        if (mayReadStore) {
-          refuse(submission, WharfException.from(e));
-        } else {
-          submission.refuse(e);
-        }
-      }
+    pass.runStep(
+        () -> CatalogRead.requireAll(submission.catalogReads, pass.rebase.getChanges(), snapshot));
+    if (pass.failure == null) {
+      submission.rebase = pass.rebase;
+    } else if (pass.failure instanceof DeferredException deferral) {
+      throw deferral;
+    } else if (positionLoader.equals(loader)) {
+      refuse(submission, WharfException.from(pass.failure));
+    } else {
+      submission.refuse(pass.failure);
     }
     submission.sequence = snapshot.getSequence();
+  }
+
+  /** Otherwise each commit would load a few of the vectors, in its own round trip. */
+  private void prefetchDeletes(Rebase rebase) {
+    for (Change change : rebase.getChanges()) {
+      if (change instanceof Change.WriteRows write) {
+        loader.prefetch(write.positionDeletes().values());
+      }
+    }
+  }
+
+  /**
+   * Validates a submission against one commit at a time. It goes on after a failure, because the
+   * log may hold another copy of the request, whose outcome then counts.
+   */
+  private static final class CommitPass {
+    private final Submission submission;
+    private final PositionLoader loader;
+    final Rebase rebase;
+
+    /** Null unless a step has failed. */
+    @Nullable RuntimeException failure;
+
+    /** Null unless another copy of the request was logged. */
+    @Nullable CommitOutcome earlierOutcome;
+
+    CommitPass(Submission submission, PositionLoader loader) {
+      this.submission = submission;
+      this.loader = loader;
+      rebase = new Rebase(submission.rebase);
+    }
+
+    void visit(CommitRecord commit) {
+      if (earlierOutcome == null && commit.summary().id().equals(submission.summary.id())) {
+        earlierOutcome = commit.getOutcome();
+      }
+      runStep(() -> rebase.validateAgainst(commit, loader));
+    }
+
+    void runStep(Runnable step) {
+      if (failure == null && earlierOutcome == null && submission.refusal == null) {
+        try {
+          step.run();
+        } catch (RuntimeException e) {
+          failure = e;
+        }
+      }
+    }
   }
 
   private static void failToReadHistory(Submission submission, WharfException failure) {
@@ -218,10 +277,10 @@ public final class Validator {
   private void checkReservations(Submission submission, Snapshot snapshot) {
     List<RowCheck> checks =
         submission.collectReservationChecks(submission.rebase.getChanges(), snapshot);
-    RowCheck match = checker.findFirstMatch(checks);
+    RowCheck match = getChecker(submission).findFirstMatch(checks);
     if (match != null) {
       // A statement that has already lost should not wait to learn it.
-      submission.rebase.resolveChecks(checker);
+      submission.rebase.resolveChecks(getChecker(submission));
       submission.outcome = new CommitOutcome.Blocked(match.otherId(), snapshot.getSequence());
       return;
     }

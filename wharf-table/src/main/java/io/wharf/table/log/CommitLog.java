@@ -174,8 +174,16 @@ public final class CommitLog {
 
   /** Returns the statements of entries (start, end], which must be applied; 72000 if expired. */
   public List<CommitRecord> readCommits(long start, long end) throws IOException {
+    List<CommitRecord> commits = new ArrayList<>();
+    visitCommits(start, end, commits::add);
+    return commits;
+  }
+
+  /** Like {@link #readCommits}, but retains none of the statements that it reads from the store. */
+  public void visitCommits(long start, long end, Consumer<CommitRecord> visitor)
+      throws IOException {
     if (start >= end) {
-      return List.of();
+      return;
     }
     List<CommitRecord> retained;
     long storedEnd;
@@ -183,13 +191,10 @@ public final class CommitLog {
       storedEnd = Math.min(end, history.getFirstSequence() - 1);
       retained = history.getCommits(start, end);
     }
-    if (storedEnd <= start) {
-      return retained;
+    if (storedEnd > start) {
+      logStore.replay(rebuildSnapshot(start), storedEnd, entry -> entry.commits().forEach(visitor));
     }
-    List<CommitRecord> commits = new ArrayList<>();
-    logStore.replay(rebuildSnapshot(start), storedEnd, entry -> commits.addAll(entry.commits()));
-    commits.addAll(retained);
-    return commits;
+    retained.forEach(visitor);
   }
 
   /** Returns the changes of a committed entry, from memory if possible; 72000 if it has expired. */

@@ -105,7 +105,13 @@ public final class Results implements StatementResult {
 
   @Override
   public void suspend() {
-    suspendActions.forEach(Runnable::run);
+    try {
+      suspendActions.forEach(Runnable::run);
+    } catch (RuntimeException e) {
+      failure = e;
+      close();
+      throw e;
+    }
   }
 
   @Override
@@ -128,6 +134,9 @@ public final class Results implements StatementResult {
 
   @Override
   public @Nullable Batch nextBatch() {
+    if (failure != null) {
+      throw failure;
+    }
     try {
       fetchAction.run();
       Batch batch = batches.get();

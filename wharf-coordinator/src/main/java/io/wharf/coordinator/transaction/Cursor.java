@@ -184,8 +184,11 @@ public final class Cursor {
 
     @Override
     public void close() {
-      suspend();
-      closeAction.run();
+      try {
+        suspend();
+      } finally {
+        closeAction.run();
+      }
     }
   }
 }

@@ -201,7 +201,10 @@ public final class AdmissionQueue {
         .orElse(null);
   }
 
-  /** A query that has sent rows cannot run again, so it pauses like an idle cursor. */
+  /**
+   * A query that has sent rows cannot run again, so it pauses like an idle cursor. Without memory
+   * for that it keeps its slot, or fails if its user has most of the short slots.
+   */
   private synchronized boolean preemptOverdueTicket(Ticket candidate) {
     double minRunNanos = SHORT_RUN_TIME.toNanos() * Math.pow(4, candidate.preemptionCount);
     for (Ticket ticket : List.copyOf(shortTickets)) {
@@ -217,8 +220,14 @@ public final class AdmissionQueue {
         changeState(ticket, State.QUEUED);
         return true;
       }
-      if (fitsIdleMemory(ticket)) {
+      if (tryChargeIdleMemory(ticket)) {
         ticket.preemptionCount++;
+        changeState(ticket, State.IDLE);
+        return true;
+      }
+      if (!ticket.user.equals(candidate.user)
+          && ticket.user.shortCount > limits.getShortSlotCount() / 2) {
+        ticket.cancellation.fail(createIdleMemoryError(ticket));
         changeState(ticket, State.IDLE);
         return true;
       }
@@ -226,9 +235,26 @@ public final class AdmissionQueue {
     return false;
   }
 
-  private synchronized boolean fitsIdleMemory(Ticket ticket) {
+  /** A ticket keeps its charge until it is closed, so only its first pause can fail. */
+  private synchronized boolean tryChargeIdleMemory(Ticket ticket) {
     long freeBytes = limits.getMaxIdleBytes() - idleBytes - ticket.retainedBytes;
-    return ticket.user.idleBytes < SHARE_FACTOR * freeBytes;
+    if (!ticket.isCharged && ticket.user.idleBytes < SHARE_FACTOR * freeBytes) {
+      addUsage(ticket, -1);
+      ticket.isCharged = true;
+      addUsage(ticket, 1);
+    }
+    return ticket.isCharged;
+  }
+
+  private synchronized WharfException createIdleMemoryError(Ticket ticket) {
+    return WharfException.format(
+        SqlState.OUT_OF_MEMORY,
+        "out of memory: the unread rows of cursors and portals take %d of the coordinator's %d bytes, %d of them for role \"%s\", and this one needs %d: close other cursors, or retry later",
+        idleBytes,
+        limits.getMaxIdleBytes(),
+        ticket.user.idleBytes,
+        ticket.userName,
+        ticket.retainedBytes);
   }
 
   /** Releases what the ticket's state holds, and takes what {@code next} holds. */
@@ -256,11 +282,11 @@ public final class AdmissionQueue {
         ticket.user.generalCount += sign;
       }
       case IN_SHORT_SLOT -> ticket.user.shortCount += sign;
-      case IDLE, QUEUED -> {
-        idleBytes += sign * ticket.retainedBytes;
-        ticket.user.idleBytes += sign * ticket.retainedBytes;
-      }
-      case CLOSED -> {}
+      case IDLE, QUEUED, CLOSED -> {}
+    }
+    if (ticket.isCharged && ticket.state != State.CLOSED) {
+      idleBytes += sign * ticket.retainedBytes;
+      ticket.user.idleBytes += sign * ticket.retainedBytes;
     }
   }
 
@@ -288,6 +314,11 @@ public final class AdmissionQueue {
 
     /** Zero until the statement has rows for its client. */
     private long retainedBytes;
+
+    /** Whether {@code retainedBytes} count against the memory for idle cursors. */
+    private boolean isCharged;
+
+    private boolean hasExceededLimit;
 
     private Ticket(String userName, UserQueue user, boolean isQuery, Cancellation cancellation) {
       this.userName = userName;
@@ -317,7 +348,10 @@ public final class AdmissionQueue {
     }
 
     void takeSlotAboveLimit() {
-      changeState(this, State.IN_GENERAL_SLOT);
+      synchronized (AdmissionQueue.this) {
+        hasExceededLimit = true;
+        changeState(this, State.IN_GENERAL_SLOT);
+      }
     }
 
     /**
@@ -365,12 +399,20 @@ public final class AdmissionQueue {
       }
     }
 
-    /** Frees the slot of an idle cursor, unless the memory for idle cursors is exhausted. */
+    /**
+     * Frees the slot of an idle cursor. If the memory for idle cursors is exhausted, the cursor
+     * keeps a general slot that lies within the limits, and otherwise this throws 53200.
+     */
     public void releaseSlot() {
       synchronized (AdmissionQueue.this) {
-        if (hasSlot() && fitsIdleMemory(this)) {
+        if (!hasSlot()) {
+          return;
+        }
+        if (tryChargeIdleMemory(this)) {
           changeState(this, State.IDLE);
           assignSlots();
+        } else if (state == State.IN_SHORT_SLOT || hasExceededLimit) {
+          throw createIdleMemoryError(this);
         }
       }
     }

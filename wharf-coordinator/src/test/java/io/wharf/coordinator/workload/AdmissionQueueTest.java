@@ -183,6 +183,35 @@ class AdmissionQueueTest {
     assertThat(cursors.getLast().hasSlot()).isFalse();
   }
 
+  @Test
+  void idleCursorBeyondItsMemoryKeepsNoShortSlotAndNoSlotAboveLimit() {
+    createQueue(4);
+    IntStream.range(0, 3).forEach(_ -> enter(ANALYST));
+    Ticket inShortSlot = enterQuery();
+    Ticket aboveLimit = enterQuery();
+    aboveLimit.takeSlotAboveLimit();
+
+    for (Ticket cursor : List.of(inShortSlot, aboveLimit)) {
+      cursor.beginResult(100 << 20);
+      assertRefused(cursor::releaseSlot, SqlState.OUT_OF_MEMORY);
+    }
+  }
+
+  @Test
+  void stalledReaderBeyondItsMemoryLosesItsShortSlotToAnotherUser() {
+    createQueue(4);
+    IntStream.range(0, 3).forEach(_ -> enter(ANALYST));
+    Cancellation cancellation = new Cancellation(Duration.ZERO);
+    Ticket stalled = queue.createTicket(ANALYST, true, cancellation);
+    stalled.requestSlot();
+    stalled.beginResult(100 << 20);
+    clockNanos.addAndGet(AdmissionQueue.SHORT_RUN_TIME.toNanos());
+
+    assertThat(enterQuery().hasSlot()).isFalse();
+    assertThat(requestSlot(DASHBOARD, true).hasSlot()).isTrue();
+    assertRefused(cancellation::throwIfRequested, SqlState.OUT_OF_MEMORY);
+  }
+
   private void createQueue(int slotCount) {
     queue =
         new AdmissionQueue(

@@ -73,8 +73,9 @@ final class Portal implements AutoCloseable {
   /** Fixes the snapshot of a query. The first Execute reports a failure. */
   void startQuery(ClientSession session) {
     try {
-      cursor = startStatement(session);
-      cursor.suspend();
+      PortalCursor startedCursor = startStatement(session);
+      startedCursor.suspend();
+      cursor = startedCursor;
     } catch (WharfException e) {
       startFailure = e;
     }

@@ -17,6 +17,7 @@ import io.wharf.table.model.IdempotencyKey;
 import io.wharf.table.model.Role;
 import io.wharf.table.model.Securable;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * What one role may do.
@@ -94,6 +95,22 @@ public record Authorizer(
     }
     TableState table = snapshot.findTable(tableChange.tableId());
     return table != null && canSelect(table.getDefinition());
+  }
+
+  /** Returns whether the role may create a permanent table, or change the rows of one. */
+  public boolean canWritePermanentTables() {
+    return getAccess().hasPrivilege(role, Securable.DATABASE, Privilege.CREATE)
+        || snapshot.getSchemaNames().stream()
+            .filter(name -> !TableDefinition.isTemporarySchema(name))
+            .anyMatch(
+                name -> getAccess().hasPrivilege(role, Securable.ofSchema(name), Privilege.CREATE))
+        || snapshot.getTables().stream()
+            .map(TableState::getDefinition)
+            .filter(table -> !TableDefinition.isTemporarySchema(table.schemaName()))
+            .anyMatch(
+                table ->
+                    Stream.of(Privilege.INSERT, Privilege.UPDATE, Privilege.DELETE, Privilege.ERASE)
+                        .anyMatch(privilege -> hasPrivilege(table, privilege)));
   }
 
   private boolean hasPrivilege(TableDefinition table, Privilege privilege) {

@@ -37,6 +37,14 @@ public interface ClientChannel {
     return () -> false;
   }
 
+  /**
+   * Returns whether the statement has been waiting over a second for the client to read its output
+   * or to send COPY data. Called from any thread.
+   */
+  default boolean isStalled() {
+    return false;
+  }
+
   /** Sends a NoticeResponse. */
   void sendNotice(String message);
 

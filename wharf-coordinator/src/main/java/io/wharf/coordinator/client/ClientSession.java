@@ -97,6 +97,9 @@ public interface ClientSession extends AutoCloseable {
    */
   Runnable beginWait();
 
+  /** Throws if the running statement was canceled or has timed out. */
+  default void throwIfCanceled() {}
+
   String getUserName();
 
   int getProcessId();

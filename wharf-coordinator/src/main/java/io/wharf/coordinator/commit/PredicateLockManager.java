@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,7 @@ final class PredicateLockManager {
   private final Set<UUID> recentOwnerIds = ConcurrentHashMap.newKeySet();
 
   private final Map<UUID, Integer> ticksSinceRenewal = new ConcurrentHashMap<>();
+  private final Map<UUID, BooleanSupplier> stallChecks = new ConcurrentHashMap<>();
 
   PredicateLockManager(
       CommitLog log,
@@ -90,6 +92,11 @@ final class PredicateLockManager {
     }
   }
 
+  /** Removes the owner's check if {@code isStalled} is null. */
+  void setStallCheck(UUID ownerId, @Nullable BooleanSupplier isStalled) {
+    stallChecks.compute(ownerId, (_, _) -> isStalled);
+  }
+
   void release(UUID ownerId) {
     renewedOwnerIds.remove(ownerId);
     router.releaseReservation(ownerId);
@@ -105,6 +112,8 @@ final class PredicateLockManager {
     Set<UUID> activeOwnerIds = new HashSet<>(recentOwnerIds);
     recentOwnerIds.removeAll(activeOwnerIds);
     activeOwnerIds.addAll(renewedOwnerIds);
+    activeOwnerIds.removeIf(
+        ownerId -> stallChecks.getOrDefault(ownerId, () -> false).getAsBoolean());
     RenewReservations renewal = new RenewReservations(List.copyOf(activeOwnerIds));
     if (!renewal.ownerIds().isEmpty()) {
       handleRenewal(renewal);

@@ -1,6 +1,7 @@
 package io.wharf.coordinator.commit;
 
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 
 /** Keeps a transaction's reservation from expiring. Its commit or {@link #close} ends it. */
 public final class ReservationLease implements AutoCloseable {
@@ -17,9 +18,15 @@ public final class ReservationLease implements AutoCloseable {
     keeper.setRenewed(ownerId, !idle);
   }
 
+  /** Treats the owner as idle while {@code isStalled}, which any thread may call, is true. */
+  public void pauseRenewalWhile(BooleanSupplier isStalled) {
+    keeper.setStallCheck(ownerId, isStalled);
+  }
+
   /** Releases the reservation in the background, if it is still live. */
   @Override
   public void close() {
+    keeper.setStallCheck(ownerId, null);
     keeper.release(ownerId);
   }
 }

@@ -226,6 +226,11 @@ final class Session implements ClientSession, SessionDirectory.Member {
   }
 
   @Override
+  public void throwIfCanceled() {
+    statements.getCancellation().throwIfRequested();
+  }
+
+  @Override
   public int getCancelSecret() {
     return key.cancelSecret();
   }

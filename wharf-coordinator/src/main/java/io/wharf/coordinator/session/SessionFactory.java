@@ -119,6 +119,7 @@ public final class SessionFactory {
       settings = settings.with(Setting.IDEMPOTENCY_KEY, "");
     }
     settings = settings.withStartupParameters(startupParameters);
+    RoleLimits.requireAllowedTempFileLimit(role, settings.get(Setting.TEMP_FILE_LIMIT));
     if (!settings.get(Setting.IDEMPOTENCY_KEY).isEmpty()) {
       throw IdempotencyKeyScope.createScopeError(
           "wharf.idempotency_key cannot be a start-up parameter or a role's default");

@@ -100,7 +100,7 @@ final class AccessCommandRunner {
     } else if (name != null && value != null) {
       RoleLimits.validate(name, value);
     }
-    return roles.planSetting(command.name(), name, value, RoleLimits.NAMES);
+    return roles.planSetting(command.name(), name, value, RoleLimits.PROTECTED_NAMES);
   }
 
   private long parseTimestamp(String text) {

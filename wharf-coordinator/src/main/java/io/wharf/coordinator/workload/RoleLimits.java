@@ -1,5 +1,6 @@
 package io.wharf.coordinator.workload;
 
+import io.wharf.coordinator.settings.Setting;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.protocol.task.MemoryQuota;
@@ -17,6 +18,10 @@ public final class RoleLimits {
 
   public static final Set<String> NAMES = Set.of(MAX_RUNNING_STATEMENTS, MAX_MEMORY);
 
+  /** The role settings that only a superuser may change. */
+  public static final Set<String> PROTECTED_NAMES =
+      Set.of(MAX_RUNNING_STATEMENTS, MAX_MEMORY, Setting.TEMP_FILE_LIMIT.name());
+
   private static final List<String> MEMORY_UNITS = List.of("MB", "GB", "TB");
   private static final Pattern MEMORY_SIZE = Pattern.compile("([1-9]\\d{0,5}) *([MGT]B)");
 
@@ -32,6 +37,18 @@ public final class RoleLimits {
           name,
           text,
           isMemory ? " with the unit MB, GB or TB" : "");
+    }
+  }
+
+  /** Throws 42501 if {@code value} exceeds the default of a {@code role} that is no superuser. */
+  public static void requireAllowedTempFileLimit(Role role, String value) {
+    Setting setting = Setting.TEMP_FILE_LIMIT;
+    String limit = role.settings().getOrDefault(setting.name(), setting.defaultValue());
+    if (!role.isAdministrator() && Setting.parseSizeLimit(value) > Setting.parseSizeLimit(limit)) {
+      throw WharfException.format(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied: only a superuser may raise temp_file_limit above %s",
+          limit);
     }
   }
 

@@ -141,6 +141,7 @@ final class ClientConnection {
     SessionChannel sessionChannel = new SessionChannel(queue, memory, writer);
     try (ClientSession session = sessions.openSession(user, parameters, sessionChannel);
         QueryProcessor processor = new QueryProcessor(session, sessionChannel, writer)) {
+      writer.setCancellationCheck(session::throwIfCanceled);
       Thread watcher =
           Thread.ofVirtual().name("disconnect-watcher").start(() -> cancelAfterDisconnect(session));
       try {

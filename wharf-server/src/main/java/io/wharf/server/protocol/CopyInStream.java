@@ -11,12 +11,14 @@ import java.nio.ByteBuffer;
  */
 final class CopyInStream extends InputStream {
   private final InboundQueue queue;
+  private final StallTimer stallTimer;
   private ByteBuffer data = ByteBuffer.allocate(0);
   private boolean done;
   private volatile boolean aborted;
   private volatile boolean hasReceivedData;
 
-  CopyInStream(InboundQueue queue) {
+  CopyInStream(InboundQueue queue, StallTimer stallTimer) {
+    this.stallTimer = stallTimer;
     this.queue = queue;
   }
 
@@ -51,7 +53,7 @@ final class CopyInStream extends InputStream {
 
   private boolean fillData() {
     while (!data.hasRemaining() && !done) {
-      FrontendMessage message = queue.take(this::checkAborted);
+      FrontendMessage message = takeMessage();
       if (message.getType() != 'H' && message.getType() != 'S') {
         hasReceivedData = true;
       }
@@ -74,6 +76,15 @@ final class CopyInStream extends InputStream {
       }
     }
     return data.hasRemaining();
+  }
+
+  private FrontendMessage takeMessage() {
+    stallTimer.beginWait();
+    try {
+      return queue.take(this::checkAborted);
+    } finally {
+      stallTimer.endWait();
+    }
   }
 
   private void checkAborted() {

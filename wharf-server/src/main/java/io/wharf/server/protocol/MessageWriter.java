@@ -11,6 +11,7 @@ import io.wharf.text.TextBuffer;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Buffers the messages to one client. Thread-safe, but never called from an event loop.
@@ -23,7 +24,11 @@ final class MessageWriter {
 
   private static final int FLUSH_BYTES = 128 << 10;
 
+  private static final long POLL_MILLIS = 100;
+
   private final Channel channel;
+  private final StallTimer stallTimer = new StallTimer();
+  private volatile Runnable cancellationCheck = () -> {};
 
   @GuardedBy("this")
   private TextBuffer buffer = new TextBuffer();
@@ -36,11 +41,28 @@ final class MessageWriter {
     previousWrite = channel.newSucceededFuture();
   }
 
+  StallTimer getStallTimer() {
+    return stallTimer;
+  }
+
+  /** Sets the check that throws to end a wait for the client to read rows. */
+  void setCancellationCheck(Runnable check) {
+    cancellationCheck = check;
+  }
+
   void write(char type) {
     write(type, _ -> {});
   }
 
-  synchronized void write(char type, Consumer<TextBuffer> bodyWriter) {
+  void write(char type, Consumer<TextBuffer> bodyWriter) {
+    if (appendMessage(type, bodyWriter) >= FLUSH_BYTES) {
+      // Any other message may follow a commit, which a cancellation must not turn into an error.
+      flush(type == 'D' || type == 'd' ? cancellationCheck : () -> {});
+    }
+  }
+
+  /** Returns the length of the buffer. */
+  private synchronized int appendMessage(char type, Consumer<TextBuffer> bodyWriter) {
     int start = buffer.getLength();
     try {
       buffer.appendByte(type);
@@ -51,9 +73,7 @@ final class MessageWriter {
       throw e;
     }
     NetworkOrder.setInt(buffer, start + 1, buffer.getLength() - start - 1);
-    if (buffer.getLength() >= FLUSH_BYTES) {
-      flush();
-    }
+    return buffer.getLength();
   }
 
   void writeAuthentication(int code, String data) {
@@ -127,20 +147,42 @@ final class MessageWriter {
    * Starts to send the buffer, after the previous one is sent. Throws 08006 if the connection is
    * closed.
    */
-  synchronized void flush() {
+  void flush() {
+    flush(() -> {});
+  }
+
+  private void flush(Runnable waitCheck) {
+    for (ChannelFuture pending = trySend(); pending != null; pending = trySend()) {
+      stallTimer.beginWait();
+      try {
+        while (!pending.awaitUninterruptibly(POLL_MILLIS)) {
+          waitCheck.run();
+        }
+      } finally {
+        stallTimer.endWait();
+      }
+    }
+  }
+
+  /** Returns the write that must end first, or null once the buffer is empty. */
+  private synchronized @Nullable ChannelFuture trySend() {
     if (buffer.getLength() == 0) {
-      return;
+      return null;
+    }
+    if (!previousWrite.isDone()) {
+      return previousWrite;
     }
     byte[] bytes = Arrays.copyOf(buffer.getData(), buffer.getLength());
     buffer.reset();
     if (bytes.length > 2 * FLUSH_BYTES) {
       buffer = new TextBuffer();
     }
-    if (!previousWrite.awaitUninterruptibly().isSuccess() || !channel.isOpen()) {
+    if (!previousWrite.isSuccess() || !channel.isOpen()) {
       throw new WharfException(
           SqlState.CONNECTION_FAILURE, "the client disconnected", previousWrite.cause());
     }
     previousWrite = channel.writeAndFlush(Unpooled.wrappedBuffer(bytes));
+    return null;
   }
 
   /** Closes the connection in a second, even if a write is blocked. */

@@ -108,6 +108,11 @@ final class SessionChannel implements ClientChannel {
   }
 
   @Override
+  public boolean isStalled() {
+    return writer.getStallTimer().isStalled();
+  }
+
+  @Override
   public void sendNotice(String message) {
     writer.writeNotice(message);
     writer.flush();
@@ -120,7 +125,7 @@ final class SessionChannel implements ClientChannel {
 
   @Override
   public InputStream beginCopyIn(int columnCount, boolean isBinary) {
-    CopyInStream stream = new CopyInStream(queue);
+    CopyInStream stream = new CopyInStream(queue, writer.getStallTimer());
     copyIn = stream;
     BooleanSupplier precedesResponse = markReceivedMessages();
     precedesCopyData = () -> !stream.hasReceivedData() && precedesResponse.getAsBoolean();

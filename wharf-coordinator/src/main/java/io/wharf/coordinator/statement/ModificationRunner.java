@@ -174,7 +174,7 @@ public final class ModificationRunner {
         reserveReads(scope, kind, executor.describeReads(scope, plan, null), true);
     TableState scanned = first.catalog().getTable(plan.reads().getFirst().scan());
     WrittenRows firstRows =
-        runPass(first, kind, new DistributedPlan(plan.fragments(), List.of()), _ -> true);
+        runPass(first, kind, new DistributedPlan(plan.fragments(), List.of(), 0), _ -> true);
     Set<Long> writtenFileIds = Set.copyOf(Lists.mapAll(firstRows.files(), DataFile::id));
     WrittenRows secondRows =
         runPass(

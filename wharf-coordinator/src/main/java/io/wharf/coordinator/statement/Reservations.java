@@ -2,6 +2,7 @@ package io.wharf.coordinator.statement;
 
 import io.wharf.coordinator.catalog.SnapshotCatalog;
 import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TableKind;
 import io.wharf.sql.optimizer.DomainExtractor;
 import io.wharf.sql.optimizer.Plans;
 import io.wharf.sql.plan.DistributedPlan;
@@ -30,15 +31,19 @@ final class Reservations {
   static boolean isLong(DistributedPlan plan, SnapshotCatalog catalog) {
     long rowCount = 0;
     boolean joinsByKey = false;
+    boolean joinsUserTable = false;
     for (DistributedPlan.TableRead read : plan.reads()) {
       Map<Integer, Domain> domains = DomainExtractor.extract(read.scan());
       if (!read.scan().dynamicFilters().isEmpty()) {
         joinsByKey = true;
+        joinsUserTable |=
+            TableKind.of(catalog.getTable(read.scan()).getDefinition()) == TableKind.USER;
       } else if (!isLookup(catalog.getTable(read.scan()).getDefinition(), domains)) {
         rowCount += catalog.estimateRowCount(read.scan(), domains);
       }
     }
-    return rowCount >= (joinsByKey ? MIN_LONG_SOURCE_ROWS : MIN_LONG_SCAN_ROWS);
+    return rowCount >= (joinsByKey ? MIN_LONG_SOURCE_ROWS : MIN_LONG_SCAN_ROWS)
+        || (joinsUserTable && plan.generatedRowCount() >= MIN_LONG_SOURCE_ROWS);
   }
 
   /**

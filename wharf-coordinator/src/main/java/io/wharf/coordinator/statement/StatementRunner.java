@@ -53,6 +53,7 @@ public final class StatementRunner {
             .catalog()
             .requireRetained(
                 !(statement instanceof BoundStatement.Select) || scope.transactions().hasChanges());
+        scope.transactions().getTransaction().requireChangesRetained();
       }
       throw e;
     }

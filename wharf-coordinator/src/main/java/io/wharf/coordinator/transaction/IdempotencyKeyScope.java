@@ -26,7 +26,10 @@ public final class IdempotencyKeyScope {
 
   private int preparedStatementCount;
 
-  /** Whether the current message was sent before the result of a repeated implicit transaction. */
+  /**
+   * Whether the current message was sent before the result of a repeated or failed keyed
+   * transaction.
+   */
   private BooleanSupplier continuesRepeatedBatch = () -> false;
 
   IdempotencyKeyScope(ClientChannel channel) {
@@ -78,7 +81,10 @@ public final class IdempotencyKeyScope {
     }
   }
 
-  /** Notes that an implicit transaction was found committed. */
+  /**
+   * Notes that an implicit transaction with a key was found committed, or failed and will be
+   * resent.
+   */
   void beginRepeatedBatch() {
     continuesRepeatedBatch = channel.markReceivedMessages();
   }
@@ -92,7 +98,7 @@ public final class IdempotencyKeyScope {
     if (continuesRepeatedBatch.getAsBoolean()) {
       throw terminateConnection(
           createScopeError(
-              "this write continues a repeated batch, whose idempotency key covered only its first transaction"));
+              "this write continues a repeated or failed batch, whose idempotency key covered only its first transaction"));
     }
   }
 

@@ -288,6 +288,9 @@ public final class TransactionController {
 
   public void rollBack() {
     if (initialState != null) {
+      if (!isExplicit() && hasKey()) {
+        keyScope.beginRepeatedBatch();
+      }
       restoreState(initialState);
       endTransaction();
     }

@@ -9,6 +9,8 @@ import io.wharf.sql.plan.Fragment.ToClient;
 import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.sql.plan.LogicalStatement.Modification;
 import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.ScanVersion;
 import io.wharf.sql.plan.Statistics;
 import io.wharf.sql.plan.Variable;
 import io.wharf.type.Value;
@@ -53,6 +55,21 @@ public final class Planner {
     }
     List<Fragment> fragments = graph.getFragments();
     return new DistributedPlan(
-        fragments, ReadSets.collect(fragments, root, targetScanId, context.getSimplifier()));
+        fragments,
+        ReadSets.collect(fragments, root, targetScanId, context.getSimplifier()),
+        statement instanceof Modification ? estimateGeneratedRowCount(root, context) : 0);
+  }
+
+  private static long estimateGeneratedRowCount(PlanNode root, OptimizerContext context) {
+    return (long)
+        PlanNodes.collect(root, PlanNode.class).stream()
+            .filter(
+                node ->
+                    node instanceof PlanNode.Values
+                        || node instanceof PlanNode.Series
+                        || (node instanceof PlanNode.Scan scan
+                            && !(scan.version() instanceof ScanVersion.Current)))
+            .mapToDouble(context.getEstimator()::estimateRowCount)
+            .sum();
   }
 }

@@ -188,11 +188,12 @@ final class Rebase {
     for (ScanRead read : reads) {
       if (read.tableId() == write.tableId()) {
         requireDisjoint(otherId, read.unchangedPositions(), write.positionDeletes(), loader);
-        // A row that the other transaction added and then removed is no duplicate.
+        // A row that the other transaction added is no duplicate if either one then removes it.
         boolean isInconclusive =
             read.uniqueViolation() != null
-                && write.addedFiles().stream()
-                    .anyMatch(file -> commit.markedFiles().containsKey(file.id()));
+                && (truncatesTable(write.tableId())
+                    || write.addedFiles().stream()
+                        .anyMatch(file -> commit.markedFiles().containsKey(file.id())));
         RowCheck.collect(
             isInconclusive ? read.withUniqueViolation(null) : read,
             otherId,
@@ -201,6 +202,11 @@ final class Rebase {
             openChecks);
       }
     }
+  }
+
+  private boolean truncatesTable(long tableId) {
+    return changes.stream()
+        .anyMatch(change -> change instanceof Change.Truncate own && own.tableId() == tableId);
   }
 
   private void requireDistinctAdoptions(

@@ -2,9 +2,9 @@ package io.wharf.table.commit;
 
 import static java.util.Objects.requireNonNull;
 
-import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.table.Snapshot;
+import io.wharf.table.log.Corruption;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.CommitRecord;
 import io.wharf.table.model.IdempotencyKey;
@@ -204,6 +204,16 @@ public final class Transaction {
         hasMerged && idempotencyKey != null);
   }
 
+  /**
+   * Throws 72000 if a collection may have deleted the uncommitted files of an earlier statement.
+   */
+  public void requireChangesRetained() {
+    if (hasChanges()) {
+      new Submission(toRequest("", 0, null), false, null)
+          .requireAboveWatermark(validator.log.getLatest());
+    }
+  }
+
   private void rebase(Snapshot from, Snapshot to) {
     Rebase rebase = new Rebase(id, reads, changes);
     try {
@@ -214,7 +224,7 @@ public final class Transaction {
       rebase.resolveChecks(validator.checker);
     } catch (IOException | RuntimeException e) {
       WharfException failure = WharfException.from(e);
-      if (failure.getSqlState() == SqlState.UNDEFINED_FILE) {
+      if (Corruption.isMissingObject(failure)) {
         requireRetained(rebase.getTableIds(), from.getSequence());
       }
       throw failure;

@@ -8,10 +8,13 @@ import java.nio.file.NoSuchFileException;
 public record Corruption(String objectName, String cause) {
   public static Corruption of(String objectName, Exception failure) {
     WharfException error = WharfException.from(failure);
-    boolean isMissing =
-        error.getSqlState() == SqlState.UNDEFINED_FILE
-            || error.getCause() instanceof NoSuchFileException;
-    return new Corruption(objectName, isMissing ? "missing" : String.valueOf(error.getMessage()));
+    return new Corruption(
+        objectName, isMissingObject(error) ? "missing" : String.valueOf(error.getMessage()));
+  }
+
+  public static boolean isMissingObject(WharfException error) {
+    return error.getSqlState() == SqlState.UNDEFINED_FILE
+        || error.getCause() instanceof NoSuchFileException;
   }
 
   @Override

@@ -70,7 +70,9 @@ public record ScanRead(
     for (Map.Entry<Integer, Domain> entry : domains.entrySet()) {
       Domain left = entry.getValue();
       Domain right = other.domains.get(entry.getKey());
+      // An uncommitted ALTER TABLE can give the field another type in one of the reads.
       if (right != null
+          && right.type().equals(left.type())
           && !(left.nullAllowed() && right.nullAllowed())
           && left.ranges().stream().noneMatch(range -> right.overlaps(range.low(), range.high()))) {
         return false;

@@ -15,10 +15,12 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Portals and parameters, in message sequences that the JDBC driver does not send. */
 class ExtendedProtocolTest extends InProcessClusterTest {
+  private static final String INCREMENT = "UPDATE t SET v = v + 1 WHERE id = 1";
   private static final short ZERO = 0;
   private static final short ONE = 1;
   private static final int BPCHAR_OID = 1042;
@@ -142,6 +144,44 @@ class ExtendedProtocolTest extends InProcessClusterTest {
     assertThat(first.tryExecute("PREPARE inferred AS " + sql)).isEqualTo("42P08");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "'INSERT INTO t VALUES (4, 0)', INSERT 0 1",
+    "'INSERT INTO t VALUES (4, 0) RETURNING id', 55000"
+  })
+  void refusesRemainderOfResentBatch(String write, String retryResult) throws IOException {
+    assertThat(runKeyedBatch(write, INCREMENT)).endsWith("INSERT 0 1; UPDATE 1");
+    assertThat(runKeyedBatch(write, INCREMENT)).endsWith(retryResult + "; 55000");
+    assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    assertDurableResult("SELECT count(*), sum(v) FROM t", "4 1");
+  }
+
+  /** The client would resend the whole batch. */
+  @Test
+  void refusesRemainderOfBatchWhoseKeyedTransactionFailed() throws IOException {
+    assertThat(runKeyedBatch("UPDATE t SET v = 1 / v", INCREMENT)).endsWith("22012; 55000");
+    assertDurableResult("SELECT sum(v) FROM t", "0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"RESET wharf.idempotency_key", "SELECT 1", "BEGIN; COMMIT"})
+  void acceptsPipelinedWriteAfterTheEndOfResentBatch(String batchEnd) throws IOException {
+    runKeyedBatch("DELETE FROM t WHERE id = 3", "RESET ALL");
+    assertThat(runKeyedBatch("DELETE FROM t WHERE id = 3", batchEnd + "; " + INCREMENT))
+        .endsWith("UPDATE 1");
+    assertDurableResult("SELECT count(*), sum(v) FROM t", "2 1");
+  }
+
+  /** Sends two transactions at once. The first has a key, and sleeps while the second arrives. */
+  private String runKeyedBatch(String keyedWrite, String remainder) throws IOException {
+    writeMessage(
+        'Q',
+        "SET LOCAL wharf.idempotency_key = '%s'; SELECT pg_sleep(0.5); %s"
+            .formatted(getSchemaName(), keyedWrite));
+    writeMessage('Q', remainder);
+    return readUntil('Z') + "; " + readUntil('Z');
+  }
+
   private void bindPortal(String name, String sql) throws IOException {
     writeMessage('P', "", sql, ZERO);
     writeMessage('B', name, "", ZERO, ZERO, ZERO);
@@ -183,7 +223,8 @@ class ExtendedProtocolTest extends InProcessClusterTest {
   }
 
   /**
-   * Returns the single-column rows, command tags and SQLSTATEs up to a message of {@code lastType}.
+   * Returns the single-column rows, command tags and SQLSTATEs up to a message of {@code lastType},
+   * or to the end of the connection.
    */
   private String readUntil(char lastType) throws IOException {
     output.flush();
@@ -191,7 +232,10 @@ class ExtendedProtocolTest extends InProcessClusterTest {
     StringJoiner results = new StringJoiner(", ");
     int type;
     do {
-      type = input.readByte();
+      type = input.read();
+      if (type < 0) {
+        break;
+      }
       String body = new String(input.readNBytes(input.readInt() - Integer.BYTES), UTF_8);
       switch (type) {
         case 'D' -> results.add(body.substring(Short.BYTES + Integer.BYTES));

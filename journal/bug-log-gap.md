@@ -10,6 +10,6 @@ cluster started empty, and VACUUM deleted the data files.
 **Fix:** `LogContinuity` looks for later slots and checkpoints when a log is opened and when a node takes over as committer, and for any
 object of a warehouse before slot 0 is created. A hash chain was rejected, because redaction and expiry rewrite entries.
 
-**Cost:** Three listings, of at most 20,000 slots in total, at each start and change of committer. Not measured.
+**Cost:** Two listings at each start and change of committer. Not measured.
 
 **Test:** `IncompleteLogTest`.

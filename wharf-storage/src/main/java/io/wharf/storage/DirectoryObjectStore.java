@@ -221,24 +221,31 @@ public final class DirectoryObjectStore implements ObjectStore {
 
   @Override
   public List<ObjectInfo> list(String prefix) throws IOException {
+    return listAfter(prefix, "");
+  }
+
+  @Override
+  public List<ObjectInfo> listAfter(String prefix, String startName) throws IOException {
     List<ObjectInfo> objects = new ArrayList<>();
-    collectObjects(prefix.substring(0, prefix.lastIndexOf('/') + 1), prefix, objects);
+    collectObjects(prefix.substring(0, prefix.lastIndexOf('/') + 1), prefix, startName, objects);
     requireMounted();
     objects.sort(Comparator.comparing(ObjectInfo::name));
     return objects;
   }
 
   /** {@code directoryName} is empty or ends with '/'. */
-  private void collectObjects(String directoryName, String prefix, List<ObjectInfo> objects)
+  private void collectObjects(
+      String directoryName, String prefix, String startName, List<ObjectInfo> objects)
       throws IOException {
     Path directory = directoryName.isEmpty() ? root : resolve(directoryName);
     try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory)) {
       for (Path entry : entries) {
         String name = directoryName + entry.getFileName();
-        if (name.startsWith(prefix) && !entry.equals(temporaryDirectory)) {
+        boolean mayFollowStart = name.compareTo(startName) > 0 || startName.startsWith(name + "/");
+        if (name.startsWith(prefix) && mayFollowStart && !entry.equals(temporaryDirectory)) {
           BasicFileAttributes attributes = findAttributes(entry);
           if (attributes != null && attributes.isDirectory()) {
-            collectObjects(name + "/", prefix, objects);
+            collectObjects(name + "/", prefix, startName, objects);
           } else if (attributes != null) {
             objects.add(new ObjectInfo(name, attributes.size()));
           }

@@ -52,6 +52,11 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   }
 
   @Override
+  public List<ObjectInfo> listAfter(String prefix, String startName) throws IOException {
+    return delegate.listAfter(prefix, startName);
+  }
+
+  @Override
   public void delete(String name) throws IOException {
     delegate.delete(name);
   }

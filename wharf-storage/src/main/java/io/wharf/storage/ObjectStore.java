@@ -63,6 +63,11 @@ public interface ObjectStore extends AutoCloseable {
   /** Returns the objects whose names start with {@code prefix}, ordered by name. */
   List<ObjectInfo> list(String prefix) throws IOException;
 
+  /** Like {@link #list}, for only the names that sort after {@code startName}. */
+  default List<ObjectInfo> listAfter(String prefix, String startName) throws IOException {
+    return list(prefix).stream().filter(object -> object.name().compareTo(startName) > 0).toList();
+  }
+
   /** Deletes an object if it exists. */
   void delete(String name) throws IOException;
 

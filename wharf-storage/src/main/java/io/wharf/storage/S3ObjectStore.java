@@ -279,12 +279,24 @@ public final class S3ObjectStore implements ObjectStore {
 
   @Override
   public List<ObjectInfo> list(String prefix) throws IOException {
+    return listAfter(prefix, "");
+  }
+
+  @Override
+  public List<ObjectInfo> listAfter(String prefix, String startName) throws IOException {
     try {
       return client
-          .listObjectsV2Paginator(request -> request.bucket(bucket).prefix(keyPrefix + prefix))
+          .listObjectsV2Paginator(
+              request ->
+                  request
+                      .bucket(bucket)
+                      .prefix(keyPrefix + prefix)
+                      .startAfter(startName.isEmpty() ? null : keyPrefix + startName))
           .contents()
           .stream()
           .map(object -> new ObjectInfo(object.key().substring(keyPrefix.length()), object.size()))
+          // The simulated service ignores the start.
+          .filter(object -> startName.isEmpty() || object.name().compareTo(startName) > 0)
           .sorted(Comparator.comparing(ObjectInfo::name))
           .toList();
     } catch (SdkException e) {

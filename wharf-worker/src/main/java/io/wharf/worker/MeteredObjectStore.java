@@ -104,6 +104,11 @@ final class MeteredObjectStore extends ForwardingObjectStore {
   }
 
   @Override
+  public List<ObjectInfo> listAfter(String prefix, String startName) throws IOException {
+    return listings.measure(0, () -> super.listAfter(prefix, startName));
+  }
+
+  @Override
   public void delete(String name) throws IOException {
     deletions.measure(
         0,

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -96,6 +97,14 @@ final class RelayingObjectStore extends ForwardingObjectStore {
   @Override
   public List<ObjectInfo> list(String prefix) throws IOException {
     return execute(new RelayStoreCall(Operation.LIST, prefix, 0, 0, new byte[0])).objects();
+  }
+
+  @Override
+  public List<ObjectInfo> listAfter(String prefix, String startName) throws IOException {
+    return execute(
+            new RelayStoreCall(
+                Operation.LIST_AFTER, prefix, 0, 0, startName.getBytes(StandardCharsets.UTF_8)))
+        .objects();
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.wharf.storage.ObjectStore.ObjectInfo;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,8 @@ public record RelayStoreCall(
     GET,
     GET_RANGE,
     LIST,
+    /** {@code content} is the start name, in UTF-8. */
+    LIST_AFTER,
     PUT,
     PUT_IF_ABSENT
   }
@@ -38,6 +41,9 @@ public record RelayStoreCall(
         case GET -> StoreReply.of(store.get(name));
         case GET_RANGE -> StoreReply.of(store.getRange(name, offset, length));
         case LIST -> new StoreReply(null, store.list(name), false);
+        case LIST_AFTER ->
+            new StoreReply(
+                null, store.listAfter(name, new String(content, StandardCharsets.UTF_8)), false);
         case PUT_IF_ABSENT -> new StoreReply(null, List.of(), store.putIfAbsent(name, content));
         case PUT -> {
           store.put(name, List.of(ByteBuffer.wrap(content)));

@@ -14,12 +14,6 @@ import java.util.regex.Pattern;
  * passes.
  */
 final class LogContinuity {
-  /**
-   * Slots are never freed, so only two blocks of 10,000 are listed. A longer gap has checkpoints.
-   */
-  private static final int BLOCK_DIGITS = 4;
-
-  private static final long BLOCK_SLOT_COUNT = Math.powExact(10L, BLOCK_DIGITS);
 
   private static final Pattern NUMBERED_NAME =
       Pattern.compile(
@@ -45,14 +39,11 @@ final class LogContinuity {
 
   /** Throws XX001 if slot {@code sequence} is absent, but a later slot or checkpoint exists. */
   static void requireNoGap(ObjectStore store, long sequence) throws IOException {
-    for (String prefix :
-        List.of(
-            getBlockPrefix(sequence),
-            getBlockPrefix(sequence + BLOCK_SLOT_COUNT),
-            LogStore.CHECKPOINT_PREFIX)) {
-      for (ObjectStore.ObjectInfo object : store.list(prefix)) {
+    for (String prefix : List.of(LogStore.SLOT_PREFIX, LogStore.CHECKPOINT_PREFIX)) {
+      for (ObjectStore.ObjectInfo object :
+          store.listAfter(prefix, prefix + LogStore.pad(sequence - 1))) {
         String name = object.name();
-        if (isNumbered(name) && Long.parseLong(name.substring(name.indexOf('/') + 1)) >= sequence) {
+        if (isNumbered(name)) {
           requireSlot(store, sequence, name);
           return;
         }
@@ -73,10 +64,5 @@ final class LogContinuity {
 
   private static boolean isNumbered(String name) {
     return NUMBERED_NAME.matcher(name).matches();
-  }
-
-  private static String getBlockPrefix(long sequence) {
-    String name = LogStore.getSlotName(sequence);
-    return name.substring(0, name.length() - BLOCK_DIGITS);
   }
 }

@@ -27,6 +27,14 @@ class IncompleteLogTest {
   }
 
   @Test
+  void refusesToOpenLogWithLongGap() throws IOException {
+    appendEntry(openLog(), "committer");
+    store.put(LogStore.getSlotName(35_000), List.of());
+
+    assertMissingSlot(2, this::openLog);
+  }
+
+  @Test
   void laggingNodeDoesNotFillGap() throws IOException {
     CommitLog follower = openLog();
     writeLogWithGap();

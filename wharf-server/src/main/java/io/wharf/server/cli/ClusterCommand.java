@@ -4,11 +4,9 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -79,17 +77,18 @@ final class ClusterCommand {
         requireCluster(directory);
       }
       Path realDirectory = Files.createDirectories(directory).toRealPath();
-      try (FileChannel lockFile =
-              FileChannel.open(
-                  realDirectory.resolve("lock"),
-                  StandardOpenOption.CREATE,
-                  StandardOpenOption.WRITE);
-          var _ = lockFile.lock()) {
-        return run(
-            realDirectory,
-            Files.exists(optionsFile) ? Files.readAllLines(optionsFile) : List.of(),
-            specification.commandLine().getOut());
-      }
+      return runLocked(
+          realDirectory,
+          () ->
+              run(
+                  realDirectory,
+                  Files.exists(optionsFile) ? Files.readAllLines(optionsFile) : List.of(),
+                  specification.commandLine().getOut()));
+    }
+
+    int runLocked(Path realDirectory, ClusterLocks.LockedAction action)
+        throws IOException, InterruptedException {
+      return ClusterLocks.runLocked(realDirectory.resolve(ClusterLocks.COMMAND_LOCK_NAME), action);
     }
   }
 
@@ -149,6 +148,13 @@ final class ClusterCommand {
       name = "status",
       description = "Lists the nodes. The exit code is 1 unless the cluster is ready.")
   static final class Status extends Subcommand {
+    /** It changes nothing, and so waits for no other command. */
+    @Override
+    int runLocked(Path realDirectory, ClusterLocks.LockedAction action)
+        throws IOException, InterruptedException {
+      return action.run();
+    }
+
     @Override
     int run(Path realDirectory, List<String> savedArguments, PrintWriter output)
         throws IOException {
@@ -175,6 +181,14 @@ final class ClusterCommand {
 
   @Command(name = "stop", description = "Stops every node without a drain. The data stays.")
   static final class Stop extends Subcommand {
+    @Override
+    int runLocked(Path realDirectory, ClusterLocks.LockedAction action)
+        throws IOException, InterruptedException {
+      return ClusterLocks.runLocked(
+          realDirectory.resolve(ClusterLocks.STOP_LOCK_NAME),
+          () -> super.runLocked(realDirectory, action));
+    }
+
     @Override
     int run(Path realDirectory, List<String> savedArguments, PrintWriter output)
         throws IOException, InterruptedException {

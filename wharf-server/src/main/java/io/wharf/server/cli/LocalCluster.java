@@ -43,6 +43,7 @@ final class LocalCluster {
         waitUntil(
             START_TIMEOUT,
             () -> {
+              ClusterLocks.requireNoStop(directory);
               startMissingNodes(startedProcesses);
               return probe.findProblem().isEmpty();
             });
@@ -113,7 +114,12 @@ final class LocalCluster {
   private void drain(LocalNode node) throws IOException, InterruptedException {
     node.findProcess().ifPresent(ProcessHandle::destroy);
     Duration timeout = EXIT_TIMEOUT.plusSeconds(options.nodeOptions.drainTimeoutSeconds);
-    if (!waitUntil(timeout, () -> node.findProcess().isEmpty())) {
+    if (!waitUntil(
+        timeout,
+        () -> {
+          ClusterLocks.requireNoStop(directory);
+          return node.findProcess().isEmpty();
+        })) {
       throw WharfException.format(
           SqlState.IO_ERROR,
           "%s did not exit within %d s of SIGTERM; %s",

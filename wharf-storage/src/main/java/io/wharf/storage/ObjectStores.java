@@ -12,7 +12,8 @@ import java.util.UUID;
 
 /** Opens object stores by URI, and checks that they can hold a commit log. */
 public final class ObjectStores {
-  private static final String CHECK_PREFIX = "checks/";
+  /** Holds the short-lived objects of checks, which a killed process may leave behind. */
+  public static final String CHECK_PREFIX = "checks/";
 
   private ObjectStores() {}
 
@@ -50,6 +51,17 @@ public final class ObjectStores {
     if (store instanceof DirectoryObjectStore directory) {
       directory.requireLocalFileSystem();
     }
+    try {
+      writeCheckObject(store);
+    } catch (WharfException e) {
+      // Only a directory reports this, and its links are conditional. Nodes start to serve reads.
+      if (e.getSqlState() != SqlState.DISK_FULL) {
+        throw e;
+      }
+    }
+  }
+
+  private static void writeCheckObject(ObjectStore store) throws IOException {
     String name = CHECK_PREFIX + UUID.randomUUID();
     byte[] first = "first".getBytes(UTF_8);
     boolean wasAbsent = store.get(name) == null;

@@ -50,6 +50,12 @@ public final class Backup {
     requireReplaceable(StoreContent.findBackupSnapshot(target), log.readToTail(), replacesBackup);
     ObjectPass pass = new ObjectPass(source);
     Set<Corruption> previousCorruptions = Set.of();
+    // An object that is damaged in the target is copied again.
+    new ObjectPass(target)
+        .checkObjects(
+            ReachableObjects.of(PortableSnapshots.detach(log.getLatest(), new HashMap<>())),
+            storedNames::contains)
+        .forEach(corruption -> storedNames.remove(corruption.objectName()));
     for (int round = 1; ; round++) {
       Map<String, String> sourceNames = new HashMap<>();
       Snapshot snapshot = PortableSnapshots.detach(log.readToTail(), sourceNames);

@@ -23,6 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -56,9 +57,9 @@ final class ObjectPass {
     return byteCount.sum();
   }
 
-  List<Corruption> checkObjects(ReachableObjects objects) {
+  List<Corruption> checkObjects(ReachableObjects objects, Predicate<String> nameFilter) {
     return runOnEach(
-        objects.getNames(),
+        objects.getNames().stream().filter(nameFilter).toList(),
         name -> {
           try {
             DataFile file = objects.findDataFile(name);

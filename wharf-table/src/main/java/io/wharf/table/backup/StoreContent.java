@@ -3,6 +3,7 @@ package io.wharf.table.backup;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.storage.ObjectStore;
+import io.wharf.storage.ObjectStores;
 import io.wharf.table.CheckpointCodec;
 import io.wharf.table.Environment;
 import io.wharf.table.Snapshot;
@@ -58,7 +59,10 @@ enum StoreContent {
   static void claim(ObjectStore target, Envelope marker, UUID warehouseId) throws IOException {
     byte[] expected = marker.wrap(ValueCodec.encodeUuid(warehouseId));
     if (identify(target) == NOTHING) {
-      List<ObjectStore.ObjectInfo> objects = target.list("");
+      List<ObjectStore.ObjectInfo> objects =
+          target.list("").stream()
+              .filter(object -> !object.name().startsWith(ObjectStores.CHECK_PREFIX))
+              .toList();
       if (!objects.isEmpty()) {
         throw WharfException.format(
             SqlState.CONFIG_FILE_ERROR,

@@ -48,7 +48,7 @@ public final class Verifier {
 
   private static Report checkObjects(ObjectStore store, ReachableObjects objects) {
     ObjectPass pass = new ObjectPass(store);
-    List<Corruption> corruptions = pass.checkObjects(objects);
+    List<Corruption> corruptions = pass.checkObjects(objects, _ -> true);
     return new Report(objects.getNames().size(), pass.getByteCount(), corruptions);
   }
 

@@ -238,6 +238,36 @@ class BackupTest {
         .hasMessageContaining("holds a warehouse");
   }
 
+  @Test
+  void updateCopiesDamagedObjectsAgain() throws IOException {
+    Backup.run(source, backup, false);
+    for (ObjectStore.ObjectInfo object : backup.list("data/")) {
+      backup.put(object.name(), List.of(ByteBuffer.allocate((int) object.size())));
+    }
+
+    Backup.run(source, backup, true);
+
+    assertThat(Verifier.verify(backup, true).corruptions()).isEmpty();
+  }
+
+  @Test
+  void restoreResumesAfterItsCheckOfTheTargetWasInterrupted() throws IOException {
+    Backup.run(source, backup, false);
+    ObjectStore failingTarget =
+        new ForwardingObjectStore(restored) {
+          @Override
+          public void delete(String name) throws IOException {
+            throw new IOException("injected");
+          }
+        };
+    assertThatThrownBy(() -> Restore.run(backup, failingTarget, null, false))
+        .hasMessageContaining("injected");
+
+    Restore.run(backup, restored, null, false);
+
+    assertThat(Verifier.verify(restored, true).corruptions()).isEmpty();
+  }
+
   /** Only history holds the first file, its index and its deletion vector. */
   @Test
   void namesEachObjectThatIsMissingOrCorrupt() throws IOException {

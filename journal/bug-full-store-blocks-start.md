@@ -1,0 +1,12 @@
+# No node started on a full store
+
+**Found by:** an independent model-run test of the operator's tools.
+
+**Symptom:** A restart on a full disk ended all reads.
+
+**Cause:** The start-up check of put-if-absent writes an object.
+
+**Fix:** A directory store skips that check when it is full, since a local file system always refuses a second link. VACUUM still needs
+space for its log entry and a checkpoint, because it may delete nothing before its watermark is durable.
+
+**Test:** `FullStoreTest`.

@@ -115,8 +115,8 @@ class ReleasedStoreTest {
     }
   }
 
-  private ObjectStore unpackStore(String archiveName, Path directory) throws Exception {
-    Path archive = Path.of(getClass().getResource("/released/" + archiveName).toURI());
+  static ObjectStore unpackStore(String archiveName, Path directory) throws Exception {
+    Path archive = Path.of(ReleasedStoreTest.class.getResource("/released/" + archiveName).toURI());
     assertThat(
             new ProcessBuilder("tar", "xzf", archive.toString(), "-C", directory.toString())
                 .start()

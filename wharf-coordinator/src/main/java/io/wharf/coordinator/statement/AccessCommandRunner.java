@@ -52,8 +52,18 @@ final class AccessCommandRunner {
   /** Signals the session that each of {@code arguments}, the statement's rows, names. */
   Results signalSessions(
       SessionDirectory sessions, BoundStatement.SignalSessions statement, Results arguments) {
+    return BufferedRows.collect(
+        scope,
+        statement.resultColumns(),
+        rows -> signalEachRow(sessions, statement, arguments, rows));
+  }
+
+  private void signalEachRow(
+      SessionDirectory sessions,
+      BoundStatement.SignalSessions statement,
+      Results arguments,
+      BufferedRows rows) {
     List<ResultColumn> columns = statement.resultColumns();
-    List<List<Value>> rows = new ArrayList<>();
     try (arguments) {
       arguments.drain(
           batch -> {
@@ -72,7 +82,6 @@ final class AccessCommandRunner {
             }
           });
     }
-    return Results.ofRows(columns, rows, "SELECT " + rows.size());
   }
 
   private boolean signalSession(SessionDirectory sessions, int processId, boolean terminates) {

@@ -139,6 +139,11 @@ record BindScope(
   }
 
   @Override
+  public void reservePlanMemory(long byteCount) {
+    session.objects().getStatementMemory().addBytes(byteCount);
+  }
+
+  @Override
   public void hideProgress() {
     StatementProgress.hideFromUser();
   }

@@ -24,6 +24,9 @@ public final class EraseRunner {
   private static final int MAX_KEY_COUNT = 100_000;
   private static final int ROW_TOMBSTONES_PER_FILE = 100_000;
 
+  /** The plans, tasks and read sets of the steps each hold the keys. */
+  private static final int KEY_COPY_COUNT = 10;
+
   private final StatementExecutor executor;
   private final ModificationRunner modifications;
 
@@ -43,7 +46,13 @@ public final class EraseRunner {
           .drain(
               batch -> {
                 for (int row = 0; row < batch.rowCount(); row++) {
-                  keys.add(batch.getColumn(0).getValue(row));
+                  Value key = batch.getColumn(0).getValue(row);
+                  scope
+                      .session()
+                      .objects()
+                      .getStatementMemory()
+                      .addValues(List.of(key), KEY_COPY_COUNT);
+                  keys.add(key);
                 }
                 if (keys.size() > MAX_KEY_COUNT) {
                   throw WharfException.format(

@@ -145,8 +145,13 @@ public final class QueryRunner {
   }
 
   Results runSetConfig(StatementScope scope, BoundStatement.SetConfig set) {
+    return BufferedRows.collect(
+        scope, set.resultColumns(), results -> applySettings(scope, set, results));
+  }
+
+  private void applySettings(
+      StatementScope scope, BoundStatement.SetConfig set, BufferedRows results) {
     int nameIndex = set.resultColumns().size() - 1;
-    List<List<Value>> results = new ArrayList<>();
     try (Results calls = evaluateArguments(scope, set.arguments())) {
       calls.drain(
           batch -> {
@@ -173,6 +178,5 @@ public final class QueryRunner {
             }
           });
     }
-    return Results.ofRows(set.resultColumns(), results, "SELECT " + results.size());
   }
 }

@@ -26,13 +26,20 @@ public final class SessionObjects implements AutoCloseable {
   private final TemporarySchemas temporarySchemas;
   private final ClientChannel channel;
   private final Map<String, Prepared> preparedByName = new HashMap<>();
+  private final StatementMemory statementMemory;
   private String temporarySchemaName;
   private List<RejectedRow> rejectedRows = List.of();
 
   public SessionObjects(TemporarySchemas temporarySchemas, ClientChannel channel) {
     this.channel = channel;
+    this.statementMemory = new StatementMemory(channel);
     this.temporarySchemas = temporarySchemas;
     this.temporarySchemaName = temporarySchemas.allocateSchemaName();
+  }
+
+  /** Returns the memory that is released when the current statement has its first rows. */
+  StatementMemory getStatementMemory() {
+    return statementMemory;
   }
 
   String getTemporarySchemaName() {

@@ -57,7 +57,9 @@ public final class StatementLifecycle {
 
   /** Binds a statement without running it. */
   public BoundStatement describeStatement(SourceStatement source, List<Type> declaredTypes) {
-    return binder.bindStatement(source, declaredTypes, getStartMicroseconds()).statement();
+    try (StatementMemory _ = session.objects().getStatementMemory()) {
+      return binder.bindStatement(source, declaredTypes, getStartMicroseconds()).statement();
+    }
   }
 
   /** Starts a command that needs no snapshot, and returns its cancellation. */
@@ -96,6 +98,7 @@ public final class StatementLifecycle {
           });
     } finally {
       binder.resetReadBarrier();
+      session.objects().getStatementMemory().close();
     }
   }
 
@@ -180,6 +183,7 @@ public final class StatementLifecycle {
       List<Expression.Constant> parameters,
       @Nullable List<ResultColumn> expectedColumns,
       long startMicroseconds) {
+    session.objects().getStatementMemory().close();
     StatementBinder.Bound bound =
         binder.bindStatement(source, Expressions.getTypes(parameters), startMicroseconds);
     BoundStatement statement = bound.statement();

@@ -59,7 +59,7 @@ final class ClientMemory implements AutoCloseable {
     if (isClosed || !(reservation.tryResize(totalBytes) || mayOverdraw)) {
       throw WharfException.format(
           SqlState.OUT_OF_MEMORY,
-          "out of memory: %d more bytes of messages, prepared statements and portals exceed the coordinator's limit of %d, or %d for one user; this session holds %d: retry later, or DEALLOCATE statements",
+          "out of memory: %d more bytes of messages, prepared statements, portals and buffered values exceed the coordinator's limit of %d, or %d for one user; this session holds %d: retry later, or DEALLOCATE statements",
           byteCount,
           PROCESS_POOL.getLimitBytes(),
           USER_LIMIT_BYTES,

@@ -50,4 +50,7 @@ public interface BindContext {
 
   /** Hides the statement's stages from its user, because they count rows that a view omits. */
   void hideProgress();
+
+  /** Charges what the plan holds beyond the statement's own text, or throws 53200. */
+  default void reservePlanMemory(long byteCount) {}
 }

@@ -24,6 +24,12 @@ import java.util.Map;
  * Binds what a statement stores in the columns of one table. A row has one value for each field.
  */
 final class TargetColumns {
+  /** A default of this length costs about as much as the word DEFAULT, which is charged as text. */
+  private static final int MAX_UNCHARGED_DEFAULT_LENGTH = 32;
+
+  private static final int BYTES_PER_LITERAL_CHARACTER = 6;
+  private static final int BYTES_PER_EXPRESSION_CHARACTER = 40;
+
   private final TableDefinition table;
   private final BindState state;
   private final Map<Field, Expr> defaultsByField = new HashMap<>();
@@ -202,6 +208,15 @@ final class TargetColumns {
                 Parser.parseExpressions(
                         StoredDefinitions.migrateDefault(text, field, state.getContext()))
                     .getFirst());
-    return convertValue(ExpressionBinder.bindConstant(expression, state), field, state);
+    Expression value = convertValue(ExpressionBinder.bindConstant(expression, state), field, state);
+    long bytesPerCharacter =
+        value instanceof Expression.Constant
+            ? BYTES_PER_LITERAL_CHARACTER
+            : BYTES_PER_EXPRESSION_CHARACTER;
+    state
+        .getContext()
+        .reservePlanMemory(
+            bytesPerCharacter * Math.max(0, text.length() - MAX_UNCHARGED_DEFAULT_LENGTH));
+    return value;
   }
 }

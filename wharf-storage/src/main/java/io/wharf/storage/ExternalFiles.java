@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** Finds and reads files outside the warehouse. One instance serves a node. Thread-safe. */
 public final class ExternalFiles implements AutoCloseable {
   static final Pattern S3_LOCATION = Pattern.compile("s3://([^/]+)/(.*)");
-  private static final Pattern GLOB_CHARACTER = Pattern.compile("[*?\\[{]");
+  private static final Pattern GLOB_CHARACTER = Pattern.compile("[*?\\[{\\\\]");
   private static final String FILE_SCHEME = "file://";
 
   private final S3Options options;
@@ -48,7 +49,8 @@ public final class ExternalFiles implements AutoCloseable {
 
   /**
    * Returns, in order, the files that match a path or S3 URI, or fails with 58P01 if none does. In
-   * a glob, {@code *} stays within a directory and {@code **} does not.
+   * a glob, {@code *} stays within a directory and {@code **} does not. A file, or a leading
+   * directory, that exists under its literal name is not a glob.
    */
   public List<ExternalFile> expand(String pattern) throws IOException {
     Matcher s3 = S3_LOCATION.matcher(pattern);
@@ -71,13 +73,37 @@ public final class ExternalFiles implements AutoCloseable {
     return files;
   }
 
-  private List<ExternalFile> expandKeys(String bucket, String glob) throws IOException {
-    PathMatcher matcher = compileGlob(glob);
-    return openBucket(bucket).list(glob.substring(0, findLiteralLength(glob))).stream()
-        .filter(object -> !object.name().endsWith("/"))
-        .filter(object -> object.name().equals(glob) || matcher.matches(Path.of(object.name())))
-        .map(object -> new ExternalFile("s3://" + bucket + "/" + object.name(), object.size()))
-        .toList();
+  private List<ExternalFile> expandKeys(String bucket, String pattern) throws IOException {
+    List<ObjectStore.ObjectInfo> objects =
+        openBucket(bucket).list(pattern.substring(0, findLiteralLength(pattern)));
+    Predicate<String> filter = pattern::equals;
+    if (objects.stream().map(ObjectStore.ObjectInfo::name).noneMatch(filter)) {
+      String directory =
+          findDirectory(
+              pattern,
+              prefix -> objects.stream().anyMatch(object -> object.name().startsWith(prefix)));
+      PathMatcher matcher = compileGlob(pattern.substring(directory.length()));
+      filter =
+          name ->
+              name.startsWith(directory)
+                  && matcher.matches(Path.of(name.substring(directory.length())));
+    }
+    List<ExternalFile> files = new ArrayList<>();
+    for (ObjectStore.ObjectInfo object : objects) {
+      if (!object.name().endsWith("/") && filter.test(object.name())) {
+        files.add(new ExternalFile("s3://" + bucket + "/" + object.name(), object.size()));
+      }
+    }
+    return files;
+  }
+
+  /** Returns the longest prefix of {@code pattern} that ends with '/' and passes a test, or "". */
+  private static String findDirectory(String pattern, Predicate<String> test) {
+    int index = pattern.lastIndexOf('/');
+    while (index >= 0 && !test.test(pattern.substring(0, index + 1))) {
+      index = pattern.lastIndexOf('/', index - 1);
+    }
+    return pattern.substring(0, index + 1);
   }
 
   private static List<ExternalFile> expandPaths(String pattern) throws IOException {
@@ -86,12 +112,13 @@ public final class ExternalFiles implements AutoCloseable {
     if (Files.isRegularFile(literal)) {
       return List.of(new ExternalFile(literal.toString(), Files.size(literal)));
     }
-    int globStart = text.lastIndexOf('/', findLiteralLength(text)) + 1;
-    Path directory = Path.of(text.substring(0, globStart)).toAbsolutePath().normalize();
-    if (!Files.isDirectory(directory)) {
+    String base = findDirectory(text, prefix -> Files.isDirectory(Path.of(prefix).normalize()));
+    Path directory = Path.of(base).toAbsolutePath().normalize();
+    String glob = text.substring(base.length());
+    int literalLength = findLiteralLength(glob);
+    if (literalLength == glob.length() || glob.lastIndexOf('/', literalLength) >= 0) {
       return List.of();
     }
-    String glob = text.substring(globStart);
     PathMatcher matcher = compileGlob(glob);
     int maxDepth = glob.contains("**") ? Integer.MAX_VALUE : Path.of(glob).getNameCount();
     List<ExternalFile> files = new ArrayList<>();
@@ -109,28 +136,40 @@ public final class ExternalFiles implements AutoCloseable {
     return files;
   }
 
-  /** Returns {@code pattern} from the '/' before its first wildcard, or "" if it has none. */
-  static String getWildcardPart(String pattern) {
-    int literalLength = findLiteralLength(pattern);
-    return literalLength == pattern.length()
+  /**
+   * Returns {@code pattern} from the '/' before the first component that {@code location} does not
+   * have literally, or "" if it names that file.
+   */
+  static String getWildcardPart(String pattern, String location) {
+    return normalizeLocation(pattern).equals(location)
         ? ""
-        : "/" + pattern.substring(pattern.lastIndexOf('/', literalLength) + 1);
+        : "/" + pattern.substring(findLiteralDirectory(pattern, location).length());
   }
 
   /**
    * Returns the part of {@code location}, which {@code pattern} matches or contains, below the
-   * components that the pattern spells without wildcards. It is empty or starts with '/'.
+   * components that the pattern spells literally. It is empty or starts with '/'.
    */
   public static String getMatchedPart(String pattern, String location) {
-    String wildcardPart = getWildcardPart(pattern);
-    String base =
-        wildcardPart.isEmpty()
-            ? pattern
-            : pattern.substring(0, pattern.length() - wildcardPart.length() + 1);
-    if (!S3_LOCATION.matcher(pattern).matches()) {
-      base = Path.of(removeFileScheme(base)).toAbsolutePath().normalize().toString();
-    }
-    return location.substring(base.endsWith("/") ? base.length() - 1 : base.length());
+    return normalizeLocation(pattern).equals(location)
+        ? ""
+        : location.substring(
+            normalizeDirectory(findLiteralDirectory(pattern, location)).length() - 1);
+  }
+
+  private static String findLiteralDirectory(String pattern, String location) {
+    return findDirectory(pattern, prefix -> location.startsWith(normalizeDirectory(prefix)));
+  }
+
+  private static String normalizeDirectory(String directory) {
+    String location = normalizeLocation(directory);
+    return location.endsWith("/") ? location : location + "/";
+  }
+
+  private static String normalizeLocation(String location) {
+    return S3_LOCATION.matcher(location).matches()
+        ? location
+        : Path.of(removeFileScheme(location)).toAbsolutePath().normalize().toString();
   }
 
   static String removeFileScheme(String location) {

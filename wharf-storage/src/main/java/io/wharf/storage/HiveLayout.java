@@ -10,7 +10,7 @@ import io.wharf.text.TextCodec;
 import io.wharf.type.Value;
 import java.io.IOException;
 import java.net.URLDecoder;
-import java.time.ZoneOffset;
+import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -44,16 +44,9 @@ public final class HiveLayout {
    */
   public static List<ExternalFile> listDataFiles(ExternalFiles externalFiles, String pattern)
       throws IOException {
-    String glob = ExternalFiles.getWildcardPart(pattern);
-    List<Pattern> exclusions =
-        HIDDEN_NAMES.stream().filter(hidden -> !hidden.matcher(glob).find()).toList();
     List<ExternalFile> files =
         externalFiles.expand(pattern.endsWith("/") ? pattern + "**" : pattern).stream()
-            .filter(
-                file -> {
-                  String path = ExternalFiles.getMatchedPart(pattern, file.location());
-                  return exclusions.stream().noneMatch(hidden -> hidden.matcher(path).find());
-                })
+            .filter(file -> !isHidden(pattern, file.location()))
             .toList();
     if (files.isEmpty()) {
       throw WharfException.format(
@@ -64,8 +57,12 @@ public final class HiveLayout {
     Map<String, ExternalFile> filesByRealPath = new LinkedHashMap<>();
     for (ExternalFile file : files) {
       String realPath = ExternalFiles.resolveLinks(file.location());
+      ExternalFile other = filesByRealPath.get(realPath);
+      if (other != null) {
+        requireSamePartition(file.location(), other.location());
+      }
       // A link such as "latest" may move, so the path without one is preferred.
-      if (!filesByRealPath.containsKey(realPath)
+      if (other == null
           || realPath.endsWith(ExternalFiles.getMatchedPart(pattern, file.location()))) {
         filesByRealPath.put(realPath, file);
       }
@@ -73,14 +70,49 @@ public final class HiveLayout {
     return List.copyOf(filesByRealPath.values());
   }
 
-  /** Returns, by field id, the values in the directory names of {@code path}. */
+  private static boolean isHidden(String pattern, String location) {
+    String path = ExternalFiles.getMatchedPart(pattern, location);
+    return HIDDEN_NAMES.stream()
+        .anyMatch(
+            hidden ->
+                hidden.matcher(path).find()
+                    && !hidden.matcher(ExternalFiles.getWildcardPart(pattern, location)).find());
+  }
+
+  /** Fails if two paths of one file give a column different values, since it is loaded once. */
+  public static void requireSamePartition(String path, String otherPath) {
+    Map<String, String> otherValues = parseAssignments(otherPath);
+    parseAssignments(path)
+        .forEach(
+            (name, value) -> {
+              if (!otherValues.getOrDefault(name, value).equals(value)) {
+                throw WharfException.format(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "\"%s\" and \"%s\" are one file in two partitions of \"%s\": replace the symbolic link with a copy, or remove it",
+                    path,
+                    otherPath,
+                    name);
+              }
+            });
+  }
+
+  private static Map<String, String> parseAssignments(String path) {
+    Map<String, String> values = new HashMap<>();
+    ASSIGNMENT.matcher(path).results().forEach(match -> values.put(match.group(1), match.group(2)));
+    return values;
+  }
+
+  /**
+   * Returns, by field id, the values in the directory names of {@code path}. An instant without an
+   * offset is in {@code zone}.
+   */
   public static Map<Integer, Value> parseValues(
-      Function<String, @Nullable Field> fieldFinder, String path) {
+      Function<String, @Nullable Field> fieldFinder, String path, ZoneId zone) {
     Map<Integer, Value> values = new HashMap<>();
     for (Matcher assignment = ASSIGNMENT.matcher(path); assignment.find(); ) {
       Field field = fieldFinder.apply(decodeName(assignment.group(1)));
       if (field != null) {
-        values.put(field.id(), parseValue(field, assignment.group(2), path));
+        values.put(field.id(), parseValue(field, assignment.group(2), path, zone));
       }
     }
     return values;
@@ -99,11 +131,11 @@ public final class HiveLayout {
     return URLDecoder.decode(text.replace("+", "%2B"), UTF_8);
   }
 
-  private static Value parseValue(Field field, String text, String path) {
+  private static Value parseValue(Field field, String text, String path, ZoneId zone) {
     try {
       return text.equals(NULL_TEXT)
           ? Value.NULL
-          : new TextCodec(ZoneOffset.UTC).parse(field.type(), decodeEscapes(text));
+          : new TextCodec(zone).parse(field.type(), decodeEscapes(text));
     } catch (IllegalArgumentException | WharfException e) {
       throw new WharfException(
           SqlState.INVALID_TEXT_REPRESENTATION,

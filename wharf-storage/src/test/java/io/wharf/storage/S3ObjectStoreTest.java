@@ -215,6 +215,20 @@ class S3ObjectStoreTest extends ObjectStoreContract {
   }
 
   @Test
+  void prefersLiteralNamesToGlobs() throws IOException {
+    for (String name : List.of("run[1]/a[1].csv", "run[1]/a1.csv", "run1/a1.csv")) {
+      putText(name, name);
+    }
+    try (ExternalFiles files = new ExternalFiles(options)) {
+      assertThat(files.expand(location + "/run[1]/a[1].csv"))
+          .extracting(ExternalFile::location)
+          .containsExactly(location + "/run[1]/a[1].csv");
+      assertThat(files.expand(location + "/run[1]/*.csv")).hasSize(2);
+      assertThat(files.expand(location + "/run[12]/*.csv")).hasSize(1);
+    }
+  }
+
+  @Test
   void refusesToReadTwoVersionsOfObject() throws IOException {
     putText("a.csv", "old");
     try (ExternalFiles files = new ExternalFiles(options)) {

@@ -29,6 +29,7 @@ import io.wharf.table.model.Change;
 import io.wharf.text.DateOrder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -65,21 +66,33 @@ public final class AdoptionService {
     this.importer = importer;
   }
 
-  /** Adopts the files that match {@code pattern} and that {@code table} has never adopted. */
+  /**
+   * Adopts the files that match {@code pattern} and that {@code table} has never adopted. Their
+   * directories name instants in {@code zone}.
+   */
   public AdoptionPlan planAddFiles(
-      TableState table, String pattern, long startSequence, Cancellation cancellation) {
+      TableState table,
+      String pattern,
+      ZoneId zone,
+      long startSequence,
+      Cancellation cancellation) {
     List<SourceFile> sources = new ArrayList<>();
     FieldNames names = new FieldNames(table.getDefinition());
     try {
       for (ExternalFile file : HiveLayout.listDataFiles(externalFiles, pattern)) {
-        if (!table.hasAdopted(file.location())
-            && !table.hasAdopted(ExternalFiles.resolveLinks(file.location()))) {
+        if (table.hasAdopted(file.location())) {
+          continue;
+        }
+        String realPath = ExternalFiles.resolveLinks(file.location());
+        if (table.hasAdopted(realPath)) {
+          HiveLayout.requireSamePartition(file.location(), realPath);
+        } else {
           String matchedPart = ExternalFiles.getMatchedPart(pattern, file.location());
           sources.add(
               new SourceFile(
                   file,
-                  HiveLayout.parseValues(names::findField, file.location()),
-                  Set.copyOf(HiveLayout.parseValues(names::findField, matchedPart).keySet()),
+                  HiveLayout.parseValues(names::findField, file.location(), zone),
+                  Set.copyOf(HiveLayout.parseValues(names::findField, matchedPart, zone).keySet()),
                   null));
         }
       }

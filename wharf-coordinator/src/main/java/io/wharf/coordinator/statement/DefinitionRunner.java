@@ -38,6 +38,7 @@ public final class DefinitionRunner {
             adoptions.planAddFiles(
                 requireNonNull(snapshot.findTable(add.table().id())),
                 add.pattern(),
+                scope.session().getSettings().timeZone,
                 snapshot.getSequence(),
                 scope.cancellation()));
   }

@@ -21,7 +21,6 @@ import io.wharf.storage.parquet.ParquetFooter;
 import io.wharf.storage.parquet.RowGroup;
 import io.wharf.text.Utf8;
 import io.wharf.type.Type;
-import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BytesColumn;
@@ -88,7 +87,8 @@ final class ColumnImport {
   }
 
   private @Nullable Value findDirectoryValue(String path) {
-    return HiveLayout.parseValues(name -> name.equalsIgnoreCase(field.name()) ? field : null, path)
+    return HiveLayout.parseValues(
+            name -> name.equalsIgnoreCase(field.name()) ? field : null, path, context.timeZone())
         .get(field.id());
   }
 
@@ -113,25 +113,11 @@ final class ColumnImport {
             ::evaluate);
   }
 
-  /** Returns the type as which the reader decodes {@code column}, if that is nested. */
   private Type getDecodedType(ParquetColumn column) {
-    Type stored = column.getType();
-    if (column.isReadableAs(field.type())) {
-      return field.type();
-    }
-    return stored.isArray() && field.type().isJson() ? Type.list(stored.getElementType()) : stored;
+    return ImportedTypes.selectDecodedType(column, field.type(), context.timeZone());
   }
 
-  /** The field's type decides what the values mean where the file does not. */
   private Function<Batch, ColumnVector> createConverter(RangeReader file, ParquetColumn column) {
-    if (column.getType().isNested()) {
-      return compileCast(getDecodedType(column))::evaluate;
-    }
-    // Impala omits the annotation of strings. A cast from bytea would load their hex digits.
-    if (field.type().isString() && column.getType().equals(Type.BYTEA)) {
-      Evaluator cast = compileCast(Type.TEXT);
-      return batch -> cast.evaluate(validateText(batch));
-    }
     if (field.type().equals(Type.INTERVAL) && column.getType().equals(Type.BIGINT)) {
       TimeUnit unit = ArrowDurations.findUnit(file, column);
       if (unit != null) {
@@ -140,10 +126,11 @@ final class ColumnImport {
                 (LongColumn) batch.getColumn(0), batch.rowCount(), unit);
       }
     }
-    // INT96 is in UTC then, as in an adopted file, whatever the session's time zone.
-    boolean isInstant =
-        field.type().kind() == TypeKind.TIMESTAMPTZ && column.isReadableAs(Type.TIMESTAMPTZ);
-    return compileCast(isInstant ? Type.TIMESTAMPTZ : column.getType())::evaluate;
+    Type decoded = getDecodedType(column);
+    Evaluator cast = compileCast(decoded);
+    return decoded.isString() && !column.getType().isString()
+        ? batch -> cast.evaluate(validateText(batch))
+        : cast::evaluate;
   }
 
   /**
@@ -151,10 +138,11 @@ final class ColumnImport {
    */
   private Evaluator compileCast(Type sourceType) {
     Variable stored = new Variable(0, field.name(), sourceType);
+    boolean isElementCast = sourceType.isArray() && field.type().isArray();
+    Type source = isElementCast ? sourceType.getElementType() : sourceType;
+    Type target = isElementCast ? field.type().getElementType() : field.type();
     CastContext castContext =
-        sourceType.isString() && !field.type().isString()
-            ? CastContext.EXPLICIT
-            : CastContext.ASSIGNMENT;
+        source.isString() && !target.isString() ? CastContext.EXPLICIT : CastContext.ASSIGNMENT;
     return ExpressionCompiler.compile(
         Coercions.coerce(stored, field.type(), castContext), List.of(stored), context);
   }

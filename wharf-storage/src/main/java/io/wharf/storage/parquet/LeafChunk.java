@@ -45,6 +45,9 @@ final class LeafChunk implements ColumnChunk {
   private final int columnIndexLength;
   private final ColumnStatistics statistics;
 
+  /** Null unless values that depend on the calendar are refused. */
+  private final @Nullable HybridCalendar calendar;
+
   /** Both are null until they are first needed. Racing threads load equal values. */
   private volatile @Nullable PageLocations pageLocations;
 
@@ -55,7 +58,8 @@ final class LeafChunk implements ColumnChunk {
       org.apache.parquet.format.ColumnChunk chunk,
       int rowCount,
       long fileSize,
-      boolean writtenByWharf) {
+      boolean writtenByWharf,
+      @Nullable HybridCalendar calendar) {
     if (chunk.isSetCrypto_metadata() || (chunk.isSetFile_path() && !chunk.file_path.isEmpty())) {
       throw WharfException.format(
           SqlState.FEATURE_NOT_SUPPORTED,
@@ -69,6 +73,7 @@ final class LeafChunk implements ColumnChunk {
     }
     this.column = column;
     this.rowCount = rowCount;
+    this.calendar = calendar;
     this.writtenByWharf = writtenByWharf;
     codec = requireNonNull(metadata.getCodec());
     encodingMask =
@@ -251,6 +256,10 @@ final class LeafChunk implements ColumnChunk {
 
   ColumnFormat getFormat() {
     return column.getFormat();
+  }
+
+  @Nullable HybridCalendar getCalendar() {
+    return calendar;
   }
 
   boolean isNullable() {

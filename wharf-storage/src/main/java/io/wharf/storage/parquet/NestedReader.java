@@ -11,7 +11,9 @@ import io.wharf.text.JsonText;
 import io.wharf.text.JsonbObjectWriter;
 import io.wharf.text.TextBuffer;
 import io.wharf.text.TextCodec;
+import io.wharf.text.Utf8;
 import io.wharf.type.Type;
+import io.wharf.vector.BytesColumn;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.FlatBytesColumn;
 import java.time.ZoneOffset;
@@ -49,6 +51,10 @@ final class NestedReader {
   private static final class Node {
     final Type type;
     final Levels levels;
+
+    /** Whether bytes without a string annotation are read as text. */
+    final boolean validatesText;
+
     final LeafCursor[] leaves;
     final Node[] children;
 
@@ -71,6 +77,7 @@ final class NestedReader {
               ? field.type()
               : stored.withVariant(field.type().variant());
       levels = column.getLevels();
+      validatesText = stored.equals(Type.BYTEA) && type.isString();
       List<Field> fields = field.getChildren();
       Map<String, @Nullable Node> childrenByName = new TreeMap<>(JsonText::compareKeys);
       fields.forEach(child -> childrenByName.put(child.name(), null));
@@ -94,6 +101,16 @@ final class NestedReader {
               : Stream.of(children)
                   .flatMap(child -> Stream.of(child.leaves))
                   .toArray(LeafCursor[]::new);
+    }
+
+    /** Returns the column that holds the next value of this leaf. */
+    ColumnVector getLeafValues() {
+      ColumnVector values = leaves[0].getValues();
+      if (validatesText && values instanceof BytesColumn strings) {
+        int index = leaves[0].getValueIndex();
+        Utf8.validate(strings.data(), strings.getStart(index), strings.getEnd(index));
+      }
+      return values;
     }
 
     /** Consumes a NULL, or returns false if the next value is not one. */
@@ -202,7 +219,7 @@ final class NestedReader {
         ArrayText.startElement(output);
         ArrayText.appendNull(output);
       } else {
-        arrays.appendElement(element.type, leaf.getValues(), leaf.getValueIndex(), output);
+        arrays.appendElement(element.type, element.getLeafValues(), leaf.getValueIndex(), output);
         leaf.advance();
       }
     }
@@ -214,7 +231,7 @@ final class NestedReader {
       JsonText.appendNull(output);
     } else if (node.children.length == 0) {
       LeafCursor leaf = node.leaves[0];
-      scalars.appendJsonb(node.type, leaf.getValues(), leaf.getValueIndex(), output);
+      scalars.appendJsonb(node.type, node.getLeafValues(), leaf.getValueIndex(), output);
       leaf.advance();
     } else if (node.type.isList()) {
       appendList(node);
@@ -243,7 +260,7 @@ final class NestedReader {
         throw new MalformedDataException("a map has a NULL key");
       }
       objects.startKey();
-      scalars.appendString(key.type, leaf.getValues(), leaf.getValueIndex(), output);
+      scalars.appendString(key.type, key.getLeafValues(), leaf.getValueIndex(), output);
       objects.finishKey();
       leaf.advance();
       appendJson(map.children[1]);

@@ -1,6 +1,7 @@
 package io.wharf.storage.parquet;
 
 import io.wharf.vector.ColumnVector;
+import io.wharf.vector.LongColumn;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageHeader;
@@ -48,6 +49,10 @@ final class PageContent {
       requireConsumed(input);
     } else {
       ValueValidator.validate(format.type(), values, count);
+    }
+    HybridCalendar calendar = chunk.getCalendar();
+    if (calendar != null) {
+      calendar.requireExactValues(format, (LongColumn) values, count);
     }
     return values;
   }

@@ -293,7 +293,8 @@ public final class ParquetColumn {
     return levels;
   }
 
-  List<ParquetColumn> getChildren() {
+  /** Returns the element of a list, the key and value of a map, or the fields of a struct. */
+  public List<ParquetColumn> getChildren() {
     return children;
   }
 

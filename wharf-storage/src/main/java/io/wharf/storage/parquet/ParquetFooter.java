@@ -46,7 +46,8 @@ public final class ParquetFooter {
       FileMetaData metadata,
       long fileSize,
       boolean writtenByWharf,
-      List<Integer> widenedColumnIndexes) {
+      List<Integer> widenedColumnIndexes,
+      boolean checksCalendar) {
     List<SchemaElement> schema = requireNonNull(metadata.getSchema());
     int[] leafIndexes = new int[schema.size() + 1];
     List<ParquetColumn> topLevelColumns = new ArrayList<>();
@@ -98,7 +99,14 @@ public final class ParquetFooter {
                     columns.get(i),
                     leaf ->
                         new LeafChunk(
-                            leaf, leaves.next(), groupRowCount, fileSize, writtenByWharf));
+                            leaf,
+                            leaves.next(),
+                            groupRowCount,
+                            fileSize,
+                            writtenByWharf,
+                            checksCalendar
+                                ? HybridCalendar.find(metadata, leaf.getFormat())
+                                : null));
           }
         }
         groups.add(new RowGroup(firstRow, groupRowCount, chunks));
@@ -116,13 +124,21 @@ public final class ParquetFooter {
         : leafFactory.apply(column);
   }
 
-  /** Reads the footer, usually with one range read. It does not retain {@code input}. */
+  /**
+   * Reads the footer of a file to load, usually with one range read. It does not retain {@code
+   * input}. Its chunks refuse the values that a {@link HybridCalendar} would shift.
+   */
   public static ParquetFooter read(RangeReader input) {
-    return read(input, List.of(), true);
+    return readMetadata(
+        input,
+        (metadata, writtenByWharf) ->
+            new ParquetFooter(
+                metadata, input.getSize(), writtenByWharf, List.of(), /* checksCalendar= */ true));
   }
 
   /**
-   * Reads a footer whose decimal columns at {@code widenedColumnIndexes} decode to 128 bits.
+   * Reads the footer of a table's file, whose decimal columns at {@code widenedColumnIndexes}
+   * decode to 128 bits.
    *
    * @param keepsStatistics false to treat the file as if it had none
    */
@@ -135,7 +151,8 @@ public final class ParquetFooter {
                 keepsStatistics ? metadata : removeStatistics(metadata),
                 input.getSize(),
                 writtenByWharf,
-                widenedColumnIndexes));
+                widenedColumnIndexes,
+                /* checksCalendar= */ false));
   }
 
   private static FileMetaData removeStatistics(FileMetaData metadata) {

@@ -203,6 +203,11 @@ public final class IcebergImporter implements TableImporter {
             constants.put(partition.fieldId(), values.getLast());
           }
         });
+    Stream<Integer> omittedFieldIds =
+        task.spec().fields().stream()
+            .filter(field -> field.transform().isIdentity())
+            .map(org.apache.iceberg.PartitionField::sourceId)
+            .filter(fieldId -> !constants.containsKey(fieldId));
     return new SourceFile(
         locateFile(task.file(), FileFormat.PARQUET),
         constants,
@@ -211,7 +216,7 @@ public final class IcebergImporter implements TableImporter {
             task.file().location(),
             table.partitionSpecs().specs().indexOf(List.copyOf(indexes.keySet())),
             values,
-            defaultedFieldIds,
+            Stream.concat(defaultedFieldIds.stream(), omittedFieldIds).toList(),
             task.deletes().stream().map(IcebergImporter::convertDeletes).toList()));
   }
 

@@ -50,7 +50,7 @@ final class ColumnMatcher {
 
   private int findMappedField(String name, Set<Integer> constantFieldIds) {
     int fieldId = knownNames.getOrDefault(name, NameMapping.NO_FIELD);
-    return isOverridden(fieldId, constantFieldIds) ? NameMapping.NO_FIELD : fieldId;
+    return constantFieldIds.contains(fieldId) ? NameMapping.NO_FIELD : fieldId;
   }
 
   private boolean isOverridden(int fieldId, Set<Integer> constantFieldIds) {

@@ -6,6 +6,8 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.exec.pipeline.TaskContext;
+import io.wharf.memory.MemoryReservation;
 import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.RangeReader;
 import io.wharf.storage.file.DeletionVectorReference;
@@ -14,24 +16,37 @@ import io.wharf.storage.parquet.ColumnReader;
 import io.wharf.storage.parquet.ParquetColumn;
 import io.wharf.storage.parquet.ParquetFooter;
 import io.wharf.storage.parquet.RowGroup;
+import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
 import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnVector;
+import io.wharf.vector.DecimalWidths;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Converts Iceberg's deletes to positions. It reads each delete file once. Thread-safe. */
-final class DeleteResolver {
+/**
+ * Converts Iceberg's deletes to positions. It reads each delete file once, and reserves memory for
+ * its content until {@link #close}. Thread-safe.
+ */
+final class DeleteResolver implements AutoCloseable {
+  /** The heap size of a hash set's entry, and of each value and list beside a string's bytes. */
+  private static final int SET_ENTRY_BYTES = 48;
+
+  private static final int VALUE_BYTES = 32;
+
   private static final int FILE_PATH_FIELD_ID = 2147483546;
   private static final int POSITION_FIELD_ID = 2147483545;
 
@@ -39,13 +54,35 @@ final class DeleteResolver {
   private record DeletedKeys(List<Type> types, Set<List<Value>> keys) {}
 
   private final ExternalFiles externalFiles;
+  private final TaskContext task;
+  private final Queue<MemoryReservation> reservations = new ConcurrentLinkedQueue<>();
   private final LoadingCache<SourceFile.PositionDeletes, Map<Value, RoaringBitmap>>
       positionsByPath = Caffeine.newBuilder().build(this::readPositions);
   private final LoadingCache<SourceFile.EqualityDeletes, DeletedKeys> deletedKeys =
       Caffeine.newBuilder().build(this::readKeys);
 
-  DeleteResolver(ExternalFiles externalFiles) {
+  DeleteResolver(ExternalFiles externalFiles, TaskContext task) {
     this.externalFiles = externalFiles;
+    this.task = task;
+  }
+
+  @Override
+  public void close() {
+    reservations.forEach(MemoryReservation::close);
+  }
+
+  private MemoryReservation createReservation() {
+    MemoryReservation memory = task.getMemoryPool().createReservation();
+    reservations.add(memory);
+    return memory;
+  }
+
+  private static void reserveBytes(MemoryReservation memory, long byteCount) {
+    if (!memory.tryResize(byteCount)) {
+      throw new WharfException(
+          SqlState.OUT_OF_MEMORY,
+          "its equality deletes do not fit in the statement's memory: compact the source table first, or give the workers more memory");
+    }
   }
 
   RoaringBitmap findDeletedPositions(
@@ -79,39 +116,52 @@ final class DeleteResolver {
                 && !constants.containsKey(fieldId)) {
               throw WharfException.format(
                   SqlState.FEATURE_NOT_SUPPORTED,
-                  "it lacks field %d of an equality delete, and an initial-default is not supported",
+                  "it lacks field %d of an equality delete, whose value is an initial-default or the partition value of a dropped column: compact the source table first",
                   fieldId);
             }
           }
-          List<KeyColumn> columns =
-              keyFieldIds.stream()
-                  .map(
-                      fieldId ->
-                          new KeyColumn(
-                              fieldIds.contains(fieldId)
-                                  ? footer.getColumns().get(fieldIds.indexOf(fieldId))
-                                  : null,
-                              constants.getOrDefault(fieldId, Value.NULL)))
-                  .toList();
+          List<KeyColumn> columns = new ArrayList<>();
+          for (int fieldId : keyFieldIds) {
+            int columnIndex = fieldIds.indexOf(fieldId);
+            columns.add(
+                new KeyColumn(
+                    columnIndex < 0 ? null : footer.getColumns().get(columnIndex),
+                    widenDecimal(
+                        files.getFirst().types().get(columns.size()),
+                        constants.getOrDefault(fieldId, Value.NULL))));
+          }
           files.forEach(file -> requireComparable(columns, file.types()));
-          Set<List<Value>> keys =
-              files.size() == 1
-                  ? files.getFirst().keys()
-                  : files.stream()
-                      .flatMap(file -> file.keys().stream())
-                      .collect(Collectors.toSet());
-          readRows(
-              input,
-              footer,
-              columns,
-              (key, position) -> {
-                if (keys.contains(key)) {
-                  positions.add(position);
-                }
-              });
+          try (MemoryReservation memory = task.getMemoryPool().createReservation()) {
+            Set<List<Value>> keys = uniteKeys(files, memory);
+            readRows(
+                input,
+                footer,
+                columns,
+                (key, position) -> {
+                  if (keys.contains(key)) {
+                    positions.add(position);
+                  }
+                });
+          }
         });
     positions.remove(footer.getRowCount(), 1L << Integer.SIZE);
     return positions;
+  }
+
+  private static Set<List<Value>> uniteKeys(List<DeletedKeys> files, MemoryReservation memory) {
+    if (files.size() == 1) {
+      return files.getFirst().keys();
+    }
+    reserveBytes(
+        memory, SET_ENTRY_BYTES * files.stream().mapToLong(file -> file.keys().size()).sum());
+    return files.stream().flatMap(file -> file.keys().stream()).collect(Collectors.toSet());
+  }
+
+  /** Keys have decimals of 128 bits, because a column may have been widened between two files. */
+  private static Value widenDecimal(Type type, Value value) {
+    return type.kind() == TypeKind.DECIMAL
+        ? DecimalWidths.convertValue(value, PhysicalType.INT128)
+        : value;
   }
 
   /** A column of a file, or {@code constant} if {@code column} is null. */
@@ -120,7 +170,7 @@ final class DeleteResolver {
   private static void requireComparable(List<KeyColumn> columns, List<Type> types) {
     for (int i = 0; i < columns.size(); i++) {
       ParquetColumn column = columns.get(i).column();
-      if (column != null && column.getType().getPhysicalType() != types.get(i).getPhysicalType()) {
+      if (column != null && getKeyType(column.getType()) != getKeyType(types.get(i))) {
         throw WharfException.format(
             SqlState.FEATURE_NOT_SUPPORTED,
             "column \"%s\" is stored as %s, but as %s in an equality delete file",
@@ -129,6 +179,10 @@ final class DeleteResolver {
             types.get(i));
       }
     }
+  }
+
+  private static PhysicalType getKeyType(Type type) {
+    return type.kind() == TypeKind.DECIMAL ? PhysicalType.INT128 : type.getPhysicalType();
   }
 
   private RoaringBitmap readVector(SourceFile.VectorDeletes vector) throws IOException {
@@ -163,7 +217,21 @@ final class DeleteResolver {
     ParquetFooter footer = ParquetFooter.read(input);
     List<KeyColumn> columns = requireColumns(input, footer, deletes.fieldIds());
     Set<List<Value>> keys = new HashSet<>();
-    readRows(input, footer, columns, (key, _) -> keys.add(key));
+    MemoryReservation memory = createReservation();
+    reserveBytes(
+        memory, footer.getRowCount() * (SET_ENTRY_BYTES + VALUE_BYTES * (columns.size() + 1L)));
+    readRows(
+        input,
+        footer,
+        columns,
+        (key, _) -> {
+          for (Value value : key) {
+            if (value instanceof Value.BytesValue(byte[] bytes)) {
+              reserveBytes(memory, memory.getBytes() + bytes.length);
+            }
+          }
+          keys.add(key);
+        });
     return new DeletedKeys(
         columns.stream().map(key -> requireNonNull(key.column()).getType()).toList(), keys);
   }
@@ -186,7 +254,7 @@ final class DeleteResolver {
   }
 
   /** Passes the values of {@code columns} in each row, with its position. */
-  private static void readRows(
+  private void readRows(
       RangeReader input,
       ParquetFooter footer,
       List<KeyColumn> columns,
@@ -195,6 +263,7 @@ final class DeleteResolver {
     @Nullable ColumnVector[] vectors = new ColumnVector[columns.size()];
     for (RowGroup group : footer.getRowGroups()) {
       for (int start = 0; start < group.getRowCount(); start += Batch.MAX_ROWS) {
+        task.checkCanceled();
         int rowCount = Math.min(Batch.MAX_ROWS, group.getRowCount() - start);
         for (int i = 0; i < vectors.length; i++) {
           ParquetColumn column = columns.get(i).column();
@@ -209,7 +278,11 @@ final class DeleteResolver {
           Value[] values = new Value[vectors.length];
           for (int i = 0; i < values.length; i++) {
             ColumnVector vector = vectors[i];
-            values[i] = vector == null ? columns.get(i).constant() : vector.getValue(row);
+            ParquetColumn column = columns.get(i).column();
+            values[i] =
+                column == null
+                    ? columns.get(i).constant()
+                    : widenDecimal(column.getType(), requireNonNull(vector).getValue(row));
           }
           consumer.accept(List.of(values), Math.toIntExact(group.getFirstRow() + start + row));
         }

@@ -45,17 +45,20 @@ public final class FileAdopter {
     this.table = table;
     this.externalFiles = externalFiles;
     this.matcher = new ColumnMatcher(table);
-    this.deleteResolver = new DeleteResolver(externalFiles);
+    this.deleteResolver = new DeleteResolver(externalFiles, task);
   }
 
   /** Adopts the files that have rows, and writes their deleted positions to {@code store}. */
   public AdoptionResult adoptFiles(
       List<SourceFile> sources, ObjectStore store, long startSequence) {
-    List<AdoptedFile> adopted =
-        sources.stream()
-            .gather(Gatherers.mapConcurrent(CONCURRENT_FILE_COUNT, this::adoptFile))
-            .flatMap(Optional::stream)
-            .toList();
+    List<AdoptedFile> adopted;
+    try (deleteResolver) {
+      adopted =
+          sources.stream()
+              .gather(Gatherers.mapConcurrent(CONCURRENT_FILE_COUNT, this::adoptFile))
+              .flatMap(Optional::stream)
+              .toList();
+    }
     return AdoptionResult.of(
         adopted.stream().map(AdoptedFile::file).toList(),
         storePositionDeletes(adopted, store, startSequence),

@@ -24,7 +24,8 @@ public record SourceFile(
    *
    * @param path the location as the table's position deletes spell it
    * @param partitionValues one for each field of the Wharf table's spec {@code partitionSpecId}
-   * @param defaultedFieldIds the fields with an {@code initial-default}
+   * @param defaultedFieldIds the fields that need not be NULL if the file lacks them: those with an
+   *     {@code initial-default}, and dropped columns that partition the file
    * @param deletes those that apply to the file
    */
   public record IcebergEntry(

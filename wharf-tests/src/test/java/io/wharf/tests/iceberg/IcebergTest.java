@@ -24,6 +24,7 @@ import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.catalog.Namespace;
@@ -163,28 +164,75 @@ class IcebergTest {
   }
 
   @Test
-  void prefersPartitionValuesToMappedColumns() throws Exception {
+  void refusesEqualityDeletesOnDroppedPartitionColumnThatFileLacks() throws Exception {
+    LibraryTable source = createMigratedTable("SELECT 1::bigint AS id");
+    source
+        .table
+        .newRowDelta()
+        .addDeletes(source.writeEqualityDeletes("east", "region", "east"))
+        .commit();
+    source.table.updateSpec().removeField("region").commit();
+    source.table.updateSchema().deleteColumn("region").commit();
+
+    warehouse.assertRefused(
+        "CREATE TABLE revived FROM ICEBERG '" + source.getMetadataLocation() + "'", "0A000");
+  }
+
+  @Test
+  void appliesEqualityDeletesToWidenedPartitionValue() throws Exception {
     LibraryTable source = new LibraryTable(directory, 2);
+    source.table.updateSchema().addColumn("zone", Types.DecimalType.of(9, 0)).commit();
+    source.table.updateSpec().addField("zone").commit();
+    PartitionData partition = new PartitionData(source.table.spec().partitionType());
+    partition.set(2, BigDecimal.TEN);
     Path file = directory.resolve("hive.parquet");
-    executeInDuckDb("COPY (SELECT 1::bigint AS id, 'stale' AS region) TO '" + file + "'");
+    executeInDuckDb("COPY (SELECT 1::bigint AS id) TO '" + file + "' (FIELD_IDS {id: 1})");
+    Path deletes = directory.resolve("deletes.parquet");
+    executeInDuckDb(
+        "COPY (SELECT 10::decimal(9) AS zone) TO '" + deletes + "' (FIELD_IDS {zone: 5})");
+    source.table.newAppend().appendFile(source.describeFile(file, partition)).commit();
     source
         .table
-        .updateProperties()
-        .set(
-            TableProperties.DEFAULT_NAME_MAPPING,
-            NameMappingParser.toJson(MappingUtil.create(source.table.schema())))
+        .newRowDelta()
+        .addDeletes(source.describeEqualityDeletes(deletes, partition, 5))
         .commit();
+    source.table.updateSchema().updateColumn("zone", Types.DecimalType.of(20, 0)).commit();
+
+    warehouse.execute("CREATE TABLE widened FROM ICEBERG '" + source.getMetadataLocation() + "'");
+    assertThat(warehouse.queryRow("SELECT count(*) FROM widened")).isEqualTo("0");
+  }
+
+  @Test
+  void refusesEqualityDeletesThatExceedMemory() throws Exception {
+    LibraryTable source = new LibraryTable(directory, 2);
+    DataFile rows = source.writeRows("east", 0, 1);
+    Path deletes = directory.resolve("deletes.parquet");
+    executeInDuckDb(
+        "COPY (FROM range(40000000) t(id)) TO '"
+            + deletes
+            + "' (FIELD_IDS {id: 1}, PARQUET_VERSION v2)");
+    source.table.newAppend().appendFile(rows).commit();
     source
         .table
-        .newAppend()
-        .appendFile(
-            DataFiles.builder(source.table.spec())
-                .withPartition(source.writeRows("east", 0, 1).partition())
-                .withPath(file.toString())
-                .withFileSizeInBytes(Files.size(file))
-                .withRecordCount(1)
-                .build())
+        .newRowDelta()
+        .addDeletes(source.describeEqualityDeletes(deletes, rows.partition(), 1))
         .commit();
+
+    warehouse.assertRefused(
+        "CREATE TABLE oversized FROM ICEBERG '" + source.getMetadataLocation() + "'", "53200");
+  }
+
+  @Test
+  void prefersValuesOfFormerPartitionFieldToMappedColumns() throws Exception {
+    LibraryTable source = createMigratedTable("SELECT 1::bigint AS id, 'stale' AS region");
+    source.table.updateSpec().removeField("region").commit();
+
+    assertImported(source, "repartitioned");
+  }
+
+  @Test
+  void prefersPartitionValuesToMappedColumns() throws Exception {
+    LibraryTable source = createMigratedTable("SELECT 1::bigint AS id, 'stale' AS region");
 
     assertImported(source, "migrated");
     assertThat(warehouse.queryRow("SELECT region FROM migrated")).isEqualTo("east");
@@ -666,6 +714,26 @@ class IcebergTest {
             + " (id bigint NOT NULL, name text, region text) WITH (partitioning = 'region', auto_compaction = false)",
         addFiles);
     return addFiles;
+  }
+
+  /** Its one file has the row of {@code query} without field ids, in region "east". */
+  private LibraryTable createMigratedTable(String query) throws IOException, SQLException {
+    LibraryTable source = new LibraryTable(directory, 2);
+    Path file = directory.resolve("hive.parquet");
+    executeInDuckDb("COPY (" + query + ") TO '" + file + "'");
+    source
+        .table
+        .updateProperties()
+        .set(
+            TableProperties.DEFAULT_NAME_MAPPING,
+            NameMappingParser.toJson(MappingUtil.create(source.table.schema())))
+        .commit();
+    source
+        .table
+        .newAppend()
+        .appendFile(source.describeFile(file, source.writeRows("east", 0, 1).partition()))
+        .commit();
+    return source;
   }
 
   /** Its one file is older than column {@code rank}, whose initial default is 7. */

@@ -1,17 +1,21 @@
 package io.wharf.tests.iceberg;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.Map;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.PartitionKey;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.StructLike;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.data.GenericFileWriterFactory;
 import org.apache.iceberg.data.GenericRecord;
@@ -113,6 +117,27 @@ final class LibraryTable {
       }
     }
     return writer.toDeleteFile();
+  }
+
+  /** Describes a data file with one row. */
+  DataFile describeFile(Path file, StructLike partition) throws IOException {
+    return DataFiles.builder(table.spec())
+        .withPartition(partition)
+        .withPath(file.toString())
+        .withFileSizeInBytes(Files.size(file))
+        .withRecordCount(1)
+        .build();
+  }
+
+  DeleteFile describeEqualityDeletes(Path file, StructLike partition, int fieldId)
+      throws IOException {
+    return FileMetadata.deleteFileBuilder(table.spec())
+        .ofEqualityDeletes(fieldId)
+        .withPartition(partition)
+        .withPath(file.toString())
+        .withFileSizeInBytes(Files.size(file))
+        .withRecordCount(1)
+        .build();
   }
 
   private Record createRow(long id, String region) {

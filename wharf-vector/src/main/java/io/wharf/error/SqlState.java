@@ -2,6 +2,7 @@ package io.wharf.error;
 
 /** The SQLSTATE codes that Wharf reports. Names and codes are PostgreSQL's. */
 public enum SqlState {
+  WARNING("01000"),
   CONNECTION_FAILURE("08006"),
   TRANSACTION_RESOLUTION_UNKNOWN("08007"),
   PROTOCOL_VIOLATION("08P01"),

@@ -17,8 +17,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** One run of COPY FROM, whose rows come from the client or from files. */
 final class CopyModification implements ModificationKind {
@@ -99,6 +101,13 @@ final class CopyModification implements ModificationKind {
   public void reportInput(Execution execution) {
     rejectedRows.addAll(execution.listRejectedRows());
     RejectedRow.requireWithinLimit(rejectedRows, options.rejectLimit());
+    Set<String> reportedMessages = new HashSet<>();
+    for (RejectedRow row : rejectedRows) {
+      if (!row.isInvalid() && reportedMessages.add(row.message())) {
+        session.channel().sendNotice(row.formatMessage());
+      }
+    }
+    rejectedRows.removeIf(row -> !row.isInvalid());
     session.objects().setRejectedRows(rejectedRows);
     if (readsClientRows()) {
       session.transactions().recordClientRows(clientRowsDigest.build());

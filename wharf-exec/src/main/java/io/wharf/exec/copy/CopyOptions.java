@@ -213,13 +213,9 @@ public record CopyOptions(
         .orElseThrow(() -> createValueError(name, text, expected));
   }
 
-  /**
-   * Accepts Java's charset names, which include PostgreSQL's but for the spelling of WIN1252 and
-   * its siblings.
-   */
   private static String parseEncoding(String text) {
     try {
-      return Charset.forName(text.replaceFirst("(?i)^win(?=\\d)", "windows-")).name();
+      return Encodings.findCharset(text).name();
     } catch (IllegalArgumentException e) {
       throw createValueError("encoding", text, "a name such as UTF8, LATIN1, WIN1252 or UTF-16");
     }

@@ -43,7 +43,8 @@ public final class CopyReaders {
     List<RecordInput> morselInputs = new ArrayList<>();
     for (RangeReader file : readers) {
       RecordInput input =
-          new RecordInput(file.getName(), InputStreams.open(file), listNames(fields), options);
+          new RecordInput(
+              file.getName(), InputStreams.open(file), fields, options, context.getMemoryPool());
       morselInputs.addAll(
           Collections.nCopies(
               Math.clamp(file.getSize() / BYTES_PER_MORSEL, 1, MAX_MORSELS_PER_INPUT), input));
@@ -68,14 +69,11 @@ public final class CopyReaders {
     }
     return new RecordSource(
         Collections.nCopies(
-            MAX_MORSELS_PER_INPUT, new RecordInput(STREAM_NAME, input, listNames(fields), options)),
+            MAX_MORSELS_PER_INPUT,
+            new RecordInput(STREAM_NAME, input, fields, options, context.getMemoryPool())),
         fields,
         options,
         rejectedRows,
         context);
-  }
-
-  private static List<String> listNames(List<Field> fields) {
-    return fields.stream().map(Field::name).toList();
   }
 }

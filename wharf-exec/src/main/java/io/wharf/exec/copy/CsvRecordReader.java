@@ -1,6 +1,5 @@
 package io.wharf.exec.copy;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
 import de.siegmar.fastcsv.reader.CsvCallbackHandler;
@@ -11,8 +10,6 @@ import de.siegmar.fastcsv.reader.RecordType;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.text.TextBuffer;
-import java.io.InputStream;
-import java.io.InputStreamReader;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
@@ -21,12 +18,14 @@ import org.jspecify.annotations.Nullable;
  * and malformed UTF-8 is then found where the line and the column are known.
  */
 final class CsvRecordReader extends CsvCallbackHandler<RecordChunk> implements RecordReader {
+  private final CsvCharacters input;
   private final boolean trimsSpaces;
   private final Iterator<RecordChunk> records;
   private @Nullable RecordChunk chunk; // Null before the first record.
   private long lineNumber;
 
-  CsvRecordReader(InputStream input, char delimiter, CopyOptions options) {
+  CsvRecordReader(CsvCharacters input, char delimiter, CopyOptions options) {
+    this.input = input;
     trimsSpaces = options.spaces() == CopyOptions.Spaces.TRIM;
     records =
         CsvReader.builder()
@@ -38,7 +37,7 @@ final class CsvRecordReader extends CsvCallbackHandler<RecordChunk> implements R
             .maxBufferSize(RecordChunk.MAX_RECORD_BYTES)
             .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
             .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
-            .build(this, new InputStreamReader(input, ISO_8859_1))
+            .build(this, input)
             .iterator();
   }
 
@@ -47,9 +46,11 @@ final class CsvRecordReader extends CsvCallbackHandler<RecordChunk> implements R
     chunk = target;
     try {
       if (!records.hasNext()) {
+        input.finishInput();
         return false;
       }
       records.next().finishRecord(lineNumber);
+      input.finishRecord(lineNumber);
       return true;
     } catch (CsvParseException e) {
       // The parser wraps the failures of the input and of this handler.
@@ -74,6 +75,7 @@ final class CsvRecordReader extends CsvCallbackHandler<RecordChunk> implements R
 
   @Override
   protected void addField(char[] characters, int offset, int length, boolean quoted) {
+    input.finishField();
     if (trimsSpaces && !quoted) {
       for (; length > 0 && characters[offset] == ' '; length--) {
         offset++;
@@ -95,6 +97,7 @@ final class CsvRecordReader extends CsvCallbackHandler<RecordChunk> implements R
 
   @Override
   protected void setEmpty() {
+    input.finishField();
     buildRecord().finishField(false);
   }
 

@@ -103,6 +103,10 @@ final class InputStreams {
     Reader reader = new InputStreamReader(input, charset.newDecoder());
     char[] characters = new char[BLOCK_CHARACTERS];
     return new BlockInputStream(
-        () -> UTF_8.encode(CharBuffer.wrap(characters, 0, Math.max(0, reader.read(characters)))));
+        () -> {
+          int count = Math.max(0, reader.read(characters));
+          Encodings.correctDecoded(charset, characters, 0, count);
+          return UTF_8.encode(CharBuffer.wrap(characters, 0, count));
+        });
   }
 }

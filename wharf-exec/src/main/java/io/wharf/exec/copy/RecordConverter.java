@@ -52,12 +52,27 @@ final class RecordConverter {
   Batch convertChunk(String inputName, RecordChunk chunk, RecordLayout layout) {
     builder.reset();
     int[] columnIndexes = layout.columnIndexes();
+    int[] titles =
+        IntStream.range(0, layout.firstRecord() - 1)
+            .filter(record -> !chunk.isEmpty(record))
+            .toArray();
+    if (titles.length > 0) {
+      reportSkip(
+          inputName, chunk, titles[0], "skipped title lines above the header: " + titles.length);
+    }
     for (int record = layout.firstRecord(); record < chunk.getRecordCount(); record++) {
       int field = -1;
       try {
         if (chunk.isEmpty(record)
-            ? shouldSkipEmptyRecord(chunk.getFieldCount(record))
-            : fields.size() > 1 && chunk.isBlankLine(record)) {
+            && shouldSkipEmptyRecord(chunk.getFieldCount(record), columnIndexes.length)) {
+          if (chunk.getFieldCount(record) > 1
+              && options.emptyRows() != CopyOptions.EmptyRows.SKIP) {
+            reportSkip(
+                inputName, chunk, record, "skipped this and any other row of only delimiters");
+          }
+          continue;
+        }
+        if (fields.size() > 1 && chunk.isBlankLine(record)) {
           continue;
         }
         requireFieldCount(chunk, record, columnIndexes);
@@ -97,9 +112,18 @@ final class RecordConverter {
     return builder.getView();
   }
 
-  private boolean shouldSkipEmptyRecord(int fieldCount) {
-    if (options.emptyRows() == CopyOptions.EmptyRows.SKIP || fieldCount != fields.size()) {
+  private void reportSkip(String inputName, RecordChunk chunk, int record, String message) {
+    rejectHandler.accept(
+        new RejectedRow(
+            inputName, chunk.getLineNumber(record), null, SqlState.WARNING, message, ""));
+  }
+
+  private boolean shouldSkipEmptyRecord(int fieldCount, int expectedFieldCount) {
+    if (options.emptyRows() == CopyOptions.EmptyRows.SKIP) {
       return true;
+    }
+    if (fieldCount != expectedFieldCount) {
+      return fieldCount == 1 || options.emptyRows() != CopyOptions.EmptyRows.KEEP;
     }
     if (options.emptyRows() == CopyOptions.EmptyRows.KEEP
         || options.format() == CopyOptions.Format.TEXT
@@ -107,7 +131,7 @@ final class RecordConverter {
       return false;
     }
     if (nullMarker.length == 0
-        && IntStream.range(0, fieldCount)
+        && IntStream.range(0, fields.size())
             .anyMatch(i -> !fields.get(i).nullable() && !forceNotNull[i])) {
       return true;
     }

@@ -5,6 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.memory.MemoryPool;
+import io.wharf.memory.MemoryReservation;
+import io.wharf.schema.Field;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,14 +21,18 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: after a failure every call fails, so a truncated input is never taken for a
  * complete one.
  */
-final class RecordInput {
+final class RecordInput implements AutoCloseable {
   static final byte[] END_MARKER = {'\\', '.'};
 
   private static final int MAX_HEADER_BYTES = 64 << 10;
 
   private final String name;
   private final InputStream input;
-  private final List<String> columnNames;
+  private final List<Field> fields;
+
+  /** Has its own lock, because {@link #close} must not wait for a blocked read. */
+  private final MemoryReservation parserMemory;
+
   private final CopyOptions options;
   private @Nullable RecordReader reader; // Null before the first chunk and after the last.
 
@@ -35,10 +42,12 @@ final class RecordInput {
   @GuardedBy("this")
   private @Nullable WharfException failure; // Null unless reading has failed.
 
-  RecordInput(String name, InputStream input, List<String> columnNames, CopyOptions options) {
+  RecordInput(
+      String name, InputStream input, List<Field> fields, CopyOptions options, MemoryPool pool) {
     this.name = name;
     this.input = input;
-    this.columnNames = columnNames;
+    this.fields = fields;
+    this.parserMemory = pool.createReservation();
     this.options = options;
   }
 
@@ -65,7 +74,7 @@ final class RecordInput {
               ? openCsv(new BufferedInputStream(utf8))
               : new TextRecordReader(utf8, options);
       fillChunk(chunk);
-      RecordLayout firstLayout = RecordLayout.detect(chunk, columnNames, options);
+      RecordLayout firstLayout = RecordLayout.detect(chunk, fields, options);
       layout = new RecordLayout(0, firstLayout.columnIndexes());
       return firstLayout;
     } catch (IOException | RuntimeException e) {
@@ -88,10 +97,32 @@ final class RecordInput {
       utf8.mark(MAX_HEADER_BYTES);
       delimiter =
           RecordLayout.findDelimiter(
-              new String(utf8.readNBytes(MAX_HEADER_BYTES), UTF_8), columnNames, options);
+              new String(utf8.readNBytes(MAX_HEADER_BYTES), UTF_8),
+              fields.stream().map(Field::name).toList(),
+              options);
       utf8.reset();
     }
-    return new CsvRecordReader(utf8, delimiter, options);
+    return new CsvRecordReader(
+        new CsvCharacters(utf8, this::reserveParserMemory), delimiter, options);
+  }
+
+  private void reserveParserMemory(long byteCount) {
+    synchronized (parserMemory) {
+      if (byteCount > parserMemory.getBytes() && !parserMemory.tryResize(byteCount)) {
+        throw WharfException.format(
+            SqlState.OUT_OF_MEMORY,
+            "out of memory: a long field needs %d bytes; check that its closing quote is present",
+            byteCount);
+      }
+    }
+  }
+
+  /** Releases the parser's memory. It does not close the stream. */
+  @Override
+  public void close() {
+    synchronized (parserMemory) {
+      parserMemory.close();
+    }
   }
 
   private boolean fillChunk(RecordChunk chunk) throws IOException {

@@ -2,6 +2,10 @@ package io.wharf.exec.copy;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.schema.Field;
+import io.wharf.text.DateOrder;
+import io.wharf.text.TextCodec;
+import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -23,7 +27,8 @@ record RecordLayout(int firstRecord, int[] columnIndexes) {
   private static final Pattern WORD_SEPARATORS = Pattern.compile("[\\s_-]+");
 
   /** Derives the layout from the first chunk of an input. */
-  static RecordLayout detect(RecordChunk chunk, List<String> columnNames, CopyOptions options) {
+  static RecordLayout detect(RecordChunk chunk, List<Field> columns, CopyOptions options) {
+    List<String> columnNames = columns.stream().map(Field::name).toList();
     int[] identity = IntStream.range(0, columnNames.size()).toArray();
     if (options.header() == CopyOptions.Header.ABSENT || chunk.getRecordCount() == 0) {
       return new RecordLayout(0, identity);
@@ -38,10 +43,11 @@ record RecordLayout(int firstRecord, int[] columnIndexes) {
       }
       return new RecordLayout(0, identity);
     }
-    if (header >= 0 && (header == 0 || columnNames.size() > 1)) {
-      requireTitle(chunk, header);
+    if (header >= 0) {
+      int[] columnIndexes = matchNames(chunk.decodeFields(header), columnNames);
+      requireTitle(chunk, header, columns, columnIndexes, options);
       requireUnpadded(chunk, header, options);
-      return new RecordLayout(header + 1, matchNames(chunk.decodeFields(header), columnNames));
+      return new RecordLayout(header + 1, columnIndexes);
     }
     // The names differ. As in PostgreSQL the fields are taken in order, unless a name contradicts
     // that.
@@ -65,6 +71,15 @@ record RecordLayout(int firstRecord, int[] columnIndexes) {
           abbreviate(columnNames.toString()),
           suggestDelimiter(names, options));
     }
+    if (first > 0
+        && Arrays.stream(matches).allMatch(index -> index < 0)
+        && IntStream.range(0, names.size())
+            .allMatch(i -> isValueOf(columns.get(i), names.get(i), options))) {
+      throw WharfException.format(
+          SqlState.BAD_COPY_FILE_FORMAT,
+          "line 1 is empty, and line %d could be the header or a row: name the columns on line 1, or remove the empty lines",
+          chunk.getLineNumber(first));
+    }
     return new RecordLayout(first + 1, identity);
   }
 
@@ -86,7 +101,14 @@ record RecordLayout(int firstRecord, int[] columnIndexes) {
    * default.
    */
   static char findDelimiter(String prefix, List<String> columnNames, CopyOptions options) {
+    boolean isQuoted = false;
     for (String line : prefix.lines().limit(MAX_TITLE_RECORD_COUNT).toList()) {
+      // A line that starts or ends within a quoted value is not a header.
+      boolean startsQuoted = isQuoted;
+      isQuoted ^= line.chars().filter(character -> character == options.quote()).count() % 2 == 1;
+      if (startsQuoted || isQuoted) {
+        continue;
+      }
       String unquoted = line.replace(String.valueOf(options.quote()), "");
       for (char delimiter : DELIMITERS) {
         if (columnNames.size() > 1
@@ -130,10 +152,29 @@ record RecordLayout(int firstRecord, int[] columnIndexes) {
     }
   }
 
-  /** Fails if a record above the header could be data. */
-  private static void requireTitle(RecordChunk chunk, int header) {
+  /**
+   * Fails if a record above the header looks like data: it has several values, or one that suits a
+   * column whose type is not a string. A single column has no delimiter to tell its header by, so
+   * there it fails if the header itself could be data.
+   */
+  private static void requireTitle(
+      RecordChunk chunk,
+      int header,
+      List<Field> columns,
+      int[] columnIndexes,
+      CopyOptions options) {
     for (int record = 0; record < header; record++) {
-      if (countValues(chunk.decodeFields(record)) > 1) {
+      List<String> values = chunk.decodeFields(record);
+      if (columnIndexes.length == 1
+          && countValues(values) > 0
+          && options.header() != CopyOptions.Header.MATCH
+          && isValueOf(columns.getFirst(), chunk.decodeFields(header).getFirst(), options)) {
+        throw WharfException.format(
+            SqlState.BAD_COPY_FILE_FORMAT,
+            "line %d could be a row, or the header below a title: name the column on line 1, or add HEADER match to skip the lines above it",
+            chunk.getLineNumber(header));
+      }
+      if (countValues(values) > 1 || hasTypedValue(values, columns, columnIndexes, options)) {
         throw WharfException.format(
             SqlState.BAD_COPY_FILE_FORMAT,
             "the header is on line %d, below values on line %d: remove the lines above the header",
@@ -141,6 +182,34 @@ record RecordLayout(int firstRecord, int[] columnIndexes) {
             chunk.getLineNumber(record));
       }
     }
+  }
+
+  private static boolean hasTypedValue(
+      List<String> values, List<Field> columns, int[] columnIndexes, CopyOptions options) {
+    return values.size() == columnIndexes.length
+        && IntStream.range(0, values.size())
+            .anyMatch(
+                i ->
+                    columnIndexes[i] >= 0
+                        && !values.get(i).isBlank()
+                        && !columns.get(columnIndexes[i]).type().isString()
+                        && isValueOf(columns.get(columnIndexes[i]), values.get(i), options));
+  }
+
+  /** Returns whether {@code text} is NULL, or parses as the column's type in some date order. */
+  private static boolean isValueOf(Field column, String text, CopyOptions options) {
+    if (text.equals(options.nullText())) {
+      return true;
+    }
+    for (DateOrder order : List.of(DateOrder.MDY, DateOrder.DMY)) {
+      try {
+        new TextCodec(ZoneOffset.UTC, order).parse(column.type(), text);
+        return true;
+      } catch (WharfException _) {
+        // The other order may suit the text.
+      }
+    }
+    return false;
   }
 
   /**

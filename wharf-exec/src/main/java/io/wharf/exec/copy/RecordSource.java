@@ -7,8 +7,10 @@ import io.wharf.exec.pipeline.TaskContext;
 import io.wharf.schema.Field;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSource;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * The rows of text or CSV inputs. A morsel takes chunks from its input until that ends, so an input
@@ -19,6 +21,7 @@ final class RecordSource implements BatchSource {
   private final List<Field> fields;
   private final CopyOptions options;
   private final List<RejectedRow> rejectedRows;
+  private final Set<String> warningMessages = new HashSet<>();
   private final TaskContext context;
 
   RecordSource(
@@ -44,6 +47,9 @@ final class RecordSource implements BatchSource {
   }
 
   private synchronized void rejectRow(RejectedRow row) {
+    if (!row.isInvalid() && !warningMessages.add(row.message())) {
+      return;
+    }
     rejectedRows.add(row);
     RejectedRow.requireWithinLimit(rejectedRows, options.rejectLimit());
   }
@@ -59,17 +65,19 @@ final class RecordSource implements BatchSource {
     RecordConverter converter =
         new RecordConverter(fields, options, context.getEvaluationContext(), this::rejectRow);
     return (morselIndex, sink) -> {
-      RecordInput input = morselInputs.get(morselIndex);
-      while (true) {
-        context.checkCanceled();
-        Optional<RecordLayout> layout =
-            MorselScheduler.callBlocking(() -> Optional.ofNullable(input.readChunk(chunk)));
-        if (layout.isEmpty()) {
-          return true;
-        }
-        Batch batch = converter.convertChunk(input.getName(), chunk, layout.get());
-        if (batch.rowCount() > 0 && !sink.accept(batch)) {
-          return false;
+      // Whichever way a morsel ends, its input has no more records to give.
+      try (RecordInput input = morselInputs.get(morselIndex)) {
+        while (true) {
+          context.checkCanceled();
+          Optional<RecordLayout> layout =
+              MorselScheduler.callBlocking(() -> Optional.ofNullable(input.readChunk(chunk)));
+          if (layout.isEmpty()) {
+            return true;
+          }
+          Batch batch = converter.convertChunk(input.getName(), chunk, layout.get());
+          if (batch.rowCount() > 0 && !sink.accept(batch)) {
+            return false;
+          }
         }
       }
     };

@@ -146,7 +146,9 @@ final class RecordWriter implements BatchSink {
       if (transcoder == null) {
         output.write(line.getData(), 0, line.getLength());
       } else {
-        transcoder.write(line.toString());
+        char[] text = line.toString().toCharArray();
+        Encodings.prepareEncoding(options.getCharset(), text, 0, text.length);
+        transcoder.write(text);
         transcoder.flush();
       }
     } catch (CharacterCodingException e) {

@@ -6,7 +6,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A record that {@code ON_ERROR ignore} skipped.
+ * A record that {@code ON_ERROR ignore} skipped. With {@link SqlState#WARNING}, it is instead an
+ * example of the titles or empty rows that COPY skips by default.
  *
  * @param columnName null if the error concerns the whole record
  * @param fields the record's unquoted fields, joined by the delimiter and cut to a bounded length
@@ -19,17 +20,30 @@ public record RejectedRow(
     String message,
     String fields) {
 
-  /** Throws the error of the first of {@code rows} if there are more than {@code limit}. */
+  public boolean isInvalid() {
+    return sqlState != SqlState.WARNING;
+  }
+
+  /** Throws the error of the first invalid row if more than {@code limit} are invalid. */
   public static void requireWithinLimit(List<RejectedRow> rows, int limit) {
-    if (rows.size() > limit) {
-      throw rows.getFirst()
+    if (rows.size() <= limit) {
+      return;
+    }
+    List<RejectedRow> invalid = rows.stream().filter(RejectedRow::isInvalid).toList();
+    if (invalid.size() > limit) {
+      throw invalid
+          .getFirst()
           .toError("; more than REJECT_LIMIT (%d) rows are invalid".formatted(limit));
     }
   }
 
   WharfException toError(String suffix) {
+    return new WharfException(sqlState, formatMessage() + suffix);
+  }
+
+  /** Returns the message after the record's location. */
+  public String formatMessage() {
     String column = columnName == null ? "" : ", column \"" + columnName + "\"";
-    return new WharfException(
-        sqlState, inputName + ", line " + lineNumber + column + ": " + message + suffix);
+    return inputName + ", line " + lineNumber + column + ": " + message;
   }
 }

@@ -19,6 +19,7 @@ final class TextRecordReader implements RecordReader {
   private final char delimiter;
   private final byte[] nullMarker;
   private final byte[] buffer = new byte[64 << 10];
+  private final LineEndCheck lineEnds = new LineEndCheck();
   private int position;
   private int limit;
   private long lineNumber;
@@ -45,7 +46,10 @@ final class TextRecordReader implements RecordReader {
       terminator = readField(chunk);
     } while (terminator == delimiter);
     if (terminator == '\r' && peekByte() == '\n') {
-      position++;
+      terminator = readByte();
+    }
+    if (terminator >= 0) {
+      lineEnds.addRecordEnd(lineNumber, terminator == '\r');
     }
     chunk.finishRecord(lineNumber);
     return true;

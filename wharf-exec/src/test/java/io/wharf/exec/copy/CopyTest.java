@@ -151,6 +151,66 @@ class CopyTest {
         .hasMessageContaining("invalid byte sequence");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"1,\n2,\nid,full_name\n3,c\n", ",\n1,a\n2,b\n", "\n1,a\n2,b\n"})
+  void refusesToTakeRowsForTitleOrHeader(String text) {
+    assertFails(text, "format=csv header=true", "22P04", "the header");
+  }
+
+  @Test
+  void skipsTitleOfSingleColumnOnlyIfHeaderIsCertain() {
+    byte[] numbers = "Report\nid\n1\n".getBytes(UTF_8);
+    assertThat(read(numbers, List.of(ID), "format=csv header=true"))
+        .containsExactly(List.of(Value.of(1)));
+    byte[] names = "Report\nfull_name\na\n".getBytes(UTF_8);
+    assertThat(read(names, List.of(NAME), "format=csv header=match"))
+        .containsExactly(List.of(Value.of("a")));
+    assertThatThrownBy(() -> read(names, List.of(NAME), "format=csv header=true"))
+        .hasMessageContaining("HEADER match");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"format=csv", "format=text delimiter=,"})
+  void refusesLoneCarriageReturnAmongLineFeeds(String options) {
+    assertFails("1,a\r2,b\n", options, "22P04", "line 2 ends with a line feed");
+    assertFails("1,a\r\n".repeat(100_000) + "1,a\r2,b\n", options, "22P04", "line 100001 ends");
+    assertThat(read("1,a\r\n2,b\n".repeat(100_000), options)).hasSize(200_000);
+  }
+
+  @Test
+  void acceptsAnyLineBreakWithinQuotes() {
+    for (String lineEnd : List.of("\r", "\n", "\r\n")) {
+      assertThat(read(("1,\"\ra\nb\r\n\r\"" + lineEnd).repeat(50_000), "format=csv"))
+          .hasSize(50_000);
+    }
+  }
+
+  @Test
+  void ignoresColumnNamesWithinQuotedValue() {
+    assertThat(read("1,\"a\nid;full_name\nb\"\n", "format=csv"))
+        .containsExactly(List.of(Value.of(1), Value.of("a\nid;full_name\nb")));
+  }
+
+  @Test
+  void reservesMemoryForLongFieldUntilItsEnd() {
+    MemoryPool pool = new MemoryPool("small", 16 << 20);
+    for (int length : new int[] {2 << 20, 8 << 20}) {
+      BatchSource source =
+          CopyReaders.openStream(
+              new ByteArrayInputStream(("1," + "x".repeat(length)).getBytes(UTF_8)),
+              FIELDS,
+              parseOptions("format=csv"),
+              new ArrayList<>(),
+              new SingleTaskContext(pool));
+      if (length == 2 << 20) {
+        assertThat(readAll(source)).hasSize(1);
+      } else {
+        assertThatThrownBy(() -> readAll(source)).hasMessageContaining("out of memory");
+      }
+      assertThat(pool.getReservedBytes()).isZero();
+    }
+  }
+
   @Test
   void distinguishesNullFromTheEmptyString() {
     String text = "1,\n2,\"\"\n";

@@ -2,6 +2,8 @@ package io.wharf.coordinator.monitoring;
 
 import io.wharf.coordinator.progress.StatementProgress;
 import io.wharf.protocol.admin.CommandKind;
+import io.wharf.protocol.admin.StageStatus;
+import java.util.List;
 import java.util.UUID;
 
 /**
@@ -20,6 +22,9 @@ public final class Query {
 
   volatile boolean committing;
 
+  /** The stages when they were last shown, which count the rows of unfinished tasks. */
+  volatile List<StageStatus> shownStages = List.of();
+
   Query(long id, int processId, String user, UUID statementId, CommandKind command, String text) {
     this.statementId = statementId;
     this.id = id;
@@ -31,6 +36,10 @@ public final class Query {
 
   public StatementProgress getProgress() {
     return progress;
+  }
+
+  public CommandKind getCommand() {
+    return command;
   }
 
   public long getElapsedNanos() {

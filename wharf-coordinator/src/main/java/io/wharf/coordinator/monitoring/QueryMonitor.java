@@ -140,7 +140,10 @@ public final class QueryMonitor {
             .toList();
   }
 
-  /** Returns the first writes of each transaction, in their order. */
+  /**
+   * Returns the longest writes of each transaction, which are the ones that reserve, in their
+   * order.
+   */
   private List<QueryStatus> listLocalWrites(Set<UUID> statementIds) {
     return mergeStatuses(
             registry.listRunning().stream()
@@ -152,7 +155,12 @@ public final class QueryMonitor {
         .collect(Collectors.groupingBy(QueryStatus::statementId))
         .values()
         .stream()
-        .flatMap(writes -> writes.stream().limit(MAX_STATEMENTS_PER_TRANSACTION))
+        .flatMap(
+            writes ->
+                writes.stream()
+                    .sorted(Comparator.comparingLong(QueryStatus::elapsedNanos).reversed())
+                    .limit(MAX_STATEMENTS_PER_TRANSACTION))
+        .sorted(Comparator.comparingLong(QueryStatus::id))
         .toList();
   }
 

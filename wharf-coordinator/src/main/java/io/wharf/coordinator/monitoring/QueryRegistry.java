@@ -6,6 +6,7 @@ import io.wharf.memory.ManagedCache;
 import io.wharf.protocol.admin.CommandKind;
 import io.wharf.protocol.admin.QueryStatus;
 import io.wharf.protocol.admin.QueryStatus.Phase;
+import io.wharf.protocol.admin.StageStatus;
 import io.wharf.protocol.task.AttemptId;
 import io.wharf.protocol.task.FetchScanProgress;
 import io.wharf.rpc.NodeAddress;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -31,6 +33,9 @@ public final class QueryRegistry implements ManagedCache {
   private static final int MAX_FULL_TEXT_LENGTH = 1 << 20;
   private static final int MAX_TEXT_LENGTH = 4096;
   private static final long MIN_LOGGED_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** The first id is random, so that a restart reuses none. Ids stay exact in JavaScript. */
+  private static final long MAX_FIRST_ID_ORDINAL = 1L << 40;
 
   private final NodeAddress address;
   private final Consumer<QueryStatus> endListener;
@@ -49,7 +54,10 @@ public final class QueryRegistry implements ManagedCache {
     List<String> coordinators =
         peers.getCoordinators().stream().map(NodeAddress::toString).sorted().toList();
     this.coordinatorCount = coordinators.size();
-    this.lastId = new AtomicLong(coordinators.indexOf(address.toString()));
+    this.lastId =
+        new AtomicLong(
+            ThreadLocalRandom.current().nextLong(MAX_FIRST_ID_ORDINAL) * coordinatorCount
+                + coordinators.indexOf(address.toString()));
   }
 
   /** Returns what may be recorded of {@code text}, which was parsed to {@code statements}. */
@@ -104,6 +112,11 @@ public final class QueryRegistry implements ManagedCache {
                 error.getSqlState(),
                 error.getSqlState() == SqlState.SERIALIZATION_FAILURE ? error.getMessage() : null);
     QueryStatus status = describe(query, Phase.ENDED, null, failure, Map.of());
+    if (error != null
+        && status.countScannedRows()
+            < query.shownStages.stream().mapToLong(StageStatus::scannedRowCount).sum()) {
+      status = status.withContent(query.shownStages, status.text());
+    }
     history.addStatement(status, query.text);
     runningQueries.remove(query.id);
     endListener.accept(status);
@@ -112,6 +125,12 @@ public final class QueryRegistry implements ManagedCache {
     } else if (status.elapsedNanos() >= MIN_LOGGED_NANOS) {
       logStatement(LOGGER.atInfo(), "slow statement ended", status);
     }
+  }
+
+  /** Returns null unless the session {@code processId} is running the statement {@code id}. */
+  public @Nullable Query findRunning(int processId, long id) {
+    Query query = runningQueries.get(id);
+    return query != null && query.processId == processId ? query : null;
   }
 
   List<Query> listRunning() {
@@ -130,7 +149,11 @@ public final class QueryRegistry implements ManagedCache {
     } else if (query.progress.isQueued()) {
       phase = Phase.QUEUED;
     }
-    return describe(query, phase, blockerId, null, scans);
+    QueryStatus status = describe(query, phase, blockerId, null, scans);
+    if (!scans.isEmpty() && status.countScannedRows() > 0) {
+      query.shownStages = status.stages();
+    }
+    return status;
   }
 
   private QueryStatus describe(

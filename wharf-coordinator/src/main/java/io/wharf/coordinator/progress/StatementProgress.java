@@ -1,6 +1,8 @@
 package io.wharf.coordinator.progress;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -22,6 +24,7 @@ public final class StatementProgress {
   private volatile @Nullable UUID blockerId;
   private volatile boolean queued;
   private volatile boolean hiddenFromUser;
+  private volatile boolean canceled;
 
   /** Replaces the stages of the current statement's plan {@code planId}. */
   public static void publishStages(UUID planId, List<StageProgress> stages) {
@@ -48,6 +51,22 @@ public final class StatementProgress {
   public static void hideFromUser() {
     if (CURRENT.isBound()) {
       CURRENT.get().hiddenFromUser = true;
+    }
+  }
+
+  /** Returns a check, for any thread, that throws 57014 once the current statement is canceled. */
+  public static Runnable getCancellationCheck() {
+    return CURRENT.isBound() ? CURRENT.get()::throwIfCanceled : () -> {};
+  }
+
+  /** Cancels this statement, and no other of its session. */
+  public void cancel() {
+    canceled = true;
+  }
+
+  private void throwIfCanceled() {
+    if (canceled) {
+      throw new WharfException(SqlState.QUERY_CANCELED, "canceling statement due to user request");
     }
   }
 

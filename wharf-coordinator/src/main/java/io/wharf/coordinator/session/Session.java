@@ -2,6 +2,7 @@ package io.wharf.coordinator.session;
 
 import io.wharf.coordinator.client.ClientSession;
 import io.wharf.coordinator.client.StatementResult;
+import io.wharf.coordinator.monitoring.Query;
 import io.wharf.coordinator.scheduler.Cancellation;
 import io.wharf.coordinator.statement.Results;
 import io.wharf.coordinator.statement.SessionContext;
@@ -11,6 +12,7 @@ import io.wharf.coordinator.transaction.TransactionController;
 import io.wharf.coordinator.workload.SessionDirectory;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.protocol.admin.CommandKind;
 import io.wharf.protocol.admin.SessionMessages;
 import io.wharf.sql.ast.SessionCommand;
 import io.wharf.sql.ast.Statement;
@@ -249,6 +251,19 @@ final class Session implements ClientSession, SessionDirectory.Member {
   public void cancel() {
     statements.getCancellation().request();
     context.channel().abortCopyIn();
+  }
+
+  @Override
+  public boolean cancelStatement(long queryId) {
+    Query query = activity.findRunningQuery(queryId);
+    if (query == null) {
+      return false;
+    }
+    query.getProgress().cancel();
+    if (query.getCommand() == CommandKind.COPY) {
+      context.channel().abortCopyIn();
+    }
+    return true;
   }
 
   @Override

@@ -109,6 +109,11 @@ final class SessionActivity {
     }
   }
 
+  /** Returns null unless this session is running the statement {@code queryId}. Thread-safe. */
+  @Nullable Query findRunningQuery(long queryId) {
+    return monitoring.registry().findRunning(session.processId(), queryId);
+  }
+
   void endSession() {
     monitoring.registry().endSession(session.processId());
   }

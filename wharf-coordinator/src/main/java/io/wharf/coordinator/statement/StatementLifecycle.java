@@ -2,6 +2,7 @@ package io.wharf.coordinator.statement;
 
 import io.wharf.coordinator.access.StatementPrivileges;
 import io.wharf.coordinator.catalog.CatalogSources;
+import io.wharf.coordinator.progress.StatementProgress;
 import io.wharf.coordinator.scheduler.Cancellation;
 import io.wharf.coordinator.settings.Setting;
 import io.wharf.coordinator.transaction.TransactionController;
@@ -65,7 +66,7 @@ public final class StatementLifecycle {
   /** Starts a command that needs no snapshot, and returns its cancellation. */
   public Cancellation beginSessionCommand() {
     binder.resetReadBarrier();
-    cancellation = new Cancellation(session.getSettings().statementTimeout);
+    cancellation = createCancellation();
     return cancellation;
   }
 
@@ -78,7 +79,7 @@ public final class StatementLifecycle {
       SourceStatement source,
       List<Expression.Constant> parameters,
       @Nullable List<ResultColumn> expectedColumns) {
-    Cancellation own = new Cancellation(session.getSettings().statementTimeout);
+    Cancellation own = createCancellation();
     cancellation = own;
     long startMicroseconds = getStartMicroseconds();
     try {
@@ -100,6 +101,11 @@ public final class StatementLifecycle {
       binder.resetReadBarrier();
       session.objects().getStatementMemory().close();
     }
+  }
+
+  private Cancellation createCancellation() {
+    return new Cancellation(
+        session.getSettings().statementTimeout, StatementProgress.getCancellationCheck());
   }
 
   /** A statement that has waited is bound again, because its snapshot is stale. */

@@ -33,6 +33,9 @@ public final class SessionDirectory {
 
     void cancel();
 
+    /** Returns false if the statement {@code queryId} has ended. */
+    boolean cancelStatement(long queryId);
+
     void terminate();
   }
 
@@ -108,8 +111,19 @@ public final class SessionDirectory {
    * @throws WharfException 42501 unless {@code user} may act as the session's role
    */
   public boolean signal(int processId, boolean terminates, Authorizer user) {
+    return sendSignal(new SignalSession(processId, terminates, null), user);
+  }
+
+  /**
+   * Like {@link #signal}, but cancels only the statement {@code queryId}, if it is still running.
+   */
+  public boolean cancelStatement(int processId, long queryId, Authorizer user) {
+    return sendSignal(new SignalSession(processId, false, queryId), user);
+  }
+
+  private boolean sendSignal(SignalSession request, Authorizer user) {
     if (!user.role().isAdministrator()) {
-      List<Description> targets = list(new ListSessions(processId, null));
+      List<Description> targets = list(new ListSessions(request.processId(), null));
       if (targets.isEmpty()) {
         return false;
       }
@@ -118,7 +132,6 @@ public final class SessionDirectory {
         user.requireAdministrator("cancel or terminate the session of another user");
       }
     }
-    SignalSession request = new SignalSession(processId, terminates);
     return signalLocally(request) || peers.callCoordinators(request).containsValue(true);
   }
 
@@ -147,13 +160,16 @@ public final class SessionDirectory {
     Entry entry = entries.get(key.processId());
     return entry != null
         && entry.key.equals(key)
-        && signalLocally(new SignalSession(key.processId(), false));
+        && signalLocally(new SignalSession(key.processId(), false, null));
   }
 
   private boolean signalLocally(SignalSession request) {
     Entry entry = entries.get(request.processId());
     if (entry == null) {
       return false;
+    }
+    if (request.queryId() != null) {
+      return entry.member.cancelStatement(request.queryId());
     }
     if (request.terminates()) {
       entry.member.terminate();

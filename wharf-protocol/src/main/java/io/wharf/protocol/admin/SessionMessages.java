@@ -22,7 +22,9 @@ public final class SessionMessages {
 
   public record CancelSession(Key key) implements Request<Boolean> {}
 
-  public record SignalSession(int processId, boolean terminates) implements Request<Boolean> {}
+  /** {@code queryId} is the only statement to cancel, or null for whichever is running. */
+  public record SignalSession(int processId, boolean terminates, @Nullable Long queryId)
+      implements Request<Boolean> {}
 
   /** Each component is null to match any session. */
   public record ListSessions(@Nullable Integer processId, @Nullable String userName)

@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.module.SimpleModule;
@@ -66,15 +67,24 @@ final class ConsoleRoutes {
             "/cancel",
             coordinator,
             (user, query) ->
-                query.phase() == QueryStatus.Phase.ENDED
-                    ? HttpReply.ofText(409, "statement " + query.id() + " has already ended")
-                    : signalSession(coordinator, user, query.processId(), false)));
+                signalSession(
+                    () ->
+                        query.phase() != QueryStatus.Phase.ENDED
+                            && coordinator
+                                .getSessions()
+                                .cancelStatement(query.processId(), query.id(), user),
+                    HttpReply.ofText(409, "statement " + query.id() + " has already ended"))));
     routes.add(
         createStatementRoute(
             "POST",
             "/terminate",
             coordinator,
-            (user, query) -> signalSession(coordinator, user, query.processId(), true)));
+            (user, query) ->
+                signalSession(
+                    () -> coordinator.getSessions().signal(query.processId(), true, user),
+                    HttpReply.ofText(
+                        404,
+                        "no reachable coordinator has a session with PID " + query.processId()))));
     return routes;
   }
 
@@ -129,12 +139,9 @@ final class ConsoleRoutes {
         });
   }
 
-  private static HttpReply signalSession(
-      Coordinator coordinator, Authorizer user, int processId, boolean terminates) {
+  private static HttpReply signalSession(BooleanSupplier signal, HttpReply notFound) {
     try {
-      return coordinator.getSessions().signal(processId, terminates, user)
-          ? encodeReply(true)
-          : HttpReply.ofText(404, "no reachable coordinator has a session with PID " + processId);
+      return signal.getAsBoolean() ? encodeReply(true) : notFound;
     } catch (WharfException e) {
       if (e.getSqlState() != SqlState.INSUFFICIENT_PRIVILEGE) {
         throw e;

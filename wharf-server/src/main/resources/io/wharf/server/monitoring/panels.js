@@ -19,6 +19,8 @@ function createStages(stages) {
 }
 
 /** Names the transaction whose reservation the query waits for, or that won its conflict. */
+const MAX_OPPOSING_WRITE_COUNT = 10;
+
 export function describeOpposingWrites({ phase, conflictMessage, opposingWrites }) {
   if (phase !== 'BLOCKED' && conflictMessage === null) {
     return '';
@@ -28,7 +30,8 @@ export function describeOpposingWrites({ phase, conflictMessage, opposingWrites 
   const isIdle = write !== undefined && !opposingWrites.some(other => other.running);
   const cause = conflictMessage?.replace(/^.*?, which /, () => `Lost to ${owner}, which `)
     ?? `Waits for a reservation of ${owner}${isIdle ? ', whose transaction is still open after' : ''}`;
-  return createElement('div', 'cause', createElement('span', 'amber', cause), ...opposingWrites.map(createStatementText));
+  return createElement('div', 'cause', createElement('span', 'amber', cause), ...opposingWrites.map(createStatementText),
+    opposingWrites.length < MAX_OPPOSING_WRITE_COUNT ? '' : createElement('span', 'muted', `Only its ${MAX_OPPOSING_WRITE_COUNT} longest writes are shown.`));
 }
 
 export const describeProgress = ({ progress }) => progress === null ? '' : [formatPercent(progress), createBar(progress, 'blue')];

@@ -66,6 +66,19 @@ public final class CheckpointCodec {
                 .addKeyReassignmentsBuilder()
                 .setTableId(tableId)
                 .addAllBounds(ranges.bounds()));
+    snapshot
+        .formerNames
+        .namesByTable()
+        .forEach(
+            (tableId, names) ->
+                names.forEach(
+                    name ->
+                        checkpoint
+                            .addFormerNamesBuilder()
+                            .setTableId(tableId)
+                            .setSchemaName(name.schemaName())
+                            .setName(name.name())
+                            .setEndSequence(name.endSequence())));
     return Envelope.CHECKPOINT.wrap(checkpoint.build());
   }
 
@@ -111,6 +124,13 @@ public final class CheckpointCodec {
       editor.keyReassignments =
           editor.keyReassignments.plus(
               stored.getTableId(), new SequenceRanges(List.copyOf(stored.getBoundsList())));
+    }
+    for (Stored.Checkpoint.FormerName stored : checkpoint.getFormerNamesList()) {
+      editor.formerNames =
+          editor.formerNames.addName(
+              stored.getTableId(),
+              new FormerNames.Name(
+                  stored.getSchemaName(), stored.getName(), stored.getEndSequence()));
     }
     editor.idempotencyKeys =
         IdempotencyCodec.decodeKeys(checkpoint.getResultsList(), checkpoint.getTimestampMillis());

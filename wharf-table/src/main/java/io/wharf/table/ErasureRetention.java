@@ -45,7 +45,8 @@ public final class ErasureRetention {
             last.stateMillis(),
             last.purgeSequence(),
             last.expiryMillis(),
-            oldest.stream().mapToLong(ErasureBatch::writtenBytes).sum());
+            oldest.stream().mapToLong(ErasureBatch::writtenBytes).sum(),
+            oldest.stream().mapToLong(ErasureBatch::originSequence).min().orElseThrow());
     return Stream.concat(Stream.of(merged), batches.stream().skip(oldest.size())).toList();
   }
 

@@ -42,6 +42,7 @@ public final class Snapshot {
   final Coordinators coordinators;
   final PMap<Long, List<ErasureBatch>> erasures;
   final ResidualCopies residualCopies;
+  final FormerNames formerNames;
   final PMap<Long, SequenceRanges> keyReassignments;
   final IdempotencyKeys idempotencyKeys;
 
@@ -64,6 +65,7 @@ public final class Snapshot {
     coordinators = Coordinators.NONE;
     erasures = TreePMap.empty();
     residualCopies = ResidualCopies.EMPTY;
+    formerNames = FormerNames.EMPTY;
     keyReassignments = TreePMap.empty();
     idempotencyKeys = IdempotencyKeys.EMPTY;
   }
@@ -82,6 +84,7 @@ public final class Snapshot {
     coordinators = editor.coordinators;
     erasures = editor.erasures;
     residualCopies = editor.residualCopies;
+    formerNames = editor.formerNames;
     keyReassignments = editor.keyReassignments;
     idempotencyKeys = editor.idempotencyKeys;
   }
@@ -190,6 +193,15 @@ public final class Snapshot {
    */
   public SequenceRanges getKeyReassignments(long tableId, long startSequence) {
     return keyReassignments.getOrDefault(tableId, SequenceRanges.EMPTY).removeUpTo(startSequence);
+  }
+
+  public FormerNames getFormerNames() {
+    return formerNames;
+  }
+
+  /** See {@link FormerNames#listDroppedPredecessors}. */
+  public Set<Long> listDroppedPredecessors(long tableId, ErasureBatch batch) {
+    return formerNames.listDroppedPredecessors(tableId, batch, tables);
   }
 
   public ResidualCopies getResidualCopies() {

@@ -51,6 +51,7 @@ public final class SnapshotEditor {
   Coordinators coordinators;
   PMap<Long, List<ErasureBatch>> erasures;
   ResidualCopies residualCopies;
+  FormerNames formerNames;
   PMap<Long, SequenceRanges> keyReassignments;
   IdempotencyKeys idempotencyKeys;
 
@@ -69,6 +70,7 @@ public final class SnapshotEditor {
     coordinators = base.coordinators;
     erasures = base.erasures;
     residualCopies = base.residualCopies;
+    formerNames = base.formerNames;
     keyReassignments = base.keyReassignments;
     idempotencyKeys = base.idempotencyKeys;
   }
@@ -292,6 +294,7 @@ public final class SnapshotEditor {
     TableState table = getTable(tableId);
     TableDefinition definition = table.definition;
     namespace = namespace.removeTable(definition);
+    formerNames = formerNames.recordChange(definition, null, sequence);
     tables = tables.minus(tableId);
     keyReassignments = keyReassignments.minus(tableId);
     access = access.removeObject(Securable.ofTable(tableId));
@@ -315,7 +318,7 @@ public final class SnapshotEditor {
     if (change instanceof Change.WriteRows write
         && TableKind.of(getTable(write.tableId()).definition) == TableKind.KEY_TOMBSTONES) {
       addErasure(
-          new Change.Erase(
+          Change.Erase.of(
               TableKind.KEY_TOMBSTONES.getOwnerId(write.tableId()),
               write.addedFiles().stream().mapToLong(DataFile::rowCount).sum()));
     }
@@ -332,7 +335,7 @@ public final class SnapshotEditor {
                   getTable(tableId).definition.name(),
                   sequence,
                   timestampMillis,
-                  erase.keyCount()));
+                  erase));
     }
   }
 
@@ -393,6 +396,7 @@ public final class SnapshotEditor {
           table.definition.schemaVersion());
     }
     namespace = namespace.removeTable(table.definition).addTable(definition);
+    formerNames = formerNames.recordChange(table.definition, definition, sequence);
     putTable(table.withDefinition(definition));
     addTombstoneTables(definition);
     if (TableKeys.findEraseKey(table.definition) == null
@@ -455,6 +459,8 @@ public final class SnapshotEditor {
       return;
     }
     warehouseWatermark = warehouseWatermark.raiseTo(watermark);
+    formerNames =
+        formerNames.removeExpired(warehouseWatermark.snapshotSequence(), erasures, tables);
     for (Map.Entry<Long, GcWatermark> entry : tableWatermarks.entrySet()) {
       if (warehouseWatermark.raiseTo(entry.getValue()).equals(warehouseWatermark)) {
         tableWatermarks = tableWatermarks.minus(entry.getKey());

@@ -102,7 +102,7 @@ class ChangeEncodingTest {
         "8a010a0a03613a311203623a32");
 
     // The first release lacks these changes, or some of their components.
-    assertEncoding(new Change.Erase(7, 2), "ca010b0907000000000000001002");
+    assertEncoding(Change.Erase.of(7, 2), "ca010b0907000000000000001002");
     assertEncoding(
         new Change.AddAdoptedLocations(7, List.of(new UUID(1, 2))),
         "c2021d0907000000000000001212090100000000000000110200000000000000");

@@ -22,7 +22,7 @@ class ErasureRetentionTest {
 
     for (int index = 0; index < 300; index++) {
       applyChanges(
-          new Change.Erase(1, 2),
+          Change.Erase.of(1, 2),
           advance(1, ErasureBatch.State.CLOSED),
           advance(1, ErasureBatch.State.REWRITTEN),
           advance(1, ErasureBatch.State.PURGED));
@@ -39,14 +39,14 @@ class ErasureRetentionTest {
     applyChanges(
         new Change.CreateSchema("s"),
         createTable(1),
-        new Change.Erase(1, 1),
+        Change.Erase.of(1, 1),
         new Change.DropTable(1));
     assertThat(ErasureRetention.mayOmitDroppedTables(snapshot)).isFalse();
 
     for (long id = 2; id <= 1002; id++) {
       applyChanges(
           createTable(id),
-          new Change.Erase(id, 1),
+          Change.Erase.of(id, 1),
           new Change.DropTable(id),
           advance(id, ErasureBatch.State.PURGED));
     }

@@ -1,12 +1,16 @@
 package io.wharf.coordinator.catalog;
 
 import io.wharf.schema.TableKind;
+import io.wharf.storage.file.DataFile;
 import io.wharf.table.Snapshot;
 import io.wharf.table.commit.CatalogRead;
+import io.wharf.table.model.Change;
 import io.wharf.table.model.ScanRead;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -26,8 +30,12 @@ public final class CatalogLookups {
   private final Set<String> settingNames = ConcurrentHashMap.newKeySet();
   private volatile boolean requiresFreshSnapshot;
 
-  public CatalogLookups(Snapshot committed) {
+  /** The changes of the statement's transaction. */
+  private final Supplier<List<Change>> uncommittedChanges;
+
+  public CatalogLookups(Snapshot committed, Supplier<List<Change>> uncommittedChanges) {
     this.committed = committed;
+    this.uncommittedChanges = uncommittedChanges;
   }
 
   public List<CatalogRead> listCatalogReads() {
@@ -45,7 +53,7 @@ public final class CatalogLookups {
         .toList();
   }
 
-  /** Returns whether a timestamp has selected the statement's snapshot as the newest version. */
+  /** Returns whether the statement's past versions depend on the newest one. */
   public boolean requiresFreshSnapshot() {
     return requiresFreshSnapshot;
   }
@@ -79,8 +87,23 @@ public final class CatalogLookups {
     historyTableIds.add(tableId);
   }
 
-  Snapshot selectNewestVersion() {
+  /** Returns the files that the transaction wrote, even if it has deleted all their rows since. */
+  List<DataFile> listUncommittedFiles(long tableId) {
+    List<DataFile> files = new ArrayList<>();
+    for (Change change : uncommittedChanges.get()) {
+      if (change instanceof Change.WriteRows write && write.tableId() == tableId) {
+        write.addedFiles().stream().filter(file -> file.adoption() == null).forEach(files::add);
+      }
+    }
+    return files;
+  }
+
+  void requireFreshSnapshot() {
     requiresFreshSnapshot = true;
+  }
+
+  Snapshot selectNewestVersion() {
+    requireFreshSnapshot();
     return committed;
   }
 }

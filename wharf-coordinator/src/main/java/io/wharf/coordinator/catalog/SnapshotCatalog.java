@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TableKeys;
 import io.wharf.schema.TableKind;
 import io.wharf.schema.ViewDefinition;
 import io.wharf.sql.binder.Catalog;
@@ -14,7 +15,9 @@ import io.wharf.sql.plan.ScanVersion;
 import io.wharf.sql.plan.Statistics;
 import io.wharf.statistics.ColumnStatistics;
 import io.wharf.statistics.Domain;
+import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.FileVersion;
+import io.wharf.table.FormerNames;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.commit.CatalogRead;
@@ -26,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One statement's snapshot, as the binder, the optimizer and the scheduler read it. */
@@ -124,6 +128,17 @@ public final class SnapshotCatalog implements Catalog, Statistics {
       lookups.addRead(
           new CatalogRead.NoErasure(table.schemaName(), table.name(), newest.getSequence()));
     }
+    for (FormerNames.Name name : history.listEarlierNames()) {
+      lookups.addRead(
+          new CatalogRead.NoErasure(name.schemaName(), name.name(), newest.getSequence()));
+    }
+    // Only a fresh snapshot has every tombstone.
+    if (Stream.of(
+            state, newest.findTable(tableId), newest.findTable(table.schemaName(), table.name()))
+        .anyMatch(
+            known -> known != null && TableKeys.findEraseKey(known.getDefinition()) != null)) {
+      lookups.requireFreshSnapshot();
+    }
   }
 
   private Snapshot getErasureSnapshot() {
@@ -172,7 +187,7 @@ public final class SnapshotCatalog implements Catalog, Statistics {
   public Catalog getVersion(long sequence) {
     Snapshot past = getPastSnapshot(sequence);
     // The names of a past version never change, so their lookups are not validated.
-    return new SnapshotCatalog(services, past, new CatalogLookups(past));
+    return new SnapshotCatalog(services, past, new CatalogLookups(past, List::of));
   }
 
   @Override
@@ -288,7 +303,11 @@ public final class SnapshotCatalog implements Catalog, Statistics {
           MAX_REASSIGNING_ENTRY_COUNT,
           table.getDefinition().name());
     }
-    return table.selectDataFiles(services.commits().readWrittenFiles(tableId, sequences));
+    List<DataFile> files = new ArrayList<>(services.commits().readWrittenFiles(tableId, sequences));
+    if (!(range.end() instanceof ScanVersion.Past)) {
+      files.addAll(lookups.listUncommittedFiles(tableId));
+    }
+    return table.selectDataFiles(files);
   }
 
   private long countTombstones(long tableId, ScanVersion version) {

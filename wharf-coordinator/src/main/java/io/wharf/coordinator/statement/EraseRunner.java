@@ -14,10 +14,12 @@ import io.wharf.sql.binder.EraseSteps;
 import io.wharf.sql.plan.DistributedPlan;
 import io.wharf.table.TableState;
 import io.wharf.table.model.Change;
+import io.wharf.table.model.ErasureBatch;
 import io.wharf.table.model.ScanRead;
 import io.wharf.type.Value;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.LongAccumulator;
 
 /** Runs ERASE as a DELETE and INSERTs of tombstones, which commit together. */
 public final class EraseRunner {
@@ -72,7 +74,7 @@ public final class EraseRunner {
               scope, erase.table(), EraseSteps.bindDeletion(erase.table(), keys, scope.binding()));
       long keyCount =
           runPart(scope, EraseSteps.bindKeyTombstones(erase.table(), keys, scope.binding()));
-      recordChange(scope, new Change.Erase(erase.table().id(), keyCount));
+      recordChange(scope, Change.Erase.of(erase.table().id(), keyCount));
     }
     return Results.ofWrite(new WriteResult("ERASE " + rowCount, rowCount));
   }
@@ -84,7 +86,7 @@ public final class EraseRunner {
     if (copy.createsTable()) {
       initialScope.transactions().recordChanges(List.of(), List.of(new Change.CreateTable(table)));
       long _ = copyTombstones(initialScope.refreshSnapshot(), copy);
-      recordChange(initialScope, new Change.Erase(table.id(), 0));
+      recordChange(initialScope, Change.Erase.of(table.id(), 0));
       return Results.ofWrite(new WriteResult("CREATE TABLE", 0));
     }
     replaceSecret(initialScope, copy);
@@ -92,9 +94,55 @@ public final class EraseRunner {
     long rowCount =
         deleteRows(
             scope, table, EraseSteps.bindCopiedDeletion(table, copy.source(), scope.binding()));
-    recordChange(
-        scope, new Change.Erase(table.id(), copyTombstones(scope.refreshSnapshot(), copy)));
+    StatementScope deleted = scope.refreshSnapshot();
+    long originSequence = findFirstCopiedSequence(deleted, copy);
+    long keyCount = copyTombstones(deleted, copy);
+    // Only later tombstones hide a version's rows, which an earlier ERASE may have missed.
+    if (keyCount == 0 && (rowCount > 0 || copy.source().id() == table.id())) {
+      keyCount =
+          runPart(
+              scope.refreshSnapshot(), EraseSteps.bindRepeatedTombstones(copy, scope.binding()));
+    }
+    recordChange(scope, describeCopiedErasures(deleted, copy, keyCount, originSequence));
     return Results.ofWrite(new WriteResult("ERASE " + rowCount, rowCount));
+  }
+
+  /**
+   * Returns {@link Long#MAX_VALUE} if the table lacks none of the source's committed tombstones.
+   */
+  private long findFirstCopiedSequence(StatementScope scope, BoundStatement.CopyErasures copy) {
+    LongAccumulator firstSequence = new LongAccumulator(Math::min, Long.MAX_VALUE);
+    DistributedPlan plan = scope.plan(EraseSteps.bindCopiedSequences(copy, scope.binding()));
+    try (Execution execution = executor.executeQuery(scope, plan)) {
+      Results.ofExecution(List.of(), execution, _ -> "")
+          .drain(
+              batch -> {
+                for (int row = 0; row < batch.rowCount(); row++) {
+                  if (batch.getColumn(0).getValue(row) instanceof Value.LongValue(long sequence)) {
+                    firstSequence.accumulate(sequence);
+                  }
+                }
+              });
+    }
+    return firstSequence.get();
+  }
+
+  /** The table's batch takes over the versions and the running deadline of the source's batches. */
+  private static Change.Erase describeCopiedErasures(
+      StatementScope scope, BoundStatement.CopyErasures copy, long keyCount, long firstSequence) {
+    List<ErasureBatch> batches =
+        scope.catalog().getSnapshot().getErasures(copy.source().id()).stream()
+            .filter(batch -> batch.lastSequence() >= firstSequence)
+            .toList();
+    return new Change.Erase(
+        copy.table().id(),
+        keyCount,
+        batches.stream().mapToLong(ErasureBatch::originSequence).min().orElse(0),
+        batches.stream()
+            .filter(batch -> batch.state() != ErasureBatch.State.PURGED)
+            .mapToLong(ErasureBatch::firstMillis)
+            .min()
+            .orElse(0));
   }
 
   /** Copies the rows and the key tombstones of a dropped table. */
@@ -114,7 +162,7 @@ public final class EraseRunner {
       long _ =
           runPart(
               scope.refreshSnapshot(), EraseSteps.bindRestoredTombstones(restore, scope.binding()));
-      recordChange(scope, new Change.Erase(restore.getTable().id(), 0));
+      recordChange(scope, Change.Erase.of(restore.getTable().id(), 0));
     }
     return Results.ofWrite(new WriteResult("RESTORE " + rowCount, rowCount));
   }

@@ -1,5 +1,7 @@
 package io.wharf.coordinator.statement;
 
+import static java.util.Objects.requireNonNull;
+
 import io.wharf.schema.TableDefinition;
 import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.sql.plan.PlanNode;
@@ -8,20 +10,79 @@ import io.wharf.sql.plan.ScanVersion;
 import io.wharf.table.AdoptionHistory;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
+import io.wharf.table.commit.Transaction;
+import io.wharf.table.model.Change;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Passes a table's {@link AdoptionHistory} to the table that restores or replaces it. */
 final class InheritedAdoptions {
   private InheritedAdoptions() {}
 
-  /** A table replaces the committed one whose name it takes, which this transaction has freed. */
+  /**
+   * A table replaces the one whose name it takes. If an earlier commit freed the name, the table
+   * must have rows and have existed beside that one.
+   */
   static void recordRename(StatementScope scope, TableDefinition renamed) {
-    long sequence = scope.catalog().getSnapshot().getSequence();
-    TableState replaced =
-        scope.catalog().getPastSnapshot(sequence).findTable(renamed.schemaName(), renamed.name());
-    if (replaced != null && replaced.getDefinition().id() != renamed.id()) {
-      recordInheritance(scope, replaced.getDefinition().id(), sequence, renamed.id());
+    Snapshot current = scope.catalog().getSnapshot();
+    TableState committed =
+        scope
+            .transactions()
+            .getTransaction()
+            .getBase()
+            .findTable(renamed.schemaName(), renamed.name());
+    boolean hasRows = requireNonNull(current.findTable(renamed.id())).getLiveRowCount() > 0;
+    List<Long> replacedIds =
+        committed != null
+            ? List.of(committed.getDefinition().id())
+            : current.getFormerNames().listLastHolders(renamed.schemaName(), renamed.name());
+    for (long replacedId : replacedIds) {
+      if (replacedId == renamed.id() || (committed == null && !hasRows)) {
+        continue;
+      }
+      Snapshot source = findLastSnapshot(scope, replacedId);
+      if (source != null && (committed != null || source.findTable(renamed.id()) != null)) {
+        recordInheritance(scope, replacedId, source, renamed.id());
+      }
     }
+  }
+
+  /** A table also replaces one that had its name, and whose rows {@code insertion} copies. */
+  static void recordCopy(StatementScope scope, LogicalStatement.Modification insertion) {
+    Snapshot current = scope.catalog().getSnapshot();
+    if (current.getFormerNames().namesByTable().isEmpty()) {
+      return;
+    }
+    TableDefinition target = insertion.table();
+    for (PlanNode.Scan scan : PlanNodes.collect(insertion.root(), PlanNode.Scan.class)) {
+      if (scan.tableId() != target.id()
+          && scan.version() instanceof ScanVersion.Current
+          && current
+              .getFormerNames()
+              .hadNameAfter(scan.tableId(), target.schemaName(), target.name(), 0)) {
+        recordInheritance(scope, scan.tableId(), current, target.id());
+      }
+    }
+  }
+
+  /** Returns the transaction's last state that has the table, or null if that has expired. */
+  private static @Nullable Snapshot findLastSnapshot(StatementScope scope, long tableId) {
+    Snapshot current = scope.catalog().getSnapshot();
+    if (current.findTable(tableId) != null) {
+      return current;
+    }
+    Transaction transaction = scope.transactions().getTransaction();
+    List<Change> changes = transaction.listChanges();
+    int dropIndex = changes.indexOf(new Change.DropTable(tableId));
+    if (dropIndex >= 0) {
+      return transaction.getBase().overlay(changes.subList(0, dropIndex));
+    }
+    long sequence = current.getFormerNames().getNames(tableId).getLast().endSequence() - 1;
+    if (sequence < current.getWarehouseWatermark().snapshotSequence()) {
+      return null;
+    }
+    Snapshot past = scope.catalog().getPastSnapshot(sequence);
+    return past.findTable(tableId) == null ? null : past;
   }
 
   /** A RESTORE may undo a TRUNCATE, which has reset the adopted locations. */
@@ -40,7 +101,11 @@ final class InheritedAdoptions {
   }
 
   static void recordInheritance(StatementScope scope, long sourceId, long sequence, long targetId) {
-    Snapshot source = scope.catalog().getPastSnapshot(sequence);
+    recordInheritance(scope, sourceId, scope.catalog().getPastSnapshot(sequence), targetId);
+  }
+
+  private static void recordInheritance(
+      StatementScope scope, long sourceId, Snapshot source, long targetId) {
     TableState target = scope.catalog().getSnapshot().findTable(targetId);
     scope
         .transactions()

@@ -301,6 +301,9 @@ public final class ModificationRunner {
 
     preparation.awaitEnd(scope.cancellation());
     scope.transactions().recordChanges(reads, changes);
+    if (!rows.files().isEmpty()) {
+      InheritedAdoptions.recordCopy(scope, modification);
+    }
     if (kind.commandName().equals(BoundStatement.ModifyKind.MERGE.name())) {
       scope.transactions().getTransaction().recordMerge();
     }

@@ -84,7 +84,9 @@ final class StatementBinder {
             transactions.getTransaction(),
             session.getSettings().get(Setting.ROLE),
             session.objects().getTemporarySchemaName());
-    CatalogLookups lookups = new CatalogLookups(transactions.getTransaction().getBase());
+    CatalogLookups lookups =
+        new CatalogLookups(
+            transactions.getTransaction().getBase(), transactions.getTransaction()::listChanges);
     BindScope scope =
         new BindScope(
             session,

@@ -59,7 +59,7 @@ final class ErasuresTable {
         List.of(
             Column.ofText("schema_name", Row::getSchemaName),
             Column.ofText("table_name", Row::getTableName),
-            Column.ofBigint("first_sequence", row -> row.batch().firstSequence()),
+            Column.ofBigint("first_sequence", row -> row.batch().originSequence()),
             Column.ofBigint("last_sequence", row -> row.batch().lastSequence()),
             Column.ofBigint("key_count", row -> row.batch().keyCount()),
             Column.ofText(

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 class CommitMetricTest {
   @Test
   void countsErasureButNotIndexMaintenance() {
-    assertThat(Monitoring.isClientChange(new Change.Erase(1, 1))).isTrue();
+    assertThat(Monitoring.isClientChange(Change.Erase.of(1, 1))).isTrue();
     assertThat(Monitoring.isClientChange(new Change.ReplaceIndexes(1, List.of(2L), null)))
         .isFalse();
   }

@@ -5,6 +5,7 @@ import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKind;
 import io.wharf.sql.collection.Lists;
 import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.sql.plan.LogicalStatement.Modification;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.RowOperation;
@@ -87,18 +88,55 @@ public final class EraseSteps {
     ScanVersion version =
         copy.createsTable() ? new ScanVersion.Unvalidated() : PlanNode.Scan.CURRENT_VERSION;
     PlanNode hashes = KeyLookups.scanTombstones(copy.source(), version, state);
-    PlanNode existing =
-        KeyLookups.scanTombstones(copy.table(), new ScanVersion.Unvalidated(), state);
-    Variable hash = hashes.outputs().getFirst();
     return bindInsertion(
         TableKind.KEY_TOMBSTONES.describeTable(copy.table().id()),
-        KeyLookups.filterByMatch(
-            PlanNode.JoinKind.ANTI,
-            hashes,
-            existing,
-            KeyLookups.equate(hash, existing.outputs().getFirst())),
-        hash,
+        removeExistingTombstones(hashes, copy.table(), state),
+        hashes.outputs().getFirst(),
         state);
+  }
+
+  /** Returns the INSERT of each key tombstone of the source, even if the table has it. */
+  public static BoundStatement bindRepeatedTombstones(
+      BoundStatement.CopyErasures copy, BindContext context) {
+    BindState state = createState(context);
+    PlanNode hashes =
+        PlanBuilders.removeDuplicates(
+            KeyLookups.scanTombstones(copy.source(), new ScanVersion.Unvalidated(), state));
+    return bindInsertion(
+        TableKind.KEY_TOMBSTONES.describeTable(copy.table().id()),
+        hashes,
+        hashes.outputs().getFirst(),
+        state);
+  }
+
+  /** Returns the query of the versions that wrote what {@link #bindCopiedTombstones} copies. */
+  public static LogicalStatement.Query bindCopiedSequences(
+      BoundStatement.CopyErasures copy, BindContext context) {
+    BindState state = createState(context);
+    Field field = Field.LAST_UPDATED_SEQUENCE;
+    PlanNode.Scan hashes =
+        RelationBinder.createScan(
+            TableKind.KEY_TOMBSTONES.describeTable(copy.source().id()),
+            new ScanVersion.Unvalidated(),
+            List.of(field),
+            state);
+    Projection projection =
+        new Projection(removeExistingTombstones(hashes, copy.table(), state), state);
+    projection.append(field.name(), KeyLookups.getColumn(hashes, field));
+    return new LogicalStatement.Query(
+        PlanBuilders.removeDuplicates(projection.build()),
+        List.of(field.name()),
+        state.getNextVariableId());
+  }
+
+  private static PlanNode removeExistingTombstones(
+      PlanNode hashes, TableDefinition table, BindState state) {
+    PlanNode existing = KeyLookups.scanTombstones(table, new ScanVersion.Unvalidated(), state);
+    return KeyLookups.filterByMatch(
+        PlanNode.JoinKind.ANTI,
+        hashes,
+        existing,
+        KeyLookups.equate(hashes.outputs().getFirst(), existing.outputs().getFirst()));
   }
 
   /** Returns the INSERT of the key tombstones that a dropped table had. */

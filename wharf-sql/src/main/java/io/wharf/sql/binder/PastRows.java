@@ -64,12 +64,10 @@ final class PastRows {
     ScanVersion tombstoneVersion = new ScanVersion.Difference(end, start);
     Variable rowId = KeyLookups.getColumn(scan, Field.ROW_ID);
     Field predecessor = findPredecessor(table, key, start, state);
+    // The rows of a version before the key's column got its default without a write.
     PlanNode.Scan extended =
-        predecessor == null
-                || scan.columns().stream()
-                    .anyMatch(column -> column.field().id() == predecessor.id())
-            ? scan
-            : RelationBinder.addColumns(scan, List.of(predecessor.withNullable(true)), state);
+        addColumn(
+            addColumn(scan, key.initialDefault().isNull() ? null : key, state), predecessor, state);
     PlanNode rows =
         removeMatches(
             extended,
@@ -109,6 +107,15 @@ final class PastRows {
                               List.of(hasKeyAgain, Expression.FALSE), Type.BOOLEAN)))));
     }
     return new PlanNode.Barrier(rows);
+  }
+
+  /** Returns {@code scan} itself if {@code field} is null or among its columns. */
+  private static PlanNode.Scan addColumn(
+      PlanNode.Scan scan, @Nullable Field field, BindState state) {
+    return field == null
+            || scan.columns().stream().anyMatch(column -> column.field().id() == field.id())
+        ? scan
+        : RelationBinder.addColumns(scan, List.of(field.withNullable(true)), state);
   }
 
   /**

@@ -11,6 +11,7 @@ import io.wharf.schema.TableKind;
 import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
 import io.wharf.storage.file.DataFile;
+import io.wharf.storage.file.DeletionVector;
 import io.wharf.storage.file.FileVersion;
 import io.wharf.table.ErasureRetention;
 import io.wharf.table.Snapshot;
@@ -46,6 +47,9 @@ final class LaterErasures {
   private final Snapshot saved;
   private final Snapshot newer;
 
+  /** False if the first release made the backup, since its log does not mark key assignments. */
+  private final boolean declaresReassignments;
+
   /** Null if {@code source} is a backup, which has no history. */
   private final @Nullable CommitLog sourceLog;
 
@@ -54,8 +58,10 @@ final class LaterErasures {
   private final List<Change> changes = new ArrayList<>();
   private final Set<String> unprovenCauses = new TreeSet<>();
 
-  private LaterErasures(Snapshot saved, ObjectStore source, ObjectStore target) throws IOException {
+  private LaterErasures(Snapshot saved, int formatVersion, ObjectStore source, ObjectStore target)
+      throws IOException {
     this.saved = saved;
+    declaresReassignments = formatVersion > 1;
     this.source = source;
     this.target = target;
     StoreContent content = StoreContent.identify(source);
@@ -74,16 +80,18 @@ final class LaterErasures {
    * Returns {@code saved}, whose objects are in {@code target}, with the erasures of {@code
    * source}. Copies their tombstones, and adds them to {@code storedNames}.
    *
+   * @param formatVersion that of the stored form of {@code saved}
    * @param allowsUnproven false to throw 0A000 if a table may lack an erasure
    */
   static Snapshot apply(
       Snapshot saved,
+      int formatVersion,
       ObjectStore source,
       ObjectStore target,
       Set<String> storedNames,
       boolean allowsUnproven)
       throws IOException {
-    LaterErasures erasures = new LaterErasures(saved, source, target);
+    LaterErasures erasures = new LaterErasures(saved, formatVersion, source, target);
     for (TableState table : saved.getTables()) {
       if (TableKind.of(table.getDefinition()) == TableKind.USER) {
         erasures.addChanges(table);
@@ -172,22 +180,51 @@ final class LaterErasures {
         }
       }
     }
-    if (addedFiles.isEmpty()) {
+    // The wrong statistics of an adopted file may have hidden a row from an earlier ERASE.
+    Set<Value> allHashes = new HashSet<>(savedHashes);
+    allHashes.addAll(addedHashes);
+    if (allHashes.isEmpty()) {
       return;
     }
-
-    ErasedRowFinder finder = new ErasedRowFinder(definition, addedHashes);
-    readReassignments(definition, finder);
+    ErasedRowFinder finder = new ErasedRowFinder(definition, allHashes);
+    if (!addedFiles.isEmpty()) {
+      checkKeyColumn(definition);
+      readReassignments(definition, finder);
+    }
+    Map<Long, DeletionVector> positionDeletes = finder.findRows(target, table);
+    if (addedFiles.isEmpty() && positionDeletes.isEmpty()) {
+      return;
+    }
     if (!definition.equals(table.getDefinition())) {
       changes.add(new Change.AlterTable(definition));
     }
     changes.add(
-        new Change.WriteRows(
-            tableId, definition.schemaVersion(), List.of(), finder.findRows(target, table)));
+        new Change.WriteRows(tableId, definition.schemaVersion(), List.of(), positionDeletes));
     TableDefinition tombstones = TableKind.KEY_TOMBSTONES.describeTable(tableId);
     changes.add(
         new Change.WriteRows(tombstones.id(), tombstones.schemaVersion(), addedFiles, Map.of()));
-    changes.add(new Change.Erase(tableId, addedHashes.size()));
+    changes.add(Change.Erase.of(tableId, Math.max(1, addedHashes.size())));
+    if (!getReassignments(tableId).bounds().isEmpty()) {
+      // The restored warehouse lacks that history, which it must report as a source of erasures.
+      changes.add(new Change.ReassignEraseKey(tableId));
+    }
+  }
+
+  /** The backup may hold the keys in the column that the erase key's column has replaced. */
+  private void checkKeyColumn(TableDefinition table) {
+    TableState present = newer.findTable(table.id());
+    Field key = present == null ? null : TableKeys.findEraseKey(present.getDefinition());
+    Field predecessor = key == null ? null : table.findField(key.name());
+    if (key != null && predecessor != null && predecessor.id() != key.id()) {
+      addUnprovenCause(table, "had the column of its erase key replaced");
+    }
+  }
+
+  /** Returns the source's entries that may have changed the erase key of a row of the backup. */
+  private SequenceRanges getReassignments(long tableId) {
+    return declaresReassignments || newer.getSequence() <= saved.getSequence()
+        ? newer.getKeyReassignments(tableId, saved.getSequence())
+        : new SequenceRanges(List.of(saved.getSequence() + 1, newer.getSequence()));
   }
 
   /**
@@ -229,7 +266,7 @@ final class LaterErasures {
    * A row of the backup may have got an erased key later, which only the source's history shows.
    */
   private void readReassignments(TableDefinition table, ErasedRowFinder finder) {
-    SequenceRanges sequences = newer.getKeyReassignments(table.id(), saved.getSequence());
+    SequenceRanges sequences = getReassignments(table.id());
     if (sequences.bounds().isEmpty()) {
       return;
     }
@@ -243,11 +280,16 @@ final class LaterErasures {
     }
     try {
       for (long sequence : sequences.removeUpTo(oldestSequence).streamSequences().toArray()) {
-        sourceLog
-            .readWrittenFiles(table.id(), List.of(sequence))
-            .forEach(file -> finder.addReassignments(source, file));
+        // A transaction may have updated a row several times, so the order of its changes counts.
+        for (Change change : sourceLog.readChanges(sequence).changes()) {
+          if (change instanceof Change.WriteRows write && write.tableId() == table.id()) {
+            write.addedFiles().stream()
+                .filter(file -> file.adoption() == null)
+                .forEach(file -> finder.addReassignments(source, file));
+          }
+        }
       }
-    } catch (WharfException | UncheckedIOException e) {
+    } catch (IOException | WharfException | UncheckedIOException e) {
       addUnprovenCause(
           table, "had erase keys assigned in a version that is unreadable: " + e.getMessage());
     }

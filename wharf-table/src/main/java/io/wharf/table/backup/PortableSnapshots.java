@@ -82,6 +82,7 @@ final class PortableSnapshots {
   private static Snapshot build(Stored.Checkpoint.Builder checkpoint) {
     GcWatermark watermark = new GcWatermark(checkpoint.getSequence(), checkpoint.getSequence());
     checkpoint
+        .clearFormerNames()
         .clearFences()
         .addFences(ChangeCodec.encodeWatermark(new Change.RaiseWatermark(null, watermark)));
     return CheckpointCodec.decode(OBJECT_NAME, Envelope.CHECKPOINT.wrap(checkpoint.build()));

@@ -61,7 +61,12 @@ public final class Restore {
         erasureSource == null
             ? saved
             : LaterErasures.apply(
-                saved, erasureSource, target, storedNames, allowsUnprovenErasures);
+                saved,
+                readFormatVersion(backup, saved),
+                erasureSource,
+                target,
+                storedNames,
+                allowsUnprovenErasures);
     Environment environment = StoreContent.createEnvironment(target);
     Snapshot restored =
         PortableSnapshots.rebase(erased, environment.createId(), erased.getSequence());
@@ -72,6 +77,11 @@ public final class Restore {
     registerResidualDirectories(target, restored);
     LogStore.createLog(environment, restored);
     return new CopyReport(restored, objects.getNames().size(), pass.getByteCount());
+  }
+
+  private static int readFormatVersion(ObjectStore backup, Snapshot saved) throws IOException {
+    return Envelope.getVersion(
+        backup.getExisting(StoreContent.SNAPSHOT_PREFIX + LogStore.pad(saved.getSequence())));
   }
 
   /** Without its registration, a purge would take a node's directory for wiped. */

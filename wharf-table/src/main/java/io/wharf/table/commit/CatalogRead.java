@@ -103,7 +103,18 @@ public sealed interface CatalogRead {
     @Override
     public boolean holdsIn(Snapshot snapshot) {
       return snapshot.getErasures().entrySet().stream()
-          .noneMatch(entry -> hasErasure(snapshot.findTable(entry.getKey()), entry.getValue()));
+          .noneMatch(
+              entry ->
+                  hasErasure(snapshot.findTable(entry.getKey()), entry.getValue())
+                      || (entry.getValue().getLast().lastSequence() > sequence
+                          && hasHadName(snapshot, entry.getKey())));
+    }
+
+    /** A batch has only the name of its last ERASE. */
+    private boolean hasHadName(Snapshot snapshot, long tableId) {
+      TableState holder = snapshot.findTable(schemaName, name);
+      return (holder != null && holder.getDefinition().id() == tableId)
+          || snapshot.getFormerNames().hadNameAfter(tableId, schemaName, name, sequence);
     }
 
     /** A null {@code table} was dropped, and may have been in any schema. */

@@ -84,6 +84,10 @@ public final class Transaction {
     return requireNonNull(base, "no statement has begun");
   }
 
+  public List<Change> listChanges() {
+    return List.copyOf(changes);
+  }
+
   public int getChangeCount() {
     return changes.size();
   }

@@ -75,7 +75,9 @@ public final class ChangeCodec {
               stored.setErase(
                   Stored.Change.Erase.newBuilder()
                       .setTableId(erase.tableId())
-                      .setKeyCount(erase.keyCount()));
+                      .setKeyCount(erase.keyCount())
+                      .setOriginSequence(erase.originSequence())
+                      .setOriginMillis(erase.originMillis()));
           case Change.AdvancePurge step -> stored.setAdvancePurge(ErasureCodec.encodeStep(step));
           case Change.ReassignEraseKey(long tableId) -> stored.setReassignEraseKey(tableId);
           case Change.AddAdoptedLocations added ->
@@ -152,7 +154,11 @@ public final class ChangeCodec {
       case RESERVE -> new Change.Reserve(DefinitionCodec.decodeReservation(stored.getReserve()));
       case RELEASE -> new Change.Release(ValueCodec.decodeUuid(stored.getRelease()));
       case ERASE ->
-          new Change.Erase(stored.getErase().getTableId(), stored.getErase().getKeyCount());
+          new Change.Erase(
+              stored.getErase().getTableId(),
+              stored.getErase().getKeyCount(),
+              stored.getErase().getOriginSequence(),
+              stored.getErase().getOriginMillis());
       case ADVANCE_PURGE -> ErasureCodec.decodeStep(stored.getAdvancePurge());
       case IDEMPOTENCY ->
           throw new IllegalArgumentException("the caller must skip an idempotency change");

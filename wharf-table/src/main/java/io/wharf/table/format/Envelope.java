@@ -49,6 +49,11 @@ public enum Envelope {
     return bytes.length >= Integer.BYTES && ByteBuffer.wrap(bytes).getInt() == magic;
   }
 
+  /** Returns the format version of {@code bytes}, which {@link #unwrap} has accepted. */
+  public static int getVersion(byte[] bytes) {
+    return ByteBuffer.wrap(bytes).getInt(Integer.BYTES);
+  }
+
   public <T> T unwrap(String objectName, byte[] bytes, Parser<T> parser) {
     ByteBuffer buffer = ByteBuffer.wrap(bytes);
     int bodyLength = bytes.length - HEADER_BYTES - CHECKSUM_BYTES;
@@ -61,7 +66,7 @@ public enum Envelope {
           objectName,
           bytes.length);
     }
-    int version = buffer.getInt(Integer.BYTES);
+    int version = getVersion(bytes);
     if (version < FIRST_VERSION || version > formatVersion) {
       throw WharfException.format(
           SqlState.FEATURE_NOT_SUPPORTED,

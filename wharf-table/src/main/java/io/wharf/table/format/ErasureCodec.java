@@ -24,7 +24,8 @@ public final class ErasureCodec {
           .setStateMillis(batch.stateMillis())
           .setPurgeSequence(batch.purgeSequence())
           .setExpiryMillis(batch.expiryMillis())
-          .setWrittenBytes(batch.writtenBytes());
+          .setWrittenBytes(batch.writtenBytes())
+          .setOriginSequence(batch.originSequence());
     }
     return stored.build();
   }
@@ -43,7 +44,10 @@ public final class ErasureCodec {
                     batch.getStateMillis(),
                     batch.getPurgeSequence(),
                     batch.getExpiryMillis(),
-                    batch.getWrittenBytes()))
+                    batch.getWrittenBytes(),
+                    batch.getOriginSequence() > 0
+                        ? batch.getOriginSequence()
+                        : batch.getFirstSequence()))
         .toList();
   }
 

@@ -149,8 +149,15 @@ public sealed interface Change {
    * Declares that the statement has written tombstones of a table, and adds them to its open batch.
    *
    * @param keyCount 0 if they hide no row, as in a new table, so that no purge is needed
+   * @param originSequence of the first ERASE on another table that this one repeats, or 0
+   * @param originMillis the time from which the deadline of those counts, or 0 if they have none
    */
-  record Erase(long tableId, long keyCount) implements Change {}
+  record Erase(long tableId, long keyCount, long originSequence, long originMillis)
+      implements Change {
+    public static Erase of(long tableId, long keyCount) {
+      return new Erase(tableId, keyCount, 0, 0);
+    }
+  }
 
   /**
    * Moves the table's erasure batches that end by {@code lastSequence} to {@code state}.

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param expiryMillis from when a collector gives up the history before {@code purgeSequence}
  * @param stateMillis when the batch reached {@code state}
  * @param writtenBytes the size of the files that its purge wrote
+ * @param originSequence {@code firstSequence}, or that of an earlier ERASE on another table that
+ *     the batch repeats
  */
 public record ErasureBatch(
     String tableName,
@@ -25,7 +27,8 @@ public record ErasureBatch(
     long stateMillis,
     long purgeSequence,
     long expiryMillis,
-    long writtenBytes) {
+    long writtenBytes,
+    long originSequence) {
   /** The stages of a purge, in order. In all of them, queries do not return the erased rows. */
   public enum State {
     /** The next ERASE joins the batch. */
@@ -40,22 +43,29 @@ public record ErasureBatch(
 
   /** Returns {@code batches} with one more ERASE, which joins the last one if that is open. */
   public static List<ErasureBatch> addErasure(
-      List<ErasureBatch> batches, String tableName, long sequence, long nowMillis, long keyCount) {
+      List<ErasureBatch> batches,
+      String tableName,
+      long sequence,
+      long nowMillis,
+      Change.Erase erase) {
     List<ErasureBatch> next = new ArrayList<>(batches);
     ErasureBatch open =
         !next.isEmpty() && next.getLast().state == State.OPEN ? next.removeLast() : null;
+    long originSequence = erase.originSequence() > 0 ? erase.originSequence() : sequence;
+    long originMillis = erase.originMillis() > 0 ? erase.originMillis() : nowMillis;
     next.add(
         new ErasureBatch(
             tableName,
             open == null ? sequence : open.firstSequence,
             sequence,
-            open == null ? nowMillis : open.firstMillis,
-            keyCount + (open == null ? 0 : open.keyCount),
+            open == null ? originMillis : Math.min(originMillis, open.firstMillis),
+            erase.keyCount() + (open == null ? 0 : open.keyCount),
             State.OPEN,
             nowMillis,
             0,
             0,
-            0));
+            0,
+            open == null ? originSequence : Math.min(originSequence, open.originSequence)));
     return List.copyOf(next);
   }
 
@@ -75,7 +85,8 @@ public record ErasureBatch(
           stateMillis,
           purgeSequence,
           Math.min(expiryMillis, step.expiryMillis()),
-          writtenBytes);
+          writtenBytes,
+          originSequence);
     }
     if (step.state().compareTo(state) <= 0
         || (state == State.OPEN && step.state() != State.CLOSED)) {
@@ -92,7 +103,8 @@ public record ErasureBatch(
         nowMillis,
         isRewrite ? sequence : purgeSequence,
         isRewrite ? step.expiryMillis() : expiryMillis,
-        writtenBytes + step.writtenBytes());
+        writtenBytes + step.writtenBytes(),
+        originSequence);
   }
 
   /**
@@ -131,7 +143,8 @@ public record ErasureBatch(
         nowMillis,
         purgeSequence,
         expiryMillis,
-        writtenBytes);
+        writtenBytes,
+        originSequence);
   }
 
   /** A null {@code table} was dropped, and its purge is due a day after it was rewritten. */

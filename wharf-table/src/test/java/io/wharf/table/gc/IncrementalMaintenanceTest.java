@@ -140,7 +140,7 @@ class IncrementalMaintenanceTest {
             new Change.AlterTable(
                 FakeEngine.defineTable(TABLE_ID, "t", 2)
                     .withProperties(Map.of(TableKeys.ERASE_FIELD_ID, "1")))));
-    node.commitOrThrow(node.prepareChanges(new Change.Erase(TABLE_ID, 1)));
+    node.commitOrThrow(node.prepareChanges(Change.Erase.of(TABLE_ID, 1)));
     node.commitOrThrow(
         node.prepareChanges(new Change.RaiseWatermark(TABLE_ID, new GcWatermark(901, 901))));
   }

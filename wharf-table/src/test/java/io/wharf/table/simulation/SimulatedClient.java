@@ -308,7 +308,7 @@ final class SimulatedClient {
   private void purge(SimulatedNode node, long tableId, GarbageCollector collector)
       throws IOException {
     Snapshot snapshot = getFreshSnapshot(node);
-    commit(simulation.createRequest(snapshot, new Change.Erase(tableId, 1)));
+    commit(simulation.createRequest(snapshot, Change.Erase.of(tableId, 1)));
     commit(
         simulation.createRequest(
             snapshot,

@@ -31,6 +31,10 @@ class AdoptedLocationsTest extends ExternalFileTestBase {
         "DROP TABLE t; RESTORE TABLE t TO VERSION AS OF %d",
         "TRUNCATE t; RESTORE TABLE t TO VERSION AS OF %d",
         COPY_TABLE + "ERASE FROM u LIKE t; DROP TABLE t; ALTER TABLE u RENAME TO t; COMMIT",
+        COPY_TABLE + "COMMIT; DROP TABLE t; ALTER TABLE u RENAME TO t",
+        COPY_TABLE + "COMMIT; ALTER TABLE t RENAME TO v; ALTER TABLE u RENAME TO t; DROP TABLE v",
+        "BEGIN; ALTER TABLE t RENAME TO v; CREATE TABLE t (LIKE v INCLUDING ALL); INSERT INTO t TABLE v; DROP TABLE v; COMMIT",
+        "ALTER TABLE t RENAME TO v; CREATE TABLE t WITH (erase_key = 'id') AS TABLE v; DROP TABLE v",
         "OPTIMIZE t;"
             + COPY_TABLE
             + "ALTER TABLE t RENAME TO v; ALTER TABLE u RENAME TO t; COMMIT; DROP TABLE v"
@@ -89,5 +93,33 @@ class AdoptedLocationsTest extends ExternalFileTestBase {
     Files.createSymbolicLink(directory.resolve("link.parquet"), stored);
 
     assertThat(client.tryExecute(formatAddFiles("link.parquet"))).isEqualTo("22023");
+  }
+
+  @Test
+  void tableThatWasCreatedAfterDropAdoptsTheSameFiles() {
+    client.execute(
+        formatAddFiles(""),
+        "DROP TABLE t",
+        "CREATE TABLE u AS SELECT 4 AS id",
+        "ALTER TABLE u RENAME TO t",
+        formatAddFiles(""));
+
+    assertThat(client.queryLong("SELECT count(*) FROM t")).isEqualTo(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rebuildInheritsAdoptionsAsOfItsTransaction(boolean truncates) {
+    client.execute(
+        truncates ? formatAddFiles("") : "SELECT 1",
+        "BEGIN",
+        truncates ? "TRUNCATE t" : formatAddFiles(""),
+        "CREATE TABLE u AS TABLE t",
+        "DROP TABLE t",
+        "ALTER TABLE u RENAME TO t",
+        "COMMIT",
+        formatAddFiles(""));
+
+    assertThat(client.query("SELECT id FROM t ORDER BY id")).isEqualTo("1, 2, 3");
   }
 }

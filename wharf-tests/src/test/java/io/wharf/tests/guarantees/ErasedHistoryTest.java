@@ -2,9 +2,18 @@ package io.wharf.tests.guarantees;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wharf.coordinator.commit.CommitService;
+import io.wharf.coordinator.maintenance.MaintenanceCommits;
+import io.wharf.schema.TableDefinition;
+import io.wharf.storage.file.DataFile;
+import io.wharf.storage.file.FileVersion;
 import io.wharf.table.Snapshot;
+import io.wharf.table.TableState;
 import io.wharf.table.log.CommitLog;
+import io.wharf.table.model.Change;
 import java.io.IOException;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -298,5 +307,111 @@ class ErasedHistoryTest extends InProcessClusterTest {
     return second.query(
         "SELECT %s FROM table_changes('t', %d, %d) ORDER BY %s"
             .formatted(columns, startVersion, getVersion(), columns));
+  }
+
+  /** Leaves customer 42 in {@code t} beside its tombstone, as wrong statistics did in format 1. */
+  static void eraseWithoutDeleting(InProcessCluster cluster, SqlClient client, String schemaName) {
+    CommitService commits = cluster.getCommits();
+    TableState table = commits.getFreshSnapshot().findTable(schemaName, "t");
+    client.execute("TRUNCATE t", "ERASE FROM t WHERE customer = 42");
+    TableDefinition definition = table.getDefinition();
+    List<DataFile> files = table.getFiles().stream().map(FileVersion::file).toList();
+    assertThat(
+            MaintenanceCommits.tryCommit(
+                commits,
+                commits.getFreshSnapshot(),
+                "INSERT",
+                new Change.WriteRows(definition.id(), definition.schemaVersion(), files, Map.of())))
+        .isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ERASE FROM t WHERE customer = 42",
+        "ERASE FROM t LIKE t",
+        "DELETE FROM t WHERE id = 4; ERASE FROM t LIKE t",
+        "CREATE TABLE u (LIKE t INCLUDING ALL); ERASE FROM t LIKE u"
+      })
+  void repeatedEraseHidesAndPurgesRowThatFirstOneMissed(String statements) {
+    createKeyedTable();
+    first.execute("INSERT INTO t VALUES (4, 42)");
+    eraseWithoutDeleting(cluster, first, getSchemaName());
+    long missed = getVersion();
+
+    first.execute(statements.split("; "));
+
+    assertThat(second.query("SELECT id FROM t FOR VERSION AS OF " + missed + " ORDER BY id"))
+        .isEqualTo("1, 2, 3");
+    assertThat(queryBatches()).isEqualTo("t 2");
+    first.execute("RESTORE TABLE t TO VERSION AS OF " + missed);
+    assertDurableResult("SELECT id FROM t ORDER BY id", "1, 2, 3");
+  }
+
+  @Test
+  void hidesVersionsFromBeforeColumnWithErasedDefault() {
+    first.execute(
+        "CREATE TABLE t (id integer)",
+        "INSERT INTO t VALUES (1), (2)",
+        "VACUUM t RETAIN '0 seconds'");
+    long start = getVersion();
+    first.execute(
+        "ALTER TABLE t ADD customer integer DEFAULT 42",
+        "ALTER TABLE t SET (erase_key = 'customer')",
+        "ERASE FROM t WHERE customer = 7");
+    assertThat(second.query("SELECT count(*) FROM t FOR VERSION AS OF " + start)).isEqualTo("2");
+
+    first.execute("ERASE FROM t WHERE customer = 42");
+
+    assertThat(second.query("SELECT * FROM t FOR VERSION AS OF " + start)).isEmpty();
+  }
+
+  @Test
+  void restoreOmitsRowThatItsTransactionReassignedDeletedAndErased() {
+    long start = createKeyedTable();
+
+    first.execute(
+        "BEGIN",
+        "UPDATE t SET customer = 42 WHERE id = 2",
+        "DELETE FROM t WHERE id = 2",
+        "ERASE FROM t WHERE customer = 42",
+        "RESTORE TABLE t TO VERSION AS OF " + start,
+        "COMMIT");
+
+    assertDurableResult("SELECT id FROM t ORDER BY id", "1, 3");
+  }
+
+  @Test
+  void batchOfRebuiltTableHasVersionAndDeadlineOfRepeatedErase() {
+    createKeyedTable();
+    first.execute("ERASE FROM t WHERE customer = 99", "OPTIMIZE t PURGE", "VACUUM t");
+    first.execute("CREATE TABLE u (LIKE t INCLUDING ALL)", "INSERT INTO u TABLE t");
+    first.execute("ERASE FROM t WHERE customer = 20");
+    String query =
+        "SELECT first_sequence, purge_deadline FROM system.erasures WHERE schema_name = current_schema() AND state = 'open'";
+    String expected = first.query(query);
+
+    first.execute(
+        "BEGIN", "ERASE FROM u LIKE t", "DROP TABLE t", "ALTER TABLE u RENAME TO t", "COMMIT");
+
+    assertThat(second.query(query)).isEqualTo(expected);
+  }
+
+  @Test
+  void cutOffCoordinatorRefusesPastVersionsOfTableWithEraseKey() {
+    String pastQuery = "SELECT count(*) FROM t FOR VERSION AS OF " + createKeyedTable();
+    assertThat(first.query(pastQuery)).isEqualTo("3");
+    cluster.killNode("coordinator-1");
+    cluster.setInterceptor(
+        call -> {
+          if (call.nodeName().equals("coordinator-0")) {
+            throw new IOException("connection timed out");
+          }
+          return call.action().call();
+        });
+
+    assertThat(first.tryExecute(pastQuery)).isEqualTo("57P03");
+    first.execute("SET wharf.read_mode = 'last_known'");
+    assertThat(first.query(pastQuery)).isEqualTo("3");
   }
 }

@@ -108,4 +108,51 @@ class LaterErasuresTest {
       copy.reset();
     }
   }
+
+  @Test
+  void deletesRowThatEraseMissedBeforeBackup() throws IOException {
+    ErasedHistoryTest.eraseWithoutDeleting(cluster, client, "public");
+    Backup.run(cluster.store, backup, true);
+    client.execute(ERASE);
+
+    assertRestoredIds(false, "2, 3, 4");
+  }
+
+  @Test
+  void appliesAssignmentsOfOneTransactionInOrder() throws IOException {
+    String update = "UPDATE t SET customer = CASE id WHEN 3 THEN %d ELSE %d END WHERE id > 2";
+    client.execute("BEGIN");
+    for (int round = 0; round < 30; round++) {
+      client.execute(update.formatted(42, 8));
+    }
+    client.execute(update.formatted(7, 42), "COMMIT");
+    client.execute(ERASE);
+
+    assertRestoredIds(false, "2, 3");
+  }
+
+  @Test
+  void refusesRestoredSourceThatLacksKeyAssignments() throws IOException {
+    client.execute("UPDATE t SET customer = 42 WHERE id = 3", ERASE);
+    ObjectStore firstRestored = new MemoryObjectStore();
+    Restore.run(backup, firstRestored, cluster.store, false);
+
+    assertThatThrownBy(() -> Restore.run(backup, restored, firstRestored, false))
+        .hasFieldOrPropertyWithValue("sqlState", SqlState.FEATURE_NOT_SUPPORTED);
+  }
+
+  @Test
+  void refusesReplacedKeyColumn() throws IOException {
+    client.execute(
+        "DROP TABLE t", "CREATE TABLE t AS SELECT '42' AS customer, NULL::bigint AS number");
+    Backup.run(cluster.store, backup, true);
+    client.execute(
+        "DELETE FROM t",
+        "ALTER TABLE t DROP customer",
+        "ALTER TABLE t RENAME number TO customer",
+        "ALTER TABLE t SET (erase_key = 'customer')",
+        ERASE);
+
+    assertRefusal();
+  }
 }

@@ -119,4 +119,26 @@ class ReplacedTableHistoryTest extends InProcessClusterTest {
   private long getVersion() {
     return cluster.getCommits().getFreshSnapshot().getSequence();
   }
+
+  @Test
+  void restoreConflictsWithEraseOnSuccessorThatWasRenamed() {
+    first.execute("DROP TABLE t", "BEGIN", "RESTORE TABLE t TO VERSION AS OF " + start);
+    second.execute(
+        "ALTER TABLE spare RENAME TO t",
+        ERASE,
+        "ALTER TABLE t RENAME TO spare",
+        "ERASE FROM spare WHERE customer = 99");
+
+    assertThat(first.tryExecute("COMMIT")).isEqualTo("40001");
+  }
+
+  @Test
+  void refusesDroppedTableUnderItsLastNameAfterEraseOnSuccessor() {
+    first.execute(SWAP);
+    long swapped = getVersion();
+    first.execute(ERASE, "DROP TABLE spare");
+
+    assertThat(second.tryExecute("RESTORE TABLE spare TO VERSION AS OF " + swapped))
+        .isEqualTo("72000");
+  }
 }

@@ -182,10 +182,13 @@ final class Attempt implements TaskContext {
     exchangeInputs.forEach(ExchangeSource::close);
   }
 
-  /** Returns whether the attempt holds much memory or has been running for long. */
+  /**
+   * Returns whether the attempt holds much memory, or has long been running or waiting for its
+   * client.
+   */
   boolean isHeavy() {
     return memoryPool.getReservedBytes() >= MIN_HEAVY_BYTES
-        || (!hasRun && System.nanoTime() - startNanos >= MIN_HEAVY_NANOS);
+        || ((!hasRun || results.isFull()) && System.nanoTime() - startNanos >= MIN_HEAVY_NANOS);
   }
 
   /** Makes the attempt fail with 53200 at its next check. */

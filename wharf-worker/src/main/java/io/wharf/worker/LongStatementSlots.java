@@ -4,10 +4,11 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.exec.morsel.CpuAccount;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
@@ -19,16 +20,17 @@ import java.util.stream.Stream;
  * no pool accounts for. Thread-safe.
  *
  * <p>Each CPU level above the first has its own slots, so a statement waits only for those that
- * have used about as much CPU time. One that reaches a level without a free slot stops its tasks,
- * and starts them again in its turn. The repeated work is at most the limits of the lower levels.
- * Free slots go alternately to the oldest waiter, so that none starves, and to the newest, so that
- * a backlog of heavy statements does not delay a light one.
+ * have used about as much CPU time. There is no last level, so every wait ends. One that reaches a
+ * level without a free slot keeps its old one until a stopped statement needs that. It then stops
+ * its tasks, and starts them again in its turn. Free slots go alternately to the oldest waiter, so
+ * that none starves, and to the newest, so that a backlog of heavy statements does not delay a
+ * light one.
  */
 final class LongStatementSlots {
   private record QueueKey(String userName, int level) {}
 
   private static final class LevelQueue {
-    final Set<Ticket> holders = new HashSet<>();
+    final Set<Ticket> holders = new LinkedHashSet<>();
     final NavigableSet<Ticket> waiters =
         new TreeSet<>(Comparator.comparingLong(ticket -> ticket.arrivalNumber));
     boolean admitsNewest;
@@ -73,49 +75,86 @@ final class LongStatementSlots {
         && userQueues.stream()
                 .flatMap(queue -> Stream.concat(queue.holders.stream(), queue.waiters.stream()))
                 .filter(ticket -> ticket.account.isLong())
+                .distinct()
                 .count()
             > slotCount;
   }
 
   private synchronized void updateLevel(Ticket ticket) {
-    int level = ticket.account.getLevel();
+    int level = ticket.account.getUnboundedLevel();
     if (level != ticket.level && ticket.taskCount > 0) {
-      leaveQueue(ticket);
-      LevelQueue queue =
-          queues.computeIfAbsent(new QueueKey(ticket.userName, level), _ -> new LevelQueue());
-      if (queue.holders.size() == slotCount && ticket.admission.isDone()) {
-        ticket.admission = new CompletableFuture<>();
-      }
-      queue.waiters.add(ticket);
-      assignFreeSlot(queue);
+      getQueue(ticket, ticket.level).waiters.remove(ticket);
       ticket.level = level;
+      getQueue(ticket, level).waiters.add(ticket);
+      assignSlots(ticket, level);
+      if (ticket.slotLevel == 0 && ticket.admission.isDone()) {
+        ticket.admission = new CompletableFuture<>();
+      } else if (ticket.slotLevel != level) {
+        assignSlots(ticket, ticket.slotLevel);
+      }
+      removeEmptyQueues();
     }
   }
 
-  private synchronized void leaveQueue(Ticket ticket) {
-    queues.computeIfPresent(
-        new QueueKey(ticket.userName, ticket.level),
-        (_, queue) -> {
-          queue.holders.remove(ticket);
-          queue.waiters.remove(ticket);
-          assignFreeSlot(queue);
-          return queue.holders.isEmpty() ? null : queue;
-        });
+  private synchronized LevelQueue getQueue(Ticket ticket, int level) {
+    return queues.computeIfAbsent(new QueueKey(ticket.userName, level), _ -> new LevelQueue());
   }
 
-  private synchronized void assignFreeSlot(LevelQueue queue) {
-    if (queue.holders.size() < slotCount && !queue.waiters.isEmpty()) {
-      Ticket next = queue.admitsNewest ? queue.waiters.removeLast() : queue.waiters.removeFirst();
-      queue.admitsNewest = !queue.admitsNewest;
-      queue.holders.add(next);
-      next.admission.complete(true);
+  private synchronized void removeEmptyQueues() {
+    queues.values().removeIf(queue -> queue.holders.isEmpty() && queue.waiters.isEmpty());
+  }
+
+  /** Serves the waiters that belong to the user of {@code trigger} in {@code level}. */
+  private synchronized void assignSlots(Ticket trigger, int level) {
+    LevelQueue queue = getQueue(trigger, level);
+    while (!queue.waiters.isEmpty()) {
+      NavigableSet<Ticket> order =
+          queue.admitsNewest ? queue.waiters.descendingSet() : queue.waiters;
+      Optional<Ticket> stopped = order.stream().filter(waiter -> waiter.slotLevel == 0).findFirst();
+      Optional<Ticket> overdue =
+          queue.holders.stream().filter(holder -> holder.level > level).findFirst();
+      if (queue.holders.size() < slotCount) {
+        grantSlot(queue, stopped.orElse(order.first()));
+      } else if (stopped.isPresent() && overdue.isPresent()) {
+        Ticket evicted = overdue.orElseThrow();
+        queue.holders.remove(evicted);
+        evicted.slotLevel = 0;
+        grantSlot(queue, stopped.orElseThrow());
+        assignSlots(evicted, evicted.level);
+        if (evicted.slotLevel == 0) {
+          evicted.admission = new CompletableFuture<>();
+        }
+      } else {
+        return;
+      }
+    }
+  }
+
+  private synchronized void grantSlot(LevelQueue queue, Ticket ticket) {
+    int previousLevel = ticket.slotLevel;
+    queue.admitsNewest = !queue.admitsNewest;
+    queue.waiters.remove(ticket);
+    queue.holders.add(ticket);
+    ticket.slotLevel = ticket.level;
+    ticket.admission.complete(true);
+    releaseSlot(ticket, previousLevel);
+  }
+
+  private synchronized void releaseSlot(Ticket ticket, int level) {
+    if (level > 0) {
+      getQueue(ticket, level).holders.remove(ticket);
+      assignSlots(ticket, level);
     }
   }
 
   private synchronized void removeTask(Ticket ticket) {
     if (--ticket.taskCount == 0) {
       ticketsByStatement.remove(ticket.statementId);
-      leaveQueue(ticket);
+      if (ticket.level > 0) {
+        getQueue(ticket, ticket.level).waiters.remove(ticket);
+        releaseSlot(ticket, ticket.slotLevel);
+        removeEmptyQueues();
+      }
     }
   }
 
@@ -127,6 +166,10 @@ final class LongStatementSlots {
     private final long arrivalNumber;
     private volatile CompletableFuture<Boolean> admission = CompletableFuture.completedFuture(true);
     private volatile int level;
+
+    /** The level whose slot the ticket holds, or 0 if it holds none. */
+    private int slotLevel;
+
     private int taskCount;
 
     private Ticket(String userName, UUID statementId, CpuAccount account, long arrivalNumber) {
@@ -138,7 +181,7 @@ final class LongStatementSlots {
 
     /** Completes when the statement has a slot of its current level. */
     CompletableFuture<Boolean> requestSlot() {
-      if (account.getLevel() != level) {
+      if (account.getUnboundedLevel() != level) {
         updateLevel(this);
       }
       return admission;

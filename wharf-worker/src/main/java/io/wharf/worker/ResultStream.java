@@ -43,6 +43,15 @@ final class ResultStream {
     }
   }
 
+  boolean isFull() {
+    lock.lock();
+    try {
+      return !finished && byteCount >= CAPACITY_BYTES;
+    } finally {
+      lock.unlock();
+    }
+  }
+
   /** Ends the stream, with an error unless {@code cause} is null. Only the first call counts. */
   void finish(@Nullable Throwable cause) {
     lock.lock();

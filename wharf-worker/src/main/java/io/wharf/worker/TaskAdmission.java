@@ -8,10 +8,13 @@ import io.wharf.memory.HeapGuard;
 import io.wharf.protocol.task.ExchangePages;
 import io.wharf.protocol.task.RunTask;
 import io.wharf.protocol.task.StatementContext;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -33,6 +36,17 @@ final class TaskAdmission {
 
   private static final int MAX_MEMORY_RESTART_COUNT = 2;
 
+  private static final int MIN_WIDE_COLUMN_COUNT = 100;
+
+  /**
+   * Each driver holds several batches of all columns. Wide tasks may take a quarter of the heap.
+   */
+  private static final long HEAP_BYTES_PER_WIDE_COLUMN = 4 * (160 << 10);
+
+  private static final int MIN_WIDE_TASK_COUNT = 2;
+  private static final Duration WIDE_LEASE = Duration.ofMillis(200);
+  private static final Duration MAX_WIDE_LEASE = Duration.ofSeconds(10);
+
   private final AttemptRegistry attempts;
   private final MorselScheduler scheduler;
   private final LongStatementSlots longStatements;
@@ -47,6 +61,11 @@ final class TaskAdmission {
   private final TaskQueue bulkTasks;
 
   private final int maxTaskMebibytes;
+
+  /** Tasks with many columns take a permit for each, because no pool accounts for their batches. */
+  private final TaskQueue wideTasks;
+
+  private final int maxWideWeight;
 
   TaskAdmission(AttemptRegistry attempts, MorselScheduler scheduler, long operatorMemoryBytes) {
     this.attempts = attempts;
@@ -64,6 +83,9 @@ final class TaskAdmission {
             HeapGuard::isUnderPressure);
     maxTaskMebibytes = Math.clamp((operatorMemoryBytes >> 20) / MIN_BULK_TASK_COUNT, 1, 1 << 20);
     bulkTasks = new TaskQueue(MIN_BULK_TASK_COUNT * maxTaskMebibytes, BULK_LEASE, () -> false);
+    maxWideWeight =
+        Math.clamp(heapBytes / HEAP_BYTES_PER_WIDE_COLUMN / MIN_WIDE_TASK_COUNT, 1, 1 << 20);
+    wideTasks = new TaskQueue(MIN_WIDE_TASK_COUNT * maxWideWeight, WIDE_LEASE, () -> false);
   }
 
   /**
@@ -118,9 +140,35 @@ final class TaskAdmission {
   private <T> T runWithPermits(
       RunTask task, int bulkMebibytes, BooleanSupplier renewsLease, Supplier<T> action) {
     Supplier<T> countedAction = () -> runQueued(allTasks, 1, renewsLease, task, action);
+    int columnCount = countMaxColumns(task.fragment().root());
+    Supplier<T> wideAction =
+        columnCount < MIN_WIDE_COLUMN_COUNT
+            ? countedAction
+            : () -> runWideTask(task, columnCount, countedAction);
     return bulkMebibytes == 0
-        ? countedAction.get()
-        : runQueued(bulkTasks, bulkMebibytes, renewsLease, task, countedAction);
+        ? wideAction.get()
+        : runQueued(bulkTasks, bulkMebibytes, renewsLease, task, wideAction);
+  }
+
+  /**
+   * While jobs queue for the CPU, wide tasks start slowly enough for {@link HeapGuard} to react.
+   */
+  private <T> T runWideTask(RunTask task, int columnCount, Supplier<T> action) {
+    AtomicLong renewalCount = new AtomicLong();
+    BooleanSupplier renewsLease =
+        () ->
+            HeapGuard.isUnderPressure()
+                || (renewalCount.incrementAndGet() < MAX_WIDE_LEASE.dividedBy(WIDE_LEASE)
+                    && !scheduler.hasMemoryForMoreJobs());
+    return runQueued(wideTasks, Math.min(columnCount, maxWideWeight), renewsLease, task, action);
+  }
+
+  private static int countMaxColumns(PlanNode node) {
+    int columnCount = node.outputs().size();
+    for (PlanNode child : PlanNodes.getChildren(node)) {
+      columnCount = Math.max(columnCount, countMaxColumns(child));
+    }
+    return columnCount;
   }
 
   private <T> T runQueued(

@@ -84,6 +84,34 @@ class LongStatementSlotsTest {
     }
   }
 
+  @Test
+  void statementKeepsItsOldSlotUntilAnotherNeedsIt() {
+    assertThat(hasSlot(addTask("analyst", 1, 3))).isTrue();
+    CpuAccount account = createAccount("analyst", 2);
+    Ticket growing = slots.addTask("analyst", new UUID(0, 2), account);
+    assertThat(hasSlot(growing)).isTrue();
+
+    account.charge(3_000_000_000L);
+    assertThat(hasSlot(growing)).isTrue();
+
+    assertThat(hasSlot(addTask("analyst", 3, 2))).isTrue();
+    assertThat(hasSlot(growing)).isFalse();
+  }
+
+  @Test
+  void waitEndsWhileEndlessStatementsStillRun() {
+    CpuAccount account = createAccount("analyst", 3);
+    Ticket endless = slots.addTask("analyst", new UUID(0, 1), account);
+    Ticket waiting = addTask("analyst", 2, 3);
+    assertThat(List.of(endless, waiting))
+        .map(LongStatementSlotsTest::hasSlot)
+        .containsExactly(true, false);
+
+    account.charge(30_000_000_000L);
+
+    assertThat(List.of(endless, waiting)).allMatch(LongStatementSlotsTest::hasSlot);
+  }
+
   private Ticket addTask(String userName, int statementNumber, int level) {
     return slots.addTask(userName, new UUID(0, statementNumber), createAccount(userName, level));
   }

@@ -14,6 +14,7 @@ public final class CpuAccount {
   static final int LEVEL_COUNT = 4;
 
   private static final long[] LEVEL_LIMIT_NANOS = {80_000_000L, 500_000_000L, 3_000_000_000L};
+  private static final int LEVEL_GROWTH = 8;
   private static final int FIRST_BACKGROUND_LEVEL = 2;
   private static final long MIN_BULK_NANOS = 1_500_000_000L;
 
@@ -52,6 +53,21 @@ public final class CpuAccount {
 
   public void charge(long nanos) {
     usedNanos.addAndGet(nanos);
+  }
+
+  /**
+   * Like {@link #getLevel}, with a further level whenever the last one's CPU time has grown
+   * eightfold.
+   */
+  public int getUnboundedLevel() {
+    int level = getLevel();
+    long lastLimitNanos = LEVEL_LIMIT_NANOS[LEVEL_LIMIT_NANOS.length - 1];
+    for (long ratio = usedNanos.get() / lastLimitNanos;
+        ratio >= LEVEL_GROWTH;
+        ratio /= LEVEL_GROWTH) {
+      level++;
+    }
+    return level;
   }
 
   /** Returns 0 for a short statement. The level never decreases. */

@@ -44,6 +44,7 @@ final class HedgingPolicy {
 
   private static final int MAX_HEDGES_PER_TASK = 2;
   private static final long MAX_WARM_INPUT_BYTES = 8 << 20;
+  private static final long MAX_LONE_SCAN_ROW_COUNT = 4_000_000;
   private static final int MAX_TASK_KIND_COUNT = 4096;
 
   /** Another worker would read each file of a large share from the store, and evict its own. */
@@ -160,14 +161,23 @@ final class HedgingPolicy {
     if (warmNanos <= MAX_WARM_DELAY_NANOS) {
       return Math.max(MIN_WARM_DELAY_NANOS, (long) warmNanos);
     }
-    if (times == null) {
+    if (times == null && !isSmallLoneRead(task)) {
       return Double.POSITIVE_INFINITY;
     }
+    double medianNanos = times == null ? 0 : times.estimateMedianNanos(task);
     long fileCount = task.getAssignment().files().values().stream().mapToLong(List::size).sum();
-    return Math.max(
-            MIN_COLD_DELAY_NANOS, (long) (COLD_DELAY_FACTOR * times.estimateMedianNanos(task)))
+    return Math.max(MIN_COLD_DELAY_NANOS, (long) (COLD_DELAY_FACTOR * medianNanos))
         + (double) NANOS_PER_COLD_FILE
             * Math.max(0, fileCount - ScanAdmission.MAX_EXEMPT_FILE_COUNT);
+  }
+
+  /** No other task shows how long such a one should take, and repeating it costs little. */
+  private static boolean isSmallLoneRead(Task task) {
+    Stage stage = task.stage;
+    return stage.initialTaskCount == 1
+        && !stage.fragment.writesTable()
+        && stage.partitionedScan != null
+        && task.getInputSize() <= MAX_LONE_SCAN_ROW_COUNT;
   }
 
   /** Earlier tasks had other constants, so a task is not slow if those beside it are too. */

@@ -232,6 +232,8 @@ public final class RpcNode implements Transport, AutoCloseable {
             .group(eventLoops)
             .channel(NioSocketChannel.class)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+            // The local port may be one that a starting node on this host is about to bind.
+            .option(ChannelOption.SO_REUSEADDR, true)
             .handler(createInitializer(() -> connection, target))
             .connect(target.host(), target.port());
     var _ =

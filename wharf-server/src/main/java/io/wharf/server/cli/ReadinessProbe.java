@@ -45,8 +45,10 @@ final class ReadinessProbe {
 
   static boolean isListening(NodeAddress address) {
     try (Socket socket = new Socket()) {
+      // The local port may be one that a starting node is about to bind, even the probed one.
+      socket.setReuseAddress(true);
       socket.connect(new InetSocketAddress(address.host(), address.port()), TIMEOUT_SECONDS * 1000);
-      return true;
+      return !socket.getLocalSocketAddress().equals(socket.getRemoteSocketAddress());
     } catch (IOException e) {
       return false;
     }

@@ -1,0 +1,28 @@
+package io.wharf.server.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.rpc.NodeAddress;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import org.junit.jupiter.api.Test;
+
+class ReadinessProbeTest {
+  @Test
+  void nodeCanListenOnLocalPortOfEarlierProbe() throws IOException {
+    InetAddress loopback = InetAddress.getLoopbackAddress();
+    try (ServerSocket probed = new ServerSocket(0, 1, loopback)) {
+      assertThat(
+              ReadinessProbe.isListening(
+                  new NodeAddress(loopback.getHostAddress(), probed.getLocalPort())))
+          .isTrue();
+
+      try (Socket probe = probed.accept();
+          ServerSocket node = new ServerSocket(probe.getPort(), 1, loopback)) {
+        assertThat(node.getLocalPort()).isEqualTo(probe.getPort());
+      }
+    }
+  }
+}

@@ -100,6 +100,13 @@ public interface ClientSession extends AutoCloseable {
   /** Throws if the running statement was canceled or has timed out. */
   default void throwIfCanceled() {}
 
+  /**
+   * Returns the length of the text that PREPARE stored under {@code name}, or 0 if there is none.
+   */
+  default int getPreparedTextLength(String name) {
+    return 0;
+  }
+
   String getUserName();
 
   int getProcessId();

@@ -79,6 +79,7 @@ final class ClientConnection {
       reportFatalError(WharfException.from(e));
     } finally {
       startupTimeout.cancel(false);
+      queue.discardMessages();
       memory.close();
       writer.close();
       drain.remove(queue);
@@ -143,7 +144,9 @@ final class ClientConnection {
         QueryProcessor processor = new QueryProcessor(session, sessionChannel, writer)) {
       writer.setCancellationCheck(session::throwIfCanceled);
       Thread watcher =
-          Thread.ofVirtual().name("disconnect-watcher").start(() -> cancelAfterDisconnect(session));
+          Thread.ofVirtual()
+              .name("disconnect-watcher")
+              .start(() -> cancelAfterDisconnect(session, sessionChannel));
       try {
         writer.write(
             'K',
@@ -199,15 +202,29 @@ final class ClientConnection {
   /**
    * Cancels repeatedly, because one cancellation is lost if it precedes the start of the statement.
    */
-  private void cancelAfterDisconnect(ClientSession session) {
+  private void cancelAfterDisconnect(ClientSession session, SessionChannel sessionChannel) {
     try {
-      channel.closeFuture().await();
+      awaitDisconnect(sessionChannel);
       while (true) {
         session.cancel();
         Thread.sleep(Duration.ofSeconds(1));
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt(); // The session has ended.
+    }
+  }
+
+  /**
+   * The end of the stream lies behind the unread messages of a full queue, so only a write shows
+   * it.
+   */
+  private void awaitDisconnect(SessionChannel sessionChannel) throws InterruptedException {
+    long takenCount = queue.getTakenCount();
+    while (!channel.closeFuture().await(1, TimeUnit.SECONDS)) {
+      if (queue.isFull() && queue.getTakenCount() == takenCount && !sessionChannel.isCopyingIn()) {
+        writer.sendProbe();
+      }
+      takenCount = queue.getTakenCount();
     }
   }
 

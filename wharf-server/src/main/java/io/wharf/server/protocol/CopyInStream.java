@@ -13,7 +13,7 @@ final class CopyInStream extends InputStream {
   private final InboundQueue queue;
   private final StallTimer stallTimer;
   private ByteBuffer data = ByteBuffer.allocate(0);
-  private boolean done;
+  private volatile boolean done;
   private volatile boolean aborted;
   private volatile boolean hasReceivedData;
 
@@ -26,6 +26,10 @@ final class CopyInStream extends InputStream {
   void abort() {
     aborted = true;
     queue.wakeReaders();
+  }
+
+  boolean isDone() {
+    return done;
   }
 
   /** Returns whether a read has taken a message other than Flush and Sync. */

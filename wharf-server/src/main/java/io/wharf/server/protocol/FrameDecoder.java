@@ -63,9 +63,28 @@ final class FrameDecoder extends ByteToMessageDecoder {
   }
 
   @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    queue.setResumeAction(() -> context.executor().execute(() -> resumeReading(context)));
+  }
+
+  /** The bytes that were left undecoded come first, and may fill the queue again. */
+  private void resumeReading(ChannelHandlerContext context) {
+    try {
+      channelRead(context, Unpooled.EMPTY_BUFFER);
+      discardSomeReadBytes();
+      context.channel().config().setAutoRead(!queue.isFull());
+    } catch (Exception e) {
+      exceptionCaught(context, e);
+    }
+  }
+
+  @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
     if (queue.isClosed()) {
       input.skipBytes(input.readableBytes());
+      return;
+    }
+    if (queue.isFull()) {
       return;
     }
     try {

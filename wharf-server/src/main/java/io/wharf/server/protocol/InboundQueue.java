@@ -3,6 +3,7 @@ package io.wharf.server.protocol;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.netty.channel.ChannelConfig;
 import io.wharf.coordinator.client.ClientChannel.MemoryCharge;
+import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -18,6 +19,12 @@ import java.util.concurrent.locks.ReentrantLock;
 final class InboundQueue {
   private static final int MAX_QUEUED_BYTES = 1 << 20;
   private static final int MESSAGE_OVERHEAD_BYTES = 100;
+
+  /** The capacity of a queue while all together hold more than {@link #MAX_TOTAL_BYTES}. */
+  private static final int MIN_CAPACITY_BYTES = 8 << 10;
+
+  private static final long MAX_TOTAL_BYTES = Runtime.getRuntime().maxMemory() / 16;
+  private static final AtomicLong TOTAL_BYTES = new AtomicLong();
 
   private final ChannelConfig channelConfig;
   private final ReentrantLock lock = new ReentrantLock();
@@ -37,8 +44,20 @@ final class InboundQueue {
   @GuardedBy("lock")
   private MemoryCharge takenCharge = MemoryCharge.NONE;
 
+  private volatile boolean isFull;
+  private volatile Runnable resumeAction = () -> {};
+
   InboundQueue(ChannelConfig channelConfig) {
     this.channelConfig = channelConfig;
+  }
+
+  /** Sets the action that runs when a full queue has room again. */
+  void setResumeAction(Runnable action) {
+    resumeAction = action;
+  }
+
+  boolean isFull() {
+    return isFull;
   }
 
   long getAddedCount() {
@@ -52,10 +71,14 @@ final class InboundQueue {
   void add(FrontendMessage message) {
     lock.lock();
     try {
+      if (isClosed()) {
+        return;
+      }
       messages.add(message);
       addedCount.incrementAndGet();
-      queuedBytes += message.getRetainedBytes() + MESSAGE_OVERHEAD_BYTES;
-      if (queuedBytes > MAX_QUEUED_BYTES) {
+      addQueuedBytes(message.getRetainedBytes() + MESSAGE_OVERHEAD_BYTES);
+      if (queuedBytes > getCapacityBytes()) {
+        isFull = true;
         channelConfig.setAutoRead(false);
       }
       changed.signalAll();
@@ -88,14 +111,37 @@ final class InboundQueue {
       FrontendMessage message = messages.remove();
       takenCharge = message.getCharge();
       takenCount.incrementAndGet();
-      queuedBytes -= message.getRetainedBytes() + MESSAGE_OVERHEAD_BYTES;
-      if (queuedBytes < MAX_QUEUED_BYTES / 2 && !channelConfig.isAutoRead()) {
-        channelConfig.setAutoRead(true);
+      addQueuedBytes(-(message.getRetainedBytes() + MESSAGE_OVERHEAD_BYTES));
+      if (isFull && queuedBytes < getCapacityBytes() / 2) {
+        isFull = false;
+        resumeAction.run();
       }
       return message;
     } finally {
       lock.unlock();
     }
+  }
+
+  /** Closes the queue, and frees the messages that the ended session has not taken. */
+  void discardMessages() {
+    close(new WharfException(SqlState.CONNECTION_FAILURE, "the session has ended"));
+    lock.lock();
+    try {
+      messages.clear();
+      addQueuedBytes(-queuedBytes);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private static int getCapacityBytes() {
+    return TOTAL_BYTES.get() > MAX_TOTAL_BYTES ? MIN_CAPACITY_BYTES : MAX_QUEUED_BYTES;
+  }
+
+  @GuardedBy("lock")
+  private void addQueuedBytes(long byteCount) {
+    queuedBytes += byteCount;
+    TOTAL_BYTES.addAndGet(byteCount);
   }
 
   void wakeReaders() {

@@ -185,6 +185,23 @@ final class MessageWriter {
     return null;
   }
 
+  /**
+   * Repeats a ParameterStatus that never changes, ahead of the buffer. The write fails, and closes
+   * the channel, if the client's host has reset the connection after an earlier one.
+   */
+  synchronized void sendProbe() {
+    if (previousWrite.isSuccess()) {
+      TextBuffer message = new TextBuffer();
+      message.appendByte('S');
+      NetworkOrder.appendInt(message, 0);
+      appendString(message, "server_encoding");
+      appendString(message, "UTF8");
+      NetworkOrder.setInt(message, 1, message.getLength() - 1);
+      previousWrite =
+          channel.writeAndFlush(Unpooled.wrappedBuffer(message.getData(), 0, message.getLength()));
+    }
+  }
+
   /** Closes the connection in a second, even if a write is blocked. */
   void scheduleClose() {
     Runnable closeAction =

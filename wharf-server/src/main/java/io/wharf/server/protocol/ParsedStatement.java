@@ -3,7 +3,9 @@ package io.wharf.server.protocol;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.wharf.coordinator.client.ClientChannel.MemoryCharge;
+import io.wharf.coordinator.client.ClientSession;
 import io.wharf.coordinator.client.ClientSession.Prepared;
+import io.wharf.sql.ast.Command;
 import io.wharf.sql.ast.Statement;
 import io.wharf.sql.binder.ResultColumn;
 import io.wharf.sql.parser.Parser;
@@ -35,6 +37,7 @@ final class ParsedStatement implements AutoCloseable {
   private final int[] parameterOids;
   private final @Nullable List<ResultColumn> resultColumns;
   private final boolean isQuery;
+  private final String executedName;
   private final long retainedBytes;
   private final MemoryCharge charge;
 
@@ -51,6 +54,7 @@ final class ParsedStatement implements AutoCloseable {
     parameterTypes = prepared == null ? List.of() : prepared.parameterTypes();
     resultColumns = prepared == null ? null : prepared.resultColumns();
     isQuery = prepared != null && prepared.isQuery();
+    executedName = prepared == null ? "" : getExecutedName(prepared.statement());
     retainedBytes =
         OVERHEAD_BYTES
             + (text == null ? 0 : text.length())
@@ -70,8 +74,18 @@ final class ParsedStatement implements AutoCloseable {
     return isQuery;
   }
 
-  int getTextLength() {
-    return text == null ? 0 : text.length();
+  /** Returns the name that {@code statement} passes to EXECUTE, or the empty string. */
+  static String getExecutedName(Statement statement) {
+    return switch (statement) {
+      case Command.Execute execute -> execute.name();
+      case Command.Explain explain -> getExecutedName(explain.statement());
+      default -> "";
+    };
+  }
+
+  /** Includes the text of the statement that an EXECUTE names. */
+  int getTextLength(ClientSession session) {
+    return text == null ? 0 : text.length() + session.getPreparedTextLength(executedName);
   }
 
   long getRetainedBytes() {

@@ -20,7 +20,7 @@ final class PlanMemory {
   private static final PlanMemory ORDINARY_STATEMENTS =
       new PlanMemory(Runtime.getRuntime().maxMemory() / 8, WAIT_TIMEOUT);
 
-  private static final int MIN_COUNTED_TEXT_LENGTH = 1 << 10;
+  static final int MIN_COUNTED_TEXT_LENGTH = 1 << 10;
   private static final int MIN_LONG_TEXT_LENGTH = 64 << 10;
   private static final int HEAP_BYTES_PER_CHARACTER = 100;
 

@@ -44,8 +44,8 @@ final class Portal implements AutoCloseable {
   }
 
   /** Returns the {@link PlanMemory} that the next Execute needs. Only the first one plans. */
-  int getPlannedTextLength() {
-    return started ? 0 : statement.getTextLength() + parameterTextLength;
+  int getPlannedTextLength(ClientSession session) {
+    return started ? 0 : statement.getTextLength(session) + parameterTextLength;
   }
 
   /** Called when the session forgets the portal, which holds its parameters until then. */

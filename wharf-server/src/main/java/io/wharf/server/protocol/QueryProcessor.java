@@ -2,6 +2,7 @@ package io.wharf.server.protocol;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.coordinator.client.ClientChannel.MemoryCharge;
 import io.wharf.coordinator.client.ClientSession;
 import io.wharf.coordinator.client.ClientSession.Prepared;
@@ -21,6 +22,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -125,7 +127,7 @@ final class QueryProcessor implements AutoCloseable {
     Portal executed = type == 'E' ? portals.get(message.duplicate().readString()) : null;
     for (Portal portal : portals.values()) {
       if (portal.isUnstartedQuery() && !portal.equals(executed)) {
-        runWithPlanMemory(portal.getPlannedTextLength(), () -> portal.startQuery(session));
+        runWithPlanMemory(portal.getPlannedTextLength(session), () -> portal.startQuery(session));
       }
     }
   }
@@ -133,7 +135,7 @@ final class QueryProcessor implements AutoCloseable {
   private void dispatch(FrontendMessage message) {
     startBoundQueries(message);
     switch (message.getType()) {
-      case 'Q' -> runWithPlanMemory(message.getBody().length, () -> runSimpleQuery(message));
+      case 'Q' -> admitSimpleQuery(message);
       case 'P' -> runWithPlanMemory(message.getBody().length, () -> parseStatement(message));
       case 'B' -> bindPortal(message);
       case 'D' -> describeTarget(message);
@@ -156,12 +158,45 @@ final class QueryProcessor implements AutoCloseable {
         .runStatement(session.getUserName(), textLength, session::beginWait, action);
   }
 
-  private void runSimpleQuery(FrontendMessage message) {
+  /**
+   * An EXECUTE needs more memory than its own text, and must not wait for that while holding some.
+   */
+  private void admitSimpleQuery(FrontendMessage message) {
+    int textLength = message.getBody().length;
+    AtomicInteger executedLength = new AtomicInteger();
+    runWithPlanMemory(
+        textLength,
+        () ->
+            executedLength.set(
+                runSimpleQuery(
+                    message.duplicate(),
+                    Math.max(textLength, PlanMemory.MIN_COUNTED_TEXT_LENGTH))));
+    if (executedLength.get() > 0) {
+      runWithPlanMemory(
+          textLength + executedLength.get(), () -> runSimpleQuery(message, Integer.MAX_VALUE));
+    }
+  }
+
+  /**
+   * Runs the query and returns 0, unless it executes a prepared text that is longer than {@code
+   * maxExecutedLength}. It then returns that length.
+   */
+  @CanIgnoreReturnValue
+  private int runSimpleQuery(FrontendMessage message, int maxExecutedLength) {
     String text = message.readString();
     message.requireEnd();
     channel.deallocate(UNNAMED);
     channel.closePortals(UNNAMED);
     List<SourceStatement> parsed = Parser.parseWithSources(text);
+    int executedLength =
+        parsed.stream()
+            .map(source -> ParsedStatement.getExecutedName(source.statement()))
+            .mapToInt(session::getPreparedTextLength)
+            .max()
+            .orElse(0);
+    if (executedLength > maxExecutedLength) {
+      return executedLength;
+    }
     if (parsed.isEmpty()) {
       commitImplicitTransaction();
       writer.write('I');
@@ -177,6 +212,7 @@ final class QueryProcessor implements AutoCloseable {
       }
       writer.write('C', body -> MessageWriter.appendString(body, commandTag));
     }
+    return 0;
   }
 
   private String runStatement(SourceStatement statement, String text) {
@@ -318,7 +354,7 @@ final class QueryProcessor implements AutoCloseable {
     TransactionStatus previousStatus = session.getTransactionStatus();
     try {
       runWithPlanMemory(
-          portal.getPlannedTextLength(),
+          portal.getPlannedTextLength(session),
           () ->
               portal.execute(
                   session, rowLimit > 0 ? rowLimit : Long.MAX_VALUE, getCodec(), writer));

@@ -74,6 +74,12 @@ final class SessionChannel implements ClientChannel {
                 });
   }
 
+  /** Some drivers accept no ParameterStatus during COPY FROM STDIN. Called from any thread. */
+  boolean isCopyingIn() {
+    CopyInStream stream = copyIn;
+    return stream != null && !stream.isDone();
+  }
+
   long allocatePortalOrdinal() {
     return portalCount++;
   }

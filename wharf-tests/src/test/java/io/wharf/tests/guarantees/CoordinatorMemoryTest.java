@@ -12,6 +12,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -81,6 +82,20 @@ final class CoordinatorMemoryTest {
     try (SqlClient client = connect()) {
       assertThat(tryQuery(client, ANY_QUERY, "{" + joinKeys(3_000_000) + "}")).isEqualTo("53200");
       assertThat(tryQuery(client, ANY_QUERY, new int[] {1, 2})).isEqualTo("2");
+    }
+  }
+
+  @Test
+  void refusesComputedOrRepeatedArraysThatExceedTheHeap() {
+    String computed = "SELECT count(*) FROM keys WHERE id = ANY(string_to_array(?, ',')::int[])";
+    String repeated =
+        String.join(" UNION ALL ", Collections.nCopies(40, ANY_QUERY.replace("?", "$1")));
+    try (SqlClient client = connect()) {
+      assertThat(tryQuery(client, computed, joinKeys(2_500_000))).isEqualTo("53200");
+      client.execute("PREPARE repeated (text) AS " + repeated);
+      assertThat(client.tryExecute("EXECUTE repeated('{%s}')".formatted(joinKeys(300_000))))
+          .isEqualTo("53200");
+      assertThat(tryQuery(client, computed, joinKeys(400_000))).isEqualTo("1000");
     }
   }
 

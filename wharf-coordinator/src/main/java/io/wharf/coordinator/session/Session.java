@@ -233,6 +233,11 @@ final class Session implements ClientSession, SessionDirectory.Member {
   }
 
   @Override
+  public int getPreparedTextLength(String name) {
+    return context.objects().getPreparedTextLength(name);
+  }
+
+  @Override
   public int getCancelSecret() {
     return key.cancelSecret();
   }

@@ -1,5 +1,6 @@
 package io.wharf.coordinator.statement;
 
+import io.wharf.coordinator.client.MemoryAccount;
 import io.wharf.sql.binder.ResultColumn;
 import io.wharf.type.Value;
 import java.util.ArrayList;
@@ -12,16 +13,16 @@ final class BufferedRows {
   private static final int COPY_COUNT = 3;
 
   private final List<List<Value>> rows = new ArrayList<>();
-  private final StatementMemory memory;
+  private final MemoryAccount memory;
 
-  private BufferedRows(StatementMemory memory) {
+  private BufferedRows(MemoryAccount memory) {
     this.memory = memory;
   }
 
   /** Returns the rows that {@code producer} adds, or throws 53200. */
   static Results collect(
       StatementScope scope, List<ResultColumn> columns, Consumer<BufferedRows> producer) {
-    StatementMemory memory = new StatementMemory(scope.session().channel());
+    MemoryAccount memory = new MemoryAccount(scope.session().channel());
     try {
       BufferedRows buffer = new BufferedRows(memory);
       producer.accept(buffer);

@@ -101,8 +101,13 @@ public final class ModificationRunner {
     DistributedPlan plan = initialPlan;
     LogicalStatement.Modification modification = kind.modification();
     boolean isLong = Reservations.isLong(plan, scope.catalog());
+    boolean mayReserve = Reservations.isPermitted(scope, modification.table());
+    if (!mayReserve) {
+      scope.transactions().suspendReadValidation();
+    }
     Transaction transaction = scope.transactions().getTransaction();
     if (isLong
+        && mayReserve
         && transaction.isUnused()
         && !transaction.pinsSnapshot()
         && !scope.profilesOperators()
@@ -113,8 +118,9 @@ public final class ModificationRunner {
     boolean hasReads =
         !plan.reads().isEmpty() || !scope.catalog().getLookups().listTombstoneReads().isEmpty();
     boolean reserves =
-        kind.alwaysReserves()
-            || (hasReads && (scope.transactions().isRetryingAfterConflict() || isLong));
+        mayReserve
+            && (kind.alwaysReserves()
+                || (hasReads && (scope.transactions().isRetryingAfterConflict() || isLong)));
     LogicalStatement.EraseGuard guard = modification.eraseGuard();
     ReadPrediction prediction = null;
     if (reserves) {

@@ -1,5 +1,7 @@
 package io.wharf.coordinator.statement;
 
+import io.wharf.coordinator.access.Authorizer;
+import io.wharf.coordinator.access.SessionUser;
 import io.wharf.coordinator.catalog.SnapshotCatalog;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKind;
@@ -24,6 +26,17 @@ final class Reservations {
   private static final long MIN_LONG_SOURCE_ROWS = 10_000;
 
   private Reservations() {}
+
+  /**
+   * Returns false for a login that can write only temporary tables, and so must block no writer.
+   */
+  static boolean isPermitted(StatementScope scope, TableDefinition target) {
+    SessionUser user = scope.session().user();
+    return !TableDefinition.isTemporarySchema(target.schemaName())
+        || user.getAuthorizer().canWritePermanentTables()
+        || Authorizer.of(user.getRole().name(), user.getAuthorizer().snapshot())
+            .canWritePermanentTables();
+  }
 
   /**
    * Returns whether {@code plan} reads so much that concurrent writers would probably make it fail.

@@ -3,6 +3,7 @@ package io.wharf.coordinator.statement;
 import io.wharf.coordinator.catalog.TemporarySchemas;
 import io.wharf.coordinator.client.ClientChannel;
 import io.wharf.coordinator.client.ClientChannel.MemoryCharge;
+import io.wharf.coordinator.client.MemoryAccount;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.copy.RejectedRow;
@@ -26,19 +27,19 @@ public final class SessionObjects implements AutoCloseable {
   private final TemporarySchemas temporarySchemas;
   private final ClientChannel channel;
   private final Map<String, Prepared> preparedByName = new HashMap<>();
-  private final StatementMemory statementMemory;
+  private final MemoryAccount statementMemory;
   private String temporarySchemaName;
   private List<RejectedRow> rejectedRows = List.of();
 
   public SessionObjects(TemporarySchemas temporarySchemas, ClientChannel channel) {
     this.channel = channel;
-    this.statementMemory = new StatementMemory(channel);
+    this.statementMemory = new MemoryAccount(channel);
     this.temporarySchemas = temporarySchemas;
     this.temporarySchemaName = temporarySchemas.allocateSchemaName();
   }
 
   /** Returns the memory that is released when the current statement has its first rows. */
-  StatementMemory getStatementMemory() {
+  MemoryAccount getStatementMemory() {
     return statementMemory;
   }
 
@@ -58,6 +59,12 @@ public final class SessionObjects implements AutoCloseable {
   /** Returns null if no statement was prepared under {@code name}. */
   @Nullable Prepared findPrepared(String name) {
     return preparedByName.get(name);
+  }
+
+  /** Returns 0 if no statement was prepared under {@code name}. */
+  public int getPreparedTextLength(String name) {
+    Prepared prepared = preparedByName.get(name);
+    return prepared == null ? 0 : prepared.source().text().length();
   }
 
   void addPrepared(BoundStatement.Prepare statement, SourceStatement source) {

@@ -2,6 +2,7 @@ package io.wharf.coordinator.statement;
 
 import io.wharf.coordinator.access.StatementPrivileges;
 import io.wharf.coordinator.catalog.CatalogSources;
+import io.wharf.coordinator.client.MemoryAccount;
 import io.wharf.coordinator.progress.StatementProgress;
 import io.wharf.coordinator.scheduler.Cancellation;
 import io.wharf.coordinator.settings.Setting;
@@ -58,7 +59,9 @@ public final class StatementLifecycle {
 
   /** Binds a statement without running it. */
   public BoundStatement describeStatement(SourceStatement source, List<Type> declaredTypes) {
-    try (StatementMemory _ = session.objects().getStatementMemory()) {
+    cancellation = new Cancellation(session.getSettings().statementTimeout);
+    session.transactions().getTransaction().setCancellationCheck(cancellation::throwIfRequested);
+    try (MemoryAccount _ = session.objects().getStatementMemory()) {
       return binder.bindStatement(source, declaredTypes, getStartMicroseconds()).statement();
     }
   }
@@ -82,6 +85,7 @@ public final class StatementLifecycle {
     Cancellation own = createCancellation();
     cancellation = own;
     long startMicroseconds = getStartMicroseconds();
+    session.transactions().getTransaction().setCancellationCheck(own::throwIfRequested);
     try {
       Supplier<StatementBinder.Bound> binding =
           () -> bindForExecution(source, parameters, expectedColumns, startMicroseconds);

@@ -4,12 +4,14 @@ import io.wharf.coordinator.access.PrivilegeCommands;
 import io.wharf.coordinator.access.SessionUser;
 import io.wharf.coordinator.client.ClientChannel;
 import io.wharf.coordinator.client.ClientSession.TransactionStatus;
+import io.wharf.coordinator.client.MemoryAccount;
 import io.wharf.coordinator.commit.CommitService;
 import io.wharf.coordinator.commit.ReservationLease;
 import io.wharf.coordinator.scheduler.Cancellation;
 import io.wharf.coordinator.settings.SessionSettings;
 import io.wharf.coordinator.settings.Setting;
 import io.wharf.coordinator.settings.Settings;
+import io.wharf.coordinator.workload.RoleLimits;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.plan.EvaluationContext;
@@ -47,7 +49,10 @@ public final class TransactionController {
   private record Savepoint(
       String name, Transaction.Savepoint changes, RestorePoint state, Runnable closeLaterPortals) {}
 
+  private static final int SAVEPOINT_BYTES = 256;
+
   private final CommitService commits;
+  private final MemoryAccount memory;
   private final ClientChannel channel;
   private final TransactionCommitter committer;
   private final IdempotencyKeyScope keyScope;
@@ -71,6 +76,7 @@ public final class TransactionController {
   /** Null unless the transaction has reserved rows. */
   private @Nullable ReservationLease lease;
 
+  private int maxSavepointCount;
   private long startMicroseconds;
   private boolean isRetryingAfterConflict;
 
@@ -78,6 +84,7 @@ public final class TransactionController {
       CommitService commits, ClientChannel channel, SessionUser user, Settings startupSettings) {
     this.keyScope = new IdempotencyKeyScope(channel);
     this.commits = commits;
+    this.memory = new MemoryAccount(channel);
     this.committer = new TransactionCommitter(commits, channel);
     this.channel = channel;
     this.user = user;
@@ -96,6 +103,12 @@ public final class TransactionController {
     beginImplicit();
     if (setting.equals(Setting.ROLE) && value != null) {
       user.checkRoleSetting(value);
+    }
+    if (setting.equals(Setting.TEMP_FILE_LIMIT) && value != null) {
+      RoleLimits.requireAllowedTempFileLimit(user.getRole(), value);
+    }
+    if (value != null && !savepoints.isEmpty()) {
+      memory.addBytes(value.length());
     }
     boolean isKey = setting.equals(Setting.IDEMPOTENCY_KEY);
     if (isKey) {
@@ -154,6 +167,7 @@ public final class TransactionController {
           commits.begin(
               Set.of("repeatable read", "serializable")
                   .contains(getSettings().get(Setting.ISOLATION)));
+      transaction.setMemoryListener(memory::addBytes);
     }
     return transaction;
   }
@@ -216,6 +230,11 @@ public final class TransactionController {
     }
   }
 
+  /** See {@link Transaction#suspendReadValidation}. */
+  public void suspendReadValidation() {
+    getTransaction().suspendReadValidation();
+  }
+
   /** Reserves {@code reads} until the transaction ends. */
   public void reserveReads(
       long startSequence,
@@ -230,6 +249,7 @@ public final class TransactionController {
                 getTransaction().getId(), startSequence, targetTableId, reads, admitsNewRows),
             getSettings().lockTimeout,
             cancellation::throwIfRequested);
+    lease.pauseRenewalWhile(channel::isStalled);
   }
 
   /**
@@ -245,6 +265,7 @@ public final class TransactionController {
       return null;
     }
     keyScope.requireNoRepeatedBatch();
+    getTransaction().beginDurableWrite();
     IdempotencyKeys.Entry repeated = keyState.repeated();
     return repeated != null && keyState.digest().durableCount() == 1
         ? new WriteResult(repeated.result().commandTag(), repeated.result().rowCount())
@@ -315,6 +336,10 @@ public final class TransactionController {
 
   public void createSavepoint(String name) {
     requireExplicit("SAVEPOINT");
+    if (savepoints.size() == maxSavepointCount) {
+      memory.addBytes(SAVEPOINT_BYTES + name.length());
+      maxSavepointCount++;
+    }
     savepoints.add(
         new Savepoint(
             name, getTransaction().createSavepoint(), captureState(), channel.markPortals()));
@@ -415,6 +440,8 @@ public final class TransactionController {
     lastWrite = null;
     keyState = IdempotencyKeyState.EMPTY;
     savepoints.clear();
+    maxSavepointCount = 0;
+    memory.close();
     updateSettings(SessionSettings::endTransaction);
     status = TransactionStatus.IDLE;
     keyScope.endTransaction();

@@ -82,6 +82,32 @@ class SchedulerRecoveryTest {
   }
 
   @Test
+  void hedgesLoneTaskThatStallsOnResponsiveWorker() {
+    loop.runScenario(
+        () -> {
+          SimulatedCluster cluster = new SimulatedCluster(loop, SchedulerBug.NONE, 1, 3);
+          loop.runFor(MILLISECONDS.toNanos(4000));
+          AtomicInteger attemptCount = new AtomicInteger();
+          cluster
+              .coordinators
+              .values()
+              .iterator()
+              .next()
+              .process
+              .getTransport()
+              .setInterceptor(
+                  (_, request, sender) ->
+                      request instanceof RunTask && attemptCount.getAndIncrement() == 0
+                          ? new CompletableFuture<>()
+                          : sender.apply(request));
+          long startNanos = loop.getNanos();
+
+          assertThat(runQuery(cluster, PlanGenerator.createGather(loop), 1)).isNull();
+          assertThat(loop.getNanos() - startNanos).isLessThan(MILLISECONDS.toNanos(5000));
+        });
+  }
+
+  @Test
   void taskWithLocalInputStaysOnCoordinatorUntilAttemptLimit() {
     loop.runScenario(
         () -> {

@@ -2,11 +2,13 @@ package io.wharf.table.commit;
 
 import static java.util.Objects.requireNonNull;
 
+import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.schema.Field;
+import io.wharf.schema.TableDefinition;
 import io.wharf.table.Snapshot;
 import io.wharf.table.log.Corruption;
 import io.wharf.table.model.Change;
-import io.wharf.table.model.CommitRecord;
 import io.wharf.table.model.IdempotencyKey;
 import io.wharf.table.model.ScanRead;
 import io.wharf.table.model.StatementSummary;
@@ -17,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +33,9 @@ public final class Transaction {
   /** A point to which the transaction can return. */
   public record Savepoint(int readCount, int changeCount) {}
 
+  private static final int READ_BYTES = 128;
+  private static final int RANGE_BYTES = 64;
+
   private final Validator validator;
   private final UUID id;
   private final boolean pinsSnapshot;
@@ -37,6 +44,11 @@ public final class Transaction {
   private final Set<CatalogRead> catalogReads = new LinkedHashSet<>();
   private boolean hasEndedStatement;
   private boolean hasMerged;
+  private boolean hasDurableWrite;
+  private boolean validatesReads = true;
+
+  /** Whether the base has passed a commit without validating the reads. */
+  private boolean hasUnvalidatedReads;
 
   /** Null before the first statement. */
   private @Nullable Snapshot base;
@@ -45,6 +57,12 @@ public final class Transaction {
   private @Nullable Snapshot overlay;
 
   private int overlaidCount;
+
+  private Runnable cancellationCheck = () -> {};
+  private LongConsumer memoryListener = _ -> {};
+
+  /** The changes that a savepoint may have to restore. */
+  private int savedChangeCount;
 
   /**
    * Begins a transaction.
@@ -60,6 +78,16 @@ public final class Transaction {
   /** Returns the statement id under which the transaction reserves and commits. */
   public UUID getId() {
     return id;
+  }
+
+  /** Sets the check that throws to end the validation in {@link #beginStatement}. */
+  public void setCancellationCheck(Runnable check) {
+    cancellationCheck = check;
+  }
+
+  /** Sets the listener that gets the size of new reads, and throws if they do not fit. */
+  public void setMemoryListener(LongConsumer listener) {
+    memoryListener = listener;
   }
 
   public boolean pinsSnapshot() {
@@ -122,6 +150,7 @@ public final class Transaction {
    * @throws WharfException if a change to the catalog is invalid; nothing is recorded then
    */
   public void record(List<ScanRead> statementReads, List<Change> statementChanges) {
+    memoryListener.accept(statementReads.stream().mapToLong(Transaction::estimateHeapBytes).sum());
     List<Change> effective =
         statementChanges.stream()
             .filter(
@@ -131,12 +160,44 @@ public final class Transaction {
                         && write.positionDeletes().isEmpty()))
             .toList();
     if (!effective.stream().allMatch(Change.WriteRows.class::isInstance)) {
-      DefinitionLimit.requireTransactionFits(changes, effective);
+      int keptCount = changes.size() - (supersedesLastChange(effective) ? 1 : 0);
+      DefinitionLimit.requireTransactionFits(changes.subList(0, keptCount), effective);
       overlay = updateOverlay().overlay(effective);
-      overlaidCount += effective.size();
+      changes.subList(keptCount, changes.size()).clear();
+      overlaidCount = keptCount + effective.size();
     }
     reads.addAll(statementReads);
     changes.addAll(effective);
+  }
+
+  private static long estimateHeapBytes(ScanRead read) {
+    long rangeCount =
+        read.domains().values().stream().mapToLong(domain -> domain.ranges().size()).sum();
+    return READ_BYTES + read.predicate().length + RANGE_BYTES * rangeCount;
+  }
+
+  /**
+   * Each ALTER holds its table's whole definition, so of a series that only adds or describes
+   * columns, the last one suffices.
+   */
+  private boolean supersedesLastChange(List<Change> next) {
+    if (changes.size() <= savedChangeCount
+        || !(changes.getLast() instanceof Change.AlterTable(TableDefinition before))
+        || !(next.getFirst() instanceof Change.AlterTable(TableDefinition after))) {
+      return false;
+    }
+    return after.id() == before.id()
+        && after.schemaName().equals(before.schemaName())
+        && after.name().equals(before.name())
+        && after.properties().equals(before.properties())
+        && after.fields().size() >= before.fields().size()
+        && IntStream.range(0, before.fields().size())
+            .allMatch(
+                index -> {
+                  Field field = after.fields().get(index);
+                  return field.id() == before.fields().get(index).id()
+                      && field.type().equals(before.fields().get(index).type());
+                });
   }
 
   /** Records what the current statement was bound from. No rollback to a savepoint discards it. */
@@ -150,6 +211,26 @@ public final class Transaction {
    */
   public void recordMerge() {
     hasMerged = true;
+  }
+
+  /**
+   * Stops validating reads, unless there has been a durable write. A transaction that changes only
+   * temporary tables is serialized at its snapshots, like one that only reads.
+   */
+  public void suspendReadValidation() {
+    validatesReads = hasDurableWrite;
+  }
+
+  /** Resumes the validation of reads. Throws 40001 if a commit was passed without it. */
+  public void beginDurableWrite() {
+    if (hasUnvalidatedReads) {
+      throw WharfException.format(
+          SqlState.SERIALIZATION_FAILURE,
+          "could not serialize access: transaction %s filled a temporary table under a read-only role, and other statements have committed since",
+          id);
+    }
+    hasDurableWrite = true;
+    validatesReads = true;
   }
 
   /** Notes that the client may have seen a result or an error from the current snapshot. */
@@ -170,12 +251,14 @@ public final class Transaction {
   }
 
   public Savepoint createSavepoint() {
+    savedChangeCount = changes.size();
     return new Savepoint(reads.size(), changes.size());
   }
 
   /** Discards the changes since {@code savepoint}. */
   public void rollBackTo(Savepoint savepoint) {
     changes.subList(savepoint.changeCount(), changes.size()).clear();
+    savedChangeCount = changes.size();
     List<ScanRead> laterReads = reads.subList(savepoint.readCount(), reads.size());
     // The client has seen their results, but their position deletes are gone.
     laterReads.replaceAll(
@@ -202,7 +285,7 @@ public final class Transaction {
     return new CommitRequest(
         new StatementSummary(id, commandTag, rowCount, idempotencyKey),
         getSnapshotSequence(),
-        List.copyOf(reads),
+        validatesReads ? List.copyOf(reads) : List.of(),
         List.copyOf(catalogReads),
         List.copyOf(changes),
         hasMerged && idempotencyKey != null);
@@ -219,13 +302,17 @@ public final class Transaction {
   }
 
   private void rebase(Snapshot from, Snapshot to) {
-    Rebase rebase = new Rebase(id, reads, changes);
+    Rebase rebase = new Rebase(id, validatesReads ? reads : List.of(), changes);
     try {
-      for (CommitRecord commit : validator.log.readCommits(from.getSequence(), to.getSequence())) {
-        rebase.validateAgainst(commit, validator.loader);
-      }
+      validator.log.visitCommits(
+          from.getSequence(),
+          to.getSequence(),
+          commit -> {
+            cancellationCheck.run();
+            rebase.validateAgainst(commit, validator.loader);
+          });
       CatalogRead.requireAll(catalogReads, rebase.getChanges(), to);
-      rebase.resolveChecks(validator.checker);
+      rebase.resolveChecks(validator.checker.withCancellationCheck(cancellationCheck));
     } catch (IOException | RuntimeException e) {
       WharfException failure = WharfException.from(e);
       if (Corruption.isMissingObject(failure)) {
@@ -233,7 +320,11 @@ public final class Transaction {
       }
       throw failure;
     }
-    reads = rebase.getReads();
+    if (validatesReads) {
+      reads = rebase.getReads();
+    } else {
+      hasUnvalidatedReads = true;
+    }
     changes = rebase.getChanges();
   }
 

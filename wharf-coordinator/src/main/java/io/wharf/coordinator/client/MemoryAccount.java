@@ -1,16 +1,16 @@
-package io.wharf.coordinator.statement;
+package io.wharf.coordinator.client;
 
-import io.wharf.coordinator.client.ClientChannel;
 import io.wharf.coordinator.client.ClientChannel.MemoryCharge;
 import io.wharf.type.Value;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Charges what a statement accumulates on the coordinator to its connection. The first step is
- * free, so small statements such as cancellations run while that memory is full. Not thread-safe.
+ * Charges what a statement or transaction accumulates on the coordinator to its connection. The
+ * first step is free, so small statements such as cancellations run while that memory is full. Not
+ * thread-safe.
  */
-final class StatementMemory implements AutoCloseable {
+public final class MemoryAccount implements AutoCloseable {
   private static final int STEP_BYTES = 256 << 10;
   private static final int VALUE_BYTES = 64;
 
@@ -18,12 +18,12 @@ final class StatementMemory implements AutoCloseable {
   private final List<MemoryCharge> charges = new ArrayList<>();
   private long unchargedBytes;
 
-  StatementMemory(ClientChannel channel) {
+  public MemoryAccount(ClientChannel channel) {
     this.channel = channel;
   }
 
   /** Throws 53200 if {@code byteCount} more bytes do not fit. */
-  void addBytes(long byteCount) {
+  public void addBytes(long byteCount) {
     unchargedBytes += byteCount;
     if (unchargedBytes > STEP_BYTES) {
       charges.add(channel.reserveMemory(unchargedBytes));
@@ -32,7 +32,7 @@ final class StatementMemory implements AutoCloseable {
   }
 
   /** Charges {@code copyCount} copies of each of {@code values}. */
-  void addValues(List<Value> values, int copyCount) {
+  public void addValues(List<Value> values, int copyCount) {
     for (Value value : values) {
       long length = value instanceof Value.BytesValue(byte[] bytes) ? bytes.length : 0;
       addBytes(VALUE_BYTES + copyCount * length);

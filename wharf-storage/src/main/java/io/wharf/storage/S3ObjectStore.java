@@ -1,5 +1,7 @@
 package io.wharf.storage;
 
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -59,6 +61,7 @@ public final class S3ObjectStore implements ObjectStore {
   private static final int MAX_CONFLICT_ATTEMPTS = 8;
   private static final int NOT_FOUND = 404;
   private static final int CONFLICT = 409;
+  private static final int INSUFFICIENT_STORAGE = 507;
   private static final int PRECONDITION_FAILED = 412;
   private static final int RANGE_NOT_SATISFIABLE = 416;
 
@@ -391,10 +394,14 @@ public final class S3ObjectStore implements ObjectStore {
     return failure instanceof S3Exception response && response.statusCode() == statusCode;
   }
 
+  /** Throws 53100 instead if the store is full and no earlier attempt can have taken effect. */
   private IOException createFailure(String action, String name, SdkException cause) {
-    return new IOException(
+    String message =
         "could not %s s3://%s/%s%s: %s"
-            .formatted(action, bucket, keyPrefix, name, cause.getMessage()),
-        cause);
+            .formatted(action, bucket, keyPrefix, name, cause.getMessage());
+    if (hasStatus(cause, INSUFFICIENT_STORAGE) && Objects.equals(cause.numAttempts(), 1)) {
+      throw new WharfException(SqlState.DISK_FULL, message, cause);
+    }
+    return new IOException(message, cause);
   }
 }

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -62,6 +63,16 @@ class S3ResponsesTest {
   void reportsEndlessConflictsAsAnUnknownOutcome() {
     statusCodes.addAll(Collections.nCopies(100, 409));
 
+    assertThatThrownBy(() -> store.putIfAbsent("log/1", new byte[1]))
+        .isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void reportsFullStoreUnlessEarlierAttemptMayHaveWritten() {
+    statusCodes.addAll(List.of(507, 507, 500, 507));
+
+    assertFailsWith(SqlState.DISK_FULL, () -> store.put("data/1", List.of(ByteBuffer.allocate(1))));
+    assertFailsWith(SqlState.DISK_FULL, () -> store.putIfAbsent("log/1", new byte[1]));
     assertThatThrownBy(() -> store.putIfAbsent("log/1", new byte[1]))
         .isInstanceOf(IOException.class);
   }

@@ -38,7 +38,9 @@ final class IcebergTypes {
             .withName(field.name())
             .isOptional(field.nullable());
     if (children.isEmpty()) {
-      if (!field.initialDefault().isNull()) {
+      // A file that depends on a default of 24:00 is not published.
+      if (!field.initialDefault().isNull()
+          && !ReaderLimits.isEndOfDay(field, field.initialDefault())) {
         builder.withInitialDefault(
             Expressions.lit(
                 Objects.requireNonNull(exportValue(field.type(), field.initialDefault()))));

@@ -1,7 +1,5 @@
 package io.wharf.iceberg;
 
-import io.wharf.error.SqlState;
-import io.wharf.error.WharfException;
 import io.wharf.storage.Ranges;
 import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.DeletionVectorReference;
@@ -73,13 +71,7 @@ record ManifestEncoder(
     try (writer) {
       for (FileVersion version : files) {
         DataFile file = version.file();
-        if (file.adoption() != null && file.adoption().hasNonIcebergTypes()) {
-          throw WharfException.format(
-              SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-              "cannot publish table \"%s\", because file \"%s\" has a column type that Iceberg lacks: run OPTIMIZE",
-              schema.table.name(),
-              file.objectName());
-        }
+        ReaderLimits.requirePublishable(schema, file);
         entry
             .withPath(directory.getUri(file.objectName()))
             .withFileSizeInBytes(file.byteSize())

@@ -5,12 +5,14 @@ import io.wharf.storage.file.FileVersion;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 
@@ -43,7 +45,8 @@ final class ManifestSet {
   }
 
   /** With a file's id, the other components identify the content of its entry. */
-  private record Entry(Manifest manifest, int deletedRowCount, boolean omitsBounds, int schemaId) {}
+  private record Entry(
+      Manifest manifest, int deletedRowCount, boolean omitsBounds, PublishedSchema schema) {}
 
   private final ManifestContent content;
   private final Set<Manifest> manifests = new LinkedHashSet<>();
@@ -66,7 +69,7 @@ final class ManifestSet {
     for (FileVersion file : files) {
       Entry entry = entriesByFileId.get(file.file().id());
       if (entry != null
-          && entry.schemaId() == encoder.schema().schema.schemaId()
+          && entry.schema().equals(encoder.schema())
           && entry.deletedRowCount() == getDeletedRowCount(file)
           && entry.omitsBounds() == omitsBounds(file, encoder)) {
         entry.manifest().unchangedFiles.add(file);
@@ -77,7 +80,17 @@ final class ManifestSet {
     List<String> replacedNames = removeOutdatedManifests(pendingFiles);
     pendingFiles.sort(
         (left, right) -> encoder.schema().comparePartitions(left.file(), right.file()));
-    List<List<FileVersion>> groups = divideFiles(pendingFiles);
+    List<List<FileVersion>> groups =
+        pendingFiles.stream()
+            .collect(
+                Collectors.groupingBy(
+                    file -> encoder.schema().getSpec(file.file()),
+                    LinkedHashMap::new,
+                    Collectors.toList()))
+            .values()
+            .stream()
+            .flatMap(specFiles -> divideFiles(specFiles).stream())
+            .toList();
     List<CompletableFuture<StoredManifest>> writes =
         groups.stream()
             .map(
@@ -124,7 +137,7 @@ final class ManifestSet {
                     manifest,
                     getDeletedRowCount(file),
                     omitsBounds(file, encoder),
-                    encoder.schema().schema.schemaId())));
+                    encoder.schema())));
   }
 
   private List<List<FileVersion>> divideFiles(List<FileVersion> files) {
@@ -133,9 +146,7 @@ final class ManifestSet {
     int weight = 0;
     for (int end = 1; end <= files.size(); end++) {
       weight += computeWeight(files.get(end - 1));
-      if (weight >= MAX_WEIGHT
-          || end == files.size()
-          || files.get(end).file().partitionSpecId() != files.get(start).file().partitionSpecId()) {
+      if (weight >= MAX_WEIGHT || end == files.size()) {
         groups.add(files.subList(start, end));
         start = end;
         weight = 0;

@@ -3,9 +3,12 @@ package io.wharf.iceberg;
 import static io.wharf.schema.NameMapping.NO_FIELD;
 import static io.wharf.schema.NameMapping.getFieldIdsByName;
 
+import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
 import io.wharf.statistics.ColumnStatistics;
+import io.wharf.storage.file.Adoption;
 import io.wharf.storage.file.DataFile;
+import io.wharf.table.format.PackedStatistics;
 import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
@@ -13,10 +16,12 @@ import io.wharf.type.Value;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.mapping.MappedField;
@@ -26,13 +31,22 @@ import org.apache.iceberg.mapping.NameMapping;
 import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.Conversions;
 
-/** A table's definition in Iceberg's terms, and the conversion of its files' values. Immutable. */
+/**
+ * A table's definition in Iceberg's terms, and the conversion of its files' values. Thread-safe.
+ */
 final class PublishedSchema {
   final TableDefinition table;
   final Schema schema;
 
-  /** By spec id. */
-  final List<PublishedSpec> specs;
+  /** The table's own specs, by spec id. */
+  private final List<PublishedSpec> specs;
+
+  private record SpecKey(int sourceSpecId, List<Field> constantFields) {}
+
+  /** The specs of files that lack columns, whose ids follow the table's. Guarded by itself. */
+  private final Map<SpecKey, PublishedSpec> derivedSpecs = new LinkedHashMap<>();
+
+  private final List<Field> defaultedFields;
 
   private final Map<Integer, Type> typesByFieldId = new HashMap<>();
 
@@ -44,12 +58,53 @@ final class PublishedSchema {
             table.schemaVersion(), table.fields().stream().map(IcebergTypes::exportField).toList());
     specs =
         IntStream.range(0, table.partitionSpecs().specs().size())
-            .mapToObj(specId -> new PublishedSpec(table, schema, specId))
+            .mapToObj(specId -> new PublishedSpec(table, schema, specId, specId, List.of()))
             .toList();
+    defaultedFields =
+        table.fields().stream().filter(field -> !field.initialDefault().isNull()).toList();
   }
 
   PublishedSpec getSpec(DataFile file) {
-    return specs.get(file.partitionSpecId());
+    PublishedSpec source = specs.get(file.partitionSpecId());
+    List<Field> constantFields =
+        listConstantFields(file).stream().filter(field -> !source.hasIdentityField(field)).toList();
+    if (constantFields.isEmpty()) {
+      return source;
+    }
+    synchronized (derivedSpecs) {
+      int specId = specs.size() + derivedSpecs.size();
+      return derivedSpecs.computeIfAbsent(
+          new SpecKey(file.partitionSpecId(), constantFields),
+          _ -> new PublishedSpec(table, schema, specId, file.partitionSpecId(), constantFields));
+    }
+  }
+
+  /** Returns the table's specs, and every other one that {@link #getSpec} has returned. */
+  List<PublishedSpec> listSpecs() {
+    synchronized (derivedSpecs) {
+      return Stream.concat(specs.stream(), derivedSpecs.values().stream()).toList();
+    }
+  }
+
+  /**
+   * Returns the columns that {@code file} lacks, and that have a default or a directory's value.
+   */
+  List<Field> listConstantFields(DataFile file) {
+    Adoption adoption = file.adoption();
+    if (adoption == null) {
+      // Wharf's files have statistics for each of their columns.
+      return defaultedFields.stream()
+          .filter(field -> PackedStatistics.find(file, field) == null)
+          .toList();
+    }
+    return (adoption.constants().isEmpty() ? defaultedFields : table.fields())
+        .stream()
+            .filter(
+                field ->
+                    !field.initialDefault().isNull()
+                        || adoption.constants().containsKey(field.id()))
+            .filter(field -> !adoption.fieldIds().contains(field.id()))
+            .toList();
   }
 
   /**
@@ -79,10 +134,10 @@ final class PublishedSchema {
     return NameMappingParser.toJson(NameMapping.of(MappedFields.of(fields)));
   }
 
-  /** Orders files by spec and partition, so that a manifest covers few partitions. */
+  /** Orders files by the table's spec and partition, so that a manifest covers few partitions. */
   int comparePartitions(DataFile left, DataFile right) {
     return left.partitionSpecId() == right.partitionSpecId()
-        ? getSpec(left).comparePartitions(left, right)
+        ? specs.get(left.partitionSpecId()).comparePartitions(left, right)
         : Integer.compare(left.partitionSpecId(), right.partitionSpecId());
   }
 

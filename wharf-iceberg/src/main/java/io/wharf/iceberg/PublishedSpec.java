@@ -1,5 +1,6 @@
 package io.wharf.iceberg;
 
+import io.wharf.schema.Field;
 import io.wharf.schema.PartitionField;
 import io.wharf.schema.PartitionField.Transform;
 import io.wharf.schema.TableDefinition;
@@ -23,7 +24,13 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
-/** One partitioning of a table in Iceberg's terms, under the same spec id. Immutable. */
+/**
+ * One partitioning of a table in Iceberg's terms. Immutable.
+ *
+ * <p>Iceberg's row group filter takes a column that a file lacks for NULL, whatever its default.
+ * The spec of such a file therefore has an identity field for the column, which readers evaluate
+ * first.
+ */
 final class PublishedSpec {
   private static final int FIRST_PARTITION_FIELD_ID = 1000;
 
@@ -37,11 +44,23 @@ final class PublishedSpec {
 
   private final List<Component> components = new ArrayList<>();
 
-  /** Omits the fields of dropped columns. Equal fields of different specs have one field id. */
-  PublishedSpec(TableDefinition table, Schema schema, int specId) {
+  /** The columns of the identity fields that follow {@link #components}. */
+  private final List<Field> constantFields;
+
+  /**
+   * Publishes the table's spec {@code sourceSpecId} as {@code specId}. Equal fields of different
+   * specs have one field id.
+   */
+  PublishedSpec(
+      TableDefinition table,
+      Schema schema,
+      int specId,
+      int sourceSpecId,
+      List<Field> constantFields) {
+    this.constantFields = constantFields;
     List<PartitionField> allFields =
         table.partitionSpecs().specs().stream().flatMap(List::stream).distinct().toList();
-    List<PartitionField> fields = table.partitionSpecs().getSpec(specId);
+    List<PartitionField> fields = table.partitionSpecs().getSpec(sourceSpecId);
     // The library's builder cannot assign field ids.
     ObjectNode specJson = JsonNodeFactory.instance.objectNode().put("spec-id", specId);
     ArrayNode fieldsJson = specJson.putArray("fields");
@@ -49,19 +68,11 @@ final class PublishedSpec {
     Set<Integer> periodicFieldIds = new HashSet<>();
     for (int index = 0; index < fields.size(); index++) {
       PartitionField field = fields.get(index);
-      if (schema.findField(field.fieldId()) != null
+      if (isPublished(table, field)
           && (field.transform() == Transform.IDENTITY
               || field.transform() == Transform.BUCKET
               || periodicFieldIds.add(field.fieldId()))) {
-        fieldsJson
-            .addObject()
-            .put("source-id", field.fieldId())
-            .put("field-id", FIRST_PARTITION_FIELD_ID + allFields.indexOf(field))
-            .put("name", createName(table, field))
-            .put(
-                "transform",
-                getTransformName(field)
-                    + (field.bucketCount() > 0 ? "[" + field.bucketCount() + "]" : ""));
+        addField(fieldsJson, table, field, allFields.indexOf(field));
         components.add(
             new Component(
                 field.transform(),
@@ -69,8 +80,48 @@ final class PublishedSpec {
                 field.getResultType(table.getField(field.fieldId()).type())));
       }
     }
+    for (Field column : constantFields) {
+      PartitionField field = new PartitionField(column.id(), Transform.IDENTITY, 0);
+      addField(
+          fieldsJson,
+          table,
+          field,
+          allFields.contains(field) ? allFields.indexOf(field) : allFields.size() + column.id());
+    }
     spec = PartitionSpecParser.fromJson(schema, specJson.toString());
     emptyPartition = new PartitionData(spec.partitionType());
+  }
+
+  /**
+   * Readers take an identity partition's value for that of each row, but equal intervals and floats
+   * can differ. PyIceberg also misreads partitions of intervals, and prunes those of UUIDs wrongly.
+   */
+  private static boolean isPublished(TableDefinition table, PartitionField field) {
+    if (!table.hasField(field.fieldId())) {
+      return false;
+    }
+    return switch (table.getField(field.fieldId()).type().kind()) {
+      case INTERVAL -> false;
+      case UUID, REAL, DOUBLE -> field.transform() != Transform.IDENTITY;
+      default -> true;
+    };
+  }
+
+  private static void addField(
+      ArrayNode fieldsJson, TableDefinition table, PartitionField field, int fieldIndex) {
+    fieldsJson
+        .addObject()
+        .put("source-id", field.fieldId())
+        .put("field-id", FIRST_PARTITION_FIELD_ID + fieldIndex)
+        .put("name", createName(table, field))
+        .put(
+            "transform",
+            getTransformName(field)
+                + (field.bucketCount() > 0 ? "[" + field.bucketCount() + "]" : ""));
+  }
+
+  boolean hasIdentityField(Field column) {
+    return spec.identitySourceIds().contains(column.id());
   }
 
   private static String getTransformName(PartitionField field) {
@@ -109,6 +160,11 @@ final class PublishedSpec {
               case YEAR -> countPeriods(ChronoUnit.YEARS, value);
             });
       }
+    }
+    for (int i = 0; i < constantFields.size(); i++) {
+      Field field = constantFields.get(i);
+      data.set(
+          components.size() + i, IcebergTypes.exportValue(field.type(), file.getConstant(field)));
     }
     return data;
   }

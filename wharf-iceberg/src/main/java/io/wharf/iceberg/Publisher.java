@@ -55,8 +55,12 @@ final class Publisher {
   /** A lease outlasts the retention by its renewal interval, which is this fraction of it. */
   private static final int RENEWALS_PER_RETENTION = 6;
 
-  /** A table metadata file. */
-  record Publication(String location, String json) {}
+  /**
+   * A table metadata file.
+   *
+   * @param pyIcebergRefusal null unless PyIceberg would misread the table
+   */
+  record Publication(String location, String json, @Nullable String pyIcebergRefusal) {}
 
   private record ReplacedObjects(long deletionMillis, List<String> names) {}
 
@@ -72,9 +76,10 @@ final class Publisher {
   /** The last ERASE whose rows were still in the published files, or 0. */
   private long publishedEraseSequence;
 
-  /** Both are null before the first publication. */
+  /** All are null before the first publication. */
   private @Nullable TableState publishedTable;
 
+  private @Nullable PublishedSchema publishedSchema;
   private @Nullable Publication publication;
 
   Publisher(ObjectStore store, String storeLocation, long tableId, Executor executor) {
@@ -142,12 +147,12 @@ final class Publisher {
             : table.listFilesWithErasedRows(eraseSequence).stream()
                 .map(version -> version.file().id())
                 .collect(Collectors.toSet());
+    // Reused manifests name the spec ids that the schema has assigned.
+    if (publishedSchema == null || !publishedSchema.table.equals(table.getDefinition())) {
+      publishedSchema = new PublishedSchema(table.getDefinition());
+    }
     ManifestEncoder encoder =
-        new ManifestEncoder(
-            directory,
-            new PublishedSchema(table.getDefinition()),
-            snapshot.getSequence(),
-            erasedFileIds);
+        new ManifestEncoder(directory, publishedSchema, snapshot.getSequence(), erasedFileIds);
     List<FileVersion> files = table.getFiles();
     List<String> replacedNames = new ArrayList<>(rootNames);
     replacedNames.addAll(dataManifests.update(files, encoder, executor));
@@ -167,7 +172,11 @@ final class Publisher {
     rootNames = List.of(listName, metadataName);
     publishedTable = table;
     publishedEraseSequence = eraseSequence;
-    publication = new Publication(directory.getUri(metadataName), json);
+    publication =
+        new Publication(
+            directory.getUri(metadataName),
+            json,
+            ReaderLimits.findPyIcebergRefusal(encoder.schema(), files));
     return publication;
   }
 
@@ -215,7 +224,7 @@ final class Publisher {
         .put("default-spec-id", definition.partitionSpecs().currentId())
         .put(
             "last-partition-id",
-            schema.specs.stream()
+            schema.listSpecs().stream()
                 .mapToInt(
                     published ->
                         published.spec.fields().stream()
@@ -225,7 +234,7 @@ final class Publisher {
                 .reduce(metadata.get("last-partition-id").asInt(), Math::max));
     metadata.putArray("schemas").add(mapper.readTree(SchemaParser.toJson(schema.schema)));
     ArrayNode specs = metadata.putArray("partition-specs");
-    for (PublishedSpec published : schema.specs) {
+    for (PublishedSpec published : schema.listSpecs()) {
       specs.add(mapper.readTree(PartitionSpecParser.toJson(published.spec)));
     }
     return metadata.toString();

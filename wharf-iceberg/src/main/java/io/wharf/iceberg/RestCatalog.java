@@ -46,15 +46,22 @@ public final class RestCatalog {
     this.publications = new PublicationService(commits, store, storeLocation);
   }
 
+  /** Answers one request of a client that does not identify itself. */
+  public Reply handleRequest(
+      String method, List<String> path, @Nullable String parent, String user) {
+    return handleRequest(method, path, parent, user, "");
+  }
+
   /**
    * Answers one request.
    *
    * @param path the decoded segments after the catalog's base URI
    * @param parent the query parameter of that name, or null if it is absent
    * @param user the authenticated role
+   * @param userAgent the header of that name
    */
   public Reply handleRequest(
-      String method, List<String> path, @Nullable String parent, String user) {
+      String method, List<String> path, @Nullable String parent, String user, String userAgent) {
     if (!method.equals("GET") && !method.equals("HEAD")) {
       return createError(
           403, "ForbiddenException", "the catalog is read-only: write through Wharf's SQL port");
@@ -78,7 +85,7 @@ public final class RestCatalog {
       }
       String schemaName = path.get(2);
       if (path.size() == 5) {
-        return loadTable(authorizer, schemaName, path.get(4), testsExistence);
+        return loadTable(authorizer, schemaName, path.get(4), testsExistence, userAgent);
       }
       if (!isPublished(snapshot, schemaName)) {
         return createNamespaceError(schemaName);
@@ -126,7 +133,8 @@ public final class RestCatalog {
                 .toList()));
   }
 
-  private Reply loadTable(Authorizer user, String schemaName, String name, boolean testsExistence)
+  private Reply loadTable(
+      Authorizer user, String schemaName, String name, boolean testsExistence, String userAgent)
       throws IOException {
     Snapshot snapshot = user.snapshot();
     TableState table =
@@ -142,6 +150,10 @@ public final class RestCatalog {
     }
     Publisher.Publication publication =
         table == null ? null : publications.publishTable(table.getDefinition().id());
+    String refusal = publication == null ? null : publication.pyIcebergRefusal();
+    if (refusal != null && userAgent.startsWith("PyIceberg")) {
+      throw new WharfException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, refusal);
+    }
     return publication == null
         ? createError(
             404,

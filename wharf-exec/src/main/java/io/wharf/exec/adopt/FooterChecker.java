@@ -117,7 +117,8 @@ final class FooterChecker {
             Map.copyOf(constants),
             List.copyOf(widenedColumnIndexes),
             Adoption.Verification.PASSED,
-            listAdoptedColumns().stream().anyMatch(ParquetColumn::hasNonIcebergType)));
+            listAdoptedColumns().stream().anyMatch(ParquetColumn::hasNonIcebergType)
+                || footer.findColumn(Field.ROW_ID.id()) != null));
   }
 
   private int getPartitionSpecId() {

@@ -73,7 +73,8 @@ public final class StatisticsVerifier {
     }
     return file.withVerification(
         Adoption.Verification.PASSED,
-        columns.stream().anyMatch(ParquetColumn::hasNonIcebergType),
+        columns.stream().anyMatch(ParquetColumn::hasNonIcebergType)
+            || footer.findColumn(Field.ROW_ID.id()) != null,
         statistics);
   }
 }

@@ -121,7 +121,8 @@ final class CoordinatorCommand extends NodeCommand {
                       call.method(),
                       call.pathSegments().subList(1, call.pathSegments().size()),
                       call.findQueryParameter("parent"),
-                      call.user());
+                      call.user(),
+                      call.userAgent());
               return HttpReply.of(reply.statusCode(), "application/json", reply.body());
             }));
     return routes.stream()

@@ -9,12 +9,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param user the name in the Basic credentials, or {@code wharf} without those
  * @param pathSegments the percent-decoded segments of the path
+ * @param userAgent the header of that name, or ""
  */
 public record HttpCall(
     String method,
     String user,
     List<String> pathSegments,
-    Map<String, List<String>> queryParameters) {
+    Map<String, List<String>> queryParameters,
+    String userAgent) {
   /** Returns the first value of a query parameter, or null if it is absent. */
   public @Nullable String findQueryParameter(String name) {
     List<String> values = queryParameters.get(name);

@@ -54,7 +54,8 @@ final class HttpRouter {
               Route.splitPath(target.rawPath()).stream()
                   .map(segment -> new QueryStringDecoder(segment).path())
                   .toList(),
-              target.parameters());
+              target.parameters(),
+              request.headers().get(HttpHeaderNames.USER_AGENT, ""));
     } catch (IllegalArgumentException e) {
       return HttpReply.ofText(400, "malformed request: " + e.getMessage());
     }

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param constants by field id, the value of each partition column that the file lacks, and of each
  *     column of Parquet's null type, unless both it and the field's initial default are NULL
  * @param widenedColumnIndexes the decimal columns of up to 18 digits whose field has more
- * @param hasNonIcebergTypes whether Iceberg readers may misread a column; false unless PASSED
+ * @param hasNonIcebergTypes whether Iceberg readers may misread a column, or would use the row ids
+ *     that the file stores; false unless PASSED
  */
 public record Adoption(
     List<Integer> fieldIds,

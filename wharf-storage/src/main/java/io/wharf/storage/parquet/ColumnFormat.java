@@ -167,6 +167,11 @@ record ColumnFormat(StoredType storedType, int byteWidth, Conversion conversion,
     };
   }
 
+  static boolean isUnsigned(SchemaElement element) {
+    LogicalType logical = getLogicalType(element);
+    return logical.isSetINTEGER() && !logical.getINTEGER().isIsSigned();
+  }
+
   /** Raises the precision of a decimal column to the maximum. Other columns are left unchanged. */
   static void widenDecimal(SchemaElement element) {
     LogicalType logical = getLogicalType(element);

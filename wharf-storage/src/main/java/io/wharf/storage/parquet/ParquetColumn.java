@@ -30,6 +30,7 @@ public final class ParquetColumn {
   private final int index;
   private final Levels levels;
   private final boolean hasNullType;
+  private final boolean isUnsigned;
   private final boolean hasOrderedBounds;
 
   /** Null if the column is nested or cannot be read. */
@@ -55,6 +56,7 @@ public final class ParquetColumn {
     this.levels = levels;
     LogicalType logical = element.getLogicalType();
     this.hasNullType = format != null && logical != null && logical.isSetUNKNOWN();
+    this.isUnsigned = ColumnFormat.isUnsigned(element);
     this.format = format;
     this.hasOrderedBounds = hasOrderedBounds;
     this.type = type;
@@ -223,21 +225,20 @@ public final class ParquetColumn {
     if (!children.isEmpty()) {
       return children.stream().anyMatch(ParquetColumn::hasNonIcebergType);
     }
+    if (isUnsigned) {
+      return true;
+    }
     return switch (getFormat().conversion()) {
       case FROM_UNSIGNED_32,
           FROM_UNSIGNED_64,
+          FROM_MILLISECONDS,
           FROM_NANOSECONDS,
+          FROM_INT96,
           FROM_FLOAT_16,
           FROM_LEGACY_INTERVAL ->
           true;
-      case NONE,
-          FROM_MILLISECONDS,
-          FROM_INT96,
-          FROM_FLOAT_32,
-          FROM_FLOAT_64,
-          SIGN_EXTEND,
-          FROM_BIG_ENDIAN ->
-          false;
+      case NONE -> getFormat().storedType() == StoredType.FIXED_LEN_BYTE_ARRAY;
+      case FROM_FLOAT_32, FROM_FLOAT_64, SIGN_EXTEND, FROM_BIG_ENDIAN -> false;
     };
   }
 
@@ -255,6 +256,7 @@ public final class ParquetColumn {
         && Objects.equals(type, column.type)
         && children.equals(column.children)
         && hasNullType == column.hasNullType
+        && isUnsigned == column.isUnsigned
         && hasOrderedBounds == column.hasOrderedBounds
         && Objects.equals(format, column.format);
   }

@@ -8,6 +8,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -39,7 +42,9 @@ import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
 import org.apache.parquet.example.data.simple.NanoTime;
 import org.apache.parquet.example.data.simple.SimpleGroup;
+import org.apache.parquet.hadoop.ParquetFileReader;
 import org.apache.parquet.hadoop.example.ExampleParquetWriter;
+import org.apache.parquet.io.LocalInputFile;
 import org.apache.parquet.io.LocalOutputFile;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.MessageTypeParser;
@@ -442,6 +447,110 @@ class IcebergTest {
   }
 
   @Test
+  void filtersFindDefaultsOfColumnsThatFilesLack() throws Exception {
+    warehouse.execute(
+        "CREATE TABLE defaulted (id integer) WITH (partitioning = 'bucket(id, 2)', auto_compaction = false)",
+        "INSERT INTO defaulted VALUES (1), (2), (3)",
+        "ALTER TABLE defaulted ADD channel text DEFAULT 'web'",
+        "INSERT INTO defaulted VALUES (4, 'web'), (5, 'app'), (6, NULL)",
+        "ALTER TABLE defaulted ADD rank integer DEFAULT 0");
+    for (String statement :
+        List.of(
+            "DELETE FROM defaulted WHERE id IN (1, 5)",
+            "INSERT INTO defaulted VALUES (7, 'web', 1)")) {
+      warehouse.execute(statement);
+      Table table = warehouse.loadTable("defaulted");
+      Map<String, Expression> filters =
+          Map.of(
+              "channel = 'web'", Expressions.equal("channel", "web"),
+              "channel IS NULL", Expressions.isNull("channel"),
+              "rank < 1", Expressions.lessThan("rank", 1));
+      for (Map.Entry<String, Expression> filter : filters.entrySet()) {
+        warehouse.assertSameRows(
+            table, table.schema(), filter.getValue(), "defaulted WHERE " + filter.getKey());
+      }
+    }
+  }
+
+  @Test
+  void omitsPartitionFieldsThatReadersMisread() throws Exception {
+    warehouse.execute(
+        "CREATE TABLE omitted WITH (partitioning = 'id, delay, key, zero') AS SELECT 1 AS id, interval '1 day' AS delay, gen_random_uuid() AS key, 0::float8 AS zero");
+
+    assertThat(warehouse.loadTable("omitted").spec().identitySourceIds()).containsExactly(1);
+  }
+
+  @Test
+  void refusesOnlyPyIcebergUntilFilesHaveTheirColumns() throws Exception {
+    createAdoptedTable("hive");
+    warehouse.assertPublished("hive");
+    assertThat(loadAsPyIceberg("hive")).contains("run OPTIMIZE");
+    warehouse.execute("OPTIMIZE hive", "ALTER TABLE hive ADD channel text DEFAULT 'web'");
+    assertThat(loadAsPyIceberg("hive")).contains("current-snapshot-id");
+
+    warehouse.execute("ALTER TABLE hive ADD day date DEFAULT '2026-01-01'");
+    assertThat(loadAsPyIceberg("hive")).contains("UPDATE");
+    warehouse.execute("UPDATE hive SET day = day");
+    assertThat(loadAsPyIceberg("hive")).contains("current-snapshot-id");
+  }
+
+  private static String loadAsPyIceberg(String tableName) throws Exception {
+    URI uri = URI.create(warehouse.getCatalogUri() + "/v1/namespaces/public/tables/" + tableName);
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      return client
+          .send(
+              HttpRequest.newBuilder(uri).header("User-Agent", "PyIceberg/0.11.1").build(),
+              HttpResponse.BodyHandlers.ofString())
+          .body();
+    }
+  }
+
+  @Test
+  void publishesImportedRowIdsOnlyAfterRewrite() throws Exception {
+    LibraryTable source = new LibraryTable(directory, 3);
+    Path file = directory.resolve("rewritten.parquet");
+    executeInDuckDb(
+        "COPY (SELECT 1::bigint AS id, DATE '1969-11-01' AS day, 1::bigint AS _row_id) TO '"
+            + file
+            + "' (FIELD_IDS {id: 1, day: 4, _row_id: 2147483540})");
+    source
+        .table
+        .newAppend()
+        .appendFile(source.describeFile(file, source.writeRows("east", 0, 1).partition()))
+        .commit();
+    warehouse.execute(
+        "BEGIN",
+        "CREATE TABLE numbered FROM ICEBERG '" + source.getMetadataLocation() + "'",
+        "ALTER TABLE numbered SET (auto_compaction = false)",
+        "COMMIT",
+        "INSERT INTO numbered (id) VALUES (2)");
+
+    assertThat(loadAsPyIceberg("numbered")).contains("row ids");
+    warehouse.execute("OPTIMIZE numbered");
+    assertThat(warehouse.readLineage("numbered").values().stream().map(List::getFirst))
+        .containsExactlyInAnyOrder(0L, 1L);
+  }
+
+  @Test
+  void compactsTableWithColumnNamedLikeRowId() throws Exception {
+    warehouse.execute(
+        "CREATE TABLE audit WITH (auto_compaction = false) AS SELECT 1 AS _row_id",
+        "INSERT INTO audit VALUES (2)",
+        "OPTIMIZE audit");
+
+    try (var tasks = warehouse.loadTable("audit").newScan().planFiles();
+        var reader =
+            ParquetFileReader.open(
+                new LocalInputFile(
+                    Path.of(tasks.iterator().next().file().location().replace("file:", ""))))) {
+      assertThat(reader.getFileMetaData().getSchema().getFields())
+          .extracting(field -> field.getName())
+          .hasSize(3)
+          .doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
   void preservesLineageThroughUpdateAndCompaction() throws Exception {
     warehouse.execute(
         "CREATE TABLE traced (id integer, note text) WITH (auto_compaction = false)",
@@ -677,6 +786,10 @@ class IcebergTest {
       warehouse.execute("DELETE FROM " + tableName + " WHERE id % 17 = 0");
       warehouse.loadTable(tableName);
       warehouse.execute("UPDATE " + tableName + " SET id = -id WHERE id % 19 = 0");
+    }
+    if (prefix.equals("python")) {
+      // The catalog refuses PyIceberg a table with values that only directory names have.
+      warehouse.execute("OPTIMIZE " + tableNames.get(1));
     }
     Path output = directory.resolve("output");
     List<String> command = new ArrayList<>(List.of(reader));

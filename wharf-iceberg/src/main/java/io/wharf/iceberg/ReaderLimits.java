@@ -1,0 +1,100 @@
+package io.wharf.iceberg;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.schema.Field;
+import io.wharf.statistics.ColumnStatistics;
+import io.wharf.storage.file.Adoption;
+import io.wharf.storage.file.DataFile;
+import io.wharf.storage.file.FileVersion;
+import io.wharf.table.format.PackedStatistics;
+import io.wharf.type.Intervals;
+import io.wharf.type.TypeKind;
+import io.wharf.type.Value;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the files from which Iceberg's readers would return other rows than SQL. */
+final class ReaderLimits {
+
+  /**
+   * PyIceberg compares a default of these types in another representation than a filter's literal.
+   */
+  private static final Set<TypeKind> MISCOMPARED_DEFAULT_KINDS =
+      EnumSet.of(
+          TypeKind.DATE, TypeKind.TIME, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ, TypeKind.UUID);
+
+  private ReaderLimits() {}
+
+  /** Fails with 55000 unless {@code file} may be published. */
+  static void requirePublishable(PublishedSchema schema, DataFile file) {
+    String defect = findDefect(schema, file);
+    if (defect != null) {
+      throw new WharfException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, formatRefusal(schema, file, defect));
+    }
+  }
+
+  static boolean isEndOfDay(Field field, Value value) {
+    return field.type().kind() == TypeKind.TIME
+        && value.equals(Value.of(Intervals.MICROSECONDS_PER_DAY));
+  }
+
+  private static @Nullable String findDefect(PublishedSchema schema, DataFile file) {
+    if (file.adoption() != null && file.adoption().hasNonIcebergTypes()) {
+      return "has a column type that Iceberg lacks, or another table's row ids: run OPTIMIZE";
+    }
+    for (Field field : schema.listConstantFields(file)) {
+      if (field.type().kind() == TypeKind.INTERVAL) {
+        return "lacks interval column \"%s\": %s"
+            .formatted(field.name(), formatRemedy(file, field));
+      }
+    }
+    for (Field field : schema.table.fields()) {
+      if (field.type().kind() == TypeKind.TIME) {
+        ColumnStatistics statistics = PackedStatistics.find(file, field);
+        if (isEndOfDay(
+            field, statistics == null ? file.getConstant(field) : statistics.maximum())) {
+          return "has the time 24:00 in column \"%s\", which Iceberg lacks: UPDATE those rows, and run OPTIMIZE"
+              .formatted(field.name());
+        }
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Returns why PyIceberg must not read {@code files}, or null. Its filter evaluates a column that
+   * a file lacks by the field's default, unless the scan also selects that column.
+   */
+  static @Nullable String findPyIcebergRefusal(PublishedSchema schema, List<FileVersion> files) {
+    for (FileVersion version : files) {
+      DataFile file = version.file();
+      Adoption adoption = file.adoption();
+      for (Field field : schema.listConstantFields(file)) {
+        if ((adoption != null && adoption.constants().containsKey(field.id()))
+            || MISCOMPARED_DEFAULT_KINDS.contains(field.type().kind())) {
+          return formatRefusal(
+              schema,
+              file,
+              "lacks column \"%s\", so PyIceberg's filters would miss its rows: %s"
+                  .formatted(field.name(), formatRemedy(file, field)));
+        }
+      }
+    }
+    return null;
+  }
+
+  private static String formatRemedy(DataFile file, Field field) {
+    return file.adoption() != null
+        ? "run OPTIMIZE"
+        : "rewrite the rows with UPDATE ... SET \"%1$s\" = \"%1$s\"".formatted(field.name());
+  }
+
+  private static String formatRefusal(PublishedSchema schema, DataFile file, String defect) {
+    return "cannot publish table \"%s\", because file \"%s\" %s"
+        .formatted(schema.table.name(), file.objectName(), defect);
+  }
+}

@@ -1,0 +1,11 @@
+# Short statements exhausted the coordinator's heap
+
+**Found by:** an independent model-run test of access control and stress. The savepoints were found by a model-run test of clients, and the other cases by reading.
+
+**Symptom.** `pg_cancel_backend` or `set_config` over millions of rows, an ERASE of wide keys, 3,000 DEFAULTs of 1 MB and millions of savepoints each ended a coordinator.
+
+**Cause.** Nothing counted those lists, a transaction's read conditions, or the stored text behind an EXECUTE or a view.
+
+**Fix.** `MemoryAccount` charges them to the connection without waiting (53200), and EXECUTE waits for the plan memory of its prepared text. The first 256 KiB are free, so cancellations get through.
+
+**Test:** `StatementMemoryTest`. The charge for views has no test of its own.

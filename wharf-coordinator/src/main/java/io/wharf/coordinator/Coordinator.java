@@ -77,7 +77,8 @@ public final class Coordinator implements SessionService, AutoCloseable {
       TableImporter importer,
       AdmissionLimits admissionLimits) {
     this.node = node;
-    this.membership = new Membership(node.rpc(), SystemClock.INSTANCE);
+    this.membership =
+        new Membership(node.rpc(), SystemClock.INSTANCE, node.storeCheck()::checkPeer);
     this.scheduler =
         new Scheduler(
             node.rpc(),
@@ -87,6 +88,8 @@ public final class Coordinator implements SessionService, AutoCloseable {
             node.store(),
             node.tasks()::runTask);
     ReadPredicates readPredicates = new ReadPredicates(node.store(), scheduler);
+    // Before this node listens, so that its wrong store does not stop the running coordinators.
+    node.storeCheck().requireNoOtherStore(configuration.coordinators());
     node.rpc().listen(configuration.bindAddress());
     this.commits =
         CommitService.start(
@@ -94,7 +97,9 @@ public final class Coordinator implements SessionService, AutoCloseable {
             node.rpc(),
             configuration.coordinators(),
             previousListIsStopped,
-            readPredicates);
+            readPredicates,
+            node.storeCheck()::requireNoOtherStore);
+    scheduler.setLogPositionSource(commits::getLogPosition);
     this.compactor = new Compactor(commits, scheduler);
     this.monitoring = Monitoring.create(configuration.coordinators(), node, membership, commits);
     this.rollups = RollupCache.start(commits, scheduler, node.rpc(), monitoring.metrics());

@@ -26,6 +26,8 @@ final class Handshake extends ByteToMessageDecoder {
   /** Covers the handshake and the frames. Each message type has its own {@link MessageSchema}. */
   private static final int PROTOCOL_VERSION = 3;
 
+  static final String OTHER_WAREHOUSE_PREFIX = "the peer serves warehouse";
+
   private static final String KEY_PREFIX = "wharf-rpc:";
   private static final String ALGORITHM = "HmacSHA256";
   private static final int TOKEN_BYTES = 32;
@@ -93,8 +95,8 @@ final class Handshake extends ByteToMessageDecoder {
           && !warehouseId.equals(RpcNode.ANY_WAREHOUSE)) {
         throw refuse(
             input,
-            "the peer serves warehouse %s, and this node %s: check --store on both"
-                .formatted(peerId, warehouseId));
+            "%s %s, and this node %s: check --store on both"
+                .formatted(OTHER_WAREHOUSE_PREFIX, peerId, warehouseId));
       }
       context.pipeline().remove(this);
       onSuccess.run();

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,6 +28,7 @@ public final class Membership implements AutoCloseable {
   private static final int MIN_PROBE_INTERVAL_TICKS = 2;
   private static final int MAX_PROBE_INTERVAL_TICKS = 8;
   private static final int PROBES_PER_TICK = 40;
+  private static final int ADMISSION_RETRY_TICKS = TICKS_PER_SECOND / 2;
   private static final int SUSPICION_TICKS = TICKS_PER_SECOND;
 
   /** Longer than a reboot, so that a worker which returns finds its shards unchanged. */
@@ -51,6 +53,12 @@ public final class Membership implements AutoCloseable {
    */
   public record Replication(long rosterVersion, boolean isComplete) {}
 
+  /** Decides whether a worker's process may get tasks. */
+  public interface AdmissionCheck {
+    /** Never blocks. A failure refuses the process, and false admits it until the next check. */
+    CompletableFuture<Boolean> checkWorker(NodeAddress address);
+  }
+
   record Announce(Roster.Entry process) implements Request<Acknowledgement> {}
 
   /** {@code roster} is null if the worker has reported {@code rosterVersion} before. */
@@ -62,6 +70,10 @@ public final class Membership implements AutoCloseable {
       Member member, long rosterVersion, @Nullable Roster roster, Replication replication) {}
 
   private final Transport transport;
+
+  /** Null if every worker is admitted. */
+  private final @Nullable AdmissionCheck admissionCheck;
+
   private final Map<NodeAddress, WorkerState> workers = new ConcurrentHashMap<>();
   private volatile Roster roster = Roster.EMPTY;
   private volatile List<Member> reachableMembers = List.of();
@@ -71,6 +83,11 @@ public final class Membership implements AutoCloseable {
   private long tick;
 
   public Membership(Transport transport, Clock clock) {
+    this(transport, clock, null);
+  }
+
+  public Membership(Transport transport, Clock clock, @Nullable AdmissionCheck admissionCheck) {
+    this.admissionCheck = admissionCheck;
     this.transport = transport;
     transport.registerNonBlocking(
         Announce.class,
@@ -126,7 +143,38 @@ public final class Membership implements AutoCloseable {
   }
 
   private WorkerState addWorker(Roster.Entry process) {
-    return workers.computeIfAbsent(process.address(), _ -> new WorkerState(process));
+    return workers.computeIfAbsent(process.address(), _ -> createWorker(process));
+  }
+
+  private WorkerState createWorker(Roster.Entry process) {
+    WorkerState worker = new WorkerState(process);
+    worker.isAdmitted = admissionCheck == null;
+    worker.suspected = !worker.isAdmitted;
+    return worker;
+  }
+
+  @GuardedBy("this")
+  private void checkAdmissionIfDue(WorkerState worker) {
+    if (admissionCheck != null && tick >= worker.admissionTick) {
+      worker.admissionTick = Long.MAX_VALUE;
+      var _ =
+          admissionCheck
+              .checkWorker(worker.getAddress())
+              .whenCompleteAsync(
+                  (isFinal, _) -> {
+                    recordAdmission(worker, isFinal);
+                    createProbe(worker).ifPresent(Runnable::run);
+                  },
+                  Thread::startVirtualThread);
+    }
+  }
+
+  /** {@code isFinal} is null if the worker was refused. */
+  private synchronized void recordAdmission(WorkerState worker, @Nullable Boolean isFinal) {
+    worker.isAdmitted = isFinal != null;
+    if (isFinal == null || !isFinal) {
+      worker.admissionTick = tick + ADMISSION_RETRY_TICKS;
+    }
   }
 
   /** Returns the probes to send, outside the lock. */
@@ -181,6 +229,11 @@ public final class Membership implements AutoCloseable {
         });
   }
 
+  private boolean isListedReachable(WorkerState worker) {
+    return reachableMembers.stream()
+        .anyMatch(member -> member.address().equals(worker.getAddress()));
+  }
+
   private boolean hasRoster(WorkerState worker) {
     ProbeReply reply = worker.lastReply;
     return reply != null && reply.rosterVersion() == roster.version();
@@ -203,14 +256,18 @@ public final class Membership implements AutoCloseable {
     WorkerState worker = probed;
     if (reply.member().incarnation() != probed.getProcess().incarnation()) {
       probed.suspected = true;
-      worker = new WorkerState(new Roster.Entry(probed.getAddress(), reply.member().incarnation()));
+      worker = createWorker(new Roster.Entry(probed.getAddress(), reply.member().incarnation()));
       workers.put(worker.getAddress(), worker);
     }
     MemberStatus previous = worker.getStatus();
     worker.lastReply = reply;
-    worker.suspected = false;
-    worker.recordReply();
-    if (!previous.equals(worker.getStatus())) {
+    worker.suspected = !worker.isAdmitted;
+    if (worker.isAdmitted) {
+      worker.recordReply();
+    }
+    checkAdmissionIfDue(worker);
+    // A new process that is not admitted yet must also replace its predecessor as a member.
+    if (worker.isAdmitted ? !previous.equals(worker.getStatus()) : isListedReachable(worker)) {
       recordChange(worker);
     }
     if (reply.roster() != null && reply.roster().version() > roster.version()) {

@@ -11,10 +11,12 @@ public final class NodeUnreachableException extends WharfException {
   private static final long serialVersionUID = 1;
 
   private final boolean isDisconnection;
+  private final boolean isOtherWarehouse;
 
   public NodeUnreachableException(NodeAddress address, String reason, boolean isDisconnection) {
     super(SqlState.IO_ERROR, "node " + address + " is unreachable: " + reason);
     this.isDisconnection = isDisconnection;
+    this.isOtherWarehouse = reason.startsWith(Handshake.OTHER_WAREHOUSE_PREFIX);
   }
 
   /**
@@ -23,5 +25,10 @@ public final class NodeUnreachableException extends WharfException {
    */
   public boolean isDisconnection() {
     return isDisconnection;
+  }
+
+  /** Returns whether the peer knows the node secret, but serves another warehouse. */
+  public boolean isOtherWarehouse() {
+    return isOtherWarehouse;
   }
 }

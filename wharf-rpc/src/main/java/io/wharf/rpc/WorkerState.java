@@ -42,6 +42,11 @@ public final class WorkerState {
 
   boolean hasPendingProbe;
 
+  /** Whether the process may get tasks, and the tick of its next admission check. */
+  boolean isAdmitted;
+
+  long admissionTick;
+
   WorkerState(Roster.Entry process) {
     this.process = process;
   }

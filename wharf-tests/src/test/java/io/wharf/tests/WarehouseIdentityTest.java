@@ -10,6 +10,7 @@ import io.wharf.storage.S3Options;
 import io.wharf.worker.Node;
 import io.wharf.worker.NodeConfiguration;
 import io.wharf.worker.WorkerSupervisor;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -18,7 +19,9 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -106,6 +109,34 @@ class WarehouseIdentityTest {
         assertThat(execute(cluster, countWorkers)).isOne();
         assertThat(mistyped.resolve("data")).doesNotExist();
       }
+    }
+  }
+
+  @Test
+  void workerThatOutlivesRollbackForgetsTheLostDeletes() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 1, 1)) {
+      execute(
+          cluster,
+          "CREATE TABLE r WITH (auto_compaction = false) AS SELECT id FROM generate_series(1, 50000) id");
+      Path lastKeptEntry = findLastEntry();
+      execute(cluster, "DELETE FROM r WHERE id = 1");
+      assertThat(execute(cluster, "SELECT sum(id) FROM r WHERE id < 4")).isEqualTo(2 + 3);
+      cluster.killNode("coordinator-0");
+      while (!findLastEntry().equals(lastKeptEntry)) {
+        Files.delete(findLastEntry());
+      }
+      Files.deleteIfExists(directory.resolve("nodes/coordinator-0/local/log-position"));
+
+      cluster.restartNodes();
+      execute(cluster, "DELETE FROM r WHERE id = 2");
+
+      assertThat(execute(cluster, "SELECT sum(id) FROM r WHERE id < 4")).isEqualTo(1 + 3);
+    }
+  }
+
+  private Path findLastEntry() throws IOException {
+    try (Stream<Path> entries = Files.list(directory.resolve("store/log"))) {
+      return entries.max(Comparator.naturalOrder()).orElseThrow();
     }
   }
 

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CacheRegistry {
   private final LocalDirectoryId directoryId;
+  private final CachedHistory history = new CachedHistory();
   private final List<ManagedCache> caches = new CopyOnWriteArrayList<>();
 
   /** By table id, the last purge that every cache has applied. */
@@ -39,6 +40,10 @@ public final class CacheRegistry {
 
   CacheRegistry(LocalDirectoryId directoryId) {
     this.directoryId = directoryId;
+  }
+
+  CachedHistory getHistory() {
+    return history;
   }
 
   /** Caches are invalidated, and shrink, in the order of their registration. */

@@ -78,6 +78,7 @@ final class CacheReplicator {
   }
 
   private final Transport transport;
+  private final CachedHistory history;
   private final ScanService scanService;
   private final FileDirectory fileDirectory;
   private final MorselScheduler scheduler;
@@ -100,6 +101,7 @@ final class CacheReplicator {
       MorselScheduler scheduler,
       long cacheBytes) {
     this.transport = transport;
+    this.history = caches.getHistory();
     this.scanService = scanService;
     this.fileDirectory = fileDirectory;
     this.scheduler = scheduler;
@@ -203,7 +205,11 @@ final class CacheReplicator {
         if (refreshes || !file.copies.contains(copy)) {
           ReplicateFile request =
               new ReplicateFile(
-                  file.tableId, FileDescriptor.of(version), List.copyOf(fields), file.score);
+                  file.tableId,
+                  FileDescriptor.of(version),
+                  List.copyOf(fields),
+                  file.score,
+                  history.getPosition());
           transport.call(address, request).join();
         }
         copies.add(copy);
@@ -222,6 +228,7 @@ final class CacheReplicator {
   }
 
   private Acknowledgement loadFile(ReplicateFile request) {
+    history.recordPosition(request.logPosition());
     FileVersion version = fileDirectory.addFile(request.file());
     loadPermits.acquireUninterruptibly();
     try {

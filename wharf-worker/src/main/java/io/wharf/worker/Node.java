@@ -13,6 +13,7 @@ import io.wharf.storage.LocalFiles;
 import io.wharf.storage.ObjectStore;
 import io.wharf.storage.ObjectStores;
 import io.wharf.table.Environment;
+import io.wharf.table.log.LogPositionFile;
 import io.wharf.table.log.WarehouseIds;
 import io.wharf.thread.BackgroundThreads;
 import java.io.IOException;
@@ -35,7 +36,8 @@ public record Node(
     RpcNode rpc,
     CacheRegistry caches,
     TaskService tasks,
-    NodeReporter reporter)
+    NodeReporter reporter,
+    SharedStoreCheck storeCheck)
     implements AutoCloseable {
   /** Opens and checks the store. The caller registers its own handlers, and then listens. */
   public static Node open(NodeConfiguration configuration) throws IOException {
@@ -62,8 +64,8 @@ public record Node(
     boolean isRemote = "s3".equals(configuration.storeUri().getScheme());
     MeteredObjectStore meteredStore =
         new MeteredObjectStore(
-            directStore instanceof DirectoryObjectStore
-                ? new WarehouseCheckingStore(directStore, warehouseId)
+            isRemote || directStore instanceof DirectoryObjectStore
+                ? new WarehouseCheckingStore(directStore, warehouseId, isRemote)
                 : directStore);
     ObjectStore store =
         isRemote
@@ -105,13 +107,15 @@ public record Node(
         rpc,
         caches,
         tasks,
-        new NodeReporter(configuration, rpc, tasks, meteredStore));
+        new NodeReporter(configuration, rpc, tasks, meteredStore),
+        new SharedStoreCheck(directStore, rpc, caches.getHistory()));
   }
 
   /** Returns null for a worker whose store has no warehouse. */
   private static @Nullable UUID findWarehouseId(NodeConfiguration configuration, ObjectStore store)
       throws IOException {
     if (configuration.coordinators().contains(configuration.address())) {
+      new LogPositionFile(configuration.localDirectory()).requireStored(store);
       return WarehouseIds.getOrCreateId(
           new Environment(store, new SecureRandom(), System::currentTimeMillis, Runnable::run));
     }

@@ -285,6 +285,7 @@ public final class TaskService implements AutoCloseable {
   private TaskReply runAttempt(
       RunTask task, LocalInputs localInputs, CpuAccount account, BooleanSupplier mayContinue) {
     long startNanos = System.nanoTime();
+    caches.getHistory().recordPosition(task.statement().logPosition());
     Map<Integer, List<FileVersion>> files = new HashMap<>();
     task.files().forEach((scanId, list) -> files.put(scanId, resolveFiles(task, scanId, list)));
     List<RejectedRow> rejectedRows = new ArrayList<>();

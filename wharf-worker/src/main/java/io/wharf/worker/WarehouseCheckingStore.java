@@ -1,6 +1,7 @@
 package io.wharf.worker;
 
 import io.wharf.storage.ForwardingObjectStore;
+import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
 import io.wharf.table.log.LogStore;
 import io.wharf.table.log.WarehouseIds;
@@ -14,24 +15,34 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fails a write to a directory that no longer holds this node's warehouse, as after an unmount or a
- * restore into its path. Otherwise an acknowledged object would be in another place than the log.
+ * Fails a write to a store that no longer holds this node's warehouse, as after an unmount or a
+ * restore into its location. Otherwise an acknowledged object would be in another place than the
+ * log, or a collection would delete the other warehouse's objects.
+ *
+ * <p>A bucket cannot be unmounted and return, so there the log entry's check covers new table
+ * objects, and the log checks its tail before each entry.
  */
 final class WarehouseCheckingStore extends ForwardingObjectStore {
   private static final String FIRST_ENTRY_NAME = LogStore.getSlotName(0);
 
   private final UUID warehouseId;
+  private final boolean isRemote;
 
   /** A first log entry that has {@link #warehouseId}; null until one is read. */
   private volatile byte @Nullable [] firstEntry;
 
-  WarehouseCheckingStore(ObjectStore directory, UUID warehouseId) {
-    super(directory);
+  WarehouseCheckingStore(ObjectStore store, UUID warehouseId, boolean isRemote) {
+    super(store);
+    this.isRemote = isRemote;
     this.warehouseId = warehouseId;
   }
 
   @Override
   public void put(String name, List<ByteBuffer> parts) throws IOException {
+    if (isRemote && ObjectNames.parse(name) != null) {
+      super.put(name, parts);
+      return;
+    }
     requireWarehouse();
     super.put(name, parts);
     requireWarehouse();
@@ -45,7 +56,9 @@ final class WarehouseCheckingStore extends ForwardingObjectStore {
 
   @Override
   public boolean putIfAbsent(String name, byte[] content) throws IOException {
-    requireWarehouse();
+    if (!isRemote) {
+      requireWarehouse();
+    }
     boolean isCreated = super.putIfAbsent(name, content);
     requireWarehouse();
     return isCreated;
@@ -58,12 +71,14 @@ final class WarehouseCheckingStore extends ForwardingObjectStore {
   }
 
   private void requireWarehouse() throws IOException {
-    if (startsWithKnownEntry()) {
+    if (!isRemote && startsWithKnownEntry()) {
       return;
     }
     byte[] entry = get(FIRST_ENTRY_NAME);
     if (!warehouseId.equals(WarehouseIds.parseId(entry))) {
-      throw new IOException("the store's directory no longer holds warehouse " + warehouseId);
+      throw new IOException(
+          "the store no longer holds warehouse %s in object \"%s\""
+              .formatted(warehouseId, FIRST_ENTRY_NAME));
     }
     firstEntry = entry;
   }

@@ -70,6 +70,11 @@ public final class Worker implements AutoCloseable {
     return membership.isProbed();
   }
 
+  /** See {@link CachedHistory#isRolledBack}. */
+  boolean hasRolledBackHistory() {
+    return node.caches().getHistory().isRolledBack();
+  }
+
   TaskActivity getActivity() {
     return node.tasks().getActivity();
   }

@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs a {@link Worker} for whichever warehouse its store holds. A worker may start before the
- * warehouse is created, and may outlive a restore. Thread-safe.
+ * warehouse is created, and may outlive a restore or a rollback. Thread-safe.
  *
  * <p>Invariant: a {@link Node} and all of its caches serve one warehouse, and are replaced with it.
  */
@@ -71,7 +71,7 @@ public final class WorkerSupervisor implements AutoCloseable {
 
   /** Only the coordinators of its own warehouse probe a worker, so a probed one reads nothing. */
   private synchronized void followStore() {
-    if (isStopping || worker.isProbed()) {
+    if (isStopping || (worker.isProbed() && !worker.hasRolledBackHistory())) {
       return;
     }
     try {
@@ -80,8 +80,11 @@ public final class WorkerSupervisor implements AutoCloseable {
           ObjectStores.open(configuration.storeUri(), configuration.s3Options())) {
         storedId = WarehouseIds.findId(store);
       }
-      if (storedId != null && !storedId.equals(worker.getWarehouseId())) {
-        LOGGER.info("the store now holds warehouse {}: starting with empty caches", storedId);
+      if (storedId != null
+          && (!storedId.equals(worker.getWarehouseId()) || worker.hasRolledBackHistory())) {
+        LOGGER.info(
+            "the store now holds another history, of warehouse {}: starting with empty caches",
+            storedId);
         worker.close();
         worker = startWorker();
       }

@@ -110,7 +110,8 @@ class AttemptRegistryTest {
             false,
             "user",
             null,
-            Long.MAX_VALUE);
+            Long.MAX_VALUE,
+            null);
     MemoryPool memory = new MemoryPool("test", 0);
     SpillQuotas quotas = new SpillQuotas(directory);
     PageStore pages =

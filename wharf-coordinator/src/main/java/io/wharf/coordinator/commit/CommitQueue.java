@@ -12,7 +12,6 @@ import io.wharf.table.commit.Committer;
 import io.wharf.table.commit.Submission;
 import io.wharf.table.commit.Validator;
 import io.wharf.table.log.CommitLog;
-import io.wharf.table.model.CommitOutcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -46,9 +45,6 @@ final class CommitQueue implements AutoCloseable {
   @GuardedBy("this")
   private boolean closed;
 
-  /** The last slot to which a write of this node had an unknown outcome. */
-  private volatile long unresolvedSequence;
-
   CommitQueue(CommitLog log, Validator validator, String address, Clock clock) {
     this.clock = clock;
     this.log = log;
@@ -63,11 +59,6 @@ final class CommitQueue implements AutoCloseable {
 
   boolean holdsLease() {
     return log.getLatest().getCommitter().equals(address);
-  }
-
-  /** Returns whether the store may hold an entry of this node that no node has applied. */
-  boolean hasUnresolvedWrite() {
-    return log.getLatest().getSequence() < unresolvedSequence;
   }
 
   SubmitReply handleSubmit(SubmitCommit submit) {
@@ -101,7 +92,8 @@ final class CommitQueue implements AutoCloseable {
         Waiter waiter = new Waiter(submission, takesLease, new CompletableFuture<>());
         enqueue(waiter);
         clock.join(waiter.done());
-        takesLease = submit.takesLease();
+        // After another node's entry, the sender chooses again, and may forward to that node.
+        takesLease = submit.takesLease() && log.getLatest().getSequence() <= submit.leaseSequence();
       }
     }
     return new SubmitReply(submission.getOutcome(), log.getLatest().getSequence());
@@ -138,10 +130,6 @@ final class CommitQueue implements AutoCloseable {
     try {
       if (holdsLease() || batch.stream().anyMatch(Waiter::takesLease)) {
         committer.commit(batch.stream().map(Waiter::submission).toList());
-      }
-      if (batch.stream()
-          .anyMatch(waiter -> waiter.submission().getOutcome() instanceof CommitOutcome.Unknown)) {
-        unresolvedSequence = log.getLatest().getSequence() + 1;
       }
       batch.forEach(waiter -> waiter.done().complete(null));
     } catch (RuntimeException | Error e) {

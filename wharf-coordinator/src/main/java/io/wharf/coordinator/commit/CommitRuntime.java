@@ -5,7 +5,6 @@ import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.SystemClock;
 import io.wharf.rpc.Transport;
 import java.io.IOException;
-import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.concurrent.Executor;
@@ -25,7 +24,6 @@ record CommitRuntime(
     Executor executor,
     Executor committerExecutor,
     Predicate<NodeAddress> isStopped) {
-  private static final int CONNECT_TIMEOUT_MILLIS = 3000;
 
   static CommitRuntime createSystem(Transport transport) {
     return new CommitRuntime(
@@ -33,16 +31,21 @@ record CommitRuntime(
         SystemClock.INSTANCE,
         Thread::startVirtualThread,
         Thread.ofPlatform().daemon().name("committer")::start,
-        CommitRuntime::refusesConnections);
+        CommitRuntime::isUnusedLocalAddress);
   }
 
-  /** A host that refuses the connection runs no coordinator, and a new one reads the log first. */
-  private static boolean refusesConnections(NodeAddress address) {
+  /**
+   * Returns whether {@code address} belongs to this host, and no socket holds it. A refused
+   * connection would prove nothing, since a firewall may refuse for a running process.
+   */
+  private static boolean isUnusedLocalAddress(NodeAddress address) {
     try (Socket socket = new Socket()) {
-      socket.connect(new InetSocketAddress(address.host(), address.port()), CONNECT_TIMEOUT_MILLIS);
+      // With this option, only a listener conflicts, and a node that starts meanwhile can bind.
+      socket.setReuseAddress(true);
+      socket.bind(new InetSocketAddress(address.host(), address.port()));
+      return true;
+    } catch (IOException _) {
       return false;
-    } catch (IOException e) {
-      return e instanceof ConnectException;
     }
   }
 }

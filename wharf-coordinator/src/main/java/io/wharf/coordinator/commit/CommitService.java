@@ -24,6 +24,7 @@ import io.wharf.table.gc.GarbageCollector;
 import io.wharf.table.log.AppliedEntry;
 import io.wharf.table.log.Checkpointer;
 import io.wharf.table.log.CommitLog;
+import io.wharf.table.log.LogPosition;
 import io.wharf.table.log.LogRedactor;
 import io.wharf.table.log.LogSummaries;
 import io.wharf.table.model.Change;
@@ -42,6 +43,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A coordinator's access to the log: snapshots, commits, reservations and collection. Calls block.
@@ -70,6 +72,9 @@ public final class CommitService implements ManagedCache, AutoCloseable {
   private final List<PeriodicTask> tasks = new CopyOnWriteArrayList<>();
   private final Checkpointer checkpointer;
   private Deadline nextCollection;
+
+  /** Null unless a listed coordinator has another store, when neither knows which one is right. */
+  private volatile @Nullable String storeConflict;
 
   private CommitService(CommitLog log, CommitRuntime runtime, PredicateEvaluator evaluator) {
     this.runtime = runtime;
@@ -104,28 +109,46 @@ public final class CommitService implements ManagedCache, AutoCloseable {
    * logged list.
    *
    * @param coordinators all coordinators, including this node
+   * @param storeCheck throws if one of the given coordinators has another store
    * @param previousListIsStopped the administrator's declaration that no coordinator of a
-   *     different, logged list is running; needed only if none of their hosts can be reached
+   *     different, logged list is running; needed only if none of them answers
    */
   public static CommitService start(
       ObjectStore store,
       Transport transport,
       List<NodeAddress> coordinators,
       boolean previousListIsStopped,
-      PredicateEvaluator evaluator) {
+      PredicateEvaluator evaluator,
+      Consumer<List<NodeAddress>> storeCheck) {
     Environment environment =
         new Environment(
             store, new SecureRandom(), System::currentTimeMillis, Thread::startVirtualThread);
-    return start(
-        environment,
-        CommitRuntime.createSystem(transport),
-        coordinators,
-        previousListIsStopped,
-        evaluator);
+    CommitLog log = openLog(environment);
+    // A copy of a store lists the coordinators of the original, which must get no commit from here.
+    storeCheck.accept(
+        parseCoordinators(log).stream().filter(peer -> !coordinators.contains(peer)).toList());
+    CommitService service =
+        start(
+            log,
+            CommitRuntime.createSystem(transport),
+            coordinators,
+            previousListIsStopped,
+            evaluator);
+    service.startTask("store check", HOUSEKEEPING_INTERVAL, () -> service.checkPeers(storeCheck));
+    return service;
   }
 
   static CommitService start(
       Environment environment,
+      CommitRuntime runtime,
+      List<NodeAddress> coordinators,
+      boolean previousListIsStopped,
+      PredicateEvaluator evaluator) {
+    return start(openLog(environment), runtime, coordinators, previousListIsStopped, evaluator);
+  }
+
+  private static CommitService start(
+      CommitLog log,
       CommitRuntime runtime,
       List<NodeAddress> coordinators,
       boolean previousListIsStopped,
@@ -139,11 +162,7 @@ public final class CommitService implements ManagedCache, AutoCloseable {
           address);
     }
 
-    CommitService service =
-        new CommitService(
-            callStore(() -> CommitLog.open(environment, CommitLog.DEFAULT_HISTORY_BYTES)),
-            runtime,
-            evaluator);
+    CommitService service = new CommitService(log, runtime, evaluator);
     service.startTasks();
     try {
       CoordinatorList.install(
@@ -160,9 +179,45 @@ public final class CommitService implements ManagedCache, AutoCloseable {
     return service;
   }
 
+  private static CommitLog openLog(Environment environment) {
+    return callStore(() -> CommitLog.open(environment, CommitLog.DEFAULT_HISTORY_BYTES));
+  }
+
+  private static List<NodeAddress> parseCoordinators(CommitLog log) {
+    return log.getLatest().getCoordinators().active().stream().map(NodeAddress::parse).toList();
+  }
+
+  /** Returns the logged coordinator list. */
+  public List<NodeAddress> listCoordinators() {
+    return parseCoordinators(log);
+  }
+
+  private void checkPeers(Consumer<List<NodeAddress>> storeCheck) {
+    try {
+      storeCheck.accept(listCoordinators());
+      storeConflict = null;
+    } catch (WharfException e) {
+      storeConflict = e.getMessage();
+      throw e;
+    }
+  }
+
+  private void requireNoStoreConflict() {
+    String conflict = storeConflict;
+    if (conflict != null) {
+      throw new WharfException(SqlState.CANNOT_CONNECT_NOW, conflict);
+    }
+  }
+
   /** Returns a snapshot with every commit acknowledged before this call, or throws 57P03. */
   public Snapshot getFreshSnapshot() {
+    requireNoStoreConflict();
+    log.requireVerifiedTail();
     return readBarrier.getFreshSnapshot();
+  }
+
+  public LogPosition getLogPosition() {
+    return log.getPosition();
   }
 
   /** Returns the newest snapshot that this node has, which may be stale. */
@@ -217,6 +272,7 @@ public final class CommitService implements ManagedCache, AutoCloseable {
       return new CommitOutcome.Committed(
           request.snapshotSequence(), 0, summary.commandTag(), summary.rowCount());
     }
+    requireNoStoreConflict();
     if (!isListed()) {
       throw WharfException.format(
           SqlState.READ_ONLY_SQL_TRANSACTION,
@@ -367,7 +423,8 @@ public final class CommitService implements ManagedCache, AutoCloseable {
     startTask("coordinator heartbeat", LogFollower.HEARTBEAT_INTERVAL, follower::sendHeartbeats);
     startTask(
         "reservation renewal", PredicateLockManager.TICK_INTERVAL, reservations::renewAndExpire);
-    startTask("log probe", HOUSEKEEPING_INTERVAL, this::probeIfEntryMayBeMissed);
+    startTask("log probe", HOUSEKEEPING_INTERVAL, this::probeLog);
+    startTask("store timeout", LogFollower.HEARTBEAT_INTERVAL, readBarrier::advanceTick);
     startTask("checkpoint", HOUSEKEEPING_INTERVAL, this::writeCheckpointIfDue);
     startTask("garbage collection", HOUSEKEEPING_INTERVAL, this::collectIfDue);
   }
@@ -379,20 +436,24 @@ public final class CommitService implements ManagedCache, AutoCloseable {
     return log.getLatest().getCoordinators().active().contains(follower.getAddress());
   }
 
-  private void probeIfEntryMayBeMissed() {
-    if (queue.hasUnresolvedWrite()
-        || !follower.getPeers(log.getLatest()).stream().allMatch(follower::isResponsive)) {
-      runtime.clock().join(follower.probeStore());
+  private void probeLog() {
+    try {
+      log.verifyTail();
+    } catch (IOException e) {
+      throw WharfException.from(e);
     }
+    runtime.clock().join(readBarrier.probeStore());
   }
 
   private void writeCheckpointIfDue() {
+    log.requireVerifiedTail();
     if (queue.holdsLease()) {
       callStore(checkpointer::writeIfDue);
     }
   }
 
   private void collectIfDue() {
+    log.requireVerifiedTail();
     if (!isCommitter()) {
       return;
     }

@@ -45,9 +45,10 @@ final class LeaseHandover {
           SqlState.CANNOT_CONNECT_NOW, "coordinator %s is draining", follower.getAddress());
     }
     clock.join(follower.probeStore());
+    // No entry of the draining node ends the attempt, so its lease sequence is the maximum.
     CommitRequest statement = CommitRequest.of(request.sequence(), "TAKE LEASE");
     return queue
-        .handleSubmit(new SubmitCommit(statement, request.sequence(), false, true, null))
+        .handleSubmit(new SubmitCommit(statement, Long.MAX_VALUE, false, true, null))
         .sequence();
   }
 

@@ -10,23 +10,22 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 
 /**
- * Confirms that the local log holds every acknowledged commit (P1): either all coordinators report
- * their highest sequence, or a probe of the store, made here or by a peer, finds the next slot
- * absent. Each later confirmation is a hedge for the earlier ones.
+ * Confirms that the local log holds every acknowledged commit (P1): a probe of the store, made here
+ * or by a peer, finds the next slot absent. Each later confirmation is a hedge for the earlier
+ * ones.
+ *
+ * <p>The reports of all coordinators' highest sequences count only while the store answers none of
+ * them (P7), because they miss the commits of a second process at a listed address.
  */
 final class ReadBarrier {
-  /** A barrier may wait for two rounds of reports, so it is hedged after this many average ones. */
-  private static final int ROUNDS_PER_PEER_HEDGE = 6;
-
-  private static final int AVERAGED_ROUND_COUNT = 16;
-  private static final long MIN_PEER_HEDGE_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
-  private static final long MAX_PEER_HEDGE_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
   private static final long STORE_HEDGE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final int MAX_UNANSWERED_TICKS = 5;
   private static final long BARRIER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(10_000);
+  private static final int NO_PENDING_PROBE = -1;
 
   private final CommitLog log;
   private final LogFollower follower;
@@ -34,8 +33,8 @@ final class ReadBarrier {
   private final RequestCoalescer peerReports = new RequestCoalescer(this::collectPeerReports);
   private final RequestCoalescer peerProbes = new RequestCoalescer(this::probeThroughPeers);
 
-  /** On a busy node every round is slow, and a probe of the store would only add to the load. */
-  private final AtomicLong averageRoundNanos = new AtomicLong();
+  /** The ticks since the first probe after the last one that succeeded, here or on a peer. */
+  private final AtomicInteger unansweredTickCount = new AtomicInteger(NO_PENDING_PROBE);
 
   ReadBarrier(CommitLog log, LogFollower follower, Clock clock) {
     this.clock = clock;
@@ -61,31 +60,62 @@ final class ReadBarrier {
     return snapshot;
   }
 
+  /** Probes the store from this node. A success also ends the use of the peers' reports. */
+  CompletableFuture<Void> probeStore() {
+    return trackProbe(follower.probeStore());
+  }
+
+  /** Counts heartbeats, not time, so that a pause of this process is no outage of the store. */
+  void advanceTick() {
+    unansweredTickCount.updateAndGet(
+        count -> count == NO_PENDING_PROBE ? count : Math.min(count + 1, MAX_UNANSWERED_TICKS));
+  }
+
+  private CompletableFuture<Void> trackProbe(CompletableFuture<Void> probe) {
+    unansweredTickCount.compareAndSet(NO_PENDING_PROBE, 0);
+    return probe.thenRun(() -> unansweredTickCount.set(NO_PENDING_PROBE));
+  }
+
+  /** Returns false once all {@code probes} have failed, or the store counts as unreachable. */
+  private boolean awaitProbes(List<CompletableFuture<Void>> probes) {
+    CompletableFuture<Void> first = Futures.anySuccess(probes);
+    for (long waitedNanos = 0;
+        !first.isDone() && isStoreResponsive() && waitedNanos < BARRIER_TIMEOUT_NANOS;
+        waitedNanos += STORE_HEDGE_NANOS) {
+      unansweredTickCount.compareAndSet(NO_PENDING_PROBE, 0);
+      clock.awaitCompletion(first, STORE_HEDGE_NANOS);
+    }
+    return first.isDone() && !first.isCompletedExceptionally();
+  }
+
+  private boolean isStoreResponsive() {
+    return unansweredTickCount.get() < MAX_UNANSWERED_TICKS;
+  }
+
   private Snapshot catchUpWithLog() {
-    Snapshot known = log.getLatest();
-    List<String> peers = follower.getPeers(known);
+    List<String> peers = follower.getPeers(log.getLatest());
     List<CompletableFuture<Void>> confirmations = new ArrayList<>();
-    boolean isListSettled = known.getCoordinators().proposed().isEmpty();
-    if (isListSettled && peers.isEmpty()) {
-      return known;
-    }
-    boolean asksPeersFirst = isListSettled && peers.stream().allMatch(follower::isResponsive);
-    if (asksPeersFirst
-        && awaitConfirmation(
-            confirmations,
-            peerReports.requestRound(),
-            Math.clamp(
-                ROUNDS_PER_PEER_HEDGE * averageRoundNanos.get(),
-                MIN_PEER_HEDGE_NANOS,
-                MAX_PEER_HEDGE_NANOS))) {
+    // The reports are requested at once, so that they are at hand if the probes fail.
+    CompletableFuture<Void> reports =
+        !peers.isEmpty() && peers.stream().allMatch(follower::isResponsive)
+            ? peerReports.requestRound()
+            : null;
+    long hedgeNanos = isStoreResponsive() ? STORE_HEDGE_NANOS : 0;
+    if (awaitConfirmation(
+        confirmations, probeStore(), peers.isEmpty() ? BARRIER_TIMEOUT_NANOS : hedgeNanos)) {
       return log.getLatest();
     }
-    if (awaitConfirmation(confirmations, follower.probeStore(), STORE_HEDGE_NANOS)) {
-      return log.getLatest();
-    }
-    confirmations.add(peerReports.requestRound());
-    if (awaitConfirmation(confirmations, peerProbes.requestRound(), BARRIER_TIMEOUT_NANOS)) {
-      return log.getLatest();
+    if (!peers.isEmpty()) {
+      confirmations.add(trackProbe(peerProbes.requestRound()));
+      if (awaitProbes(confirmations)) {
+        return log.getLatest();
+      }
+      if (reports != null) {
+        confirmations.add(reports);
+      }
+      if (awaitConfirmation(confirmations, peerReports.requestRound(), BARRIER_TIMEOUT_NANOS)) {
+        return log.getLatest();
+      }
     }
     throw WharfException.format(
         SqlState.CANNOT_CONNECT_NOW,
@@ -113,16 +143,13 @@ final class ReadBarrier {
   /** The reports prove freshness only if the coordinator list is the same after catching up. */
   private CompletableFuture<Void> collectPeerReports() {
     Snapshot known = log.getLatest();
-    long startNanos = clock.getNanos();
+
     return CompletableFuture.allOf(
             follower.getPeers(known).stream()
                 .map(follower::catchUpWith)
                 .toArray(CompletableFuture<?>[]::new))
         .thenRun(
             () -> {
-              long roundNanos = Math.min(clock.getNanos() - startNanos, MAX_PEER_HEDGE_NANOS);
-              averageRoundNanos.updateAndGet(
-                  average -> average + (roundNanos - average) / AVERAGED_ROUND_COUNT);
               Coordinators coordinators = log.getLatest().getCoordinators();
               if (!coordinators.proposed().isEmpty()
                   || !coordinators.equals(known.getCoordinators())) {

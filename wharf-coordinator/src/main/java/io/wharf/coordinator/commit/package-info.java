@@ -5,7 +5,7 @@
  * <pre>
  * commit -> CommitRouter -> (RPC) -> CommitQueue of the lease holder -> log entry
  *                                                                          | push
- * getFreshSnapshot -> ReadBarrier -> LogFollower of every coordinator <-'
+ * getFreshSnapshot -> ReadBarrier -> the store, or else LogFollower <---'
  * </pre>
  */
 @NullMarked

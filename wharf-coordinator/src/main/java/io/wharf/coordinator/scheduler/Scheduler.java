@@ -17,6 +17,7 @@ import io.wharf.sql.plan.EvaluationContext;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.storage.ObjectStore;
 import io.wharf.storage.file.FileVersion;
+import io.wharf.table.log.LogPosition;
 import io.wharf.worker.LocalInputs;
 import java.time.Duration;
 import java.util.HashSet;
@@ -31,6 +32,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,6 +51,7 @@ public final class Scheduler implements AutoCloseable {
 
   private static final Duration ADMISSION_TIMEOUT = Duration.ofSeconds(30);
 
+  private volatile Supplier<@Nullable LogPosition> logPositionSource = () -> null;
   private final Transport transport;
   private final Clock clock;
   private final Executor executor;
@@ -95,6 +98,11 @@ public final class Scheduler implements AutoCloseable {
             request.statementIds().stream().filter(id -> !liveStatementIds.contains(id)).toList());
   }
 
+  /** The log is opened after this scheduler, which evaluates the predicates of its commits. */
+  public void setLogPositionSource(Supplier<@Nullable LogPosition> source) {
+    logPositionSource = source;
+  }
+
   public int getWorkerCount() {
     return nodes.listWorkers().size();
   }
@@ -113,7 +121,8 @@ public final class Scheduler implements AutoCloseable {
         false,
         CpuAccount.SYSTEM_USER,
         null,
-        Long.MAX_VALUE);
+        Long.MAX_VALUE,
+        logPositionSource.get());
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.wharf.coordinator.commit;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,8 +13,11 @@ import io.wharf.error.SqlState;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.storage.MemoryObjectStore;
 import io.wharf.storage.ObjectStore;
+import io.wharf.table.Environment;
 import io.wharf.table.Snapshot;
 import io.wharf.table.commit.CommitRequest;
+import io.wharf.table.log.AppliedEntry;
+import io.wharf.table.log.EntryBuilder;
 import io.wharf.table.log.LogStore;
 import io.wharf.table.model.Change;
 import java.io.IOException;
@@ -87,6 +91,85 @@ class ReadBarrierTest {
         });
   }
 
+  @Test
+  void eachProcessAtOneAddressReadsTheCommitsOfTheOther() {
+    loop.runScenario(
+        () -> {
+          SimulatedCoordinator replaced = startNode(FIRST, List.of(FIRST));
+          SimulatedCoordinator replacement =
+              startNode(new SimulatedNetwork(loop), FIRST, List.of(FIRST));
+          assertReadsCommit(replaced, replacement);
+          replaced.store.outageEndNanos = Long.MAX_VALUE;
+          assertReadIsRefused(replaced, "cannot learn the newest snapshot");
+        });
+  }
+
+  @Test
+  void coordinatorsThatAgreeStillReadTheCommitsOfTheirReplacement() {
+    loop.runScenario(
+        () -> {
+          SimulatedCoordinator replaced = startNode(FIRST, List.of(FIRST, SECOND));
+          startNode(SECOND, List.of(FIRST, SECOND));
+          SimulatedCoordinator replacement =
+              startNode(new SimulatedNetwork(loop), FIRST, List.of(FIRST, SECOND));
+          replaced.store.outageEndNanos = Long.MAX_VALUE;
+          assertReadsCommit(replaced, replacement);
+        });
+  }
+
+  @Test
+  void readsLateEntryOfKilledCommitter() {
+    loop.runScenario(
+        () -> {
+          SimulatedCoordinator node = startNode(FIRST, List.of(FIRST));
+          Environment environment =
+              new Environment(store, loop.getRandom(), () -> 0, Runnable::run);
+          AppliedEntry entry =
+              new EntryBuilder(environment, node.service.getLastKnownSnapshot(), FIRST.toString())
+                  .build();
+          long sequence = entry.snapshot().getSequence();
+          try {
+            store.putIfAbsent(LogStore.getSlotName(sequence), entry.bytes());
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+          assertThat(readSnapshot(node).join().getSequence()).isEqualTo(sequence);
+        });
+  }
+
+  @Test
+  void loserOfTheRaceForTheLeaseForwardsToTheWinner() {
+    loop.runScenario(
+        () -> {
+          List<NodeAddress> list = List.of(FIRST, SECOND, THIRD);
+          SimulatedCoordinator holder = startNode(FIRST, list);
+          SimulatedCoordinator winner = startNode(SECOND, list);
+          SimulatedCoordinator loser = startNode(THIRD, list);
+          holder.process.crash();
+          loop.runFor(STEP_NANOS);
+          CompletableFuture<?> commit = startTableCreation(loser);
+          loop.runFor(MILLISECONDS.toNanos(1));
+          loser.process.pause(STEP_NANOS);
+          winner.process.execute(
+              () ->
+                  winner.service.commit(
+                      CommitRequest.of(0, "CREATE SCHEMA", new Change.CreateSchema("first")),
+                      Duration.ZERO));
+
+          loop.runFor(2 * STEP_NANOS);
+
+          assertThat(commit).isCompleted();
+          assertThat(readSnapshot(loser).join().getCommitter()).isEqualTo(SECOND.toString());
+        });
+  }
+
+  private void assertReadsCommit(SimulatedCoordinator reader, SimulatedCoordinator writer) {
+    CompletableFuture<?> commit = startTableCreation(writer);
+    assertThat(loop.runUntil(commit::isDone, STEP_NANOS)).isTrue();
+    assertThat(commit).isCompleted();
+    assertThat(readSnapshot(reader).join().findTable(TestCluster.TABLE_ID)).isNotNull();
+  }
+
   private boolean hasObject(String name) {
     try {
       return store.get(name) != null;
@@ -103,10 +186,15 @@ class ReadBarrierTest {
   }
 
   private SimulatedCoordinator startNode(NodeAddress address, List<NodeAddress> list) {
+    return startNode(network, address, list);
+  }
+
+  private SimulatedCoordinator startNode(
+      SimulatedNetwork nodeNetwork, NodeAddress address, List<NodeAddress> list) {
     SimulatedCoordinator node =
         new SimulatedCoordinator(
             loop,
-            network.startProcess(address),
+            nodeNetwork.startProcess(address),
             store,
             new CommitOracle(loop),
             CommitBug.NONE,

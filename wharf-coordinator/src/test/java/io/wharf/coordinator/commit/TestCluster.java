@@ -83,7 +83,8 @@ final class TestCluster implements AutoCloseable {
               rpc,
               coordinators.stream().map(node -> node.address).toList(),
               false,
-              TestCluster.this::matchesAnyRow);
+              TestCluster.this::matchesAnyRow,
+              _ -> {});
     }
 
     /** Freezes the calls to this node, their replies, and its own calls to the store. */

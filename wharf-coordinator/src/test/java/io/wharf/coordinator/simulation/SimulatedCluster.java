@@ -154,7 +154,8 @@ final class SimulatedCluster {
               false,
               "user",
               null,
-              Long.MAX_VALUE);
+              Long.MAX_VALUE,
+              null);
       PlanInputs inputs = PlanInputs.ofFiles((_, _) -> query.files(), LocalInputs.NONE, null);
       runningQueryCount++;
       process.execute(

@@ -3,6 +3,7 @@ package io.wharf.protocol.task;
 import io.wharf.exec.morsel.Priority;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.sql.plan.EvaluationContext;
+import io.wharf.table.log.LogPosition;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param userName whose share of each node the tasks use
  * @param quota null if the user has no memory limit
  * @param tempFileLimitBytes the most bytes in the statement's spill files on each node
+ * @param logPosition the coordinator's newest entry; null while it is starting
  */
 public record StatementContext(
     UUID statementId,
@@ -29,7 +31,8 @@ public record StatementContext(
     boolean modifiesRows,
     String userName,
     @Nullable MemoryQuota quota,
-    long tempFileLimitBytes) {
+    long tempFileLimitBytes,
+    @Nullable LogPosition logPosition) {
   public StatementContext withUser(
       String newUserName, @Nullable MemoryQuota newQuota, long newTempFileLimitBytes) {
     return new StatementContext(
@@ -43,7 +46,8 @@ public record StatementContext(
         modifiesRows,
         newUserName,
         newQuota,
-        newTempFileLimitBytes);
+        newTempFileLimitBytes,
+        logPosition);
   }
 
   /** Returns this context for EXPLAIN ANALYZE, which measures the operators. */
@@ -59,7 +63,8 @@ public record StatementContext(
         modifiesRows,
         userName,
         quota,
-        tempFileLimitBytes);
+        tempFileLimitBytes,
+        logPosition);
   }
 
   public StatementContext withModification() {
@@ -74,6 +79,7 @@ public record StatementContext(
         true,
         userName,
         quota,
-        tempFileLimitBytes);
+        tempFileLimitBytes,
+        logPosition);
   }
 }

@@ -55,7 +55,7 @@ final class CoordinatorCommand extends NodeCommand {
   @Option(
       names = "--previous-coordinators-stopped",
       description =
-          "Declares that no coordinator of the previous --coordinators list runs. Needed only if none of their hosts answers.")
+          "Declares that no coordinator of the previous --coordinators list runs. Needed only if none of them answers.")
   boolean previousListIsStopped;
 
   @Mixin ClientOptions clientOptions = new ClientOptions();

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node's copy of the log's tail: the newest snapshot that it knows, and the commits that led to
@@ -33,6 +34,7 @@ public final class CommitLog {
   public static final long DEFAULT_HISTORY_BYTES = 128 << 20;
 
   private static final int APPEND_ATTEMPTS = 3;
+  private static final long LISTING_RETENTION_MILLIS = 2000;
 
   /** After this many single entries, a reader checks whether it is a whole group behind. */
   private static final int READS_PER_GROUP_PROBE = 8;
@@ -47,12 +49,24 @@ public final class CommitLog {
   @GuardedBy("this")
   private final LogHistory history;
 
+  private record Listing(long highestSequence, long startMillis) {}
+
+  /** Null until this node has tried to become the committer. */
+  private volatile @Nullable Listing lastListing;
+
   private volatile Snapshot latest;
+
+  /** The entry of {@link #latest}. It is set first, so it is never behind. */
+  private volatile LogPosition position;
+
+  /** Null unless the last {@link #verifyTail} failed with XX001. */
+  private volatile @Nullable WharfException tailFailure;
 
   private CommitLog(Environment environment, long maxHistoryBytes) throws IOException {
     this.environment = environment;
     logStore = new LogStore(environment);
     latest = logStore.loadCheckpoint(Long.MAX_VALUE);
+    position = logStore.getCheckpointPosition(latest.getSequence());
     history = new LogHistory(latest, maxHistoryBytes);
   }
 
@@ -77,6 +91,37 @@ public final class CommitLog {
     return latest;
   }
 
+  public LogPosition getPosition() {
+    return position;
+  }
+
+  /** Throws XX001 unless the store still holds the newest entry that this node knows. */
+  public void verifyTail() throws IOException {
+    LogPosition expected = position;
+    try {
+      LogPosition stored = expected.requireStored(environment.store());
+      tailFailure = null;
+      synchronized (this) {
+        if (expected.writerToken() == null && expected.equals(position)) {
+          position = stored;
+        }
+      }
+    } catch (WharfException e) {
+      if (e.getSqlState() == SqlState.DATA_CORRUPTED) {
+        tailFailure = e;
+      }
+      throw e;
+    }
+  }
+
+  /** Repeats the XX001 of the last {@link #verifyTail}, without a request to the store. */
+  public void requireVerifiedTail() {
+    WharfException failure = tailFailure;
+    if (failure != null) {
+      throw WharfException.format(SqlState.DATA_CORRUPTED, "%s", failure.getMessage());
+    }
+  }
+
   /**
    * Calls {@code listener} after each entry, in order and under a lock, so it must not block. After
    * a jump to a checkpoint it gets an entry with no commits and no bytes.
@@ -92,6 +137,7 @@ public final class CommitLog {
 
   /** Reads entries until {@code sequence} is applied or a slot is absent. */
   public Snapshot readUpTo(long sequence) throws IOException {
+    requireVerifiedTail();
     for (int readCount = 1; latest.getSequence() < sequence; readCount++) {
       long next = latest.getSequence() + 1;
       byte[] bytes = logStore.readSlot(next);
@@ -108,23 +154,38 @@ public final class CommitLog {
 
   /** Applies a durable entry if it is the next one, and otherwise ignores it. */
   public void acceptEntry(long sequence, byte[] bytes) throws IOException {
+    tryReplayEntry(sequence, bytes);
+  }
+
+  /** Returns false if the entry was collected, so that a checkpoint was loaded instead. */
+  private boolean tryReplayEntry(long sequence, byte[] bytes) throws IOException {
     Snapshot previous = latest;
     if (sequence != previous.getSequence() + 1) {
-      return;
+      return true;
     }
-    AppliedEntry entry = logStore.applyEntry(previous, bytes);
-    if (entry != null) {
-      install(entry);
-      return;
+    requireVerifiedTail();
+    NoSuchFileException missingManifest = null;
+    try {
+      AppliedEntry entry = logStore.applyEntry(previous, bytes);
+      if (entry != null) {
+        install(entry);
+        return true;
+      }
+    } catch (NoSuchFileException e) {
+      missingManifest = e;
     }
     Snapshot checkpoint = logStore.loadCheckpoint(Long.MAX_VALUE);
     if (checkpoint.getSequence() < sequence) {
+      if (missingManifest != null) {
+        throw missingManifest;
+      }
       throw WharfException.format(
           SqlState.DATA_CORRUPTED,
           "log entry %d has expired, but no checkpoint covers it",
           sequence);
     }
     install(new AppliedEntry(checkpoint, List.of(), List.of(), new byte[0]));
+    return false;
   }
 
   /**
@@ -141,9 +202,10 @@ public final class CommitLog {
     byte[] winner = null;
     for (int attempt = 0; attempt < APPEND_ATTEMPTS && winner == null; attempt++) {
       try {
+        verifyTail();
         // A node that takes over may be far behind, where an absent slot is not the tail.
         if (!entry.snapshot().getCommitter().equals(latest.getCommitter())) {
-          LogContinuity.requireNoGap(environment.store(), sequence);
+          requireNoGap(sequence);
         }
         // A collision may be with an earlier attempt of this write, so the slot's content decides.
         winner =
@@ -165,11 +227,22 @@ public final class CommitLog {
       install(entry);
       return true;
     }
-    acceptEntry(sequence, winner);
-    if (LogStore.isStub(sequence, winner)) {
+    if (!tryReplayEntry(sequence, winner) || LogStore.isStub(sequence, winner)) {
       throw new IOException("log entry %d expired before its writer read it".formatted(sequence));
     }
     return false;
+  }
+
+  /** A recent listing is reused, or a busy committer would win every race for a slot. */
+  private void requireNoGap(long sequence) throws IOException {
+    long nowMillis = environment.clockMillis().getAsLong();
+    Listing listing = lastListing;
+    if (listing == null
+        || sequence <= listing.highestSequence()
+        || Math.abs(nowMillis - listing.startMillis()) >= LISTING_RETENTION_MILLIS) {
+      lastListing =
+          new Listing(LogContinuity.requireNoGap(environment.store(), sequence), nowMillis);
+    }
   }
 
   /** Returns the statements of entries (start, end], which must be applied; 72000 if expired. */
@@ -341,8 +414,10 @@ public final class CommitLog {
     }
     if (entry.bytes().length == 0) {
       history.removeUpTo(sequence, entry.snapshot());
+      position = logStore.getCheckpointPosition(sequence);
     } else {
       history.addEntry(latest, entry);
+      position = LogPosition.of(LogStore.parseEntry(sequence, entry.bytes()));
     }
     latest = entry.snapshot();
     listeners.forEach(listener -> listener.accept(entry));

@@ -1,6 +1,7 @@
 package io.wharf.table.log;
 
 import io.wharf.error.WharfException;
+import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
 import io.wharf.table.Environment;
 import io.wharf.table.format.Envelope;
@@ -8,6 +9,7 @@ import io.wharf.table.format.Stored;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.LongStream;
@@ -40,6 +42,7 @@ public final class LogAudit {
     for (ObjectStore.ObjectInfo checkpoint : audit.store.list(LogStore.CHECKPOINT_PREFIX)) {
       audit.checkCheckpoint(checkpoint.name());
     }
+    audit.checkTail(Math.max(baseSequence, listed.isEmpty() ? 0 : listed.getLast()));
     return List.copyOf(audit.corruptions);
   }
 
@@ -50,6 +53,22 @@ public final class LogAudit {
         .filter(suffix -> suffix.matches("00\\d{18}"))
         .map(Long::valueOf)
         .toList();
+  }
+
+  /** A table object's name has a sequence that was committed before the object was written. */
+  private void checkTail(long listedSequence) throws IOException {
+    long sequence =
+        store.list(ObjectNames.DATA_PREFIX).stream()
+            .map(object -> ObjectNames.parse(object.name()))
+            .filter(Objects::nonNull)
+            .mapToLong(ObjectNames.ParsedName::startSequence)
+            .reduce(listedSequence, Math::max);
+    if (sequence > listedSequence && store.get(LogStore.getSlotName(sequence)) == null) {
+      corruptions.add(
+          new Corruption(
+              LogStore.getSlotName(sequence),
+              "missing, although a table object was written at that version"));
+    }
   }
 
   /** Returns the entry's {@code base_sequence}, or -1 if the slot is corrupt. */

@@ -37,18 +37,24 @@ final class LogContinuity {
     }
   }
 
-  /** Throws XX001 if slot {@code sequence} is absent, but a later slot or checkpoint exists. */
-  static void requireNoGap(ObjectStore store, long sequence) throws IOException {
+  /**
+   * Throws XX001 if slot {@code sequence} is absent, but a later slot or checkpoint exists. Returns
+   * the highest sequence that it has listed, or {@code sequence - 1}.
+   */
+  static long requireNoGap(ObjectStore store, long sequence) throws IOException {
+    long highestSequence = sequence - 1;
     for (String prefix : List.of(LogStore.SLOT_PREFIX, LogStore.CHECKPOINT_PREFIX)) {
-      for (ObjectStore.ObjectInfo object :
-          store.listAfter(prefix, prefix + LogStore.pad(sequence - 1))) {
-        String name = object.name();
-        if (isNumbered(name)) {
-          requireSlot(store, sequence, name);
-          return;
-        }
+      List<String> names =
+          store.listAfter(prefix, prefix + LogStore.pad(highestSequence)).stream()
+              .map(ObjectStore.ObjectInfo::name)
+              .filter(LogContinuity::isNumbered)
+              .toList();
+      if (!names.isEmpty()) {
+        requireSlot(store, sequence, names.getFirst());
+        highestSequence = Long.parseLong(names.getLast().substring(prefix.length()));
       }
     }
+    return highestSequence;
   }
 
   private static void requireSlot(ObjectStore store, long sequence, String laterName)

@@ -104,6 +104,11 @@ public final class LogStore {
     return CHECKPOINT_PREFIX + pad(sequence);
   }
 
+  /** Returns the position of a checkpoint's entry, or of entry 0 if that one is not stored. */
+  LogPosition getCheckpointPosition(long sequence) {
+    return new LogPosition(genesis.getWarehouseId(), sequence <= baseSequence ? 0 : sequence, null);
+  }
+
   /** Returns null if the slot is absent. */
   byte @Nullable [] readSlot(long sequence) throws IOException {
     return sequence > 0 && sequence <= baseSequence

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -51,6 +52,37 @@ class GarbageCollectorTest {
         .containsExactlyInAnyOrderElementsOf(
             node.getTable().getFiles().stream().map(file -> file.file().objectName()).toList());
     node.assertRows(createRows(1, 100));
+  }
+
+  @Test
+  void readerLoadsCheckpointIfManifestIsCollectedAfterItsEntryWasRead() throws IOException {
+    TestNode reader = node.startPeer();
+    node.commitOrThrow(
+        node.prepare(
+            snapshot -> {
+              List<Change> changes = new ArrayList<>();
+              List<DataFile> files = new ArrayList<>();
+              for (int id = 101; id <= 2100; id++) {
+                changes.addAll(
+                    node.engine.insert(snapshot, TABLE_ID, createRows(id, id)).changes());
+              }
+              changes.forEach(change -> files.addAll(((Change.WriteRows) change).addedFiles()));
+              return new FakeEngine.Effects(
+                  List.of(), List.of(new Change.WriteRows(TABLE_ID, 1, files, Map.of())));
+            }));
+    AtomicBoolean hasCollected = new AtomicBoolean();
+    reader.store.setInterceptor(
+        (_, name, call) -> {
+          if (name.endsWith(".manifest") && !hasCollected.getAndSet(true)) {
+            node.collect(Duration.ZERO, false);
+          }
+          return call.run();
+        });
+
+    reader.log.readToTail();
+
+    assertThat(hasCollected).isTrue();
+    assertThat(reader.readRows()).isEqualTo(createRows(1, 2100));
   }
 
   @Test

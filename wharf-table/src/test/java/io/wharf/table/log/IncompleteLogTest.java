@@ -54,6 +54,48 @@ class IncompleteLogTest {
     assertMissingSlot(0, this::openLog);
   }
 
+  @Test
+  void runningCommitterStopsUntilItsLostEntryIsBack() throws IOException {
+    CommitLog log = openLog();
+    appendEntry(log, "committer");
+    byte[] entry = store.getExisting(LogStore.getSlotName(1));
+    store.delete(LogStore.getSlotName(1));
+
+    assertMissingSlot(1, () -> appendEntry(log, "committer"));
+    assertMissingSlot(1, log::readToTail);
+    assertThat(store.get(LogStore.getSlotName(2))).isNull();
+
+    store.putIfAbsent(LogStore.getSlotName(1), entry);
+    appendEntry(log, "committer");
+    assertThat(openLog().getLatest().getSequence()).isEqualTo(2);
+  }
+
+  @Test
+  void nodeThatOutlivesRollbackFollowsNoOtherHistory() throws IOException {
+    CommitLog survivor = openLog();
+    appendEntry(survivor, "survivor");
+    store.delete(LogStore.getSlotName(1));
+    CommitLog restarted = openLog();
+    appendEntry(restarted, "restarted");
+    appendEntry(restarted, "restarted");
+
+    assertThatThrownBy(() -> appendEntry(survivor, "survivor"))
+        .hasMessageContaining("\"%s\" holds another entry", LogStore.getSlotName(1));
+  }
+
+  @Test
+  void auditNamesLostTailThatTableObjectFollows() throws IOException {
+    appendEntry(openLog(), "committer");
+    store.put(ObjectNames.create(1, 1, ObjectNames.Kind.PARQUET), List.of());
+    assertThat(LogAudit.findCorruption(environment)).isEmpty();
+
+    store.delete(LogStore.getSlotName(1));
+
+    assertThat(LogAudit.findCorruption(environment))
+        .extracting(Corruption::objectName)
+        .containsExactly(LogStore.getSlotName(1));
+  }
+
   private void writeLogWithGap() throws IOException {
     CommitLog log = openLog();
     for (int index = 0; index < 3; index++) {

@@ -1,0 +1,54 @@
+package io.wharf.table.log;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.storage.ObjectStore;
+import io.wharf.table.format.Stored;
+import io.wharf.table.format.ValueCodec;
+import java.io.IOException;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Identifies a durable log entry, and so is evidence that a store must hold it.
+ *
+ * @param writerToken distinguishes the entry from one that took its slot after a loss; null if the
+ *     entry is known only from a checkpoint or a stub
+ */
+public record LogPosition(UUID warehouseId, long sequence, @Nullable UUID writerToken) {
+  static LogPosition of(Stored.Entry entry) {
+    return new LogPosition(
+        ValueCodec.decodeUuid(entry.getWarehouseId()),
+        entry.getSequence(),
+        entry.hasWriterToken() ? ValueCodec.decodeUuid(entry.getWriterToken()) : null);
+  }
+
+  /** Returns the position of the entry's slot, or throws XX001 if that is absent or differs. */
+  public LogPosition requireStored(ObjectStore store) throws IOException {
+    byte[] bytes = store.get(LogStore.getSlotName(sequence));
+    if (bytes == null) {
+      throw createError("is missing");
+    }
+    LogPosition stored = of(LogStore.parseEntry(sequence, bytes));
+    if (!stored.warehouseId.equals(warehouseId)) {
+      throw createError("belongs to warehouse " + stored.warehouseId);
+    }
+    if (hasOtherToken(stored.writerToken)) {
+      throw createError("holds another entry");
+    }
+    return stored;
+  }
+
+  private boolean hasOtherToken(@Nullable UUID token) {
+    return writerToken != null && token != null && !writerToken.equals(token);
+  }
+
+  private WharfException createError(String problem) {
+    return WharfException.format(
+        SqlState.DATA_CORRUPTED,
+        "object \"%s\" %s, but this node has read that entry of warehouse %s: the store has lost it, was rolled back or was replaced",
+        LogStore.getSlotName(sequence),
+        problem,
+        warehouseId);
+  }
+}

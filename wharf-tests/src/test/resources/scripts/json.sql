@@ -143,3 +143,9 @@ MERGE INTO t USING (VALUES (1)) s (k) ON id = k WHEN MATCHED THEN DELETE WHEN NO
 -- case: the name of a scalar function in FROM stands for its value
 SELECT jsonb_agg(s ORDER BY s) FROM generate_series(1, 1) s (v); -- rows: [1]
 SELECT s, to_json(s) FROM abs(-2) s (v); -- rows: 2|2
+
+-- Wharf-only case: field selections can be chained
+CREATE TABLE t (a row(b row(c int), d array(row(e int))));
+INSERT INTO t VALUES ('{"b": {"c": 5}, "d": [{"e": 6}]}');
+SELECT (a).b.c FROM t; -- rows: 5
+SELECT (a).d[1].e FROM t; -- error: 0A000

@@ -55,3 +55,19 @@ SELECT (WITH RECURSIVE r(n) AS (SELECT k UNION SELECT n FROM r) SELECT n FROM r)
 WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n FROM r) CYCLE n SET c USING p SELECT n FROM r; -- error: 0A000
 SET statement_timeout = '200ms';
 WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n FROM r, generate_series(1, 50000) g(k) WHERE md5((k + n)::text) = md5('2')) SELECT count(*) FROM r; -- error: 57014
+
+-- case: a recursive UNION compares arrays and jsonb by value
+CREATE TABLE t (slots timestamptz[]);
+SET TIME ZONE 'Europe/Berlin';
+INSERT INTO t VALUES ('{"2024-01-01 12:00+00"}');
+WITH RECURSIVE r(slots) AS (SELECT slots FROM t UNION SELECT ARRAY[slots[1]] FROM r) SELECT count(*), min(slots[1])::text FROM r; -- rows: 1|2024-01-01 13:00:00+01
+WITH RECURSIVE r(n, slots) AS (SELECT 0, slots FROM t UNION SELECT (n + 1) % 3, ARRAY[slots[1]] FROM r) SELECT n FROM r ORDER BY n; -- rows: 0 1 2
+WITH RECURSIVE r(j, a) AS (SELECT '1.0'::jsonb, '{1 day}'::interval[] UNION SELECT '1.00'::jsonb, '{24:00}'::interval[] FROM r) SELECT j::text FROM r; -- rows: 1.0
+
+-- case: a recursive term may have INTERSECT, and EXCEPT with the reference on its left
+CREATE TABLE t (id) AS VALUES (2), (3), (4);
+WITH RECURSIVE r(id) AS (SELECT 1 UNION ALL (SELECT id + 1 FROM r WHERE id < 9 EXCEPT SELECT id FROM t WHERE id > 3)) SELECT max(id) FROM r; -- rows: 3
+WITH RECURSIVE r(id) AS (SELECT 1 UNION SELECT id FROM t INTERSECT SELECT id + 1 FROM r) SELECT max(id) FROM r; -- rows: 4
+WITH RECURSIVE r(id) AS (SELECT 1 UNION (SELECT id FROM t EXCEPT SELECT id FROM r)) SELECT * FROM r; -- error: 42P19
+WITH RECURSIVE r(id) AS (SELECT 1 UNION (SELECT id FROM r EXCEPT ALL SELECT id FROM t)) SELECT * FROM r; -- error: 42P19
+WITH RECURSIVE r(id) AS (SELECT 1 UNION (SELECT id FROM r INTERSECT ALL SELECT id FROM t)) SELECT * FROM r; -- error: 42P19

@@ -8,14 +8,20 @@ import io.wharf.error.WharfException;
 import io.wharf.exec.aggregate.GroupTable;
 import io.wharf.exec.join.HashJoin;
 import io.wharf.exec.morsel.MorselSource;
+import io.wharf.exec.operator.RowOperators;
 import io.wharf.exec.pipeline.Batches;
 import io.wharf.exec.pipeline.LazySink;
 import io.wharf.exec.pipeline.Producer;
 import io.wharf.exec.pipeline.TaskRuntime;
 import io.wharf.exec.spill.MemoryBudget;
+import io.wharf.sql.collection.Lists;
+import io.wharf.sql.plan.Assignment;
+import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.Variable;
+import io.wharf.sql.resolution.ComparisonKeys;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSink;
 import io.wharf.vector.BatchSource;
@@ -25,6 +31,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +50,12 @@ final class RecursionOperator implements Producer {
   private final IdentityHashMap<PlanNode, List<Batch>> invariantRows = new IdentityHashMap<>();
   private final IdentityHashMap<PlanNode, HashJoin.RetainedTable> joinTables =
       new IdentityHashMap<>();
+
+  /** With DISTINCT, appends the comparison key of each column to a row. */
+  private final UnaryOperator<BatchSink> keyProjection;
+
+  private final int[] valueIndexes;
+  private final int[] keyIndexes;
 
   @GuardedBy("this")
   private final MemoryBudget.Lease lease;
@@ -66,7 +80,23 @@ final class RecursionOperator implements Producer {
     this.runtime = runtime;
     this.node = node;
     this.lease = runtime.createMemoryBudget("recursion").createLease();
-    this.seenRows = node.distinct() ? new GroupTable(Expressions.getTypes(node.outputs())) : null;
+    List<Variable> columns = node.outputs();
+    List<Expression> keys =
+        node.distinct()
+            ? Lists.mapAll(columns, column -> ComparisonKeys.createKey(column, false))
+            : List.of();
+    this.seenRows = node.distinct() ? new GroupTable(Expressions.getTypes(keys)) : null;
+    List<Assignment> assignments = new ArrayList<>();
+    for (Expression value : Lists.concatenate(List.<Expression>copyOf(columns), keys)) {
+      assignments.add(
+          new Assignment(new Variable(assignments.size(), "column", value.type()), value));
+    }
+    this.keyProjection =
+        RowOperators.compile(
+            new PlanNode.Project(new PlanNode.WorkingTable(node.rowsId(), columns), assignments),
+            runtime.getContext().getEvaluationContext());
+    this.valueIndexes = IntStream.range(0, columns.size()).toArray();
+    this.keyIndexes = IntStream.range(columns.size(), assignments.size()).toArray();
   }
 
   @Override
@@ -80,7 +110,7 @@ final class RecursionOperator implements Producer {
                 _ ->
                     new PlanCompiler(runtime, null)
                         .compile(node.seed())
-                        .produce(() -> batch -> addRows(batch)))
+                        .produce(this::createRowSink))
             .whenComplete((_, failure) -> continueIterations(failure, output, end));
     return end.thenCompose(_ -> runtime.runForEach(1, _ -> output.finish()));
   }
@@ -131,6 +161,10 @@ final class RecursionOperator implements Producer {
     return true;
   }
 
+  private BatchSink createRowSink() {
+    return node.distinct() ? keyProjection.apply(this::addRows) : this::addRows;
+  }
+
   private boolean addRows(Batch batch) {
     Batch copy = node.distinct() ? copyUnseenRows(batch) : Batches.copy(batch);
     return copy.rowCount() == 0 || holdAddedRows(copy);
@@ -143,8 +177,15 @@ final class RecursionOperator implements Producer {
   private synchronized Batch copyUnseenRows(Batch batch) {
     GroupTable seen = requireNonNull(seenRows);
     int previousCount = seen.getGroupCount();
-    var _ = seen.assignGroups(batch);
-    return Batches.copy(Batches.slice(seen.getKeys(), previousCount, seen.getGroupCount()));
+    int[] groupIds = seen.assignGroups(batch.selectColumns(keyIndexes)).getIds();
+    int[] firstRows = new int[seen.getGroupCount() - previousCount];
+    for (int row = batch.rowCount() - 1; row >= 0; row--) {
+      if (groupIds[row] >= previousCount) {
+        firstRows[groupIds[row] - previousCount] = row;
+      }
+    }
+    return Batches.copy(
+        Batches.gather(batch.selectColumns(valueIndexes), firstRows, 0, firstRows.length));
   }
 
   /** A loop runs the iterations that complete at once, so that the stack does not grow. */
@@ -182,7 +223,7 @@ final class RecursionOperator implements Producer {
         .runInOrder(createSource(workingRows), () -> unfinishedOutput)
         .thenCompose(
             _ ->
-                new PlanCompiler(iteration, this).compile(node.step()).produce(() -> this::addRows))
+                new PlanCompiler(iteration, this).compile(node.step()).produce(this::createRowSink))
         .whenComplete((_, _) -> iteration.releaseResources());
   }
 

@@ -2,15 +2,20 @@ package io.wharf.sql.binder;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.sql.ast.Query;
 import io.wharf.sql.collection.Lists;
+import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.Variable;
 import io.wharf.sql.plan.VariableAllocator;
 import io.wharf.sql.resolution.CastContext;
 import io.wharf.sql.resolution.Coercions;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What the binders of one statement share. Not thread-safe. */
@@ -26,6 +31,7 @@ final class BindState {
   private final VariableAllocator variables = new VariableAllocator(0);
   private final SharedOperands sharedOperands = new SharedOperands(variables);
   private final CatalogColumns catalogColumns = new CatalogColumns();
+  private final Map<AggregateCall, Query.SetOperation> setOperationsByCount = new HashMap<>();
   private int nextScanId;
   private int nextCteId;
   private int depth;
@@ -110,6 +116,16 @@ final class BindState {
   /** Returns a new variable with the name and type of each of {@code originals}. */
   List<Variable> copyVariables(List<Variable> originals) {
     return Lists.mapAll(originals, original -> allocateVariable(original.name(), original.type()));
+  }
+
+  /** Records that {@code aggregate} counts the rows of an INTERSECT or an EXCEPT. */
+  void recordSetOperation(PlanNode.Aggregate aggregate, Query.SetOperation operation) {
+    setOperationsByCount.put(aggregate.calls().getFirst(), operation);
+  }
+
+  /** Returns null if {@code aggregate}, which has a call, was not recorded. */
+  Query.@Nullable SetOperation findSetOperation(PlanNode.Aggregate aggregate) {
+    return setOperationsByCount.get(aggregate.calls().getFirst());
   }
 
   int getNextVariableId() {

@@ -164,7 +164,7 @@ final class RecursionBinder {
       throw createMisplacedError("more than once");
     }
     if (node instanceof PlanNode.Aggregate aggregate && !aggregate.calls().isEmpty()) {
-      throw createMisplacedError("below an aggregate function, INTERSECT or EXCEPT");
+      checkSetOperation(aggregate);
     }
     if (node instanceof PlanNode.Join join
         && (join.kind() == PlanNode.JoinKind.FULL
@@ -173,6 +173,20 @@ final class RecursionBinder {
       throw createMisplacedError("on the nullable side of an outer join");
     }
     readers.forEach(this::checkStep);
+  }
+
+  private void checkSetOperation(PlanNode.Aggregate aggregate) {
+    Query.SetOperation operation = state.findSetOperation(aggregate);
+    if (operation == null) {
+      throw createMisplacedError("below an aggregate function");
+    }
+    if (operation.all()) {
+      throw createMisplacedError("within INTERSECT ALL or EXCEPT ALL");
+    }
+    if (operation.operator() == Query.SetOperator.EXCEPT
+        && PlanNodes.getChildren(aggregate.input()).stream().skip(1).anyMatch(this::readsEntry)) {
+      throw createMisplacedError("on the right side of EXCEPT");
+    }
   }
 
   private void checkSupport(PlanNode.Recursion recursion) {
@@ -186,13 +200,8 @@ final class RecursionBinder {
       throw new WharfException(
           SqlState.FEATURE_NOT_SUPPORTED, "UNION requires at least one column");
     }
-    for (Variable column : recursion.outputs()) {
-      if (recursion.distinct() && !ComparisonKeys.createKey(column, false).equals(column)) {
-        throw WharfException.format(
-            SqlState.FEATURE_NOT_SUPPORTED,
-            "a recursive UNION without ALL cannot have type %s",
-            column.type());
-      }
+    if (recursion.distinct()) {
+      recursion.outputs().forEach(ComparisonKeys::requireComparable);
     }
   }
 

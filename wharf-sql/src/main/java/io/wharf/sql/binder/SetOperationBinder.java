@@ -106,7 +106,8 @@ final class SetOperationBinder {
                     tag,
                     List.of()));
     List<Expression> counts = Lists.mapAll(calls, AggregateCall::output);
-    PlanNode plan = new PlanNode.Aggregate(input, columns, calls, PlanNode.Step.SINGLE);
+    PlanNode.Aggregate plan = new PlanNode.Aggregate(input, columns, calls, PlanNode.Step.SINGLE);
+    state.recordSetOperation(plan, operation);
     boolean intersect = operation.operator() == SetOperator.INTERSECT;
     Expression repetitions =
         intersect

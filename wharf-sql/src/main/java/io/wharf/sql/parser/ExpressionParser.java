@@ -172,7 +172,7 @@ final class ExpressionParser {
       }
       case CAST -> {
         if (tokens.accept("[")) {
-          yield parseSubscript(left, position);
+          yield parseFieldSelections(parseSubscript(left, position), position);
         }
         tokens.expect("::");
         yield new Expr.Cast(left, types.parseType(), position);
@@ -439,11 +439,16 @@ final class ExpressionParser {
     int position = tokens.peek().position();
     List<Expr> elements = parseParenthesizedElements();
     Expr value = elements.size() == 1 ? elements.getFirst() : new Expr.Row(elements, position);
-    if (!tokens.accept(".")) {
-      return value;
+    return parseFieldSelections(value, position);
+  }
+
+  private Expr parseFieldSelections(Expr row, int position) {
+    Expr value = row;
+    while (tokens.accept(".")) {
+      tokens.refuse("*", "field selection");
+      value = new Expr.FieldSelection(value, tokens.expectLabel(), position);
     }
-    tokens.refuse("*", "field selection");
-    return new Expr.FieldSelection(value, tokens.expectLabel(), position);
+    return value;
   }
 
   /** Parses parenthesized expressions, or a parenthesized query as one ScalarSubquery. */

@@ -59,3 +59,9 @@ SELECT to_char(TIMESTAMPTZ '1880-01-01', 'TZ'), to_char(TIMESTAMPTZ '1900-01-01'
 -- case: the session zone CET has the history of Europe/Brussels
 SET TIME ZONE 'CET';
 SELECT TIMESTAMPTZ '1900-07-01 12:00Z'::text, TIMESTAMPTZ '1915-07-01 12:00Z'::text, TIMESTAMPTZ '1900-07-01 12:00 CET'::text; -- rows: 1900-07-01 12:00:00+00|1915-07-01 13:00:00+01|1900-07-01 11:00:00+00
+
+-- case: MSK has no daylight saving time
+SELECT timestamptz '2000-05-05 23:59 MSK' AT TIME ZONE 'UTC', timestamptz '2012-01-01 12:00 MSK' AT TIME ZONE 'UTC', timestamptz '2000-05-05 12:00+00' AT TIME ZONE 'MSK'; -- rows: 2000-05-05 20:59:00|2012-01-01 08:00:00|2000-05-05 15:00:00
+
+-- Wharf-only case: time zone rules do not depend on the age of the JDK
+SELECT at AT TIME ZONE 'America/Vancouver', at AT TIME ZONE 'America/Edmonton' FROM (VALUES (timestamptz '2027-01-08 12:00+00')) v(at); -- rows: 2027-01-08 05:00:00|2027-01-08 06:00:00

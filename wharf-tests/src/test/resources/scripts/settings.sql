@@ -42,3 +42,10 @@ EXECUTE read_setting ('app.tenant', NULL); -- rows: NULL
 CREATE TABLE t (id, name) AS VALUES (1, 'APP.tenant'), (2, 'timezone'), (3, NULL), (4, 'app.missing');
 SELECT current_setting(name, id = 4) FROM t ORDER BY id; -- rows: acme UTC NULL NULL
 SELECT current_setting(name) FROM t; -- error: 42704
+
+-- case: a numeric time zone reads back as the same offset
+SET TIME ZONE -8;
+SELECT current_setting('TimeZone'), timestamptz '2024-01-01 00:00+00' AT TIME ZONE current_setting('TimeZone'); -- rows: <-08>+08|2023-12-31 16:00:00
+SET TIME ZONE 5.5;
+SELECT set_config('TimeZone', current_setting('TimeZone'), false); -- rows: <+05:30>-05:30
+SELECT timestamptz '2024-01-01 00:00+00'::text; -- rows: 2024-01-01 05:30:00+05:30

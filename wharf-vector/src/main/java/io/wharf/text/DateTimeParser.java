@@ -43,6 +43,9 @@ final class DateTimeParser {
   /** The zone that the text names, or null if it names none. */
   private @Nullable ZoneId zone;
 
+  /** The name of {@link #zone}, if that is not an offset. */
+  private String zoneName = "";
+
   DateTimeParser(ZoneConverter sessionZone, DateOrder dateOrder) {
     this.sessionZone = sessionZone;
     this.dateOrder = dateOrder;
@@ -66,7 +69,7 @@ final class DateTimeParser {
       return DateTimes.requireTimestamp(
           timestamp - offset.getTotalSeconds() * MICROSECONDS_PER_SECOND);
     }
-    return (zone == null ? sessionZone : new ZoneConverter(zone)).toUtc(timestamp);
+    return (zone == null ? sessionZone : TimeZones.createConverter(zoneName)).toUtc(timestamp);
   }
 
   /** Reads {@code YYYY-MM-DD[ HH:MM:SS[.ffffff]][Z|+HH[:MM]]}, or returns false. */
@@ -190,6 +193,7 @@ final class DateTimeParser {
       } else if (word != null && findName(Month.values(), word) > 0) {
         dateFields.add(word);
       } else if (word != null && findName(DayOfWeek.values(), word) == 0 && zone == null) {
+        zoneName = word;
         zone = word.contains("/") ? TimeZones.parse(word) : TimeZones.find(word);
         if (zone == null) {
           throw createSyntaxError(kind, text);

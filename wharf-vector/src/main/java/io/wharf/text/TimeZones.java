@@ -2,20 +2,24 @@ package io.wharf.text;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.type.ZoneConverter;
 import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.joda.time.DateTimeZone;
+import org.joda.time.tz.DateTimeZoneBuilder;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves time zone names, in any letter case. */
 public final class TimeZones {
   private static final Pattern POSIX_OFFSET =
-      Pattern.compile("[a-z]*([+-]?)(\\d{1,2})(?::(\\d\\d))?");
+      Pattern.compile("(?:[a-z]*|<[^>]*>)([+-]?)(\\d{1,2})(?::(\\d\\d)(?::(\\d\\d))?)?");
   private static final Pattern GREENWICH_ID = Pattern.compile("(Etc/)?(GMT([+-]?0)?|Greenwich)");
   private static final String ABBREVIATIONS =
       "z=Z utc=Z ut=Z gmt=Z wet=Z west=+01 bst=+01 cet=+01 cest=+02 eet=+02 eest=+03 msk=Europe/Moscow sast=+02 sgt=Asia/Singapore hkt=+08 jst=+09 kst=+09"
@@ -23,6 +27,20 @@ public final class TimeZones {
           + " pst=-08 pdt=-07 akst=-09 akdt=-08 hst=-10"
           + " met=+01 mest=+02 mez=+01 mesz=+02 ist=+02 idt=+03 wat=+01 eat=+03 pkt=+05 npt=+05:45 ict=+07 myt=+08 pht=+08"
           + " acdt=+10:30 nst=-03:30 ndt=-02:30 brst=-02 cot=-05";
+
+  /** MSK is Moscow's standard time, which was UTC+4 from March 2011 to October 2014. */
+  private static final DateTimeZone MOSCOW_STANDARD_TIME =
+      new DateTimeZoneBuilder()
+          .setStandardOffset((int) TimeUnit.HOURS.toMillis(3))
+          .setFixedSavings("MSK", 0)
+          .addCutover(2011, 'w', 3, 27, 0, false, (int) TimeUnit.HOURS.toMillis(2))
+          .setStandardOffset((int) TimeUnit.HOURS.toMillis(4))
+          .setFixedSavings("MSK", 0)
+          .addCutover(2014, 'w', 10, 26, 0, false, (int) TimeUnit.HOURS.toMillis(2))
+          .setStandardOffset((int) TimeUnit.HOURS.toMillis(3))
+          .setFixedSavings("MSK", 0)
+          .toDateTimeZone("MSK", false);
+
   private static final Map<String, String> IDS_BY_NAME = new HashMap<>();
   private static final Map<String, String> IDS_BY_ABBREVIATION = new HashMap<>();
 
@@ -65,7 +83,8 @@ public final class TimeZones {
     }
     int seconds =
         Integer.parseInt(offset.group(2)) * 3600
-            + (offset.group(3) == null ? 0 : Integer.parseInt(offset.group(3)) * 60);
+            + (offset.group(3) == null ? 0 : Integer.parseInt(offset.group(3)) * 60)
+            + (offset.group(4) == null ? 0 : Integer.parseInt(offset.group(4)));
     return createOffset(offset.group(1).equals("-") ? seconds : -seconds);
   }
 
@@ -77,6 +96,26 @@ public final class TimeZones {
           SqlState.INVALID_PARAMETER_VALUE, "time zone \"%s\" not recognized", name);
     }
     return zone;
+  }
+
+  /** Returns the conversions of the zone that {@link #parse} resolves. */
+  public static ZoneConverter createConverter(String name) {
+    ZoneId zone = parse(name);
+    return name.equalsIgnoreCase("msk")
+        ? new ZoneConverter(zone, MOSCOW_STANDARD_TIME)
+        : new ZoneConverter(zone);
+  }
+
+  /**
+   * Returns PostgreSQL's name of {@code offset}, such as {@code <-08>+08}, which {@link #find}
+   * reads.
+   */
+  public static String formatPosixName(ZoneOffset offset) {
+    String magnitude =
+        offset.equals(ZoneOffset.UTC) ? "00" : offset.getId().substring(1).replaceFirst(":00$", "");
+    return offset.getTotalSeconds() < 0
+        ? "<-" + magnitude + ">+" + magnitude
+        : "<+" + magnitude + ">-" + magnitude;
   }
 
   /**

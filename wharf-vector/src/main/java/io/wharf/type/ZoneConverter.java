@@ -5,8 +5,11 @@ import static io.wharf.type.DateTimes.MICROSECONDS_PER_SECOND;
 
 import java.time.Instant;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
+import org.joda.time.DateTimeZone;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Converts timestamps between UTC and one time zone. It caches the period between the two
@@ -14,12 +17,31 @@ import java.time.zone.ZoneRules;
  */
 public final class ZoneConverter {
   private final ZoneId zone;
+
+  /** The rules from {@link #overrideStartSecond} on, or null if those of the JDK always apply. */
+  private final @Nullable DateTimeZone override;
+
+  private final long overrideStartSecond;
   private long periodStart;
   private long periodEnd;
   private long periodOffset;
 
   public ZoneConverter(ZoneId zone) {
     this.zone = zone;
+    override = zone instanceof ZoneOffset ? null : BundledZoneRules.findRules(zone);
+    overrideStartSecond = override == null ? Long.MAX_VALUE : BundledZoneRules.START_SECOND;
+  }
+
+  /** Uses {@code rules} at all times, instead of those of {@code zone}. */
+  public ZoneConverter(ZoneId zone, DateTimeZone rules) {
+    this.zone = zone;
+    override = rules;
+    overrideStartSecond = Long.MIN_VALUE;
+  }
+
+  /** Returns null if the JDK's rules apply at {@code epochSecond}. */
+  public @Nullable DateTimeZone findOverride(long epochSecond) {
+    return epochSecond >= overrideStartSecond ? override : null;
   }
 
   public ZoneId getZone() {
@@ -52,12 +74,27 @@ public final class ZoneConverter {
   }
 
   private void loadPeriod(long second) {
+    DateTimeZone newerRules = findOverride(second);
+    if (newerRules != null) {
+      long millis = second * 1000;
+      // Both return their argument if there is no transition. The first returns the millisecond
+      // before one.
+      long previousMillis = newerRules.previousTransition(millis);
+      long nextMillis = newerRules.nextTransition(millis);
+      periodStart =
+          Math.max(
+              overrideStartSecond,
+              previousMillis == millis ? Long.MIN_VALUE : Math.ceilDiv(previousMillis, 1000));
+      periodEnd = nextMillis == millis ? Long.MAX_VALUE : Math.ceilDiv(nextMillis, 1000);
+      periodOffset = newerRules.getOffset(millis) * 1000L;
+      return;
+    }
     ZoneRules rules = zone.getRules();
     Instant instant = Instant.ofEpochSecond(second);
     ZoneOffsetTransition previous = rules.previousTransition(instant.plusSeconds(1));
     ZoneOffsetTransition next = rules.nextTransition(instant);
     periodStart = previous == null ? Long.MIN_VALUE : previous.toEpochSecond();
-    periodEnd = next == null ? Long.MAX_VALUE : next.toEpochSecond();
+    periodEnd = Math.min(overrideStartSecond, next == null ? Long.MAX_VALUE : next.toEpochSecond());
     periodOffset = rules.getOffset(instant).getTotalSeconds() * MICROSECONDS_PER_SECOND;
   }
 }

@@ -5,6 +5,7 @@ import io.wharf.error.WharfException;
 import io.wharf.text.TimeZones;
 import java.time.Duration;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -41,8 +42,7 @@ public record Setting(
 
   public static final Setting SERVER_VERSION = new Setting("server_version", "17.0", true, null);
   public static final Setting TIME_ZONE =
-      new Setting(
-          "TimeZone", "UTC", true, text -> parseTimeZone(text).getId().equals("Z") ? "UTC" : text);
+      new Setting("TimeZone", "UTC", true, Setting::normalizeTimeZone);
   public static final Setting DATE_STYLE =
       new Setting("DateStyle", "ISO, MDY", true, Setting::normalizeDateStyle);
   public static final Setting SEARCH_PATH =
@@ -185,6 +185,17 @@ public record Setting(
   public String normalize(List<String> values) {
     return normalize(
         equals(SEARCH_PATH) ? SearchPaths.formatNames(values) : String.join(", ", values));
+  }
+
+  /** A number gets a name, because AT TIME ZONE would read it with the opposite sign. */
+  private static String normalizeTimeZone(String text) {
+    ZoneId zone = parseTimeZone(text);
+    if (zone.equals(ZoneOffset.UTC)) {
+      return "UTC";
+    }
+    return HOUR_COUNT.matcher(text).matches() && zone instanceof ZoneOffset offset
+        ? TimeZones.formatPosixName(offset)
+        : text;
   }
 
   /** A number is hours east of UTC, unlike in zone names. */

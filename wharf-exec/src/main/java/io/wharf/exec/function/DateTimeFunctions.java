@@ -39,8 +39,7 @@ final class DateTimeFunctions {
           if (convertersByName.size() > MAX_CACHED_ZONE_COUNT) {
             convertersByName.clear();
           }
-          return convertersByName.computeIfAbsent(
-              name, key -> new ZoneConverter(TimeZones.parse(key)));
+          return convertersByName.computeIfAbsent(name, TimeZones::createConverter);
         });
   }
 
@@ -72,11 +71,10 @@ final class DateTimeFunctions {
         new ParsedArgument<>(
             6,
             name ->
-                new ZoneConverter(
-                    TimeZones.parse(
-                        name.startsWith("+")
-                            ? "-" + name.substring(1)
-                            : name.startsWith("-") ? name.substring(1) : name)));
+                TimeZones.createConverter(
+                    name.startsWith("+")
+                        ? "-" + name.substring(1)
+                        : name.startsWith("-") ? name.substring(1) : name));
     return call ->
         call.returnLong(
             (call.getArgumentCount() == 7 ? zone.getValue(call) : call.getZone())

@@ -177,7 +177,8 @@ final class DateTimeTemplate {
     }
     return ZoneAbbreviations.isNamed(zone)
         ? ZoneAbbreviations.getAbbreviation(
-            zone, Instant.ofEpochSecond(Math.floorDiv(call.getLong(0), MICROSECONDS_PER_SECOND)))
+            call.getZone(),
+            Instant.ofEpochSecond(Math.floorDiv(call.getLong(0), MICROSECONDS_PER_SECOND)))
         : formatOffset();
   }
 

@@ -3,6 +3,7 @@ package io.wharf.exec.function;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.text.TimeZones;
+import io.wharf.type.ZoneConverter;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -15,7 +16,7 @@ import org.joda.time.DateTimeZone;
 
 /**
  * The IANA database's abbreviations, such as {@code CST}. Joda-Time has them for all dates, and the
- * JDK only for the present. Offsets always come from the JDK. Thread-safe.
+ * JDK only for the present. Thread-safe.
  */
 final class ZoneAbbreviations {
   private static final Map<ZoneId, DateTimeZone> JODA_ZONES = new ConcurrentHashMap<>();
@@ -32,10 +33,15 @@ final class ZoneAbbreviations {
    * If the two databases differ in version and disagree at {@code instant}, returns the zone's last
    * abbreviation for the JDK's offset. Throws 0A000 if there is none.
    */
-  static String getAbbreviation(ZoneId zone, Instant instant) {
+  static String getAbbreviation(ZoneConverter converter, Instant instant) {
+    ZoneId zone = converter.getZone();
     // Joda-Time replaces these zones with UTC.
     if (TimeZones.isGreenwichZone(zone.getId())) {
       return "GMT";
+    }
+    DateTimeZone override = converter.findOverride(instant.getEpochSecond());
+    if (override != null) {
+      return getName(override, instant.toEpochMilli());
     }
     DateTimeZone jodaZone = JODA_ZONES.computeIfAbsent(zone, ZoneAbbreviations::findClosestZone);
     int offsetMillis = zone.getRules().getOffset(instant).getTotalSeconds() * 1000;
@@ -50,10 +56,14 @@ final class ZoneAbbreviations {
       }
       epochMillis = previousMillis;
     }
-    // Joda-Time adds the suffix if standard and daylight saving time share an abbreviation.
-    String name = jodaZone.getNameKey(epochMillis).replace("-Summer", "");
+    String name = getName(jodaZone, epochMillis);
     // Joda-Time misnames Namibia's time from 1990 to 1994. WAT is always UTC+1.
     return name.equals("WAT") && offsetMillis == Duration.ofHours(2).toMillis() ? "CAT" : name;
+  }
+
+  private static String getName(DateTimeZone jodaZone, long epochMillis) {
+    // Joda-Time adds the suffix if standard and daylight saving time share an abbreviation.
+    return jodaZone.getNameKey(epochMillis).replace("-Summer", "");
   }
 
   /** The JDK merges zones that agree since 1970, and Joda-Time keeps their earlier differences. */

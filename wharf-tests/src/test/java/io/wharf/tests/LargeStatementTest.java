@@ -2,6 +2,7 @@ package io.wharf.tests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import io.wharf.bench.suite.Rows;
 import io.wharf.rpc.Polling;
@@ -24,6 +25,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
 /** Runs statements whose rows, lists or intermediate results exceed the heaps of real processes. */
@@ -199,14 +202,63 @@ final class LargeStatementTest {
         "SET statement_timeout = '1s'; SELECT count(*) FROM big WHERE repeat(s, 30000) ~ '([a-f0-9]+[0-9]){40}z'",
         "57014");
 
-    assertThat(
-            Polling.waitUntil(
-                Duration.ofMinutes(1),
-                () ->
-                    queryLong("SELECT sum(task_count) FROM system.nodes WHERE role = 'worker'") == 0
-                        && queryLong("SELECT count(*) FROM system.nodes WHERE busy_cores > 0.5")
-                            == 0))
-        .isTrue();
+    assertThat(waitUntilIdle()).isTrue();
+  }
+
+  private static boolean waitUntilIdle() throws InterruptedException {
+    return Polling.waitUntil(
+        Duration.ofMinutes(1),
+        () ->
+            queryLong("SELECT sum(task_count) FROM system.nodes WHERE role = 'worker'") == 0
+                && queryLong("SELECT count(*) FROM system.nodes WHERE busy_cores > 0.5") == 0);
+  }
+
+  /** Without {@code || s}, the coordinator evaluates the call while it plans. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "strpos(repeat('a', 10000000) || s, repeat('a', 5000000) || 'ba') > 0",
+        "strpos(repeat('a', 10000000), repeat('a', 5000000) || 'ba') > id",
+        "translate(repeat('a', 5000000) || s, repeat('b', 5000000), 'c') = ''",
+        "btrim(repeat('a', 5000000) || s, repeat('b', 5000000) || 'a') = ''",
+        "repeat('a', 5000000) || s LIKE '%' || repeat('a_', 100000) || 'b%'"
+      })
+  void stopsCanceledStringFunctionInsideOneRow(String condition) {
+    assertTimeoutPreemptively(
+        Duration.ofMinutes(1),
+        () -> {
+          assertSqlState(
+              "SET statement_timeout = '1s'; SELECT count(*) FROM big WHERE " + condition, "57014");
+          assertThat(waitUntilIdle()).isTrue();
+        });
+  }
+
+  @Test
+  void refusesCatalogCastsThatExpandExponentially() {
+    assertTimeoutPreemptively(
+        Duration.ofMinutes(1),
+        () -> assertSqlState("SELECT 'pg_class'" + "::regclass::text".repeat(16), "54001"));
+  }
+
+  @Test
+  void skipsHugeJoinBesideEmptyInput() {
+    execute(
+        "CREATE TABLE pairs AS SELECT id, id % 2 AS few, CASE WHEN id % 3 = 0 THEN id ELSE 0 END AS skewed FROM generate_series(1, 600000) id");
+    for (String key : List.of("few", "skewed")) {
+      String source =
+          "(SELECT a.id %% 1000 AS id, max(a.id # b.id) AS m FROM pairs a JOIN pairs b USING (%s) GROUP BY 1) p"
+              .formatted(key);
+      for (String template :
+          List.of(
+              "SELECT max(m) FROM big t, %s WHERE %s",
+              "DELETE FROM big t USING %s WHERE %s",
+              "UPDATE big t SET d = m FROM %s WHERE %s",
+              "MERGE INTO big t USING %s ON %s WHEN MATCHED THEN DELETE")) {
+        execute(
+            "SET statement_timeout = '60s'; "
+                + template.formatted(source, "t.id = p.id AND t.s LIKE '%absent%'"));
+      }
+    }
   }
 
   @Test

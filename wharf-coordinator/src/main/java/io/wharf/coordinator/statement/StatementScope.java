@@ -6,6 +6,7 @@ import io.wharf.coordinator.transaction.TransactionController;
 import io.wharf.sql.distribution.Planner;
 import io.wharf.sql.plan.DistributedPlan;
 import io.wharf.sql.plan.LogicalStatement;
+import io.wharf.sql.plan.PlanningCancellation;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.ScanRead;
 import io.wharf.type.Value;
@@ -63,12 +64,15 @@ record StatementScope(
   }
 
   DistributedPlan plan(LogicalStatement statement) {
-    return Planner.plan(
-        statement,
-        parameters,
-        binding.getConstantEvaluator(),
-        catalog(),
-        cancellation::throwIfRequested);
+    return PlanningCancellation.callWithCheck(
+        cancellation::throwIfRequested,
+        () ->
+            Planner.plan(
+                statement,
+                parameters,
+                binding.getConstantEvaluator(),
+                catalog(),
+                cancellation::throwIfRequested));
   }
 
   private StatementScope withCatalog(SnapshotCatalog other) {

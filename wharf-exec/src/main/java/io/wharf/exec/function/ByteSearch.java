@@ -1,5 +1,6 @@
 package io.wharf.exec.function;
 
+import io.wharf.exec.pipeline.TaskRuntime;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -12,7 +13,16 @@ final class ByteSearch {
   static final long LOW_BITS = 0x0101010101010101L;
   static final long HIGH_BITS = 0x8080808080808080L;
 
+  private static final int MIN_CHECKPOINT_LENGTH = 256;
+
   private ByteSearch() {}
+
+  /** Lets a loop be canceled before an iteration that reads up to {@code byteCount} bytes. */
+  static void checkpointIfLong(int byteCount) {
+    if (byteCount >= MIN_CHECKPOINT_LENGTH) {
+      TaskRuntime.checkpointCurrentTask();
+    }
+  }
 
   /** Returns the index of the first occurrence of the needle in {@code data[start, end)}, or -1. */
   static int findFirst(
@@ -32,6 +42,7 @@ final class ByteSearch {
       for (long candidates = (differences - LOW_BITS) & ~differences & HIGH_BITS;
           candidates != 0;
           candidates &= candidates - 1) {
+        checkpointIfLong(length);
         int candidate = index + (Long.numberOfTrailingZeros(candidates) >>> 3);
         if (candidate <= lastIndex
             && (length == 1

@@ -175,6 +175,7 @@ public final class LikePattern {
     for (int index = start;
         index < end && segmentEnd < 0;
         index += Utf8.getSequenceLength(data[index])) {
+      ByteSearch.checkpointIfLong(bytes.length);
       segmentEnd = matchPrefix(bytes, data, index, end);
     }
     return segmentEnd;

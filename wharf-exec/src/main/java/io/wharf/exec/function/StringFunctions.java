@@ -191,16 +191,18 @@ final class StringFunctions {
   }
 
   private static boolean isTrimmed(Invocation call, byte[] data, int index) {
-    return call.getArgumentCount() == 1
-        ? data[index] == ' '
-        : ByteSearch.findFirst(
-                call.getData(1),
-                call.getStart(1),
-                call.getEnd(1),
-                data,
-                index,
-                index + Utf8.getSequenceLength(data[index]))
-            >= 0;
+    if (call.getArgumentCount() == 1) {
+      return data[index] == ' ';
+    }
+    ByteSearch.checkpointIfLong(call.getByteCount(1));
+    return ByteSearch.findFirst(
+            call.getData(1),
+            call.getStart(1),
+            call.getEnd(1),
+            data,
+            index,
+            index + Utf8.getSequenceLength(data[index]))
+        >= 0;
   }
 
   static void pad(Invocation call, boolean leading) {
@@ -268,6 +270,7 @@ final class StringFunctions {
     byte[] data = call.getData(0);
     int start = call.getStart(0);
     while (start < call.getEnd(0)) {
+      ByteSearch.checkpointIfLong(call.getByteCount(1));
       int end = start + Utf8.getSequenceLength(data[start]);
       int index =
           ByteSearch.findFirst(call.getData(1), call.getStart(1), call.getEnd(1), data, start, end);

@@ -8,6 +8,7 @@ import io.wharf.exec.spill.MemoryBudget;
 import io.wharf.exec.spill.SpillFile;
 import io.wharf.memory.HeapGuard;
 import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanningCancellation;
 import io.wharf.vector.BatchSink;
 import io.wharf.vector.BatchSource;
 import java.util.Map;
@@ -127,12 +128,13 @@ public final class TaskRuntime {
 
   /**
    * Calls {@link #checkpoint} of the task whose driver is the caller. Outside a driver it only
-   * yields.
+   * yields, and ends the constant folding of a canceled statement.
    */
   public static void checkpointCurrentTask() {
     if (CURRENT.isBound()) {
       CURRENT.get().checkpoint();
     } else {
+      PlanningCancellation.pollCancellation();
       MorselScheduler.yieldIfPreempted();
     }
   }

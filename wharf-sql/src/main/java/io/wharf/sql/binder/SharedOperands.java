@@ -4,6 +4,7 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.collection.Lists;
 import io.wharf.sql.optimizer.PlanVariables;
+import io.wharf.sql.optimizer.Plans;
 import io.wharf.sql.optimizer.TieBreaker;
 import io.wharf.sql.plan.Assignment;
 import io.wharf.sql.plan.Expression;
@@ -11,6 +12,7 @@ import io.wharf.sql.plan.Expression.Subquery;
 import io.wharf.sql.plan.Expression.SubqueryKind;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.Variable;
 import io.wharf.sql.plan.VariableAllocator;
 import java.util.HashMap;
@@ -45,6 +47,7 @@ final class SharedOperands {
     Subquery repeatable =
         operand instanceof Subquery subquery ? TieBreaker.findRepeatableForm(subquery) : null;
     if (repeatable != null) {
+      countRepeatedTree(repeatable, useCount);
       return repeatable;
     }
     if (operand instanceof Subquery
@@ -53,14 +56,37 @@ final class SharedOperands {
       definitions.put(variable, operand);
       return variable;
     }
-    repeatedNodeCount += useCount;
+    countRepeatedNodes(useCount);
+    return Expressions.mapChildren(operand, child -> share(child, useCount));
+  }
+
+  /**
+   * Counts each node of {@code expression} and of its subqueries once for each path to it, as the
+   * optimizer visits it, and throws 54001 above the statement's limit.
+   */
+  void countRepeatedTree(Expression expression, int useCount) {
+    countRepeatedNodes(useCount);
+    if (expression instanceof Subquery subquery) {
+      PlanNodes.visitAll(
+          subquery.plan(),
+          node -> {
+            countRepeatedNodes(useCount);
+            PlanNodes.getExpressions(node).stream()
+                .filter(child -> !(child instanceof Variable))
+                .forEach(child -> countRepeatedTree(child, useCount));
+          });
+    }
+    Expressions.getChildren(expression).forEach(child -> countRepeatedTree(child, useCount));
+  }
+
+  private void countRepeatedNodes(int count) {
+    repeatedNodeCount += count;
     if (repeatedNodeCount > MAX_REPEATED_NODE_COUNT) {
       throw WharfException.format(
           SqlState.STATEMENT_TOO_COMPLEX,
-          "repeated operands of BETWEEN, CASE and NULLIF expand to more than %d expressions",
+          "repeated operands of BETWEEN, CASE, NULLIF and catalog functions expand to more than %d expressions",
           MAX_REPEATED_NODE_COUNT);
     }
-    return Expressions.mapChildren(operand, child -> share(child, useCount));
   }
 
   /** Returns the columns of a subquery that may produce at most one row. */
@@ -71,7 +97,10 @@ final class SharedOperands {
     return List.copyOf(plan.outputs());
   }
 
-  /** Makes each row subquery that {@code values} use produce no row unless {@code guard} holds. */
+  /**
+   * Makes each row subquery that {@code values} use produce no row unless {@code guard} holds. An
+   * uncorrelated volatile one is unchanged, because the guard would repeat it for each row.
+   */
   void guardRows(List<Expression> values, Expression guard) {
     Set<PlanNode> plans = new HashSet<>();
     for (Expression value : values) {
@@ -83,7 +112,9 @@ final class SharedOperands {
       }
     }
     for (PlanNode plan : plans) {
-      List<Expression> _ = shareRow(new PlanNode.Filter(plan, guard));
+      if (!Plans.containsVolatileCall(plan) || !PlanVariables.collectFree(plan).isEmpty()) {
+        List<Expression> _ = shareRow(new PlanNode.Filter(plan, guard));
+      }
     }
   }
 

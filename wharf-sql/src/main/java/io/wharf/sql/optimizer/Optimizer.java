@@ -98,7 +98,11 @@ public final class Optimizer {
     // The target of a modification must be scanned exactly once.
     if (targetScanId.isEmpty()) {
       root = runPass("EagerAggregation", root, plan -> EagerAggregation.rewrite(plan, context));
-      root = runPass("EmptyInputGuard", root, plan -> EmptyInputGuard.rewrite(plan, context));
+    }
+    root =
+        runPass(
+            "EmptyInputGuard", root, plan -> EmptyInputGuard.rewrite(plan, context, targetScanId));
+    if (targetScanId.isEmpty()) {
       root =
           runPass(
               "WindowAggregateJoiner", root, plan -> WindowAggregateJoiner.rewrite(plan, context));

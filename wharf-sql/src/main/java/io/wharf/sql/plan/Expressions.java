@@ -43,6 +43,7 @@ public final class Expressions {
 
   /** Returns {@code expression} with {@code mapper} applied to each child, in evaluation order. */
   public static Expression mapChildren(Expression expression, UnaryOperator<Expression> mapper) {
+    PlanningCancellation.pollCancellation();
     return switch (expression) {
       case Variable _, Constant _, Parameter _, Fail _ -> expression;
       case Call call -> new Call(call.function(), mapAll(call.arguments(), mapper), call.type());

@@ -3,6 +3,6 @@
 - **Found by:** independent model-run tests of SQL results and of distributed execution.
 - **Symptom:** `concat(coalesce(code, ''), '|')` lacked the spaces, and mixed IN lists and `= ANY (varchar[])` differed from PostgreSQL.
 - **Cause:** values are held without padding, and the common type of a CASE has no length. An IN list took one type for all elements.
-- **Fix:** IN follows PostgreSQL's rule for `char(n)` and floats, and ANY trims the elements. A NULL branch keeps the length. `BlankPadding` pads the branches of a CASE or COALESCE that is directly output, formatted, measured or matched by LIKE. Behind a sort, a grouping, a subquery or a UNION, values of mixed lengths still lose their padding.
+- **Fix:** IN follows PostgreSQL's rule for `char(n)` and floats, and ANY trims the elements. A NULL branch keeps the length. Values of mixed lengths have the type `MIXED_CHARACTER`, which holds their spaces until they are compared, converted or stored. A first attempt padded the branches of a CASE at its consumer, which failed behind a sort, a grouping, a subquery or a UNION.
 - **Cost:** not measured.
-- **Test:** `conversions.sql`, "IN and ANY choose types as PostgreSQL does" and "char(n) keeps its padding in CASE and COALESCE".
+- **Test:** `conversions.sql`, "IN and ANY choose types as PostgreSQL does" and the two cases on the padding of `char(n)`.

@@ -79,3 +79,29 @@ UPDATE t SET n = n / 30000; -- error: 22003
 SELECT n, round(x * x, 2), round(exp(-30 * n), 2) FROM t; -- rows: 1|0.00|0.00
 INSERT INTO t SELECT n / 3000 FROM t UNION ALL SELECT n / 1000000 FROM t;
 SELECT n::text FROM t ORDER BY 1; -- rows: 0.000001 0.000333333 1
+
+-- case: char(n) of mixed lengths keeps its padding behind a sort, a grouping, a subquery and a UNION
+CREATE TABLE t (id int, code char(4), wide char(6));
+INSERT INTO t VALUES (1, 'ab', 'ab'), (2, NULL, 'd');
+SELECT coalesce(code, wide), id FROM t ORDER BY 1; -- rows: ab  |1 d     |2
+SELECT concat(c, '.'), c || '.', length(c), c = 'd' FROM (SELECT coalesce(code, wide) AS c FROM t GROUP BY 1) s ORDER BY c; -- rows: ab  .|ab.|2|f d     .|d.|1|t
+SELECT octet_length(c) FROM (SELECT code AS c FROM t WHERE id = 1 UNION ALL SELECT wide FROM t) s ORDER BY 1; -- rows: 4 6 6
+SELECT (ARRAY[code, wide])[1] = 'ab', concat(code::bpchar, '.') FROM t WHERE id = 1; -- rows: t|ab  .
+SELECT count(*) FROM (SELECT code FROM t INTERSECT SELECT wide FROM t) s; -- rows: 1
+CREATE VIEW v AS SELECT id, coalesce(code, wide) AS c FROM t;
+CREATE VIEW w AS SELECT id, c FROM v;
+SELECT c, id FROM w WHERE c IN ('ab', 'x'); -- rows: ab  |1
+
+-- case: NULLIF keeps the type of a date, and "char" has one character
+SELECT nullif(DATE '2024-01-01', TIMESTAMP '2024-01-01 10:00')::text, nullif(1, 2.5)::text; -- rows: 2024-01-01|1
+SELECT 'abc'::"char", 'abc'::"char" = 'a', 65::"char"; -- rows: a|t|A
+
+-- case: a sum of powers may have terms that are too small by themselves
+CREATE TABLE t (x) AS VALUES (2.0000001), (3), (4);
+SELECT round(sum(power(x - 2, 2)), 6), round(avg((x - 2) ^ 2), 4), round(sum(exp(-8 * x)) * 1e7, 4) FROM t; -- rows: 5.000000|1.6667|1.1257
+
+-- Wharf-only case: a sum of powers keeps six significant digits
+CREATE TABLE t (x) AS VALUES (0.00000012345);
+SELECT sum(power(x, 2)) FROM t; -- error: 22003
+SELECT sum(power(x, 3)) FROM t; -- error: 22003
+SELECT sum(power(x - x, 2)) = 0 FROM t; -- rows: t

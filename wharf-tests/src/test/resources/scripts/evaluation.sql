@@ -20,3 +20,14 @@ MERGE INTO t USING (VALUES (1), (2)) s(k) ON t.k = s.k WHEN MATCHED AND s.k = 2 
 MERGE INTO t USING (VALUES (1), (2)) s(k) ON t.k = s.k WHEN MATCHED AND s.k = 1 THEN UPDATE SET a = 7 WHEN MATCHED THEN UPDATE SET (a, b) = (SELECT w, 6 / w FROM l WHERE l.k = s.k); -- count: 2
 MERGE INTO t USING (VALUES (1), (2)) s(k) ON t.k = s.k WHEN MATCHED AND s.k = 3 THEN UPDATE SET (a, b) = (SELECT w, w FROM l); -- count: 0
 SELECT * FROM t ORDER BY k; -- rows: 1|7|0 2|2|3
+MERGE INTO t USING (VALUES (1), (2)) s(k) ON t.k = s.k WHEN MATCHED AND s.k > 0 THEN UPDATE SET (a, b) = (SELECT random(1, 2000000000), 1); -- count: 2
+SELECT count(DISTINCT a) FROM t; -- rows: 1
+
+-- case: a filter with a subquery keeps the order of its input
+CREATE TABLE t AS SELECT id FROM generate_series(1, 300) id;
+SELECT id FROM (SELECT id FROM t ORDER BY id DESC) s WHERE id NOT IN (SELECT id * 2 FROM t) LIMIT 2; -- rows: 299 297
+
+-- case: a long series keeps its order
+SELECT g FROM generate_series(1, 2000000) g OFFSET 1500000 LIMIT 2; -- rows: 1500001 1500002
+SELECT count(*) FROM (SELECT g, row_number() OVER () AS n FROM generate_series(1, 300000) g) s WHERE g <> n; -- rows: 0
+SELECT array_agg(g) = array_agg(g ORDER BY g) FROM (SELECT generate_series(1, 300000) AS g) s; -- rows: t

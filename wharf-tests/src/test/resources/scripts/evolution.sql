@@ -30,3 +30,10 @@ DELETE FROM t WHERE id = 1;
 ALTER TABLE t ALTER v SET NOT NULL;
 UPDATE t SET v = id; -- error: 23502
 SELECT v FROM t ORDER BY v; -- rows: 0 1
+
+-- case: a quoted default keeps its value when real is widened
+CREATE TABLE t (id int, x real DEFAULT '0.1', y real DEFAULT 0.1);
+ALTER TABLE t ALTER x TYPE float8;
+ALTER TABLE t ALTER y TYPE float8;
+INSERT INTO t (id) VALUES (1);
+SELECT x::text, y::text FROM t; -- rows: 0.10000000149011612|0.1

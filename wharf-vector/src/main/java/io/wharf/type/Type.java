@@ -46,7 +46,12 @@ public record Type(TypeKind kind, int precision, int scale, Variant variant, Lis
      */
     MAP,
     /** A JSONB object with exactly the declared fields. It is stored as a Parquet struct. */
-    ROW
+    ROW,
+    /**
+     * Values of {@code char(n)} with several lengths, which are held with their trailing spaces.
+     * Never stored.
+     */
+    MIXED_CHARACTER
   }
 
   public static final int MAX_DECIMAL_PRECISION = 38;
@@ -77,6 +82,8 @@ public record Type(TypeKind kind, int precision, int scale, Variant variant, Lis
   public static final Type JSON = of(TypeKind.JSON);
   public static final Type JSONB = of(TypeKind.JSONB);
   public static final Type OID_ARRAY = BIGINT.getArrayType().withVariant(Variant.OID_ARRAY);
+
+  public static final Type MIXED_CHARACTER = VARCHAR.withVariant(Variant.MIXED_CHARACTER);
 
   public static Type of(TypeKind kind) {
     return new Type(kind, 0, 0, Variant.DECLARED, List.of());
@@ -270,7 +277,8 @@ public record Type(TypeKind kind, int precision, int scale, Variant variant, Lis
     if (kind == TypeKind.DECIMAL) {
       return "numeric(" + precision + "," + scale + ")";
     }
-    String name = isBlankPadded() ? "character" : kind.getSqlName();
+    String name =
+        isBlankPadded() || variant == Variant.MIXED_CHARACTER ? "character" : kind.getSqlName();
     return precision == 0 && !isRounded() ? name : name + "(" + precision + ")";
   }
 

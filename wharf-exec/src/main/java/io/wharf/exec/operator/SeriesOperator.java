@@ -96,7 +96,7 @@ public final class SeriesOperator implements Producer {
           };
         };
     BatchSource source = new MorselSource((int) Math.ceilDiv(length, morselLength), readers);
-    return sinks -> runtime.run(source, sinks);
+    return sinks -> node.ordered() ? runtime.runInOrder(source, sinks) : runtime.run(source, sinks);
   }
 
   /** Returns the first index of a task's share of {@code count} values. */

@@ -168,7 +168,8 @@ class PlanExecutorTest extends OperatorTestBase {
             columns.get(1),
             columns.get(0),
             fixture.allocate(Type.BIGINT),
-            false);
+            false,
+            /* ordered= */ false);
 
     assertThat(fixture.execute(series)).hasSize(16).allMatch(values -> values.contains(payload));
     assertThat(fixture.getMaxBatchRowCount()).isEqualTo(2);
@@ -199,6 +200,7 @@ class PlanExecutorTest extends OperatorTestBase {
         columns.get(1),
         columns.get(2),
         fixture.allocate(start.type()),
-        partitioned);
+        partitioned,
+        /* ordered= */ false);
   }
 }

@@ -24,7 +24,16 @@ final class AggregateBinder {
   private AggregateBinder() {}
 
   static Expression bindAggregate(AggregateFunction function, Expr.FunctionCall call, Scope scope) {
-    return addAggregate(bindCall(function, call, scope.withClause(Clause.AGGREGATE)), scope);
+    BoundAggregate aggregate = bindCall(function, call, scope.withClause(Clause.AGGREGATE));
+    if (!PowerSums.isPowerSum(function, aggregate.arguments())) {
+      return addAggregate(aggregate, scope);
+    }
+    Expression.Call term = (Expression.Call) aggregate.arguments().getFirst();
+    return PowerSums.checkTotal(
+        addAggregate(
+            aggregate.mapInputs(input -> input.equals(term) ? PowerSums.relaxTerm(term) : input),
+            scope),
+        term.type());
   }
 
   static Expression addAggregate(BoundAggregate aggregate, Scope scope) {

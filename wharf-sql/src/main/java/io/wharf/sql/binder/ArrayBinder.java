@@ -14,6 +14,7 @@ import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.Variable;
 import io.wharf.sql.resolution.ArrayCalls;
+import io.wharf.sql.resolution.BlankPadding;
 import io.wharf.sql.resolution.CastContext;
 import io.wharf.sql.resolution.Coercions;
 import io.wharf.sql.resolution.FunctionCatalog;
@@ -82,7 +83,8 @@ final class ArrayBinder {
         Lists.mapAll(
             ordered instanceof PlanNode.Sort sort ? sort.keys() : List.<SortKey>of(),
             key -> new SortExpression(key.variable(), key.descending(), key.nullsFirst()));
-    Expression element = state.resolveUnknown(rows.columns().getFirst().value());
+    Expression element =
+        BlankPadding.removePadding(state.resolveUnknown(rows.columns().getFirst().value()));
     Projection inputs = new Projection(rows.plan(), state);
     Variable joined = state.allocateVariable("array", Type.TEXT);
     AggregateCall call =
@@ -147,6 +149,7 @@ final class ArrayBinder {
     }
     return AggregateBinder.bindCall(
             AggregateFunction.ANY_VALUE, call, scope.withClause(Clause.AGGREGATE))
+        .mapInputs(BlankPadding::removePadding)
         .shareDistinctArguments(scope.state());
   }
 

@@ -9,6 +9,7 @@ import io.wharf.sql.function.ResolvedSignature;
 import io.wharf.sql.function.WindowFunction;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
+import io.wharf.sql.resolution.BlankPadding;
 import io.wharf.sql.resolution.CastContext;
 import io.wharf.sql.resolution.Coercions;
 import io.wharf.sql.resolution.ComparisonKeys;
@@ -149,10 +150,16 @@ final class CallBinder {
     List<Expression> operands = Coercions.promoteComparisonOperands("=", List.of(value, other));
     Expression promoted = operands.getFirst();
     Expression result =
-        promoted.type().kind() == value.type().kind() || value.type().equals(Type.REAL)
+        promoted.type().kind() == value.type().kind()
+                || value.type().equals(Type.REAL)
+                || Coercions.isDateTime(value.type())
             ? value
             : promoted;
-    if (result.type().kind() == TypeKind.VARCHAR && !result.type().isBlankPadded()) {
+    if (value.type().isInteger() && result.type().kind() == TypeKind.DECIMAL) {
+      result = Coercions.coerceToNumeric(value, CastContext.IMPLICIT);
+    }
+    if (result.type().kind() == TypeKind.VARCHAR
+        && !BlankPadding.toStoredType(result.type()).isBlankPadded()) {
       result = Coercions.coerce(result, Type.TEXT, CastContext.IMPLICIT);
     }
     Expression equal =

@@ -5,7 +5,6 @@ import io.wharf.sql.ast.Definition;
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.ast.TypeName;
 import io.wharf.sql.plan.Expression;
-import io.wharf.sql.resolution.BlankPadding;
 import io.wharf.sql.resolution.CastContext;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
@@ -42,7 +41,9 @@ final class CatalogCalls {
       parameters.add(new NamedValue(parameter.name(), state.getSharedOperands().share(value, 1)));
     }
     Scope scope = Scope.createRoot(state).createChild(Namespace.of(parameters, null), Clause.WHERE);
-    return state.getRelations().bindWithoutRecording(() -> scope.bind(function.body()));
+    Expression body = state.getRelations().bindWithoutRecording(() -> scope.bind(function.body()));
+    state.getSharedOperands().countRepeatedTree(body, 1);
+    return body;
   }
 
   static Expression bindCast(Expr.Cast cast, Scope scope) {
@@ -69,7 +70,7 @@ final class CatalogCalls {
   static Expression convertResultColumn(Expression value, BindState state) {
     return state.getCatalogColumns().isVector(value)
         ? new Expression.Cast(value, value.type().withVariant(Type.Variant.INT2VECTOR), true)
-        : formatCatalogColumn(BlankPadding.prepareOutput(value), state);
+        : formatCatalogColumn(value, state);
   }
 
   /** Returns the text of {@code value} if it is one of the {@link CatalogColumns}, else itself. */

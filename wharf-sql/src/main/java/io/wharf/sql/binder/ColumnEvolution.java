@@ -6,12 +6,14 @@ import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
 import io.wharf.sql.ast.Definition;
 import io.wharf.sql.ast.Expr;
+import io.wharf.sql.parser.Parser;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The rules for changing a column without rewriting the files that hold it. */
 final class ColumnEvolution {
@@ -46,6 +48,21 @@ final class ColumnEvolution {
           type);
     }
     return type;
+  }
+
+  /**
+   * Returns the default of {@code field} once it has {@code type}, or null if it has none. A quoted
+   * literal was read as a real, and keeps that value.
+   */
+  static @Nullable String widenDefault(Field field, Type type) {
+    String text = field.defaultExpression();
+    return text != null
+            && field.type().equals(Type.REAL)
+            && type.equals(Type.DOUBLE)
+            && Parser.parseExpressions(text).getFirst() instanceof Expr.Literal literal
+            && literal.kind() == Expr.LiteralKind.STRING
+        ? text + "::real"
+        : text;
   }
 
   private static boolean isWidening(Type source, Type target) {

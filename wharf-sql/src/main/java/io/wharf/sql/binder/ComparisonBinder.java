@@ -12,6 +12,7 @@ import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.Variable;
 import io.wharf.sql.resolution.ArrayCalls;
+import io.wharf.sql.resolution.BlankPadding;
 import io.wharf.sql.resolution.Coercions;
 import io.wharf.sql.resolution.FunctionCatalog;
 import io.wharf.type.Type;
@@ -199,7 +200,7 @@ final class ComparisonBinder {
         .noneMatch(
             type ->
                 type.equals(Type.REAL)
-                    || type.isBlankPadded()
+                    || BlankPadding.toStoredType(type).isBlankPadded()
                     || (type.equals(Type.DOUBLE) && !type.equals(operand.type())))) {
       return testMembership(operand, elements);
     }

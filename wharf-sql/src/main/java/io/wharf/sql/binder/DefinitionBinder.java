@@ -16,6 +16,7 @@ import io.wharf.sql.collection.Lists;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.RowOperation;
+import io.wharf.type.Type;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -323,7 +324,11 @@ final class DefinitionBinder {
         case Definition.SetNotNull(String columnName) -> definition.setNotNull(columnName);
         case Definition.SetType change -> {
           Field field = definition.resolveField(change.columnName());
-          definition.widenType(field, ColumnEvolution.resolveWiderType(field, change));
+          Type type = ColumnEvolution.resolveWiderType(field, change);
+          definition.widenType(field, type);
+          definition.setDefault(
+              definition.resolveField(change.columnName()),
+              ColumnEvolution.widenDefault(field, type));
         }
         case Definition.SetDefault change ->
             setDefault(definition, change.columnName(), change.defaultValue());

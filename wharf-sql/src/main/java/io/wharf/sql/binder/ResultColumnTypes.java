@@ -4,6 +4,7 @@ import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.Variable;
+import io.wharf.sql.resolution.BlankPadding;
 import io.wharf.type.Decimals;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
@@ -26,7 +27,7 @@ final class ResultColumnTypes {
 
   /** Returns the column type for {@code value}, an expression over the plan's outputs. */
   Type getColumnType(Expression value) {
-    Type type = value.type();
+    Type type = BlankPadding.toStoredType(value.type());
     if (!isComputed(value)) {
       return Decimals.toColumnType(type);
     }

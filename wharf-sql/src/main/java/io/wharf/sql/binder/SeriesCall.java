@@ -86,6 +86,12 @@ record SeriesCall(Expression start, Expression stop, Expression step) {
     Variable stopColumn = projection.append("stop", stop);
     Variable stepColumn = projection.append("step", step);
     return new PlanNode.Series(
-        projection.build(), startColumn, stopColumn, stepColumn, value, false);
+        projection.build(),
+        startColumn,
+        stopColumn,
+        stepColumn,
+        value,
+        false,
+        /* ordered= */ false);
   }
 }

@@ -5,8 +5,10 @@ import io.wharf.error.WharfException;
 import io.wharf.sql.ast.TypeName;
 import io.wharf.sql.collection.Lists;
 import io.wharf.sql.plan.Expression;
+import io.wharf.sql.resolution.BlankPadding;
 import io.wharf.sql.resolution.CastContext;
 import io.wharf.sql.resolution.Coercions;
+import io.wharf.sql.resolution.FunctionCatalog;
 import io.wharf.type.Decimals;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
@@ -74,6 +76,21 @@ final class TypeResolver {
           ? number
           : Coercions.coerce(
               number, number.type().withVariant(Type.Variant.DERIVED), CastContext.EXPLICIT);
+    }
+    if (type.equals(Type.character(0))
+        && BlankPadding.toStoredType(operand.type()).isBlankPadded()) {
+      return Coercions.coerce(operand, Type.MIXED_CHARACTER, CastContext.EXPLICIT);
+    }
+    if (typeName.name().equals("char") && !type.isArray()) {
+      // The catalog's one-character type.
+      Expression text =
+          operand.type().isInteger()
+              ? FunctionCatalog.resolveFunction("chr", List.of(operand))
+              : operand;
+      return Coercions.coerce(
+          Coercions.coerce(text, Type.varchar(1), CastContext.EXPLICIT),
+          type,
+          CastContext.EXPLICIT);
     }
     if (type.isArray() && type.kind() == operand.type().kind() && typeName.modifiers().isEmpty()) {
       // An array of numerics keeps the scale of its elements.

@@ -4,7 +4,7 @@ import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.ViewDefinition;
 import io.wharf.sql.collection.Lists;
-import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.resolution.BlankPadding;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import java.util.HashMap;
@@ -50,7 +50,10 @@ final class ViewSources {
                 new ViewDefinition.Source(
                     offset,
                     List.copyOf(NamedValue.getNames(columns)),
-                    List.copyOf(Expressions.getTypes(NamedValue.getValues(columns))),
+                    List.copyOf(
+                        Lists.mapAll(
+                            NamedValue.getValues(columns),
+                            value -> BlankPadding.toStoredType(value.type()))),
                     table == null ? 0 : table.id(),
                     table == null ? List.of() : Lists.mapAll(table.fields(), Field::id)));
     Map<String, NamedValue> columnsByName = new HashMap<>();
@@ -77,7 +80,8 @@ final class ViewSources {
   /** Returns whether the types differ at most in length, precision or the width of an integer. */
   private static boolean hasSameOperators(Type recorded, Type current) {
     return recorded.isString()
-        ? current.isString() && recorded.isBlankPadded() == current.isBlankPadded()
+        ? current.isString()
+            && recorded.isBlankPadded() == BlankPadding.toStoredType(current).isBlankPadded()
         : recorded.kind() == current.kind()
             || (recorded.isInteger() && current.isInteger())
             || (recorded.kind() == TypeKind.REAL && current.kind() == TypeKind.DOUBLE);

@@ -102,7 +102,8 @@ final class Fragmenter {
                       series.stop(),
                       series.step(),
                       series.value(),
-                      true),
+                      /* partitioned= */ true,
+                      /* ordered= */ false),
                   Distribution.SOURCE));
       case Filter filter ->
           appendToAll(distributeFiltered(filter.input(), filter.predicate()), filter);
@@ -158,7 +159,8 @@ final class Fragmenter {
   }
 
   private boolean isPartitionable(Series series) {
-    return series.input() instanceof Values values
+    return !series.ordered()
+        && series.input() instanceof Values values
         && values.rows().size() == 1
         && context.getEstimator().estimateRowCount(series) >= MIN_PARTITIONED_SERIES_LENGTH;
   }

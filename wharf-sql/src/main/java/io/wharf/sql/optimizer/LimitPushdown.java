@@ -35,7 +35,16 @@ final class LimitPushdown {
           ordered
               ? new Sort(rewrite(sort.input(), false), sort.keys())
               : rewrite(sort.input(), false);
-      case Project _, Filter _, Barrier _, Series _, UnionAll _ ->
+      case Series series ->
+          new Series(
+              rewrite(series.input(), ordered),
+              series.start(),
+              series.stop(),
+              series.step(),
+              series.value(),
+              series.partitioned(),
+              ordered);
+      case Project _, Filter _, Barrier _, UnionAll _ ->
           PlanNodes.mapChildren(node, child -> rewrite(child, ordered));
       case Aggregate aggregate ->
           PlanNodes.mapChildren(

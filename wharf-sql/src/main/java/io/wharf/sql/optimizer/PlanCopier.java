@@ -134,8 +134,22 @@ public final class PlanCopier {
               input.estimatedRowCount(),
               renameAll(input.outputs()));
       case Values(var rows, var outputs) -> new Values(rows, renameAll(outputs));
-      case Series(var input, var start, var stop, var step, var value, var partitioned) ->
-          new Series(input, rename(start), rename(stop), rename(step), rename(value), partitioned);
+      case Series(
+              var input,
+              var start,
+              var stop,
+              var step,
+              var value,
+              var partitioned,
+              var ordered) ->
+          new Series(
+              input,
+              rename(start),
+              rename(stop),
+              rename(step),
+              rename(value),
+              partitioned,
+              ordered);
       case Project(var input, var assignments) ->
           new Project(
               input,

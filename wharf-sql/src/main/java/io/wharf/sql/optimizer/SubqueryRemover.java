@@ -47,8 +47,11 @@ final class SubqueryRemover {
   private PlanNode rewriteNode(PlanNode original) {
     context.checkCancellation();
     return switch (PlanNodes.mapChildren(original, this::rewriteNode)) {
-      case Filter(var input, var predicate) when ExpressionAnalysis.containsSubquery(predicate) ->
-          rewriteFilter(input, predicate);
+      case Filter(var input, var predicate) when ExpressionAnalysis.containsSubquery(predicate) -> {
+        OrderedPlan ordered = OrderedPlan.exposeKeys(input);
+        yield selectColumns(
+            ordered.restoreOrder(rewriteFilter(ordered.plan(), predicate)), input.outputs());
+      }
       case Project project
           when project.assignments().stream()
               .anyMatch(

@@ -105,6 +105,8 @@ public sealed interface PlanNode {
    *
    * @param partitioned whether each task of the fragment produces only its contiguous share of the
    *     series
+   * @param ordered whether a consumer observes the order of the values, so that one thread produces
+   *     them
    */
   record Series(
       PlanNode input,
@@ -112,8 +114,10 @@ public sealed interface PlanNode {
       Variable stop,
       Variable step,
       Variable value,
-      boolean partitioned)
+      boolean partitioned,
+      boolean ordered)
       implements PlanNode {
+
     @Override
     public List<Variable> outputs() {
       return concatenate(input.outputs(), List.of(value));

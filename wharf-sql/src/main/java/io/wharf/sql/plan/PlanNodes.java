@@ -55,8 +55,15 @@ public final class PlanNodes {
       case Scan _, ExternalInput _, Values _, ExchangeInput _, PlanNode.WorkingTable _ -> node;
       case PlanNode.Recursion(var seed, var step, var rowsId, var distinct, var outputs) ->
           new PlanNode.Recursion(mapper.apply(seed), mapper.apply(step), rowsId, distinct, outputs);
-      case Series(var input, var start, var stop, var step, var value, var partitioned) ->
-          new Series(mapper.apply(input), start, stop, step, value, partitioned);
+      case Series(
+              var input,
+              var start,
+              var stop,
+              var step,
+              var value,
+              var partitioned,
+              var ordered) ->
+          new Series(mapper.apply(input), start, stop, step, value, partitioned, ordered);
       case Filter(var input, var predicate) -> new Filter(mapper.apply(input), predicate);
       case Barrier(var input) -> new Barrier(mapper.apply(input));
       case Project(var input, var assignments) -> new Project(mapper.apply(input), assignments);

@@ -126,7 +126,8 @@ public final class ArrayCalls {
   }
 
   public static Expression construct(List<Expression> elements) {
-    List<Expression> coerced = Coercions.coerceToCommonType("ARRAY", elements);
+    List<Expression> coerced =
+        Lists.mapAll(Coercions.coerceToCommonType("ARRAY", elements), BlankPadding::removePadding);
     Type elementType = coerced.isEmpty() ? Type.TEXT : coerced.getFirst().type();
     return new Call(ScalarFunction.ARRAY, coerced, elementType.getArrayType());
   }

@@ -1,82 +1,44 @@
 package io.wharf.sql.resolution;
 
-import io.wharf.sql.collection.Lists;
 import io.wharf.sql.plan.Expression;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
-import java.util.ArrayList;
 import java.util.List;
 
-/** A {@code char(n)} is held without its trailing spaces, which its consumers may need. */
+/**
+ * A {@code char(n)} is held without its trailing spaces, which its type implies. Where lengths mix,
+ * as in a CASE or a UNION, the type is {@link Type#MIXED_CHARACTER}, whose values keep the spaces
+ * until they are compared or converted.
+ */
 public final class BlankPadding {
   private BlankPadding() {}
 
-  /**
-   * Returns {@code value} as padded text if its type is a {@code char} without a length, as that of
-   * a CASE whose branches differ. Output pads by the type, and so would lose their lengths.
-   */
-  public static Expression prepareOutput(Expression value) {
-    if (!value.type().equals(Type.character(0))) {
-      return value;
-    }
-    return Coercions.coerce(
-        restorePadding(value), Type.of(value.type().kind()), CastContext.IMPLICIT);
+  public static List<Expression> prepareArguments(Expression.Call call) {
+    return call.arguments();
   }
 
-  /**
-   * Applies {@link #prepareOutput} to the arguments whose padding {@code call} observes. The binder
-   * cannot, because GROUP BY must still match them.
-   */
-  public static List<Expression> prepareArguments(Expression.Call call) {
-    if (call.arguments().stream().noneMatch(argument -> argument.type().isBlankPadded())) {
-      return call.arguments();
-    }
-    List<Expression> arguments = new ArrayList<>();
-    for (Expression argument : call.arguments()) {
-      boolean observesPadding =
-          switch (call.function()) {
-            case CONCAT -> true;
-            case CONCAT_WS, FORMAT -> !arguments.isEmpty();
-            case LIKE, ILIKE, OCTET_LENGTH -> arguments.isEmpty();
-            default -> false;
-          };
-      arguments.add(observesPadding ? prepareOutput(argument) : argument);
-    }
-    return arguments;
+  /** Returns the type that a table or a view records for a column of {@code type}. */
+  public static Type toStoredType(Type type) {
+    return type.equals(Type.MIXED_CHARACTER) ? Type.character(0) : type;
+  }
+
+  /** Removes the trailing spaces of a value of mixed lengths, and returns any other unchanged. */
+  public static Expression removePadding(Expression value) {
+    return value.type().equals(Type.MIXED_CHARACTER)
+        ? new Expression.Cast(value, Type.character(0), false)
+        : value;
   }
 
   /** Returns a {@code char(n)} as text of n characters, and any other value unchanged. */
   static Expression padToLength(Expression value) {
     Type type = value.type();
+    if (type.equals(Type.MIXED_CHARACTER)) {
+      return new Expression.Cast(value, Type.TEXT, false);
+    }
     return type.isBlankPadded() && type.precision() > 0
         ? FunctionCatalog.resolveFunction(
             "rpad",
             List.of(value, new Expression.Constant(Type.INTEGER, Value.of(type.precision()))))
         : value;
-  }
-
-  private static Expression restorePadding(Expression value) {
-    if (!value.type().equals(Type.character(0))) {
-      return padToLength(value);
-    }
-    if (value instanceof Expression.Coalesce coalesce) {
-      return new Expression.Coalesce(
-          Lists.mapAll(coalesce.operands(), BlankPadding::padBranch), Type.TEXT);
-    }
-    if (value instanceof Expression.Case searched) {
-      return new Expression.Case(
-          Lists.mapAll(
-              searched.branches(),
-              branch -> new Expression.When(branch.condition(), padBranch(branch.result()))),
-          padBranch(searched.otherwise()),
-          Type.TEXT);
-    }
-    return value instanceof Expression.Cast cast && cast.operand().type().isString()
-        ? restorePadding(cast.operand())
-        : value;
-  }
-
-  private static Expression padBranch(Expression result) {
-    return Coercions.coerce(restorePadding(result), Type.TEXT, CastContext.IMPLICIT);
   }
 }

@@ -110,6 +110,12 @@ public final class Coercions {
     if (expression instanceof Constant constant && constant.value().isNull()) {
       return new Constant(target, Value.NULL);
     }
+    if (source.equals(Type.MIXED_CHARACTER)) {
+      return coerce(BlankPadding.removePadding(expression), target, context);
+    }
+    if (target.equals(Type.MIXED_CHARACTER) && source.isBlankPadded()) {
+      return new Cast(BlankPadding.padToLength(expression), target, explicit);
+    }
     if (target.isString()
         && source.equals(Decimals.PARSED_TYPE)
         && expression instanceof Cast parsed
@@ -233,7 +239,10 @@ public final class Coercions {
         if (common.kind() == TypeKind.DECIMAL) {
           return getCommonNumericType(expressions);
         }
-        common = common.isBlankPadded() ? Type.character(0) : Type.of(common.kind());
+        common =
+            BlankPadding.toStoredType(common).isBlankPadded()
+                ? Type.MIXED_CHARACTER
+                : Type.of(common.kind());
       }
     }
     return common.kind() == TypeKind.UNKNOWN ? Type.TEXT : common;
@@ -291,7 +300,8 @@ public final class Coercions {
 
   /** Like {@link #coerceComparisonOperands}, without keys. */
   public static List<Expression> promoteComparisonOperands(
-      String operator, List<Expression> operands) {
+      String operator, List<Expression> originals) {
+    List<Expression> operands = Lists.mapAll(originals, BlankPadding::removePadding);
     Type common = Type.UNKNOWN;
     for (Expression operand : operands) {
       Type type = operand.type();

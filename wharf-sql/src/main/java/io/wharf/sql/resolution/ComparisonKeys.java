@@ -24,7 +24,7 @@ public final class ComparisonKeys {
     Type type = requireComparable(value).type();
     return isHeldAsText(type) && (needsOrder || type.hasUnequalEquivalents())
         ? new Expression.Call(ScalarFunction.SORT_KEY, List.of(value), Type.BYTEA)
-        : value;
+        : BlankPadding.removePadding(value);
   }
 
   public static boolean isComparable(Type type) {

@@ -103,7 +103,7 @@ public final class FunctionCatalog {
 
   private static Expression convertToString(Expression operand) {
     return operand.type().isString()
-        ? operand
+        ? BlankPadding.removePadding(operand)
         : Coercions.coerce(operand, Type.TEXT, CastContext.EXPLICIT);
   }
 

@@ -3,8 +3,8 @@
 - **Found by:** an independent model-run test of clients.
 - **Symptom:** `id = ANY(string_to_array($1, ',')::bigint[])` with 3 million keys, or 40 uses of one array parameter, ended a coordinator of 512 MiB.
 - **Cause:** the optimizer expands each constant array into an IN list, but only an array parameter's elements were charged, and only once.
-- **Fix:** the expansions of one statement have the limit that an array parameter has.
+- **Fix:** each expansion is charged to the statement's memory, apart from the elements for which its text and array parameters were charged.
+- **Failed attempt:** a limit for each statement alone. Sixteen concurrent statements below it still ended the coordinator.
 - **Rejected, not built:** charging every comma of every text parameter, which would refuse ordinary JSON documents.
-- **Left:** such statements do not queue for each other, so several just below the limit can still exhaust the heap together.
-- **Cost:** none below the limit.
+- **Cost:** concurrent statements with large computed arrays fail with 53200 instead of queueing. An array parameter queues, and may be larger.
 - **Test:** `CoordinatorMemoryTest.refusesComputedOrRepeatedArraysThatExceedTheHeap`.

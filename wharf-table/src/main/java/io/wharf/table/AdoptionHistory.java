@@ -10,10 +10,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Computes the changes that tell a table about adopted files whose rows reached it indirectly. */
 public final class AdoptionHistory {
+  private record TableLocation(long tableId, UUID digest) {}
+
   private AdoptionHistory() {}
 
   /** Returns the changes after which ADD FILES skips {@code locations}. */
@@ -49,6 +53,26 @@ public final class AdoptionHistory {
       }
     }
     return changes;
+  }
+
+  /** Returns whether {@code other} and one of {@code changes} give a table the same location. */
+  public static boolean sharesLocation(Change other, List<Change> changes) {
+    Set<TableLocation> locations = streamLocations(other).collect(Collectors.toSet());
+    return !locations.isEmpty()
+        && changes.stream().flatMap(AdoptionHistory::streamLocations).anyMatch(locations::contains);
+  }
+
+  private static Stream<TableLocation> streamLocations(Change change) {
+    if (change instanceof Change.AddAdoptedLocations(long tableId, List<UUID> digests)) {
+      return digests.stream().map(digest -> new TableLocation(tableId, digest));
+    }
+    return change instanceof Change.WriteRows write
+        ? write.addedFiles().stream()
+            .filter(file -> file.adoption() != null)
+            .map(
+                file ->
+                    new TableLocation(write.tableId(), FileIndex.digestLocation(file.objectName())))
+        : Stream.empty();
   }
 
   private static List<ResidualCopy> listLiveOriginals(FileIndex files) {

@@ -21,6 +21,10 @@ public final class CatalogLookups {
   /** The name of a table or view, which need not exist. */
   public record RelationName(String schemaName, String name) {}
 
+  /** The system tables on which pg_catalog and information_schema describe users' objects. */
+  private static final Set<String> DEFINITION_TABLE_NAMES =
+      Set.of("schemas", "relations", "columns", "index_columns");
+
   /** The statement's first snapshot, without the transaction's changes. */
   final Snapshot committed;
 
@@ -29,6 +33,7 @@ public final class CatalogLookups {
   private final Set<Long> historyTableIds = ConcurrentHashMap.newKeySet();
   private final Set<String> settingNames = ConcurrentHashMap.newKeySet();
   private volatile boolean requiresFreshSnapshot;
+  private volatile boolean listsDefinitions;
 
   /** The changes of the statement's transaction. */
   private final Supplier<List<Change>> uncommittedChanges;
@@ -44,6 +49,11 @@ public final class CatalogLookups {
                 .map(name -> CatalogRead.Relation.of(name.schemaName(), name.name(), committed)),
             otherReads.stream())
         .toList();
+  }
+
+  /** Returns the read of all definitions, if the statement queries the catalog's tables. */
+  public List<CatalogRead> listDefinitionReads() {
+    return listsDefinitions ? List.of(CatalogRead.Definitions.of(committed)) : List.of();
   }
 
   /** Returns the reads of the tombstones that decide which rows of past versions are visible. */
@@ -73,6 +83,12 @@ public final class CatalogLookups {
 
   void addRelation(String schemaName, String name) {
     relationNames.add(new RelationName(schemaName, name));
+  }
+
+  void addBuiltinRelation(String schemaName, String name) {
+    if (schemaName.equals("system") && DEFINITION_TABLE_NAMES.contains(name)) {
+      listsDefinitions = true;
+    }
   }
 
   void addSchema(String name) {

@@ -172,6 +172,7 @@ public final class SnapshotCatalog implements Catalog, Statistics {
   public @Nullable Relation findRelation(String schemaName, String name) {
     Map<String, Relation> builtins = services.systemTables().findRelations(schemaName);
     if (builtins != null) {
+      lookups.addBuiltinRelation(schemaName, name);
       return builtins.get(name);
     }
     lookups.addRelation(schemaName, name);

@@ -134,8 +134,10 @@ record BindScope(
 
   @Override
   public ConstantEvaluator getConstantEvaluator() {
-    return ExpressionCompiler.createConstantEvaluator(
-        session.transactions().getEvaluationContext());
+    return new ChargingEvaluator(
+        ExpressionCompiler.createConstantEvaluator(session.transactions().getEvaluationContext()),
+        session.objects().getStatementMemory(),
+        source.text().length());
   }
 
   @Override

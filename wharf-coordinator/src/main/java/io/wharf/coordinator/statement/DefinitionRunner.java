@@ -81,7 +81,10 @@ public final class DefinitionRunner {
     if (!alter.table().name().equals(alter.previous().name())) {
       InheritedAdoptions.recordRename(scope, alter.table());
     }
-    return define(scope, alter.commandTag(), changes);
+    // A new schema version would fail the table's open writers.
+    boolean isUnchanged =
+        alter.table().equals(alter.previous().withProperties(alter.previous().properties()));
+    return define(scope, alter.commandTag(), isUnchanged ? List.of() : changes);
   }
 
   Results define(StatementScope scope, String commandTag, List<Change> changes) {

@@ -117,6 +117,9 @@ final class StatementBinder {
       transaction.recordCatalogReads(lookups.listCatalogReads());
       transaction.record(lookups.listTombstoneReads(), List.of());
     }
+    if (transaction.pinsSnapshot()) {
+      transaction.recordCatalogReads(scope.catalog().getLookups().listDefinitionReads());
+    }
     if (isWrite) {
       transaction.recordCatalogReads(session.user().listAccessReads());
     }

@@ -48,13 +48,12 @@ import java.util.List;
 public final class ExpressionSimplifier {
   static final Constant UNKNOWN = new Constant(Type.BOOLEAN, Value.NULL);
 
-  /** An element of an IN list takes up to 300 bytes while it is planned. */
-  private static final long MAX_EXPANDED_ELEMENT_COUNT = Runtime.getRuntime().maxMemory() / 300;
-
   private final List<Value> parameters;
   private final ConstantEvaluator evaluator;
   private final CastUnwrapper castUnwrapper = new CastUnwrapper(this::evaluate);
-  private long expandedElementCount;
+
+  /** The elements of array parameters, which were charged when they arrived; -1 until needed. */
+  private long chargedElementCount = -1;
 
   ExpressionSimplifier(List<Value> parameters, ConstantEvaluator evaluator) {
     this.parameters = parameters;
@@ -142,22 +141,32 @@ public final class ExpressionSimplifier {
         && call.arguments().getFirst() instanceof Constant array
         && call.arguments().getLast() instanceof Call operand
         && operand.function() == ScalarFunction.ARRAY) {
-      countExpandedElements(array);
+      reserveElements(array);
       return simplify(ArrayCalls.expandEqualsAny(operand.arguments().getFirst(), array));
     }
     return allConstant && !call.function().isVolatile() ? evaluate(call) : call;
   }
 
-  /** A computed array, or one that is used repeatedly, is larger than the text that was charged. */
-  private void countExpandedElements(Constant array) {
-    expandedElementCount += array.value().toString().chars().filter(next -> next == ',').count();
-    if (expandedElementCount > MAX_EXPANDED_ELEMENT_COUNT) {
-      throw WharfException.format(
-          SqlState.OUT_OF_MEMORY,
-          "out of memory: the statement compares with at least %d array elements, and the coordinator's heap allows %d: load them into a table, and join it",
-          expandedElementCount,
-          MAX_EXPANDED_ELEMENT_COUNT);
+  /** Charges a computed array, or one that is used again. */
+  private void reserveElements(Constant array) {
+    long elementCount = countSeparators(array.value());
+    if (chargedElementCount < 0) {
+      chargedElementCount =
+          parameters.stream()
+              .filter(
+                  value ->
+                      value instanceof Value.BytesValue(byte[] bytes)
+                          && bytes.length > 0
+                          && bytes[0] == '{')
+              .mapToLong(ExpressionSimplifier::countSeparators)
+              .sum();
     }
+    evaluator.reserveElements(Math.max(0, elementCount - chargedElementCount));
+    chargedElementCount = Math.max(0, chargedElementCount - elementCount);
+  }
+
+  private static long countSeparators(Value array) {
+    return array.toString().chars().filter(next -> next == ',').count();
   }
 
   private Expression simplifyCast(Cast cast) {

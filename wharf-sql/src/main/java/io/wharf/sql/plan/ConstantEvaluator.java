@@ -8,4 +8,7 @@ import io.wharf.type.Value;
  */
 public interface ConstantEvaluator {
   Value evaluate(Expression expression);
+
+  /** Throws 53200 if the plan's constants cannot take {@code elementCount} more array elements. */
+  default void reserveElements(long elementCount) {}
 }

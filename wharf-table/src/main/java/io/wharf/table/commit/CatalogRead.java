@@ -3,6 +3,8 @@ package io.wharf.table.commit;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Privilege;
+import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TableKind;
 import io.wharf.schema.ViewDefinition;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
@@ -14,6 +16,7 @@ import io.wharf.table.model.Securable;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,6 +85,39 @@ public sealed interface CatalogRead {
     @Override
     public String describeViolation() {
       return "relation \"%s.%s\" was created, altered or dropped".formatted(schemaName, name);
+    }
+  }
+
+  /** All permanent schemas, tables and views, which a query of the catalog lists. */
+  record Definitions(String digest) implements CatalogRead {
+    public static Definitions of(Snapshot snapshot) {
+      Stream<String> tables =
+          snapshot.getTables().stream()
+              .map(TableState::getDefinition)
+              .filter(
+                  table ->
+                      TableKind.of(table) == TableKind.USER
+                          && !TableDefinition.isTemporarySchema(table.schemaName()))
+              .map(table -> table.id() + ":" + table.schemaVersion());
+      Stream<String> views =
+          snapshot.getViews().stream()
+              .filter(view -> !view.isTemporary())
+              .map(ViewDefinition::toString);
+      return new Definitions(
+          DigestBuilder.computeDigest(
+              Stream.of(snapshot.getSchemaNames().stream(), tables, views)
+                  .flatMap(Stream::sorted)
+                  .toArray(String[]::new)));
+    }
+
+    @Override
+    public boolean holdsIn(Snapshot snapshot) {
+      return equals(of(snapshot));
+    }
+
+    @Override
+    public String describeViolation() {
+      return "the catalog that the transaction queried was changed";
     }
   }
 

@@ -2,8 +2,8 @@ package io.wharf.table.commit;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.DeletionVector;
+import io.wharf.table.AdoptionHistory;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.CommitRecord;
 import io.wharf.table.model.ErasureBatch;
@@ -97,6 +97,9 @@ final class Rebase {
         throw createConflict(
             otherId, "altered or dropped a table, view, schema or role that it names");
       }
+      if (AdoptionHistory.sharesLocation(change, changes)) {
+        throw createConflict(otherId, "adopted one of the same files");
+      }
       if (change instanceof Change.TableChange other && tableIds.contains(other.tableId())) {
         switch (other) {
           case Change.WriteRows write -> passWrite(commit, write, loader);
@@ -156,7 +159,6 @@ final class Rebase {
           if (mayShareDeletes) {
             requireDisjoint(otherId, own.positionDeletes(), write.positionDeletes(), loader);
           }
-          requireDistinctAdoptions(otherId, own, write);
         }
         case Change.Rewrite own when own.tableId() == write.tableId() -> {
           Map<Long, DeletionVector> carried = loader.translate(write.positionDeletes(), own);
@@ -207,20 +209,6 @@ final class Rebase {
   private boolean truncatesTable(long tableId) {
     return changes.stream()
         .anyMatch(change -> change instanceof Change.Truncate own && own.tableId() == tableId);
-  }
-
-  private void requireDistinctAdoptions(
-      UUID otherId, Change.WriteRows own, Change.WriteRows other) {
-    Set<String> locations = new HashSet<>();
-    for (DataFile file : other.addedFiles()) {
-      if (file.adoption() != null) {
-        locations.add(file.objectName());
-      }
-    }
-    if (!locations.isEmpty()
-        && own.addedFiles().stream().anyMatch(file -> locations.contains(file.objectName()))) {
-      throw createConflict(otherId, "adopted one of the same files");
-    }
   }
 
   private void passRewrite(UUID otherId, Change.Rewrite rewrite, PositionLoader loader) {

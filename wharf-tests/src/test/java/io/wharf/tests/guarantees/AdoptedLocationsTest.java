@@ -55,6 +55,21 @@ class AdoptedLocationsTest extends ExternalFileTestBase {
   }
 
   @Test
+  void adoptionConflictsWithRestoreOfTheSameFile() {
+    client.execute(formatAddFiles(""), "DELETE FROM t WHERE id = 1");
+    long version = cluster.getCommits().getFreshSnapshot().getSequence();
+    client.execute("TRUNCATE t", "BEGIN", formatAddFiles(""));
+    try (SqlClient other = cluster.connect(1)) {
+      other.execute(
+          "RESTORE TABLE %s.t TO VERSION AS OF %d"
+              .formatted(client.query("SELECT current_schema()"), version));
+    }
+
+    assertThat(client.tryExecute("COMMIT")).isEqualTo("40001");
+    assertThat(client.query("SELECT id FROM t ORDER BY id")).isEqualTo("2, 3");
+  }
+
+  @Test
   void emptyCopyOfTableAdoptsTheSameFiles() {
     client.execute(
         formatAddFiles(""),

@@ -44,6 +44,43 @@ class CatalogValidationTest extends InProcessClusterTest {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "SERIALIZABLE, information_schema.tables, CREATE TABLE other (id integer), 40001",
+    "SERIALIZABLE, information_schema.views, CREATE VIEW other AS TABLE t, 40001",
+    "SERIALIZABLE, pg_attribute, ALTER TABLE t ADD other integer, 40001",
+    "SERIALIZABLE, pg_namespace, CREATE SCHEMA other_schema, 40001",
+    "SERIALIZABLE, pg_class, CREATE TEMP TABLE other (id integer), 00000",
+    "SERIALIZABLE, pg_class, DELETE FROM t, 00000",
+    "SERIALIZABLE, pg_settings, CREATE TABLE other (id integer), 00000",
+    "READ COMMITTED, pg_class, CREATE TABLE other (id integer), 00000"
+  })
+  void validatesCatalogQueriesOfPinnedTransaction(
+      String level, String source, String other, String expected) {
+    createTable(1);
+    first.execute(
+        "BEGIN ISOLATION LEVEL " + level,
+        "SELECT count(*) FROM " + source,
+        "CREATE TABLE own (id integer)");
+    second.execute(other);
+    assertThat(first.tryExecute("COMMIT")).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ADD COLUMN IF NOT EXISTS v integer",
+        "DROP COLUMN IF EXISTS absent",
+        "SET (auto_compaction = false)"
+      })
+  void alterThatChangesNothingAbortsNoWriter(String action) {
+    createTable(1);
+    first.execute("BEGIN", "UPDATE t SET v = 1");
+    second.execute("ALTER TABLE t " + action);
+    first.execute("COMMIT");
+    assertDurableResult("TABLE t", "1 1");
+  }
+
+  @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       value = {

@@ -95,8 +95,12 @@ final class CoordinatorMemoryTest {
       client.execute("PREPARE repeated (text) AS " + repeated);
       assertThat(client.tryExecute("EXECUTE repeated('{%s}')".formatted(joinKeys(300_000))))
           .isEqualTo("53200");
-      assertThat(tryQuery(client, computed, joinKeys(400_000))).isEqualTo("1000");
+      assertThat(tryQuery(client, computed, joinKeys(200_000))).isEqualTo("1000");
     }
+    String keys = joinKeys(200_000);
+    assertThat(runConcurrently(40, client -> tryQuery(client, computed, keys)))
+        .contains("1000")
+        .isSubsetOf("1000", "53200");
   }
 
   @Test

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -23,7 +25,6 @@ class GuidesTest extends InProcessClusterTest {
   private static final Pattern BLOCK = Pattern.compile("(?s)```sql\n(.*?)```");
   private static final Pattern STATEMENT =
       Pattern.compile("(?s)(.*?)(;|\\\\gset)\n(?:-- returns: ([^\n]*)\n)?");
-  private static final Pattern ALIAS = Pattern.compile(" AS (\\w+)");
   private static final Pattern VARIABLE = Pattern.compile("(?<= ):(\\w+)");
 
   @ParameterizedTest
@@ -33,7 +34,8 @@ class GuidesTest extends InProcessClusterTest {
     "privacy-request.md, false",
     "privacy-request.md, true"
   })
-  void guideReturnsWhatItSays(String fileName, boolean hasOtherWriters) throws IOException {
+  void guideReturnsWhatItSays(String fileName, boolean hasOtherWriters)
+      throws IOException, SQLException {
     String guide =
         Files.readString(Path.of(System.getProperty("wharf.root"), "docs", "guides", fileName));
     String script =
@@ -58,11 +60,20 @@ class GuidesTest extends InProcessClusterTest {
       } else if (statement.group(2).equals(";")) {
         first.execute(sql);
       } else {
-        Iterator<String> values = List.of(first.query(sql).split(" ", -1)).iterator();
-        ALIAS.matcher(sql).results().forEach(alias -> variables.put(alias.group(1), values.next()));
+        storeVariables(sql, variables);
       }
     }
     assertThat(checkedCount).isEqualTo(3);
+  }
+
+  private void storeVariables(String sql, Map<String, String> variables) throws SQLException {
+    try (Statement statement = first.getConnection().createStatement();
+        ResultSet row = statement.executeQuery(sql)) {
+      assertThat(row.next()).as(sql).isTrue();
+      for (int column = 1; column <= row.getMetaData().getColumnCount(); column++) {
+        variables.put(row.getMetaData().getColumnLabel(column), row.getString(column));
+      }
+    }
   }
 
   /** Offers {@code sql} and other writes of its table to one log entry, and then undoes those. */

@@ -81,11 +81,11 @@ public final class Committer {
             .thenComparing(Committer::isLarge));
 
     // Leaving statements out only removes checks, so one round of evaluation is enough.
-    EntryBuilder entry = new EntryBuilder(log.getEnvironment(), base, address);
+    EntryBuilder entry = new EntryBuilder(log, base, address);
     List<Candidate> candidates = fillEntry(entry, base, submissions);
     List<Submission> cleared = evaluateChecks(candidates);
     if (cleared.size() < candidates.size()) {
-      entry = new EntryBuilder(log.getEnvironment(), base, address);
+      entry = new EntryBuilder(log, base, address);
       candidates = fillEntry(entry, base, cleared);
     }
     if (!candidates.isEmpty()) {

@@ -164,6 +164,10 @@ public final class CommitLog {
       return true;
     }
     requireVerifiedTail();
+    LogPosition previousPosition = position;
+    if (previousPosition.sequence() == previous.getSequence()) {
+      previousPosition.requireSuccessor(LogStore.parseEntry(sequence, bytes));
+    }
     NoSuchFileException missingManifest = null;
     try {
       AppliedEntry entry = logStore.applyEntry(previous, bytes);

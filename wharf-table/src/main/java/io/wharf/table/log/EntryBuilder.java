@@ -13,6 +13,7 @@ import io.wharf.table.model.CommitRecord;
 import io.wharf.table.model.StatementSummary;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Function;
 
 /** Collects the statements of the next log entry, and the state that they lead to. */
@@ -33,6 +34,16 @@ public final class EntryBuilder {
             .setTimestampMillis(snapshot.getTimestampMillis())
             .setWriterToken(ValueCodec.encodeUuid(environment.createId()))
             .setCommitter(committer);
+  }
+
+  /** Starts the entry after {@code previous}, linked to it if that is the tail of {@code log}. */
+  public EntryBuilder(CommitLog log, Snapshot previous, String committer) {
+    this(log.getEnvironment(), previous, committer);
+    LogPosition tail = log.getPosition();
+    UUID writerToken = tail.writerToken();
+    if (tail.sequence() == previous.getSequence() && writerToken != null) {
+      entry.setPreviousWriterToken(ValueCodec.encodeUuid(writerToken));
+    }
   }
 
   /** Returns the state after the statements added so far. */

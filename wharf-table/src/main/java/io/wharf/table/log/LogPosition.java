@@ -39,6 +39,18 @@ public record LogPosition(UUID warehouseId, long sequence, @Nullable UUID writer
     return stored;
   }
 
+  /** Throws XX001 if {@code next} was written after another entry in this slot. */
+  void requireSuccessor(Stored.Entry next) {
+    if (next.hasPreviousWriterToken()
+        && hasOtherToken(ValueCodec.decodeUuid(next.getPreviousWriterToken()))) {
+      throw WharfException.format(
+          SqlState.DATA_CORRUPTED,
+          "object \"%s\" does not continue the entry that was read from \"%s\": the log was rolled back, or a lost entry was replaced",
+          LogStore.getSlotName(sequence + 1),
+          LogStore.getSlotName(sequence));
+    }
+  }
+
   private boolean hasOtherToken(@Nullable UUID token) {
     return writerToken != null && token != null && !writerToken.equals(token);
   }

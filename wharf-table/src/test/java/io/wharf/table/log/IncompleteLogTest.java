@@ -79,6 +79,7 @@ class IncompleteLogTest {
     appendEntry(restarted, "restarted");
     appendEntry(restarted, "restarted");
 
+    assertThatThrownBy(survivor::readToTail).hasMessageContaining("does not continue");
     assertThatThrownBy(() -> appendEntry(survivor, "survivor"))
         .hasMessageContaining("\"%s\" holds another entry", LogStore.getSlotName(1));
   }
@@ -110,7 +111,7 @@ class IncompleteLogTest {
   }
 
   private void appendEntry(CommitLog log, String committer) throws IOException {
-    log.append(new EntryBuilder(environment, log.getLatest(), committer).build());
+    log.append(new EntryBuilder(log, log.getLatest(), committer).build());
   }
 
   private void assertMissingSlot(long sequence, ThrowingCallable action) throws IOException {

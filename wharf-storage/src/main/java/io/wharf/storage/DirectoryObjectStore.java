@@ -242,10 +242,13 @@ public final class DirectoryObjectStore implements ObjectStore {
       for (Path entry : entries) {
         String name = directoryName + entry.getFileName();
         boolean mayFollowStart = name.compareTo(startName) > 0 || startName.startsWith(name + "/");
-        if (name.startsWith(prefix) && mayFollowStart && !entry.equals(temporaryDirectory)) {
+        if (name.startsWith(prefix) && mayFollowStart) {
           BasicFileAttributes attributes = findAttributes(entry);
           if (attributes != null && attributes.isDirectory()) {
-            collectObjects(name + "/", prefix, startName, objects);
+            // No object can be in a hidden directory, such as that of unfinished writes.
+            if (!entry.getFileName().toString().startsWith(".")) {
+              collectObjects(name + "/", prefix, startName, objects);
+            }
           } else if (attributes != null) {
             objects.add(new ObjectInfo(name, attributes.size()));
           }

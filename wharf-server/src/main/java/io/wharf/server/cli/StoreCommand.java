@@ -15,6 +15,8 @@ import io.wharf.table.backup.Restore;
 import io.wharf.table.backup.Verifier;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -125,6 +127,8 @@ abstract class StoreCommand implements Callable<Integer> {
     @Parameters(paramLabel = "HOST:PORT", description = "The node's --address.")
     String address = "";
 
+    private static final int CONNECT_TIMEOUT_MILLIS = 3000;
+
     @Option(
         names = "--keep-directory",
         paramLabel = "DIR",
@@ -134,6 +138,12 @@ abstract class StoreCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
       NodeAddress node = NodeAddress.parse(address);
+      if (keptDirectory.isEmpty() && isListening(node)) {
+        throw WharfException.format(
+            SqlState.CONFIG_FILE_ERROR,
+            "a process listens on %s: stop that node, or name its directory with --keep-directory",
+            address);
+      }
       try (ObjectStore store = openExisting(storeUri, s3Options.toS3Options())) {
         List<LocalDirectoryId> directories =
             LocalDirectoryId.listRegistered(store).stream()
@@ -155,6 +165,16 @@ abstract class StoreCommand implements Callable<Integer> {
         }
       }
       return 0;
+    }
+
+    /** A running node would fill its caches again, and registers only at its start. */
+    private static boolean isListening(NodeAddress node) {
+      try (Socket socket = new Socket()) {
+        socket.connect(new InetSocketAddress(node.host(), node.port()), CONNECT_TIMEOUT_MILLIS);
+        return true;
+      } catch (IOException _) {
+        return false;
+      }
     }
   }
 

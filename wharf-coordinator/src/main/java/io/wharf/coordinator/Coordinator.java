@@ -43,6 +43,7 @@ import io.wharf.storage.ObjectStores;
 import io.wharf.table.model.Role;
 import io.wharf.worker.Node;
 import io.wharf.worker.NodeConfiguration;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -101,7 +102,7 @@ public final class Coordinator implements SessionService, AutoCloseable {
             node.storeCheck()::requireNoOtherStore);
     scheduler.setLogPositionSource(commits::getLogPosition);
     this.compactor = new Compactor(commits, scheduler);
-    this.monitoring = Monitoring.create(configuration.coordinators(), node, membership, commits);
+    this.monitoring = Monitoring.create(node, membership, commits);
     this.rollups = RollupCache.start(commits, scheduler, node.rpc(), monitoring.metrics());
     this.purger = new Purger(commits, compactor, node, membership, monitoring);
     FileFinder fileFinder = new FileFinder(node.storeReader());
@@ -118,10 +119,15 @@ public final class Coordinator implements SessionService, AutoCloseable {
                     indexer,
                     new AdoptedFileVerifier(commits, scheduler, compactor)),
                 purger.startTasks(),
-                List.of(DroppedTableEvictor.start(commits, node.rpc(), membership)))
+                List.of(
+                    DroppedTableEvictor.start(commits, node.rpc(), membership),
+                    PeriodicTask.start(
+                        "worker discovery",
+                        Duration.ofSeconds(1),
+                        () -> membership.discoverWorkers(commits.listCoordinators()))))
             .flatMap(List::stream)
             .toList();
-    this.sessions = new SessionDirectory(node.rpc(), configuration.coordinators());
+    this.sessions = new SessionDirectory(node.rpc(), commits::listCoordinators);
     SystemTables systemTables = new SystemTables(commits, monitoring, sessions);
     TemporarySchemas temporarySchemas = new TemporarySchemas(commits, node.rpc().getAddress());
     this.temporaryTableSweep = temporarySchemas.startSweeping();

@@ -61,6 +61,8 @@ public final class Membership implements AutoCloseable {
 
   record Announce(Roster.Entry process) implements Request<Acknowledgement> {}
 
+  record FetchRoster() implements Request<Roster> {}
+
   /** {@code roster} is null if the worker has reported {@code rosterVersion} before. */
   record Probe(NodeAddress coordinator, long rosterVersion, @Nullable Roster roster)
       implements Request<ProbeReply> {}
@@ -95,6 +97,7 @@ public final class Membership implements AutoCloseable {
           createProbe(addWorker(announce.process())).ifPresent(Runnable::run);
           return Acknowledgement.INSTANCE;
         });
+    transport.registerNonBlocking(FetchRoster.class, _ -> roster);
     clock.repeat(
         Duration.ofSeconds(1).dividedBy(TICKS_PER_SECOND),
         () -> {
@@ -104,6 +107,21 @@ public final class Membership implements AutoCloseable {
           advanceTick().forEach(Runnable::run);
           return true;
         });
+  }
+
+  /**
+   * Learns the workers of other {@code coordinators}, unless this one reaches some. A worker
+   * announces itself only to the list that it was started with.
+   */
+  public void discoverWorkers(List<NodeAddress> coordinators) {
+    if (reachableMembers.isEmpty()) {
+      for (NodeAddress coordinator : coordinators) {
+        var _ =
+            transport
+                .call(coordinator, new FetchRoster())
+                .thenAccept(other -> other.workers().forEach(this::addWorker));
+      }
+    }
   }
 
   public Roster getRoster() {

@@ -2,7 +2,6 @@ package io.wharf.coordinator.monitoring;
 
 import io.wharf.coordinator.commit.CommitService;
 import io.wharf.rpc.Membership;
-import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.RpcNode;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.CommitRecord;
@@ -20,10 +19,9 @@ public record Monitoring(
     Metrics metrics,
     Readiness readiness) {
   /** Connects the services, and registers their handlers with {@code node}. */
-  public static Monitoring create(
-      List<NodeAddress> coordinators, Node node, Membership membership, CommitService commits) {
+  public static Monitoring create(Node node, Membership membership, CommitService commits) {
     RpcNode rpc = node.rpc();
-    Peers peers = new Peers(rpc, coordinators);
+    Peers peers = new Peers(rpc, commits::listCoordinators);
     NodeMonitor nodes = new NodeMonitor(membership, peers);
     TableMonitor tables = new TableMonitor();
     ActivityHistory activity = new ActivityHistory(rpc, peers);

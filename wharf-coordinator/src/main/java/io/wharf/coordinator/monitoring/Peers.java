@@ -13,6 +13,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,20 +24,23 @@ public final class Peers {
   static final Duration TIMEOUT = Duration.ofSeconds(1);
 
   private final RpcNode rpc;
-  private final List<NodeAddress> coordinators;
+  private final Supplier<List<NodeAddress>> coordinators;
 
-  public Peers(RpcNode rpc, List<NodeAddress> coordinators) {
+  public Peers(RpcNode rpc, Supplier<List<NodeAddress>> coordinators) {
     this.rpc = rpc;
-    this.coordinators = coordinators.stream().distinct().toList();
+    this.coordinators = coordinators;
   }
 
   /** Returns the replies that come within a second, from all coordinators including this one. */
   public <R> Map<NodeAddress, R> callCoordinators(Request<R> request) {
-    return callNodes(coordinators, _ -> request, TIMEOUT);
+    return callNodes(getCoordinators(), _ -> request, TIMEOUT);
   }
 
   List<NodeAddress> getCoordinators() {
-    return coordinators;
+    // A coordinator that was removed from the list still has sessions.
+    return Stream.concat(coordinators.get().stream(), Stream.of(rpc.getAddress()))
+        .distinct()
+        .toList();
   }
 
   NodeAddress getLocalAddress() {

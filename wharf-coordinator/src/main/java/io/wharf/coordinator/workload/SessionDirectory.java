@@ -16,12 +16,14 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 
 /**
  * The sessions of this coordinator, and the way to those of the others. Thread-safe.
  *
  * <p>Invariant: a process id's remainder is its coordinator's index in the sorted list, so no two
- * sessions of a cluster have the same one.
+ * sessions of a cluster have the same one, unless the list changed between their logins and two
+ * random numbers coincide.
  */
 public final class SessionDirectory {
   /** What other threads may do to a session. */
@@ -43,17 +45,14 @@ public final class SessionDirectory {
 
   private final NodeAddress address;
   private final Peers peers;
-  private final int coordinatorCount;
-  private final int coordinatorIndex;
+  private final Supplier<List<NodeAddress>> coordinators;
   private final SecureRandom random = new SecureRandom();
   private final Map<Integer, Entry> entries = new ConcurrentHashMap<>();
 
-  public SessionDirectory(RpcNode rpc, List<NodeAddress> coordinators) {
+  public SessionDirectory(RpcNode rpc, Supplier<List<NodeAddress>> coordinators) {
     this.address = rpc.getAddress();
     this.peers = new Peers(rpc, coordinators);
-    List<String> names = coordinators.stream().map(NodeAddress::toString).sorted().toList();
-    this.coordinatorCount = names.size();
-    this.coordinatorIndex = names.indexOf(address.toString());
+    this.coordinators = coordinators;
     rpc.register(CancelSession.class, request -> cancelLocally(request.key()));
     rpc.register(SignalSession.class, this::signalLocally);
     rpc.register(ListSessions.class, this::listLocally);
@@ -61,6 +60,9 @@ public final class SessionDirectory {
 
   /** Returns a key that no registered session has. */
   public SessionMessages.Key createKey() {
+    List<NodeAddress> listed = coordinators.get();
+    int coordinatorCount = Math.max(1, listed.size());
+    int coordinatorIndex = Math.max(0, listed.indexOf(address));
     while (true) {
       int processId =
           random.nextInt(1, Integer.MAX_VALUE / coordinatorCount) * coordinatorCount

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wharf.coordinator.Coordinator;
+import io.wharf.coordinator.monitoring.NodeStatus;
 import io.wharf.coordinator.workload.AdmissionLimits;
 import io.wharf.iceberg.IcebergImporter;
 import io.wharf.rpc.NodeAddress;
@@ -103,6 +104,29 @@ class SharedStoreTest {
     assertThatThrownBy(() -> client.execute("INSERT INTO t VALUES (4)"))
         .hasMessageContaining("\"log/");
     assertThat(cluster.store.list("log/")).hasSize(1);
+  }
+
+  @Test
+  void addedCoordinatorIsListedAndFindsTheWorkers() throws IOException {
+    NodeAddress address = createAddress();
+    NodeConfiguration configuration =
+        createConfiguration(
+            address, List.of(coordinators.getFirst(), coordinators.getLast(), address));
+
+    try (Coordinator added =
+        startCoordinator(configuration, Node.open(configuration, cluster.store))) {
+      assertThat(
+              client.queryLong(
+                  "SELECT count(*) FROM system.nodes WHERE role = 'coordinator' AND reachable"))
+          .isEqualTo(3);
+      Concurrency.waitUntil(
+          "the added coordinator reaches all workers",
+          () ->
+              added.getMonitoring().nodes().listNodes().stream()
+                      .filter(NodeStatus::reachable)
+                      .count()
+                  == 3 + InProcessCluster.WORKER_COUNT);
+    }
   }
 
   private void assertStartIsRefused(

@@ -1,11 +1,10 @@
 package io.wharf.table;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.DeletionVector;
 import io.wharf.storage.file.FileVersion;
 import io.wharf.storage.index.SpanningIndex;
+import io.wharf.table.model.LocationAliases;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -130,7 +129,7 @@ final class FileIndex {
   }
 
   static UUID digestLocation(String location) {
-    return UUID.nameUUIDFromBytes(location.getBytes(UTF_8));
+    return LocationAliases.computeDigest(location);
   }
 
   boolean hasAdopted(String location) {

@@ -4,11 +4,14 @@ import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.file.DataFile;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.ErasureBatch;
+import io.wharf.table.model.LocationAliases;
 import io.wharf.table.model.ResidualCopy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.pcollections.PMap;
 import org.pcollections.TreePMap;
@@ -43,7 +46,7 @@ public record ResidualCopies(PMap<Long, PMap<ResidualCopy, Long>> sequencesByTab
   /** A copy stays for the batches that were purged after those which {@code change} covers. */
   ResidualCopies removeCopies(Change.RemoveResidualCopies change, long lastPurgeSequence) {
     PMap<ResidualCopy, Long> copies = getCopies(change.tableId());
-    for (ResidualCopy copy : change.copies()) {
+    for (ResidualCopy copy : listAllForms(change.tableId(), change.copies())) {
       if (copies.getOrDefault(copy, Long.MAX_VALUE) <= change.sequence()) {
         copies =
             lastPurgeSequence > change.sequence()
@@ -65,7 +68,9 @@ public record ResidualCopies(PMap<Long, PMap<ResidualCopy, Long>> sequencesByTab
   /** Removes the locations that {@code addedFiles} adopt again. */
   ResidualCopies removeOriginals(long tableId, List<DataFile> addedFiles) {
     return sequencesByTable.containsKey(tableId)
-        ? withCopies(tableId, getCopies(tableId).minusAll(listOriginals(addedFiles.stream())))
+        ? withCopies(
+            tableId,
+            getCopies(tableId).minusAll(listAllForms(tableId, listOriginals(addedFiles.stream()))))
         : this;
   }
 
@@ -95,6 +100,19 @@ public record ResidualCopies(PMap<Long, PMap<ResidualCopy, Long>> sequencesByTab
         .filter(ExternalFiles::isLocation)
         .map(location -> new ResidualCopy(ResidualCopy.Kind.ADOPTED_FILE, location))
         .toList();
+  }
+
+  /** Returns {@code copies} with and without the aliases under which the table may list them. */
+  private Set<ResidualCopy> listAllForms(long tableId, List<ResidualCopy> copies) {
+    Set<ResidualCopy> forms = new TreeSet<>(copies);
+    copies.forEach(copy -> forms.add(copy.toRedacted()));
+    if (copies.stream().anyMatch(copy -> LocationAliases.isAlias(copy.location()))) {
+      forms.addAll(
+          getCopies(tableId).keySet().stream()
+              .filter(copy -> forms.contains(copy.toRedacted()))
+              .toList());
+    }
+    return forms;
   }
 
   private PMap<ResidualCopy, Long> getCopies(long tableId) {

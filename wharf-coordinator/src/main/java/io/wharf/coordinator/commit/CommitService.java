@@ -21,6 +21,7 @@ import io.wharf.table.commit.Transaction;
 import io.wharf.table.commit.Validator;
 import io.wharf.table.gc.CollectionReport;
 import io.wharf.table.gc.GarbageCollector;
+import io.wharf.table.gc.LateObjectSweeper;
 import io.wharf.table.log.AppliedEntry;
 import io.wharf.table.log.Checkpointer;
 import io.wharf.table.log.CommitLog;
@@ -371,6 +372,19 @@ public final class CommitService implements ManagedCache, AutoCloseable {
     } catch (IOException e) {
       throw WharfException.from(e);
     }
+  }
+
+  /** See {@link LogRedactor#redactLocations}. */
+  public void redactLocations(List<Change.RemoveResidualCopies> removals) {
+    try {
+      LogRedactor.redactLocations(log, summaries, removals);
+    } catch (IOException e) {
+      throw WharfException.from(e);
+    }
+  }
+
+  public LateObjectSweeper createSweeper() {
+    return new LateObjectSweeper(log, summaries);
   }
 
   @Override

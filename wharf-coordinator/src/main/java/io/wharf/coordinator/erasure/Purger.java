@@ -13,16 +13,17 @@ import io.wharf.rpc.Membership;
 import io.wharf.rpc.PeriodicTask;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKind;
-import io.wharf.storage.ObjectStore;
 import io.wharf.storage.file.DeletionVector;
 import io.wharf.storage.file.FileVersion;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.gc.CollectionReport;
 import io.wharf.table.gc.GarbageCollector;
+import io.wharf.table.gc.PurgedHistory;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.ErasureBatch;
 import io.wharf.table.model.ErasureBatch.State;
+import io.wharf.table.model.ResidualCopy;
 import io.wharf.worker.Node;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
@@ -45,9 +47,6 @@ public final class Purger {
    */
   private static final Duration REWRITE_LEAD = GarbageCollector.DEFAULT_RETENTION.plusDays(2);
 
-  /** This long before the deadline, history gives way even if it is within its retention. */
-  private static final Duration EXPIRY_LEAD = Duration.ofHours(4);
-
   /**
    * Statements that began before a purge get this long before an automatic collection fails them.
    */
@@ -58,7 +57,7 @@ public final class Purger {
 
   private final CommitService commits;
   private final Compactor compactor;
-  private final ObjectStore store;
+  private final PurgeAuditor auditor;
   private final CacheEvictor evictor;
   private final ResidualCopyTracker residualCopies;
   private final TableJobs recheckJobs = new TableJobs("residual copy check");
@@ -75,9 +74,9 @@ public final class Purger {
       Monitoring monitoring) {
     this.commits = commits;
     this.compactor = compactor;
-    store = node.store();
+    auditor = new PurgeAuditor(commits, node.store());
     evictor = new CacheEvictor(commits, node.rpc(), membership);
-    residualCopies = new ResidualCopyTracker(store, node.externalFiles(), evictor);
+    residualCopies = new ResidualCopyTracker(node.store(), node.externalFiles(), evictor);
     monitoring
         .metrics()
         .addGauge(
@@ -90,6 +89,10 @@ public final class Purger {
   public List<PeriodicTask> startTasks() {
     return List.of(
         startTask("cache eviction", EVICTION_INTERVAL, evictor::evictOnReturnedWorkers),
+        startTask(
+            "purge audit",
+            PurgeAuditor.MIN_INTERVAL,
+            () -> auditor.auditIfDue(System.currentTimeMillis())),
         // A round does not wait for the last one, whose tables it skips while they are running.
         startTask(
             "purge",
@@ -165,7 +168,8 @@ public final class Purger {
       recheckCopies(id);
       List<ErasureBatch> batches =
           watermarked.getErasures(id).stream()
-              .filter(batch -> batch.isRemovable(watermarked.getWatermark(id).snapshotSequence()))
+              .filter(batch -> batch.state() == State.REWRITTEN)
+              .takeWhile(batch -> PurgedHistory.hasExpired(watermarked, id, batch))
               .toList();
       if (!batches.isEmpty()) {
         steps.add(
@@ -177,9 +181,13 @@ public final class Purger {
     }
     if (!steps.isEmpty()) {
       commits.redactLog();
-      UntrackedCopies.deleteAll(
-          store, watermarked, ranges.stream().map(PurgeRange::tableId).collect(Collectors.toSet()));
-      steps.addAll(0, residualCopies.evictRows(watermarked, ranges));
+      steps.addAll(0, redactLocations(residualCopies.evictRows(watermarked, ranges)));
+      auditor.auditTables(
+          watermarked,
+          ranges.stream()
+              .flatMap(
+                  range -> PurgedHistory.listCollectedTables(watermarked, range.tableId()).stream())
+              .collect(Collectors.toSet()));
       commit(steps.toArray(Change[]::new));
       ranges.forEach(range -> deleteExpiredRowTombstones(range.tableId()));
     }
@@ -192,8 +200,34 @@ public final class Purger {
     List<Change> changes =
         range == null ? List.of() : residualCopies.recheckCopies(snapshot, range);
     if (!changes.isEmpty()) {
-      commit(changes.toArray(Change[]::new));
+      List<Change> redacted = redactLocations(changes);
+      auditor.auditTables(snapshot, Set.of(tableId));
+      commit(redacted.toArray(Change[]::new));
     }
+  }
+
+  /** Removes the locations of deleted originals from the log, and from the returned changes. */
+  private List<Change> redactLocations(List<Change> changes) {
+    List<Change.RemoveResidualCopies> removals = new ArrayList<>();
+    List<Change> redacted = new ArrayList<>();
+    for (Change change : changes) {
+      if (change instanceof Change.RemoveResidualCopies removal
+          && removal.copies().stream()
+              .anyMatch(copy -> copy.kind() == ResidualCopy.Kind.ADOPTED_FILE)) {
+        removals.add(removal);
+        redacted.add(
+            new Change.RemoveResidualCopies(
+                removal.tableId(),
+                removal.sequence(),
+                removal.copies().stream().map(ResidualCopy::toRedacted).toList()));
+      } else {
+        redacted.add(change);
+      }
+    }
+    if (!removals.isEmpty()) {
+      commits.redactLocations(removals);
+    }
+    return redacted;
   }
 
   /** Throws 55000 if a copy remains, so that the next check backs off. */
@@ -241,7 +275,9 @@ public final class Purger {
                       batch ->
                           batch.isRemovable(oldestSequence)
                               || (batch.state() == State.REWRITTEN
-                                  && batch.expiryMillis() + COLLECTION_DELAY.toMillis()
+                                  && batch.getExpiryMillis(
+                                              table == null ? null : table.getDefinition())
+                                          + COLLECTION_DELAY.toMillis()
                                       <= nowMillis))) {
                 jobs.add(
                     completionJobs.startJob(
@@ -264,7 +300,7 @@ public final class Purger {
       purgeFiles(
           table.id(),
           batches.getLast().lastSequence(),
-          deadlineMillis - EXPIRY_LEAD.toMillis(),
+          oldest.getLatestExpiryMillis(table),
           new Cancellation(Duration.ZERO));
     }
   }

@@ -14,8 +14,8 @@ import io.wharf.table.format.StoredMaintenance.CollectionProgress;
 import io.wharf.table.log.CommitLog;
 import io.wharf.table.log.LogStore;
 import io.wharf.table.log.LogSummaries;
+import io.wharf.table.log.MaintenanceObjects;
 import io.wharf.table.model.Change;
-import io.wharf.table.model.ErasureBatch;
 import io.wharf.table.model.GcWatermark;
 import io.wharf.table.model.StatementSummary;
 import java.io.IOException;
@@ -78,13 +78,21 @@ public final class GarbageCollector {
     Snapshot before = log.readToTail();
     Snapshot watermarked = raiseWatermark(before, tableId, retention, dryRun);
     Candidates candidates = new Candidates(watermarked);
-    environment
-        .store()
-        .list(
-            tableId.isPresent()
-                ? ObjectNames.getTablePrefix(tableId.getAsLong())
-                : ObjectNames.DATA_PREFIX)
-        .forEach(candidates::add);
+    List<OptionalLong> scopes =
+        tableId.isEmpty()
+            ? List.of(tableId)
+            : PurgedHistory.listCollectedTables(watermarked, tableId.getAsLong()).stream()
+                .map(OptionalLong::of)
+                .toList();
+    for (OptionalLong scope : scopes) {
+      environment
+          .store()
+          .list(
+              scope.isPresent()
+                  ? ObjectNames.getTablePrefix(scope.getAsLong())
+                  : ObjectNames.DATA_PREFIX)
+          .forEach(candidates::add);
+    }
     List<ObjectStore.ObjectInfo> garbage =
         new ArrayList<>(
             candidates.listUnreachable(
@@ -92,7 +100,9 @@ public final class GarbageCollector {
                 log::loadSnapshot,
                 (dryRun ? before : watermarked).getSequence(),
                 dryRun));
-    Publications.adjustGarbage(environment, tableId, watermarked, garbage);
+    for (OptionalLong scope : scopes) {
+      Publications.adjustGarbage(environment, scope, watermarked, garbage);
+    }
     if (!dryRun) {
       long horizon = watermarked.getWarehouseWatermark().snapshotSequence();
       expireLog(horizon, tableId.isEmpty());
@@ -145,11 +155,18 @@ public final class GarbageCollector {
             .limitWatermark(chooseWatermark(before, retention));
     GcWatermark current = getWatermark(before, tableId);
     Snapshot watermarked = before;
+    List<Change> changes = new ArrayList<>();
+    if (dryRun) {
+      // A VACUUM calls expirePurgedHistory first.
+      changes.addAll(
+          PurgedHistory.planExpiry(before, tableId, environment.clockMillis().getAsLong()));
+    }
     if (!current.raiseTo(target).equals(current)) {
+      changes.add(
+          new Change.RaiseWatermark(tableId.isPresent() ? tableId.getAsLong() : null, target));
+    }
+    if (!changes.isEmpty()) {
       StatementSummary summary = new StatementSummary(environment.createId(), "VACUUM", 0, null);
-      List<Change> changes =
-          List.of(
-              new Change.RaiseWatermark(tableId.isPresent() ? tableId.getAsLong() : null, target));
       if (dryRun) {
         SnapshotEditor editor = SnapshotEditor.beginEntry(before, 0, "");
         editor.applyStatement(0, summary, changes);
@@ -170,25 +187,7 @@ public final class GarbageCollector {
    */
   public void expirePurgedHistory(OptionalLong tableId, long nowMillis) throws IOException {
     Snapshot snapshot = log.readToTail();
-    List<Change> changes = new ArrayList<>();
-    snapshot
-        .getErasures()
-        .forEach(
-            (id, batches) -> {
-              long sequence =
-                  batches.stream()
-                      .filter(
-                          batch ->
-                              batch.state() == ErasureBatch.State.REWRITTEN
-                                  && batch.expiryMillis() <= nowMillis)
-                      .mapToLong(ErasureBatch::purgeSequence)
-                      .max()
-                      .orElse(0);
-              if (tableId.orElse(id) == id
-                  && sequence > snapshot.getWatermark(id).snapshotSequence()) {
-                changes.add(new Change.RaiseWatermark(id, new GcWatermark(sequence, sequence)));
-              }
-            });
+    List<Change> changes = PurgedHistory.planExpiry(snapshot, tableId, nowMillis);
     if (!changes.isEmpty()) {
       committer.accept(
           CommitRequest.of(
@@ -261,10 +260,11 @@ public final class GarbageCollector {
 
   /** Returns null before the first complete collection of the warehouse. */
   private @Nullable CollectionProgress readProgress() throws IOException {
-    byte[] bytes = environment.store().get(PROGRESS_NAME);
-    return bytes == null
-        ? null
-        : Envelope.COLLECTION_PROGRESS.unwrap(PROGRESS_NAME, bytes, CollectionProgress.parser());
+    return MaintenanceObjects.findIntact(
+        environment.store(),
+        PROGRESS_NAME,
+        Envelope.COLLECTION_PROGRESS,
+        CollectionProgress.parser());
   }
 
   private void deleteObjects(List<ObjectStore.ObjectInfo> garbage) {

@@ -45,9 +45,13 @@ record Publications(List<PublicationLease> liveLeases, List<ObjectInfo> expiredL
 
   private static boolean isRevoked(PublicationLease lease, Snapshot snapshot) {
     long watermark = snapshot.getWatermark(lease.tableId()).snapshotSequence();
+    boolean isPurgedPredecessor =
+        snapshot.findTable(lease.tableId()) == null
+            && watermark > snapshot.getWarehouseWatermark().snapshotSequence();
     return lease.sequence() < watermark
-        && snapshot.getErasures(lease.tableId()).stream()
-            .anyMatch(batch -> batch.isRemovable(watermark));
+        && (isPurgedPredecessor
+            || snapshot.getErasures(lease.tableId()).stream()
+                .anyMatch(batch -> batch.isRemovable(watermark)));
   }
 
   GcWatermark limitWatermark(GcWatermark watermark) {

@@ -4,6 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
 import io.wharf.table.Environment;
@@ -14,19 +17,27 @@ import io.wharf.table.format.Stored;
 import io.wharf.table.format.StoredMaintenance.LogSummary;
 import io.wharf.table.format.StoredMaintenance.RedactionProgress;
 import io.wharf.table.format.ValueCodec;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.LocationAliases;
+import io.wharf.table.model.ResidualCopy;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Removes column values from the log's history of purged tables, without expiring the history of
- * other tables: the bounds and partition values of files, and the read sets of reservations.
+ * other tables: the bounds and partition values of files, the locations of adopted files that are
+ * no residual copies, and the read sets of reservations.
  *
  * <p>Invariant: it changes only files and reservations that ended by a table's watermark, so replay
  * through redacted objects reaches the same state at that watermark, and at every readable version.
@@ -46,8 +57,15 @@ public final class LogRedactor {
   /** For each table with a rewritten erasure batch, the snapshot at its watermark. */
   private final Map<Long, Snapshot> horizons = new HashMap<>();
 
-  private LogRedactor(CommitLog log, LogSummaries summaries, Snapshot watermarked)
-      throws IOException {
+  /** For each table with erasures or a horizon, the copies whose locations the log must keep. */
+  private final Map<Long, Set<ResidualCopy>> keptCopies = new HashMap<>();
+
+  private final long tailSequence;
+  private volatile boolean hasReplacedObject;
+
+  private LogRedactor(CommitLog log, LogSummaries summaries) throws IOException {
+    Snapshot watermarked = log.readToTail();
+    tailSequence = watermarked.getSequence();
     this.log = log;
     this.summaries = summaries;
     horizonSequences = listHorizons(watermarked);
@@ -57,18 +75,93 @@ public final class LogRedactor {
     for (Map.Entry<Long, Long> horizon : horizonSequences.entrySet()) {
       horizons.put(horizon.getKey(), log.loadSnapshot(horizon.getValue()));
     }
+    for (Set<Long> tableIds : List.of(horizons.keySet(), watermarked.getErasures().keySet())) {
+      tableIds.forEach(
+          id ->
+              keptCopies.put(
+                  id, new HashSet<>(watermarked.getResidualCopies().getSequences(id).keySet())));
+    }
   }
 
   /** Redacts the log up to the watermarks of all tables with erasures. */
   public static void redact(CommitLog log, LogSummaries summaries) throws IOException {
-    byte[] bytes = log.getEnvironment().store().get(PROGRESS_NAME);
     RedactionProgress progress =
-        bytes == null
-            ? RedactionProgress.getDefaultInstance()
-            : Envelope.REDACTION_PROGRESS.unwrap(PROGRESS_NAME, bytes, RedactionProgress.parser());
-    LogRedactor redactor = new LogRedactor(log, summaries, log.readToTail());
+        MaintenanceObjects.findIntact(
+            log.getEnvironment().store(),
+            PROGRESS_NAME,
+            Envelope.REDACTION_PROGRESS,
+            RedactionProgress.parser());
+    LogRedactor redactor = new LogRedactor(log, summaries);
     redactor.expireEntries();
-    redactor.redactObjects(progress);
+    redactor.redactObjects(
+        progress != null && progress.getCoversAdoptions()
+            ? progress
+            : RedactionProgress.getDefaultInstance());
+  }
+
+  /** Redacts the locations of the deleted originals that {@code removals} are about to log. */
+  public static void redactLocations(
+      CommitLog log, LogSummaries summaries, List<Change.RemoveResidualCopies> removals)
+      throws IOException {
+    LogRedactor redactor = new LogRedactor(log, summaries);
+    Set<Long> tableIds = new HashSet<>();
+    for (Change.RemoveResidualCopies removal : removals) {
+      tableIds.add(removal.tableId());
+      removal
+          .copies()
+          .forEach(redactor.keptCopies.getOrDefault(removal.tableId(), new HashSet<>())::remove);
+    }
+    redactor.expireEntries();
+    redactor.redactEntries(
+        summary ->
+            summary.getAdoptionsList().stream()
+                .filter(adoption -> tableIds.contains(adoption.getTableId()))
+                .map(LogSummary.AddedFiles::getSequence));
+    redactor.redactCheckpoints(redactor.logStore.listCheckpoints());
+  }
+
+  /**
+   * Redacts checkpoints and manifests whatever the recorded progress, since a delayed write can
+   * store one after a redaction. Returns whether it replaced an object.
+   */
+  public static boolean redactAgain(CommitLog log, LogSummaries summaries, Set<String> objectNames)
+      throws IOException {
+    LogRedactor redactor = new LogRedactor(log, summaries);
+    if (objectNames.stream().anyMatch(name -> ObjectNames.parse(name) != null)) {
+      redactor.redactEntries(
+          summary ->
+              summary.getObjectsList().stream()
+                  .filter(object -> objectNames.contains(object.getName()))
+                  .map(LogSummary.Object::getSequence));
+    }
+    NavigableSet<Long> checkpoints = redactor.logStore.listCheckpoints();
+    checkpoints.removeIf(sequence -> !objectNames.contains(LogStore.getCheckpointName(sequence)));
+    redactor.redactCheckpoints(checkpoints);
+    return redactor.hasReplacedObject;
+  }
+
+  private void redactEntries(Function<LogSummary, Stream<Long>> selector) throws IOException {
+    NavigableSet<Long> sequences = new TreeSet<>();
+    summaries.visitRange(
+        warehouseHorizon,
+        tailSequence,
+        Long.MAX_VALUE,
+        true,
+        summary -> selector.apply(summary).forEach(sequences::add));
+    environment.runInParallel(
+        List.copyOf(sequences.subSet(warehouseHorizon, false, tailSequence, true)),
+        this::redactEntry);
+  }
+
+  private void redactCheckpoints(NavigableSet<Long> sequences) throws IOException {
+    if (sequences.lower(warehouseHorizon) != null) {
+      // These may hold the files of a table whose horizon the warehouse's has passed.
+      expireEntries();
+      hasReplacedObject = true;
+    }
+    for (long sequence : sequences.subSet(warehouseHorizon, true, tailSequence, true)) {
+      redactCheckpoint(sequence);
+    }
   }
 
   /**
@@ -76,7 +169,12 @@ public final class LogRedactor {
    */
   private static Map<Long, Long> listHorizons(Snapshot snapshot) {
     Map<Long, Long> sequences = new TreeMap<>();
-    for (long tableId : snapshot.getErasures().keySet()) {
+    Set<Long> tableIds = new HashSet<>(snapshot.getErasures().keySet());
+    // A purge also raises the watermarks of its table's dropped predecessors.
+    snapshot.getFormerNames().namesByTable().keySet().stream()
+        .filter(tableId -> snapshot.findTable(tableId) == null)
+        .forEach(tableIds::add);
+    for (long tableId : tableIds) {
       long horizon = snapshot.getWatermark(tableId).snapshotSequence();
       if (horizon > snapshot.getWarehouseWatermark().snapshotSequence()) {
         sequences.put(tableId, horizon);
@@ -153,6 +251,9 @@ public final class LogRedactor {
         true,
         summary -> {
           sequences.addAll(summary.getReservationSequencesList());
+          summary.getAdoptionsList().stream()
+              .filter(adoption -> horizons.containsKey(adoption.getTableId()))
+              .forEach(adoption -> sequences.add(adoption.getSequence()));
           for (LogSummary.AddedFiles files : summary.getAddedFilesList()) {
             long sequence = files.getSequence();
             long tableId = files.getTableId();
@@ -180,7 +281,7 @@ public final class LogRedactor {
   }
 
   private void writeProgress(RedactionProgress.Builder builder) throws IOException {
-    RedactionProgress progress = builder.build();
+    RedactionProgress progress = builder.setCoversAdoptions(true).build();
     environment
         .store()
         .put(PROGRESS_NAME, List.of(ByteBuffer.wrap(Envelope.REDACTION_PROGRESS.wrap(progress))));
@@ -217,12 +318,47 @@ public final class LogRedactor {
               .forEach(file -> redactFile(sequence, change.getRewriteBuilder().getTableId(), file));
       case RESERVE -> redactReservation(sequence, change.getReserveBuilder());
       case MANIFEST_NAME -> redactManifest(sequence, change.getManifestName());
-      default -> {}
+      case RECORD_VERIFICATION ->
+          change
+              .getRecordVerificationBuilder()
+              .getFilesBuilderList()
+              .forEach(
+                  file ->
+                      redactFile(
+                          sequence, change.getRecordVerificationBuilder().getTableId(), file));
+      case ADD_RESIDUAL_COPIES -> redactCopies(change.getAddResidualCopiesBuilder());
+      case REMOVE_RESIDUAL_COPIES -> redactCopies(change.getRemoveResidualCopiesBuilder());
+      case CREATE_SCHEMA,
+          DROP_SCHEMA,
+          CREATE_TABLE,
+          ALTER_TABLE,
+          DROP_TABLE,
+          CREATE_VIEW,
+          DROP_VIEW,
+          REPLACE_VIEW,
+          TRUNCATE,
+          FOLD,
+          REPLACE_INDEXES,
+          RELEASE,
+          RAISE_FENCE,
+          PROPOSE_COORDINATORS,
+          ACTIVATE_COORDINATORS,
+          ADVANCE_PURGE,
+          ACCESS,
+          ERASE,
+          IDEMPOTENCY,
+          REASSIGN_ERASE_KEY,
+          ADD_ADOPTED_LOCATIONS -> {}
+      case KIND_NOT_SET ->
+          throw WharfException.format(
+              SqlState.FEATURE_NOT_SUPPORTED,
+              "the purge is incomplete, because log entry %d has a change of an unknown kind",
+              sequence);
     }
   }
 
   private void redactManifest(long sequence, String name) throws IOException {
-    if (horizons.containsKey(requireNonNull(ObjectNames.parse(name)).tableId())) {
+    if (keptCopies.containsKey(requireNonNull(ObjectNames.parse(name)).tableId())) {
       updateObject(
           name,
           Envelope.MANIFEST,
@@ -256,6 +392,7 @@ public final class LogRedactor {
           redacted
               .getReservationsBuilderList()
               .forEach(reservation -> redactReservation(sequence, reservation));
+          redacted.getResidualCopiesBuilderList().forEach(this::redactCopies);
           return redacted.build();
         });
   }
@@ -263,7 +400,28 @@ public final class LogRedactor {
   private void redactFile(long sequence, long tableId, Stored.DataFile.Builder file) {
     if (hasEnded(horizons, sequence, tableId, file.getId())) {
       file.clearStatistics().clearPartitionValues();
+      if (file.hasAdoption()) {
+        file.getAdoptionBuilder().clearConstants();
+        file.setObjectName(redactLocation(tableId, file.getObjectName()));
+      }
     }
+  }
+
+  private void redactCopies(Stored.ResidualCopies.Builder copies) {
+    for (Stored.ResidualCopies.Copy.Builder copy : copies.getCopiesBuilderList()) {
+      if (copy.getKind().equals(ResidualCopy.Kind.ADOPTED_FILE.name())) {
+        copy.setLocation(redactLocation(copies.getTableId(), copy.getLocation()));
+      }
+    }
+  }
+
+  private String redactLocation(long tableId, String name) {
+    Set<ResidualCopy> kept = keptCopies.get(tableId);
+    return kept == null
+            || !ExternalFiles.isLocation(name)
+            || kept.contains(new ResidualCopy(ResidualCopy.Kind.ADOPTED_FILE, name))
+        ? name
+        : LocationAliases.createAlias(name);
   }
 
   /** A reservation's predicate on any table may hold a key, such as that of a staging table. */
@@ -288,7 +446,11 @@ public final class LogRedactor {
     for (byte[] bytes = store.get(name); bytes != null; bytes = store.get(name)) {
       M original = envelope.unwrap(name, bytes, parser);
       M redacted = redaction.apply(original);
-      if (redacted.equals(original) || store.replaceIfEqual(name, bytes, envelope.wrap(redacted))) {
+      if (redacted.equals(original)) {
+        return;
+      }
+      hasReplacedObject = true;
+      if (store.replaceIfEqual(name, bytes, envelope.wrap(redacted))) {
         return;
       }
     }

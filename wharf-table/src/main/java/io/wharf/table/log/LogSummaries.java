@@ -132,14 +132,19 @@ public final class LogSummaries {
         .toList();
   }
 
-  /** Returns false if a collector has deleted the summary. */
+  /** Returns false if the summary is deleted, damaged or incomplete. */
   private boolean tryVisitStored(Segment segment, Consumer<LogSummary> visitor) throws IOException {
-    byte[] bytes = environment.store().get(segment.getObjectName());
-    if (bytes != null) {
-      visitor.accept(
-          Envelope.LOG_SUMMARY.unwrap(segment.getObjectName(), bytes, LogSummary.parser()));
+    LogSummary summary =
+        MaintenanceObjects.findIntact(
+            environment.store(),
+            segment.getObjectName(),
+            Envelope.LOG_SUMMARY,
+            LogSummary.parser());
+    if (summary == null || !summary.getCoversAdoptions()) {
+      return false;
     }
-    return bytes != null;
+    visitor.accept(summary);
+    return true;
   }
 
   private void writeSummary(long first, long last, LogSummary summary) throws IOException {
@@ -160,7 +165,7 @@ public final class LogSummaries {
     environment.runInParallel(
         IntStream.range(0, parts.length).boxed().toList(),
         index -> parts[index] = summarizeEntry(log.readChanges(first + index)));
-    LogSummary.Builder summary = LogSummary.newBuilder();
+    LogSummary.Builder summary = LogSummary.newBuilder().setCoversAdoptions(true);
     for (LogSummary part : parts) {
       summary.mergeFrom(part);
     }
@@ -180,6 +185,12 @@ public final class LogSummaries {
         addFiles(summary, entry.sequence(), write.tableId(), write.addedFiles());
       } else if (change instanceof Change.Rewrite rewrite) {
         addFiles(summary, entry.sequence(), rewrite.tableId(), rewrite.outputs());
+      } else if (change instanceof Change.RecordVerification verification) {
+        addFiles(summary, entry.sequence(), verification.tableId(), verification.files());
+      } else if (change instanceof Change.AddResidualCopies added) {
+        addAdoption(summary, entry.sequence(), added.tableId());
+      } else if (change instanceof Change.RemoveResidualCopies removed) {
+        addAdoption(summary, entry.sequence(), removed.tableId());
       }
     }
     for (String name : names) {
@@ -199,5 +210,12 @@ public final class LogSummaries {
           .setTableId(tableId)
           .addAllFileIds(files.stream().map(DataFile::id).toList());
     }
+    if (files.stream().anyMatch(file -> file.adoption() != null)) {
+      addAdoption(summary, sequence, tableId);
+    }
+  }
+
+  private static void addAdoption(LogSummary.Builder summary, long sequence, long tableId) {
+    summary.addAdoptionsBuilder().setSequence(sequence).setTableId(tableId);
   }
 }

@@ -29,6 +29,9 @@ public record ErasureBatch(
     long expiryMillis,
     long writtenBytes,
     long originSequence) {
+  /** This long before the deadline, history and older reservations give way. */
+  private static final Duration EXPIRY_LEAD = Duration.ofHours(4);
+
   /** The stages of a purge, in order. In all of them, queries do not return the erased rows. */
   public enum State {
     /** The next ERASE joins the batch. */
@@ -150,11 +153,20 @@ public record ErasureBatch(
   /** A null {@code table} was dropped, and its purge is due a day after it was rewritten. */
   public boolean isOverdue(
       @Nullable TableDefinition table, long firstCopySequence, long nowMillis) {
-    return !isComplete(firstCopySequence)
-        && nowMillis
-            > (table == null
-                ? stateMillis + Duration.ofDays(1).toMillis()
-                : getDeadlineMillis(table));
+    return !isComplete(firstCopySequence) && nowMillis > getDueMillis(table);
+  }
+
+  /** Returns {@code expiryMillis}, or an earlier time if the deadline has been lowered since. */
+  public long getExpiryMillis(@Nullable TableDefinition table) {
+    return Math.min(expiryMillis, getLatestExpiryMillis(table));
+  }
+
+  public long getLatestExpiryMillis(@Nullable TableDefinition table) {
+    return getDueMillis(table) - EXPIRY_LEAD.toMillis();
+  }
+
+  private long getDueMillis(@Nullable TableDefinition table) {
+    return table == null ? stateMillis + Duration.ofDays(1).toMillis() : getDeadlineMillis(table);
   }
 
   public long getDeadlineMillis(TableDefinition table) {

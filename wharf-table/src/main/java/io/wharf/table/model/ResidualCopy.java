@@ -15,6 +15,13 @@ public record ResidualCopy(Kind kind, String location) implements Comparable<Res
     LOCAL_DIRECTORY
   }
 
+  /** Returns this copy as a purge leaves it in the log. */
+  public ResidualCopy toRedacted() {
+    return kind == Kind.ADOPTED_FILE
+        ? new ResidualCopy(kind, LocationAliases.createAlias(location))
+        : this;
+  }
+
   @Override
   public int compareTo(ResidualCopy other) {
     return ORDER.compare(this, other);

@@ -7,8 +7,11 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.CodedOutputStream;
+import io.wharf.coordinator.commit.CommitService;
+import io.wharf.coordinator.commit.ReservationLease;
 import io.wharf.coordinator.erasure.Purger;
 import io.wharf.coordinator.maintenance.Compactor;
+import io.wharf.coordinator.maintenance.MaintenanceCommits;
 import io.wharf.exec.cache.DiskCache;
 import io.wharf.iceberg.RestCatalog;
 import io.wharf.protocol.cache.LocalDirectoryId;
@@ -33,11 +36,16 @@ import io.wharf.table.backup.Backup;
 import io.wharf.table.backup.Restore;
 import io.wharf.table.gc.PublicationLease;
 import io.wharf.table.log.CommitLog;
+import io.wharf.table.log.LogStore;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.Reservation;
+import io.wharf.table.model.ResidualCopy;
 import io.wharf.tests.guarantees.InProcessCluster.Pause;
 import io.wharf.type.Value;
 import io.wharf.vector.ColumnVector;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
@@ -45,12 +53,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -686,5 +698,161 @@ class PurgeTest {
     Files.delete(content);
     client.execute("VACUUM t");
     assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("purged");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DROP TABLE t; ALTER TABLE u RENAME TO t",
+        "ALTER TABLE t RENAME TO old; ALTER TABLE u RENAME TO t; DROP TABLE old"
+      })
+  void purgeDeletesHistoryOfDroppedTableOfItsName(String swap) throws IOException {
+    client.execute("CREATE TABLE u (LIKE t INCLUDING ALL)", "INSERT INTO u TABLE t");
+    long version = cluster.getCommits().getFreshSnapshot().getSequence();
+    client.execute(swap.split("; "));
+    client.execute("DROP TABLE other");
+    CommitLog log = StoreAudit.openLog(cluster.store);
+    log.getLogStore().writeCheckpoint(log.getLatest());
+    cluster.close();
+    cluster.restartNodes();
+    client = cluster.connect(0);
+
+    client.execute("ERASE FROM t WHERE customer = " + CUSTOMER, "OPTIMIZE t PURGE", "VACUUM t");
+
+    assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("purged");
+    assertThat(findTraces()).isEmpty();
+    assertThat(client.query("SELECT v FROM other FOR VERSION AS OF " + version)).isEqualTo("2");
+  }
+
+  @Test
+  void purgeMeetsDeadlineThatWasLoweredAfterRewrite() {
+    client.execute("ERASE FROM t WHERE customer = " + CUSTOMER);
+    long nowMillis = System.currentTimeMillis();
+    cluster.getPurger().purgeIfDue(nowMillis + Duration.ofDays(22).toMillis());
+    client.execute("ALTER TABLE t SET (purge_deadline_days = 24)");
+
+    cluster.getPurger().purgeIfDue(nowMillis + Duration.ofDays(24).minusHours(2).toMillis());
+
+    assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("purged");
+  }
+
+  @Test
+  void olderReservationDelaysPurgeOnlyUntilDeadline() {
+    CommitService commits = cluster.getCommits();
+    Snapshot snapshot = commits.getFreshSnapshot();
+    long otherId = snapshot.findTable("public", "other").getDefinition().id();
+    try (ReservationLease _ =
+        commits.reserve(
+            new Reservation(UUID.randomUUID(), snapshot.getSequence(), otherId, List.of(), false),
+            Duration.ZERO,
+            () -> {})) {
+      client.execute("ERASE FROM t WHERE customer = " + CUSTOMER, "OPTIMIZE t PURGE", "VACUUM t");
+      assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("rewritten");
+
+      cluster
+          .getPurger()
+          .purgeIfDue(System.currentTimeMillis() + Duration.ofDays(30).minusHours(2).toMillis());
+
+      assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("purged");
+    }
+  }
+
+  @Test
+  void removesObjectsThatArriveAfterPurge() throws IOException {
+    client.execute(
+        "INSERT INTO t SELECT -n, %d, '%s', n FROM generate_series(1, 400) n"
+            .formatted(CUSTOMER, NAME));
+    CommitLog log = StoreAudit.openLog(cluster.store);
+    log.getLogStore().writeCheckpoint(log.getLatest());
+    Map<String, byte[]> contents = new HashMap<>();
+    for (String name : findTraces()) {
+      if (name.startsWith("data/") || name.startsWith("checkpoints/")) {
+        contents.put(name, cluster.store.get(name));
+      }
+    }
+    assertThat(String.join(" ", contents.keySet()))
+        .contains("checkpoints/", ".parquet", ".manifest");
+    client.execute("ERASE FROM t WHERE customer = " + CUSTOMER, "OPTIMIZE t PURGE", "VACUUM t");
+
+    for (Map.Entry<String, byte[]> object : contents.entrySet()) {
+      cluster.store.put(object.getKey(), List.of(ByteBuffer.wrap(object.getValue())));
+    }
+
+    Concurrency.waitUntil(
+        "the late objects are deleted or redacted",
+        () ->
+            contents.entrySet().stream()
+                .noneMatch(object -> hasContent(object.getKey(), object.getValue())));
+    assertThat(findTraces()).isEmpty();
+  }
+
+  private boolean hasContent(String name, byte[] content) {
+    try {
+      return Arrays.equals(cluster.store.get(name), content);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Test
+  void retriedPurgeRedactsCheckpointThatFollowedFirstAttempt() throws IOException {
+    CommitLog log = StoreAudit.openLog(cluster.store);
+    client.execute("ERASE FROM t WHERE customer = " + CUSTOMER, "OPTIMIZE t PURGE");
+    cluster.killNode("worker-0");
+    assertThat(client.tryExecute("VACUUM t")).isEqualTo("58030");
+    cluster.restartNodes();
+    log.getLogStore().writeCheckpoint(log.getLatest());
+
+    client.execute("VACUUM t");
+
+    assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("purged");
+    assertThat(findTraces()).isEmpty();
+  }
+
+  @Test
+  void purgeRedactsVerifiedBoundsAndLocationsOfAdoptedFiles(@TempDir Path lake) throws IOException {
+    Path original = Files.createDirectory(lake.resolve("name=" + NAME)).resolve("a.parquet");
+    try (SqlClient duckDb = new SqlClient("jdbc:duckdb:")) {
+      duckDb.execute("COPY (SELECT %d AS customer) TO '%s'".formatted(CUSTOMER, original));
+    }
+    String addFiles = "ALTER TABLE t ADD FILES '%s/'".formatted(lake);
+    client.execute(
+        "DROP TABLE t",
+        "CREATE TABLE t (customer bigint, name text) WITH (erase_key = 'customer', partitioning = 'name')",
+        addFiles);
+    CommitService commits = cluster.getCommits();
+    MaintenanceCommits.tryCommit(
+        commits,
+        commits.getFreshSnapshot(),
+        "VERIFY",
+        new Change.RecordVerification(
+            getTable().getDefinition().id(), List.of(getTable().getFiles().getFirst().file())));
+    client.execute("ERASE FROM t WHERE customer = " + CUSTOMER, "OPTIMIZE t PURGE", "VACUUM t");
+    CommitLog log = StoreAudit.openLog(cluster.store);
+    assertThat(
+            log.getLatest()
+                .getResidualCopies()
+                .getSequences(getTable().getDefinition().id())
+                .keySet())
+        .extracting(ResidualCopy::location)
+        .containsExactly(original.toString());
+    log.getLogStore().writeCheckpoint(log.getLatest());
+    Path moved = Files.move(original, lake.resolve("_moved"));
+
+    client.execute("VACUUM t");
+
+    assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("purged");
+    assertThat(findTraces()).isEmpty();
+    for (long sequence : log.getLogStore().listCheckpoints()) {
+      cluster.store.delete(LogStore.CHECKPOINT_PREFIX + LogStore.pad(sequence));
+    }
+    cluster.close();
+    cluster.restartNodes();
+    client = cluster.connect(0);
+    assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("purged");
+    Files.move(moved, original);
+    assertThat(client.execute(addFiles))
+        .as("the rows of a location that was adopted before")
+        .isZero();
   }
 }

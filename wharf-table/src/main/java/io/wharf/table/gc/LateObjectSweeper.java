@@ -1,0 +1,117 @@
+package io.wharf.table.gc;
+
+import io.wharf.storage.ObjectNames;
+import io.wharf.storage.ObjectStore;
+import io.wharf.storage.ObjectStore.ObjectInfo;
+import io.wharf.table.Snapshot;
+import io.wharf.table.log.CommitLog;
+import io.wharf.table.log.LogRedactor;
+import io.wharf.table.log.LogStore;
+import io.wharf.table.log.LogSummaries;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+
+/**
+ * Deletes or redacts the objects that a delayed write has stored after a purge had passed them.
+ * Thread-safe.
+ *
+ * <p>Invariant: it skips only an object that an earlier sweep found with the same name and size,
+ * and did not delete. Redaction changes the size of an object.
+ */
+public final class LateObjectSweeper {
+  private final CommitLog log;
+  private final LogSummaries summaries;
+  private final ObjectStore store;
+  private final Map<String, Set<ObjectInfo>> checkedObjectsByPrefix = new ConcurrentHashMap<>();
+
+  public LateObjectSweeper(CommitLog log, LogSummaries summaries) {
+    this.log = log;
+    this.summaries = summaries;
+    store = log.getEnvironment().store();
+  }
+
+  /**
+   * Checks the checkpoints and the tables' objects, and returns whether it changed one.
+   *
+   * @param skipsChecked false after a watermark has risen, which outdates earlier checks
+   */
+  public boolean sweepTables(Set<Long> tableIds, boolean skipsChecked) throws IOException {
+    Snapshot snapshot = log.getLatest();
+    Map<String, Set<ObjectInfo>> listings = new HashMap<>();
+    Set<ObjectInfo> checkpoints = Set.copyOf(store.list(LogStore.CHECKPOINT_PREFIX));
+    listings.put(LogStore.CHECKPOINT_PREFIX, checkpoints);
+    Set<String> redactedNames = new HashSet<>();
+    selectUnchecked(LogStore.CHECKPOINT_PREFIX, checkpoints, skipsChecked)
+        .forEach(object -> redactedNames.add(object.name()));
+    boolean hasDeleted = false;
+    for (long tableId : tableIds) {
+      String prefix = ObjectNames.getTablePrefix(tableId);
+      long sequence = snapshot.getWatermark(tableId).statementSequence();
+      Set<ObjectInfo> objects =
+          store.list(prefix).stream()
+              .filter(object -> startedBefore(object, sequence))
+              .collect(Collectors.toCollection(HashSet::new));
+      List<ObjectInfo> unchecked = selectUnchecked(prefix, objects, skipsChecked);
+      for (ObjectInfo deleted : deleteUnreachable(tableId, unchecked)) {
+        hasDeleted |= objects.remove(deleted);
+      }
+      unchecked.stream()
+          .filter(LateObjectSweeper::isManifest)
+          .forEach(object -> redactedNames.add(object.name()));
+      listings.put(prefix, objects);
+    }
+    boolean hasRedacted =
+        !redactedNames.isEmpty() && LogRedactor.redactAgain(log, summaries, redactedNames);
+    checkedObjectsByPrefix.putAll(listings);
+    return hasDeleted || hasRedacted;
+  }
+
+  /** Frees the memory of the checks of all tables but {@code tableIds}. */
+  public void retainTables(Set<Long> tableIds) {
+    Set<String> prefixes = new HashSet<>(Set.of(LogStore.CHECKPOINT_PREFIX));
+    tableIds.forEach(tableId -> prefixes.add(ObjectNames.getTablePrefix(tableId)));
+    checkedObjectsByPrefix.keySet().retainAll(prefixes);
+  }
+
+  private List<ObjectInfo> selectUnchecked(
+      String prefix, Set<ObjectInfo> objects, boolean skipsChecked) {
+    Set<ObjectInfo> checked =
+        skipsChecked ? checkedObjectsByPrefix.getOrDefault(prefix, Set.of()) : Set.of();
+    return objects.stream().filter(object -> !checked.contains(object)).toList();
+  }
+
+  private List<ObjectInfo> deleteUnreachable(long tableId, List<ObjectInfo> objects)
+      throws IOException {
+    if (objects.isEmpty()) {
+      return List.of();
+    }
+    Snapshot snapshot = log.readToTail();
+    Candidates candidates = new Candidates(snapshot);
+    objects.forEach(candidates::add);
+    List<ObjectInfo> garbage =
+        new ArrayList<>(
+            candidates.listUnreachable(
+                summaries, log::loadSnapshot, snapshot.getSequence(), false));
+    Publications.adjustGarbage(log.getEnvironment(), OptionalLong.of(tableId), snapshot, garbage);
+    log.getEnvironment().runInParallel(garbage, object -> store.delete(object.name()));
+    return garbage;
+  }
+
+  private static boolean startedBefore(ObjectInfo object, long sequence) {
+    ObjectNames.ParsedName name = ObjectNames.parse(object.name());
+    return name != null && name.startSequence() < sequence;
+  }
+
+  private static boolean isManifest(ObjectInfo object) {
+    ObjectNames.ParsedName name = ObjectNames.parse(object.name());
+    return name != null && name.kind() == ObjectNames.Kind.MANIFEST;
+  }
+}

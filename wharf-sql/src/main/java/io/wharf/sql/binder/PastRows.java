@@ -64,10 +64,7 @@ final class PastRows {
     ScanVersion tombstoneVersion = new ScanVersion.Difference(end, start);
     Variable rowId = KeyLookups.getColumn(scan, Field.ROW_ID);
     Field predecessor = findPredecessor(table, key, start, state);
-    // The rows of a version before the key's column got its default without a write.
-    PlanNode.Scan extended =
-        addColumn(
-            addColumn(scan, key.initialDefault().isNull() ? null : key, state), predecessor, state);
+    PlanNode.Scan extended = addColumn(scan, predecessor, state);
     PlanNode rows =
         removeMatches(
             extended,
@@ -89,6 +86,10 @@ final class PastRows {
                 KeyLookups.scanTombstones(table, tombstoneVersion, state));
       }
     }
+    if (!key.initialDefault().isNull()
+        && scan.columns().stream().noneMatch(column -> column.field().id() == key.id())) {
+      rows = hideErasedDefault(rows, rowId, table, key, tombstoneVersion, state);
+    }
     if (mayHaveReassignedKeys) {
       PlanNode reassigned =
           findReassignedRows(table, key, new ScanVersion.Reassigned(start, end), state);
@@ -107,6 +108,33 @@ final class PastRows {
                               List.of(hasKeyAgain, Expression.FALSE), Type.BOOLEAN)))));
     }
     return new PlanNode.Barrier(rows);
+  }
+
+  /**
+   * The {@code rows} precede the column {@code key}, and got its default without a write. If that
+   * is erased, only those remain that are live with another key, and so among the {@code added}.
+   */
+  private static PlanNode hideErasedDefault(
+      PlanNode rows,
+      Variable rowId,
+      TableDefinition table,
+      Field key,
+      ScanVersion added,
+      BindState state) {
+    PlanNode.Scan present = RelationBinder.createScan(table, added, List.of(Field.ROW_ID), state);
+    Variable presentRowId = KeyLookups.getColumn(present, Field.ROW_ID);
+    Expression lastKey =
+        PlanBuilders.createCase(
+            List.of(
+                new Expression.When(
+                    new Expression.IsNull(presentRowId),
+                    new Expression.Constant(key.type(), key.initialDefault()))),
+            PlanBuilders.createNull(key.type()));
+    return removeMatches(
+        PlanBuilders.createJoin(
+            PlanNode.JoinKind.LEFT, rows, present, KeyLookups.equate(rowId, presentRowId)),
+        KeyLookups.hashKey(table, lastKey),
+        KeyLookups.scanTombstones(table, added, state));
   }
 
   /** Returns {@code scan} itself if {@code field} is null or among its columns. */

@@ -11,7 +11,6 @@ import io.wharf.protocol.task.ExchangePages;
 import io.wharf.protocol.task.FetchPages;
 import io.wharf.protocol.task.RunTask;
 import io.wharf.rpc.NodeAddress;
-import io.wharf.rpc.RpcNode;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.vector.BatchCodec;
@@ -73,7 +72,7 @@ final class ExchangeSource implements BatchSource {
   private final RunTask task;
   private final ExchangePages input;
   private final DoubleAdder readMorselCount = new DoubleAdder();
-  private final RpcNode rpc;
+  private final ExchangeClient client;
   private final ProducerLosses losses;
   private final FetchBudget budget;
   private final int maxReadAheadBytes;
@@ -96,12 +95,12 @@ final class ExchangeSource implements BatchSource {
   ExchangeSource(
       RunTask task,
       int exchangeId,
-      RpcNode rpc,
+      ExchangeClient client,
       ProducerLosses losses,
       FetchBudget budget,
       PushedPages pushedPages) {
     this.budget = budget;
-    this.rpc = rpc;
+    this.client = client;
     this.losses = losses;
     this.task = task;
     this.input = requireNonNull(task.inputs().get(exchangeId));
@@ -216,7 +215,9 @@ final class ExchangeSource implements BatchSource {
   }
 
   private CompletableFuture<List<byte[]>> startFetch(Fetch fetch) {
-    return losses.watchFetch(fetch.node(), rpc.call(fetch.node(), fetch.request()));
+    return losses.watchFetch(
+        fetch.node(),
+        client.fetchPages(fetch.node(), fetch.request(), task.statement().coordinator()));
   }
 
   private List<byte[]> fetchPages(int morselIndex) {

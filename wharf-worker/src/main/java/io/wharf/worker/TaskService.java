@@ -94,6 +94,7 @@ public final class TaskService implements AutoCloseable {
   private final TaskMemory taskMemory;
   private final FetchBudget fetchBudget;
   private final PushedPages pushedPages;
+  private final ExchangeClient exchangeClient;
   private final MemoryPool exchangeMemory;
   private final CacheRegistry caches;
   private final FileDirectory fileDirectory;
@@ -135,6 +136,7 @@ public final class TaskService implements AutoCloseable {
         new MemoryPool("node", configuration.queryMemoryBytes() - exchangeMemory.getLimitBytes());
     this.fetchBudget = new FetchBudget(configuration.queryMemoryBytes() / 8);
     this.pushedPages = new PushedPages(rpc, configuration.queryMemoryBytes() / 32);
+    this.exchangeClient = new ExchangeClient(rpc, SystemClock.INSTANCE);
     this.taskMemory = new TaskMemory(operatorMemory, rpc.getAddress());
     this.fileDirectory =
         new FileDirectory(Runtime.getRuntime().maxMemory() / FILE_DIRECTORY_HEAP_RATIO);
@@ -309,7 +311,7 @@ public final class TaskService implements AutoCloseable {
                       new ExchangeSource(
                           task,
                           input.exchangeId(),
-                          rpc,
+                          exchangeClient,
                           context.getProducerLosses(),
                           fetchBudget,
                           pushedPages);
@@ -393,6 +395,7 @@ public final class TaskService implements AutoCloseable {
   public void close() {
     HeapGuard.removeNode(reclaimableMemory);
     attempts.close();
+    exchangeClient.close();
     scheduler.close();
   }
 

@@ -70,6 +70,10 @@ public final class QueryRegistry implements ManagedCache {
           && role.options().password() != null) {
         return role.commandTag() + " " + role.name() + " PASSWORD <redacted>";
       }
+      if (statement instanceof AccessCommand.SetRoleSetting set
+          && "password".equalsIgnoreCase(set.settingName())) {
+        return set.commandTag() + " " + set.name() + " SET password = <redacted>";
+      }
     }
     return UriCredentials.redact(text);
   }

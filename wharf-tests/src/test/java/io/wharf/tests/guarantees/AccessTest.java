@@ -418,6 +418,8 @@ class AccessTest extends InProcessClusterTest {
     run("ERASE FROM t WHERE id = 3");
     run("SELECT 'confidential'");
     first.execute(expand("ALTER USER :user PASSWORD 'hunter2'"));
+    assertThat(first.tryExecute(expand("ALTER USER :user SET password = 'hunter2'")))
+        .isEqualTo("42704");
     assertThatThrownBy(() -> first.execute("CREATE USER n PASSWORD hunter2"))
         .hasMessageNotContaining("hunter2");
     assertThatThrownBy(() -> first.execute("COPY t FROM 's3://key:hunter2@bucket/a'"))

@@ -49,3 +49,12 @@ SELECT current_setting('TimeZone'), timestamptz '2024-01-01 00:00+00' AT TIME ZO
 SET TIME ZONE 5.5;
 SELECT set_config('TimeZone', current_setting('TimeZone'), false); -- rows: <+05:30>-05:30
 SELECT timestamptz '2024-01-01 00:00+00'::text; -- rows: 2024-01-01 05:30:00+05:30
+
+-- case: an abbreviation is no session time zone
+SET TIME ZONE 'IST'; -- error: 22023
+SET TIME ZONE 'PST'; -- error: 22023
+SET TIME ZONE 'EST';
+SELECT timestamptz '2026-07-01 12:00 PST'::text; -- rows: 2026-07-01 15:00:00-05
+
+-- Wharf-only case: pg_setting of earlier releases still reads a setting
+SELECT pg_setting('timezone'); -- rows: UTC

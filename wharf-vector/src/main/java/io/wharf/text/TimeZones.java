@@ -131,6 +131,12 @@ public final class TimeZones {
     return isGreenwichZone(id) ? ZoneId.of(id) : ZoneId.of(id).normalized();
   }
 
+  /** Returns whether {@code name} is an abbreviation such as PST, and not also an IANA name. */
+  public static boolean isOnlyAbbreviation(String name) {
+    String lowerCase = name.toLowerCase(Locale.ROOT);
+    return IDS_BY_ABBREVIATION.containsKey(lowerCase) && !IDS_BY_NAME.containsKey(lowerCase);
+  }
+
   /** Returns whether the IANA zone {@code id} is an alias of {@code Etc/GMT}. */
   public static boolean isGreenwichZone(String id) {
     return GREENWICH_ID.matcher(id).matches();

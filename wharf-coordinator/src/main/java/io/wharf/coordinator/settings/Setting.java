@@ -193,6 +193,12 @@ public record Setting(
     if (zone.equals(ZoneOffset.UTC)) {
       return "UTC";
     }
+    if (TimeZones.isOnlyAbbreviation(text)) {
+      throw WharfException.format(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "invalid value for parameter \"TimeZone\": \"%s\" is an ambiguous abbreviation: use a name such as America/Los_Angeles",
+          text);
+    }
     return HOUR_COUNT.matcher(text).matches() && zone instanceof ZoneOffset offset
         ? TimeZones.formatPosixName(offset)
         : text;

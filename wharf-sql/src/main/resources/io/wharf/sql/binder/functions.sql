@@ -76,6 +76,9 @@ CREATE FUNCTION col_description(id oid, number int) RETURN
 CREATE FUNCTION pg_get_userbyid(id oid) RETURN
   coalesce((SELECT name FROM system.roles WHERE oid = id), 'unknown (OID=' || id || ')');
 CREATE FUNCTION pg_encoding_to_char(encoding int) RETURN CASE encoding WHEN 6 THEN 'UTF8' ELSE '' END;
+-- Not PostgreSQL's. Views that earlier releases stored may call it.
+CREATE FUNCTION pg_setting(input text) RETURN
+  (SELECT value FROM system.settings WHERE lower(name) = lower(input));
 
 -- Visibility and privileges.
 

@@ -3,6 +3,7 @@ package io.wharf.coordinator.client;
 import io.wharf.sql.ast.Statement;
 import io.wharf.sql.binder.ResultColumn;
 import io.wharf.sql.parser.SourceStatement;
+import io.wharf.sql.plan.EvaluationContext.Conventions;
 import io.wharf.sql.plan.Expression;
 import io.wharf.text.DateOrder;
 import io.wharf.type.Type;
@@ -30,13 +31,16 @@ public interface ClientSession extends AutoCloseable {
    *
    * @param resultColumns null if the statement returns no rows
    * @param isQuery whether it only reads, so that it may start before the client asks for rows
+   * @param conventions the settings in which its literals are read, or null for those of each
+   *     execution
    */
   record Prepared(
       Statement statement,
       String text,
       List<Type> parameterTypes,
       @Nullable List<ResultColumn> resultColumns,
-      boolean isQuery) {}
+      boolean isQuery,
+      @Nullable Conventions conventions) {}
 
   /**
    * Binds a statement. The types of parameters that are undeclared or {@link Type#UNKNOWN} are

@@ -65,7 +65,8 @@ final class Session implements ClientSession, SessionDirectory.Member {
           text,
           prepare(declaration.query(), text, declaredTypes).parameterTypes(),
           null,
-          false);
+          false,
+          null);
     }
     if (statement instanceof SessionCommand.Fetch fetch && fetch.returnsRows()) {
       return new Prepared(
@@ -73,11 +74,12 @@ final class Session implements ClientSession, SessionDirectory.Member {
           text,
           List.of(),
           transactions.getCursors().getCursor(fetch.cursorName()).getColumns(),
-          false);
+          false,
+          null);
     }
     if (statement instanceof SessionCommand command) {
       return new Prepared(
-          statement, text, List.of(), SessionCommandRunner.describe(command), false);
+          statement, text, List.of(), SessionCommandRunner.describe(command), false, null);
     }
     BoundStatement bound;
     try {
@@ -85,7 +87,7 @@ final class Session implements ClientSession, SessionDirectory.Member {
           activity.runActive(
               () ->
                   statements.describeStatement(
-                      new SourceStatement(statement, text), declaredTypes));
+                      new SourceStatement(statement, text, null), declaredTypes));
     } catch (WharfException e) {
       activity.recordFailure(statement, text, e);
       throw e;
@@ -97,14 +99,15 @@ final class Session implements ClientSession, SessionDirectory.Member {
         bound.resultColumns().isEmpty() && !(bound instanceof BoundStatement.Select)
             ? null
             : bound.resultColumns(),
-        bound instanceof BoundStatement.Select);
+        bound instanceof BoundStatement.Select,
+        transactions.getSettings().getConventions());
   }
 
   @Override
   public StatementResult execute(Prepared prepared, List<Expression.Constant> parameters) {
     transactions.countPreparedStatement();
     return execute(
-        new SourceStatement(prepared.statement(), prepared.text()),
+        new SourceStatement(prepared.statement(), prepared.text(), prepared.conventions()),
         prepared.text(),
         parameters,
         prepared.resultColumns());
@@ -125,7 +128,7 @@ final class Session implements ClientSession, SessionDirectory.Member {
       if (!declaration.withHold()) {
         transactions.requireExplicit("DECLARE CURSOR");
       }
-      SourceStatement query = new SourceStatement(declaration.query(), source.text());
+      SourceStatement query = new SourceStatement(declaration.query(), source.text(), null);
       transactions
           .getCursors()
           .declareCursor(declaration, () -> execute(query, displayedText, parameters, null));

@@ -2,7 +2,9 @@ package io.wharf.coordinator.settings;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.sql.plan.EvaluationContext.Conventions;
 import io.wharf.text.DateOrder;
+import io.wharf.text.TimeZones;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.HashMap;
@@ -68,6 +70,9 @@ public final class Settings {
 
   /** Applies a value that ALTER ROLE has stored. */
   public Settings withRoleDefault(Setting setting, String value) {
+    if (setting.equals(Setting.TIME_ZONE) && !TimeZones.isOnlyAbbreviation(value)) {
+      return with(setting, setting.normalize(value));
+    }
     return with(
         setting, setting.equals(Setting.SEARCH_PATH) ? SearchPaths.quoteStoredNames(value) : value);
   }
@@ -122,5 +127,9 @@ public final class Settings {
     Map<String, String> values = new HashMap<>(valuesByName);
     values.put(setting.name(), value);
     return new Settings(values);
+  }
+
+  public Conventions getConventions() {
+    return new Conventions(timeZone, dateOrder);
   }
 }

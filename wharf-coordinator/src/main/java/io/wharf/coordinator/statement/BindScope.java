@@ -12,6 +12,7 @@ import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.binder.Catalog;
 import io.wharf.sql.parser.SourceStatement;
 import io.wharf.sql.plan.ConstantEvaluator;
+import io.wharf.sql.plan.EvaluationContext.Conventions;
 import io.wharf.table.Snapshot;
 import java.util.List;
 import java.util.Locale;
@@ -125,6 +126,16 @@ record BindScope(
   public BoundStatement.@Nullable Prepare findPreparedStatement(String name) {
     SessionObjects.Prepared prepared = session.objects().findPrepared(name);
     return prepared == null ? null : prepared.statement();
+  }
+
+  @Override
+  public Conventions getConventions() {
+    return session.getSettings().getConventions();
+  }
+
+  @Override
+  public @Nullable Conventions findPreparedConventions() {
+    return source.preparedConventions();
   }
 
   @Override

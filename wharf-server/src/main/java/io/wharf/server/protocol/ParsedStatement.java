@@ -10,6 +10,7 @@ import io.wharf.sql.ast.Statement;
 import io.wharf.sql.binder.ResultColumn;
 import io.wharf.sql.parser.Parser;
 import io.wharf.sql.parser.SourceStatement;
+import io.wharf.sql.plan.EvaluationContext.Conventions;
 import io.wharf.type.Type;
 import java.util.List;
 import java.util.function.LongFunction;
@@ -37,6 +38,7 @@ final class ParsedStatement implements AutoCloseable {
   private final int[] parameterOids;
   private final @Nullable List<ResultColumn> resultColumns;
   private final boolean isQuery;
+  private final @Nullable Conventions conventions;
   private final String executedName;
   private final long retainedBytes;
   private final MemoryCharge charge;
@@ -54,6 +56,7 @@ final class ParsedStatement implements AutoCloseable {
     parameterTypes = prepared == null ? List.of() : prepared.parameterTypes();
     resultColumns = prepared == null ? null : prepared.resultColumns();
     isQuery = prepared != null && prepared.isQuery();
+    conventions = prepared == null ? null : prepared.conventions();
     executedName = prepared == null ? "" : getExecutedName(prepared.statement());
     retainedBytes =
         OVERHEAD_BYTES
@@ -62,7 +65,7 @@ final class ParsedStatement implements AutoCloseable {
             + (resultColumns == null ? 0 : (long) COLUMN_BYTES * resultColumns.size());
     charge = memory.apply(retainedBytes);
     if (prepared != null) {
-      SYNTAX_TREES.put(this, new SourceStatement(prepared.statement(), prepared.text()));
+      SYNTAX_TREES.put(this, new SourceStatement(prepared.statement(), prepared.text(), null));
     }
   }
 
@@ -99,7 +102,7 @@ final class ParsedStatement implements AutoCloseable {
     }
     SourceStatement cached = SYNTAX_TREES.getIfPresent(this);
     Statement statement = cached != null ? cached.statement() : Parser.parse(text).getFirst();
-    return new Prepared(statement, text, parameterTypes, resultColumns, isQuery);
+    return new Prepared(statement, text, parameterTypes, resultColumns, isQuery, conventions);
   }
 
   int[] parameterOids() {

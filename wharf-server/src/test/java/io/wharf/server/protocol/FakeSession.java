@@ -112,7 +112,8 @@ final class FakeSession implements ClientSession {
         text.startsWith("SELECT")
             ? resultTypes.stream().map(type -> new ResultColumn("c", type)).toList()
             : null,
-        text.startsWith("SELECT"));
+        text.startsWith("SELECT"),
+        null);
   }
 
   @Override

@@ -23,7 +23,7 @@ final class ArrayOperands {
       case Expr.ArrayConstructor constructor ->
           Expressions.getChildren(ArrayCalls.construct(scope.bindAll(constructor.elements())));
       case Expr.Literal literal when literal.kind() == Expr.LiteralKind.STRING ->
-          splitLiteral(literal, scope.state());
+          splitLiteral(scope.state().resolveLiteral(literal), scope.state());
       case Expr.Literal literal when literal.kind() == Expr.LiteralKind.NULL ->
           List.of(PlanBuilders.createNull(Type.UNKNOWN));
       case Expr.Cast(Expr operand, TypeName type, _) when type.array() -> {

@@ -1,6 +1,7 @@
 package io.wharf.sql.binder;
 
 import io.wharf.sql.plan.ConstantEvaluator;
+import io.wharf.sql.plan.EvaluationContext.Conventions;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,12 @@ public interface BindContext {
 
   /** Returns null if PREPARE has defined no statement with this {@code name}. */
   BoundStatement.@Nullable Prepare findPreparedStatement(String name);
+
+  /** Returns the session's current time zone and date order. */
+  Conventions getConventions();
+
+  /** Returns null unless the client prepared the statement with a Parse message. */
+  @Nullable Conventions findPreparedConventions();
 
   /** Returns the id of a table that the statement will create. */
   long allocateTableId();

@@ -2,6 +2,7 @@ package io.wharf.sql.binder;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.sql.ast.Expr;
 import io.wharf.sql.ast.Query;
 import io.wharf.sql.collection.Lists;
 import io.wharf.sql.plan.AggregateCall;
@@ -11,6 +12,7 @@ import io.wharf.sql.plan.Variable;
 import io.wharf.sql.plan.VariableAllocator;
 import io.wharf.sql.resolution.CastContext;
 import io.wharf.sql.resolution.Coercions;
+import io.wharf.text.TextCodec;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import java.util.HashMap;
@@ -39,8 +41,11 @@ final class BindState {
   private boolean reusable = true;
   private boolean explained;
   private boolean needsRowPresence;
+  private Map<Expr.Literal, String> literalTexts = Map.of();
 
-  /** Null unless the text being bound is about to be stored. */
+  /**
+   * Null unless the text being bound is about to be stored, or its literals are being evaluated.
+   */
   private @Nullable StoredText storedText;
 
   BindState(BindContext context, ParameterTypes parameters) {
@@ -91,9 +96,20 @@ final class BindState {
   }
 
   /** Returns the observer of everything that is bound from now on. */
-  StoredText startStoredText(boolean migrates) {
-    storedText = new StoredText(context, relations, migrates);
+  StoredText startStoredText(@Nullable TextCodec originalCodec) {
+    storedText = new StoredText(context, relations, originalCodec);
     return storedText;
+  }
+
+  void setLiteralTexts(Map<Expr.Literal, String> texts) {
+    literalTexts = texts;
+  }
+
+  /** Returns {@code literal} with the text that {@link #setLiteralTexts} gave it, if any. */
+  Expr.Literal resolveLiteral(Expr.Literal literal) {
+    String text =
+        literalTexts.isEmpty() || !relations.isInStatementText() ? null : literalTexts.get(literal);
+    return text == null ? literal : new Expr.Literal(literal.kind(), text, literal.position());
   }
 
   /** Returns null before {@link #startStoredText}. */

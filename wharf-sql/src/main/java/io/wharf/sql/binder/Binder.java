@@ -12,11 +12,15 @@ import io.wharf.sql.ast.SessionCommand;
 import io.wharf.sql.ast.Statement;
 import io.wharf.sql.ast.TypeName;
 import io.wharf.sql.collection.Lists;
+import io.wharf.sql.plan.EvaluationContext.Conventions;
 import io.wharf.sql.plan.LogicalStatement;
+import io.wharf.text.TextCodec;
 import io.wharf.type.Type;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Binds statements. */
 public final class Binder {
@@ -32,15 +36,34 @@ public final class Binder {
    */
   public static BoundStatement bind(
       Statement statement, List<Type> declaredTypes, BindContext context) {
-    return bind(statement, declaredTypes, context, /* explained= */ false);
+    boolean isPlannable = statement instanceof Query || statement instanceof DataChange;
+    return bind(
+        statement,
+        declaredTypes,
+        context,
+        /* explained= */ false,
+        isPlannable ? context.findPreparedConventions() : null);
   }
 
+  /**
+   * As in PostgreSQL, the literals of a prepared statement keep the values that they had in {@code
+   * preparedConventions}, which is null for other statements.
+   */
   static BoundStatement bind(
-      Statement statement, List<Type> declaredTypes, BindContext context, boolean explained) {
+      Statement statement,
+      List<Type> declaredTypes,
+      BindContext context,
+      boolean explained,
+      @Nullable Conventions preparedConventions) {
+    Map<Expr.Literal, String> literalTexts =
+        preparedConventions == null || preparedConventions.equals(context.getConventions())
+            ? Map.of()
+            : evaluateLiterals(statement, declaredTypes, context, preparedConventions);
     Function<List<Type>, BindState> stateFactory =
         parameterTypes -> {
           BindState state = new BindState(context, new ParameterTypes(parameterTypes));
           state.setExplained(explained);
+          state.setLiteralTexts(literalTexts);
           return state;
         };
     BindState firstPass = stateFactory.apply(declaredTypes);
@@ -54,6 +77,15 @@ public final class Binder {
       secondPass.requireRowPresence();
     }
     return bindStatement(statement, secondPass);
+  }
+
+  private static Map<Expr.Literal, String> evaluateLiterals(
+      Statement statement, List<Type> declaredTypes, BindContext context, Conventions conventions) {
+    BindState state = new BindState(context, new ParameterTypes(declaredTypes));
+    StoredText text =
+        state.startStoredText(new TextCodec(conventions.timeZone(), conventions.dateOrder()));
+    BoundStatement _ = bindStatement(statement, state);
+    return text.getEvaluatedTexts();
   }
 
   public static List<ResultColumn> describeView(ViewDefinition view, BindContext context) {

@@ -6,6 +6,7 @@ import io.wharf.schema.ViewDefinition;
 import io.wharf.sql.ast.AccessCommand;
 import io.wharf.sql.ast.SessionCommand;
 import io.wharf.sql.ast.Statement;
+import io.wharf.sql.plan.EvaluationContext.Conventions;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.sql.plan.Variable;
@@ -244,7 +245,8 @@ public sealed interface BoundStatement {
       String name,
       Statement statement,
       List<Type> statementParameterTypes,
-      List<ResultColumn> statementColumns)
+      List<ResultColumn> statementColumns,
+      Conventions conventions)
       implements BoundStatement {}
 
   /**

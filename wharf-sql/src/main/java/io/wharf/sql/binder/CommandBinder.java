@@ -107,7 +107,11 @@ final class CommandBinder {
           prepare.name());
     }
     return new BoundStatement.Prepare(
-        prepare.name(), prepare.statement(), bound.parameterTypes(), bound.resultColumns());
+        prepare.name(),
+        prepare.statement(),
+        bound.parameterTypes(),
+        bound.resultColumns(),
+        context.getConventions());
   }
 
   /** A numeric parameter takes the scale of its argument, so that the value stays exact. */
@@ -140,7 +144,11 @@ final class CommandBinder {
     state.getParameters().checkUnused();
     BoundStatement bound =
         Binder.bind(
-            prepared.statement(), Expressions.getTypes(arguments), context, state.isExplained());
+            prepared.statement(),
+            Expressions.getTypes(arguments),
+            context,
+            state.isExplained(),
+            prepared.conventions());
     ResultColumn.requireUnchanged(prepared.statementColumns(), bound.resultColumns());
     return new BoundStatement.Execute(bound, arguments);
   }

@@ -86,7 +86,7 @@ final class ExpressionBinder {
 
   private static Expression bindNode(Expr expression, Scope scope) {
     return switch (expression) {
-      case Expr.Literal literal -> bindLiteral(literal);
+      case Expr.Literal literal -> bindLiteral(scope.state().resolveLiteral(literal));
       case Expr.ColumnReference column -> scope.resolveColumn(column.qualifiers(), column.name());
       case Expr.ParameterReference parameter ->
           scope.state().getParameters().getParameter(parameter.number() - 1);

@@ -6,6 +6,8 @@ import io.wharf.schema.Field;
 import io.wharf.schema.ViewDefinition;
 import io.wharf.sql.parser.Parser;
 import io.wharf.sql.plan.Expression;
+import io.wharf.text.TextCodec;
+import java.time.ZoneOffset;
 import java.util.List;
 
 /** Fixes the meaning of views and defaults when they are created. Both are stored as SQL text. */
@@ -36,7 +38,7 @@ public final class StoredDefinitions {
   private static ViewDefinition rewriteView(
       ViewDefinition view, BindContext context, boolean migrates) {
     BindState state = createState(context);
-    StoredText text = state.startStoredText(migrates);
+    StoredText text = state.startStoredText(migrates ? new TextCodec(ZoneOffset.UTC) : null);
     ViewSources _ = bindQuery(view, state);
     return recordSources(
         new ViewDefinition(
@@ -63,7 +65,7 @@ public final class StoredDefinitions {
   private static String rewriteDefault(
       String defaultText, Field field, BindContext context, boolean migrates) {
     BindState state = createState(context);
-    StoredText text = state.startStoredText(migrates);
+    StoredText text = state.startStoredText(migrates ? new TextCodec(ZoneOffset.UTC) : null);
     Expression _ =
         TargetColumns.convertValue(
             ExpressionBinder.bindConstant(Parser.parseExpressions(defaultText).getFirst(), state),

@@ -50,10 +50,10 @@ final class StoredText {
   private final RelationResolver relations;
 
   /**
-   * Whether the text is already stored, without its session's settings. Its dates and times are
-   * then read in UTC, and its other literals, such as 'now', are left to each use.
+   * Reads the dates and times of a text that was stored or prepared under other settings. Its other
+   * literals, such as 'now', are left to each use. Null for a text of the current statement.
    */
-  private final boolean migrates;
+  private final @Nullable TextCodec originalCodec;
 
   /** A conversion keeps the literal's {@link Value} object, which so identifies it. */
   private final IdentityHashMap<Value, Occurrence> occurrences = new IdentityHashMap<>();
@@ -64,8 +64,8 @@ final class StoredText {
   private final Set<Value> textValues = Collections.newSetFromMap(new IdentityHashMap<>());
   private final Map<Expr.Literal, String> evaluatedTexts = new HashMap<>();
 
-  StoredText(BindContext context, RelationResolver relations, boolean migrates) {
-    this.migrates = migrates;
+  StoredText(BindContext context, RelationResolver relations, @Nullable TextCodec originalCodec) {
+    this.originalCodec = originalCodec;
     this.context = context;
     this.relations = relations;
   }
@@ -81,7 +81,7 @@ final class StoredText {
     }
     if (expression instanceof Expr.Cast(Expr.Literal literal, TypeName type, _)
         && type.name().equals("regclass")
-        && !migrates
+        && originalCodec == null
         && relations.isInStatementText()
         && literal.kind() == Expr.LiteralKind.STRING
         && !literal.text().matches("\\d+")) {
@@ -119,7 +119,7 @@ final class StoredText {
   /** BETWEEN and row comparisons may read one literal as several types. The widest is stored. */
   private void observeDateTime(Value value, Type type) {
     int rank = WIDENING_KINDS.indexOf(type.kind());
-    if ((migrates && Coercions.isRelativeDate(value.toString()))
+    if ((originalCodec != null && Coercions.isRelativeDate(value.toString()))
         || rank <= evaluatedRanks.getOrDefault(value, Integer.MIN_VALUE)
         || !(occurrences.get(value)
             instanceof Occurrence(Expr.Literal literal, int elementIndex))) {
@@ -149,16 +149,21 @@ final class StoredText {
   }
 
   private Value evaluateLiteral(Value literal, Type type) {
-    return migrates
-        ? new TextCodec(ZoneOffset.UTC).parse(type, literal.toString())
+    return originalCodec != null
+        ? originalCodec.parse(type, literal.toString())
         : context
             .getConstantEvaluator()
             .evaluate(new Expression.Cast(new Constant(Type.TEXT, literal), type, true));
   }
 
+  /** Returns texts that mean the same in every session, for the literals that need one. */
+  Map<Expr.Literal, String> getEvaluatedTexts() {
+    return evaluatedTexts;
+  }
+
   /** Returns the form to store of {@code text}, which has been bound. */
   String rewrite(String text, boolean allowsTemporaryRelations) {
-    if (!migrates && evaluatedRanks.keySet().stream().anyMatch(textValues::contains)) {
+    if (originalCodec == null && evaluatedRanks.keySet().stream().anyMatch(textValues::contains)) {
       throw new WharfException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "a view or a default cannot read one literal both as a date or time and as text: cast the literal");

@@ -32,7 +32,6 @@ import io.wharf.sql.plan.PlanNode.Scan;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.Variable;
 import io.wharf.sql.resolution.ArrayCalls;
-import io.wharf.sql.resolution.BlankPadding;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import io.wharf.vector.Ordering;
@@ -99,10 +98,7 @@ public final class ExpressionSimplifier {
       case Coalesce coalesce -> simplifyCoalesce(coalesce);
       case Call call ->
           simplifyCall(
-              new Call(
-                  call.function(),
-                  mapAll(BlankPadding.prepareArguments(call), this::simplify),
-                  call.type()));
+              new Call(call.function(), mapAll(call.arguments(), this::simplify), call.type()));
       case Cast cast ->
           simplifyCast(new Cast(simplify(cast.operand()), cast.type(), cast.explicit()));
       case IsNull(var operand) -> simplifyIsNull(simplifyOperand(operand));

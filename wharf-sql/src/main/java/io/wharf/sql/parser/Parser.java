@@ -80,7 +80,7 @@ public final class Parser {
       if (!tokens.isAtStatementEnd()) {
         Token first = tokens.peek();
         queries.getExpressionParser().getCollations().startStatement();
-        statements.add(new SourceStatement(parseStatement(), tokens.getTextFrom(first)));
+        statements.add(new SourceStatement(parseStatement(), tokens.getTextFrom(first), null));
       }
     } while (tokens.accept(";"));
     return requireEnd(statements);

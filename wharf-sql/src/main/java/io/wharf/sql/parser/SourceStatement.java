@@ -1,10 +1,18 @@
 package io.wharf.sql.parser;
 
 import io.wharf.sql.ast.Statement;
+import io.wharf.sql.plan.EvaluationContext.Conventions;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** A statement, and the part of a message that it was parsed from. */
-public record SourceStatement(Statement statement, String text) {
+/**
+ * A statement, and the part of a message that it was parsed from.
+ *
+ * @param preparedConventions the settings in which its literals are read, or null for the current
+ *     ones
+ */
+public record SourceStatement(
+    Statement statement, String text, @Nullable Conventions preparedConventions) {
   private static final int OVERHEAD_BYTES = 256;
   private static final int HEAP_BYTES_PER_CHARACTER = 40;
 

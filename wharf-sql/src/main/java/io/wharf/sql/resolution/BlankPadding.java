@@ -13,10 +13,6 @@ import java.util.List;
 public final class BlankPadding {
   private BlankPadding() {}
 
-  public static List<Expression> prepareArguments(Expression.Call call) {
-    return call.arguments();
-  }
-
   /** Returns the type that a table or a view records for a column of {@code type}. */
   public static Type toStoredType(Type type) {
     return type.equals(Type.MIXED_CHARACTER) ? Type.character(0) : type;

@@ -10,9 +10,11 @@ import io.wharf.sql.ast.SessionCommand;
 import io.wharf.sql.ast.Statement;
 import io.wharf.sql.parser.Parser;
 import io.wharf.sql.plan.ConstantEvaluator;
+import io.wharf.sql.plan.EvaluationContext.Conventions;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.sql.plan.ScanVersion;
+import io.wharf.text.DateOrder;
 import io.wharf.text.TextCodec;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
@@ -195,6 +197,16 @@ public final class FakeSession implements BindContext, Catalog {
   }
 
   /** Returns an evaluator for casts of text constants only. */
+  @Override
+  public Conventions getConventions() {
+    return new Conventions(ZoneOffset.UTC, DateOrder.UNSPECIFIED);
+  }
+
+  @Override
+  public @Nullable Conventions findPreparedConventions() {
+    return null;
+  }
+
   @Override
   public ConstantEvaluator getConstantEvaluator() {
     return expression -> {

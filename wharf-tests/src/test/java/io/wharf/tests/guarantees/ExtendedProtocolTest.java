@@ -83,6 +83,16 @@ class ExtendedProtocolTest extends InProcessClusterTest {
   }
 
   @Test
+  void literalKeepsTheTimeZoneOfItsParse() throws IOException {
+    runQuery("SET TIME ZONE 'Asia/Tokyo'");
+    writeMessage('P', "s", "SELECT timestamptz '2024-01-01 12:00'", ZERO);
+    sendSync();
+    runQuery("SET TIME ZONE 'UTC'");
+    writeMessage('B', "", "s", ZERO, ZERO, ZERO);
+    assertThat(executePortal("", 0)).isEqualTo("2024-01-01 03:00:00+00, SELECT 1");
+  }
+
+  @Test
   void commandTagCountsTheRowsOfTheLastExecute() throws IOException {
     bindPortal("p", "SELECT id FROM t ORDER BY id");
     writeMessage('E', "p", 2);

@@ -115,7 +115,7 @@ public final class HeapSizes {
     return (long) VECTOR_REFERENCE_BYTES * positions.storedVectors().size();
   }
 
-  private static long estimateDescriptors(List<DataFile> files) {
+  public static long estimateDescriptors(List<DataFile> files) {
     return files.stream().mapToLong(HeapSizes::estimateDescriptor).sum();
   }
 

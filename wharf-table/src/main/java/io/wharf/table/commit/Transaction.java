@@ -85,7 +85,10 @@ public final class Transaction {
     cancellationCheck = check;
   }
 
-  /** Sets the listener that gets the size of new reads, and throws if they do not fit. */
+  /**
+   * Sets the listener that gets the size of new reads and temporary files, and throws if they do
+   * not fit.
+   */
   public void setMemoryListener(LongConsumer listener) {
     memoryListener = listener;
   }
@@ -151,6 +154,12 @@ public final class Transaction {
    */
   public void record(List<ScanRead> statementReads, List<Change> statementChanges) {
     memoryListener.accept(statementReads.stream().mapToLong(Transaction::estimateHeapBytes).sum());
+    Snapshot known = overlay != null ? overlay : base;
+    if (known != null) {
+      TemporaryFileLimit.measureAddedFiles(known, statementChanges)
+          .values()
+          .forEach(memoryListener::accept);
+    }
     List<Change> effective =
         statementChanges.stream()
             .filter(

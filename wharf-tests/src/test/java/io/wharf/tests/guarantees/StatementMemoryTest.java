@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -154,6 +155,30 @@ final class StatementMemoryTest {
                   .findFirst())
           .contains("53200");
       client.execute("ROLLBACK", "BEGIN ISOLATION LEVEL SERIALIZABLE", query, "COMMIT");
+    }
+  }
+
+  @Test
+  void limitsTheFileMetadataOfTemporaryTables() {
+    String columns =
+        IntStream.range(0, 1000)
+            .mapToObj(index -> "md5((id + %d)::text) AS c%d".formatted(index, index))
+            .collect(Collectors.joining(", "));
+    String query = "SELECT " + columns + " FROM generate_series(1, 20) id";
+    try (SqlClient client = connect();
+        SqlClient other = connect()) {
+      client.execute(
+          "CREATE TEMP TABLE wide WITH (auto_compaction = false, target_file_rows = 1) AS "
+              + query);
+
+      assertThat(
+              IntStream.range(0, 1000)
+                  .mapToObj(_ -> client.tryExecute("INSERT INTO wide " + query))
+                  .filter(state -> !state.equals(SqlClient.SUCCESS))
+                  .findFirst())
+          .contains("54000");
+      other.execute("CREATE TEMP TABLE small AS SELECT 1 AS id");
+      client.execute("TRUNCATE wide", "INSERT INTO wide " + query);
     }
   }
 

@@ -5,6 +5,8 @@ import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.coordinator.scheduler.ResultCursor;
 import io.wharf.coordinator.system.ValueRows;
 import io.wharf.coordinator.transaction.WriteResult;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.sql.binder.ResultColumn;
 import io.wharf.type.Value;
 import io.wharf.vector.Batch;
@@ -25,6 +27,7 @@ public final class Results implements StatementResult {
   private final List<Runnable> resumeActions = new ArrayList<>();
   private final List<Runnable> suspendActions = new ArrayList<>();
   private Runnable fetchAction = () -> {};
+  private Runnable missingFileCheck = () -> {};
   private long rowCount;
   private long retainedBytes;
 
@@ -88,6 +91,12 @@ public final class Results implements StatementResult {
     return this;
   }
 
+  /** Runs {@code check}, which may throw another error, if reading a batch fails with 58P01. */
+  Results onMissingFile(Runnable check) {
+    missingFileCheck = check;
+    return this;
+  }
+
   Results withWrite(@Nullable WriteResult result) {
     write = result;
     return this;
@@ -139,11 +148,22 @@ public final class Results implements StatementResult {
     }
     try {
       fetchAction.run();
-      Batch batch = batches.get();
+      Batch batch = readBatch();
       rowCount += batch == null ? 0 : batch.rowCount();
       return batch;
     } catch (RuntimeException e) {
       failure = e;
+      throw e;
+    }
+  }
+
+  private @Nullable Batch readBatch() {
+    try {
+      return batches.get();
+    } catch (WharfException e) {
+      if (e.getSqlState() == SqlState.UNDEFINED_FILE) {
+        missingFileCheck.run();
+      }
       throw e;
     }
   }

@@ -45,7 +45,12 @@ public final class StatementRunner {
    */
   Results run(StatementScope scope, BoundStatement statement) {
     try {
-      return dispatch(scope, statement);
+      Results results = dispatch(scope, statement);
+      // A query's rows may be read after its transaction has ended.
+      boolean hasChanges = scope.transactions().hasChanges();
+      return statement instanceof BoundStatement.Select
+          ? results.onMissingFile(() -> scope.catalog().requireRetained(hasChanges))
+          : results;
     } catch (WharfException e) {
       if (e.getSqlState() == SqlState.UNDEFINED_FILE
           && !(statement instanceof BoundStatement.CopyFrom)) {

@@ -40,6 +40,32 @@ final class MissingObjectTest {
     }
   }
 
+  @Test
+  void reportsExpiredSnapshotWhileRowsAreStreamed(@TempDir Path directory) throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 1, 1, "--cache-percent=0");
+        Connection first = cluster.connect(0);
+        Connection second = cluster.connect(0);
+        Statement reader = first.createStatement();
+        Statement writer = second.createStatement()) {
+      writer.execute(
+          "CREATE TABLE t WITH (partitioning = 'part') AS SELECT id % 200 AS part, id FROM generate_series(1, 4000000) ids (id)");
+      first.setAutoCommit(false);
+      reader.setFetchSize(10_000);
+      try (ResultSet rows = reader.executeQuery("SELECT repeat('x', 300) || id FROM t")) {
+        writer.execute("TRUNCATE t");
+        writer.execute("VACUUM RETAIN '0 seconds'");
+
+        assertThatThrownBy(
+                () -> {
+                  while (rows.next()) {
+                    rows.getString(1);
+                  }
+                })
+            .hasFieldOrPropertyWithValue("SQLState", "72000");
+      }
+    }
+  }
+
   private static void assertScanFails(Statement statement, String sqlState) {
     assertThatThrownBy(() -> statement.execute("SELECT sum(id % 7) FROM t"))
         .isInstanceOfSatisfying(

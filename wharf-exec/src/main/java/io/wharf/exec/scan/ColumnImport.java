@@ -15,6 +15,7 @@ import io.wharf.sql.resolution.Coercions;
 import io.wharf.storage.HiveLayout;
 import io.wharf.storage.RangeReader;
 import io.wharf.storage.parquet.ArrowDurations;
+import io.wharf.storage.parquet.ColumnChunk;
 import io.wharf.storage.parquet.ColumnReader;
 import io.wharf.storage.parquet.ParquetColumn;
 import io.wharf.storage.parquet.ParquetFooter;
@@ -29,9 +30,10 @@ import io.wharf.vector.LongColumn;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads one field of COPY FROM from successive Parquet files, with one set of buffers. */
+/** Reads one field of COPY FROM from a Parquet file. */
 final class ColumnImport {
   private final Field field;
   private final EvaluationContext context;
@@ -179,6 +181,10 @@ final class ColumnImport {
       this.file = file;
       this.column = column;
       this.converter = converter;
+    }
+
+    Stream<ColumnChunk> streamChunk(RowGroup group) {
+      return Stream.ofNullable(column).map(group::getChunk);
     }
 
     void open(RowGroup group) {

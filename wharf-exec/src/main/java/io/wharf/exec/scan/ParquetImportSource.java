@@ -4,6 +4,7 @@ import io.wharf.exec.morsel.MorselScheduler;
 import io.wharf.exec.pipeline.TaskContext;
 import io.wharf.schema.Field;
 import io.wharf.storage.RangeReader;
+import io.wharf.storage.parquet.ColumnChunk;
 import io.wharf.storage.parquet.ParquetFooter;
 import io.wharf.storage.parquet.RowGroup;
 import io.wharf.vector.Batch;
@@ -11,6 +12,7 @@ import io.wharf.vector.BatchSink;
 import io.wharf.vector.BatchSource;
 import io.wharf.vector.ColumnVector;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
@@ -34,6 +36,7 @@ public final class ParquetImportSource implements BatchSource {
   private final UnaryOperator<String> matchedPartFinder;
   private final List<Field> fields;
   private final TaskContext context;
+  private final DecoderMemory decoderMemory;
 
   /**
    * Creates a source whose batches have one column for each of {@code fields}, of its type.
@@ -49,6 +52,7 @@ public final class ParquetImportSource implements BatchSource {
     this.matchedPartFinder = matchedPartFinder;
     this.fields = fields;
     this.context = context;
+    this.decoderMemory = new DecoderMemory(context);
     long morselBytes =
         files.size() >= MIN_MORSEL_COUNT / 2
             ? MAX_MORSEL_BYTES
@@ -71,24 +75,39 @@ public final class ParquetImportSource implements BatchSource {
 
   @Override
   public Reader openReader() {
-    List<ColumnImport> columns =
-        fields.stream()
-            .map(field -> new ColumnImport(field, context.getEvaluationContext()))
-            .toList();
-    return (morselIndex, sink) -> readMorsel(morsels.get(morselIndex), columns, sink);
+    return (morselIndex, sink) -> readMorsel(morsels.get(morselIndex), sink);
   }
 
-  private boolean readMorsel(Morsel morsel, List<ColumnImport> columns, BatchSink sink) {
+  private boolean readMorsel(Morsel morsel, BatchSink sink) {
     ParquetFooter footer = ParquetFooter.read(morsel.file());
     String matchedPart = matchedPartFinder.apply(morsel.file().getName());
     List<ColumnImport.Source> sources =
-        columns.stream()
-            .map(column -> column.resolveSource(morsel.file(), matchedPart, footer))
+        fields.stream()
+            .map(
+                field ->
+                    new ColumnImport(field, context.getEvaluationContext())
+                        .resolveSource(morsel.file(), matchedPart, footer))
             .toList();
     List<RowGroup> groups = footer.getRowGroups();
     int start = (int) ((long) groups.size() * morsel.partIndex() / morsel.partCount());
     int end = (int) ((long) groups.size() * (morsel.partIndex() + 1) / morsel.partCount());
-    for (RowGroup group : groups.subList(start, end)) {
+    List<RowGroup> selected = groups.subList(start, end);
+    // The buffers last as long as the morsel, and have the size that its largest row group needs.
+    List<ColumnChunk> largest =
+        selected.stream()
+            .map(group -> sources.stream().flatMap(source -> source.streamChunk(group)).toList())
+            .max(
+                Comparator.comparingLong(
+                    chunks -> chunks.stream().mapToLong(ColumnChunk::getCompressedBytes).sum()))
+            .orElse(List.of());
+    try (var _ = decoderMemory.reserveChunks(largest)) {
+      return readGroups(selected, sources, sink);
+    }
+  }
+
+  private boolean readGroups(
+      List<RowGroup> groups, List<ColumnImport.Source> sources, BatchSink sink) {
+    for (RowGroup group : groups) {
       sources.forEach(source -> source.open(group));
       int maxRowCount = group.computeSliceRowCount(Batch.MAX_STRING_BYTES, Batch.MAX_ROWS);
       for (int row = 0; row < group.getRowCount(); row += maxRowCount) {

@@ -29,6 +29,9 @@ final class SegmentColumns implements ScanColumns, AutoCloseable {
   private final List<ChunkPrefetch> prefetches = new ArrayList<>();
   private long prefetchedBytes;
 
+  /** Null until a column of an adopted file is read page by page. */
+  private DecoderMemory.@Nullable Lease decoderLease;
+
   /** Null until the file is opened, which cached columns do not need. */
   private @Nullable RangeReader input;
 
@@ -83,8 +86,25 @@ final class SegmentColumns implements ScanColumns, AutoCloseable {
     return prefetches.getLast();
   }
 
+  /** Reserves memory for all columns that may be read page by page, before the first one is. */
+  void reserveDecoders() {
+    if (decoderLease != null || version.file().adoption() == null) {
+      return;
+    }
+    List<ColumnChunk> chunks = new ArrayList<>();
+    for (int index = 0; index < cursors.length; index++) {
+      if (getCursor(index) instanceof StoredColumn column && column.mayReadPages()) {
+        chunks.add(column.getChunk());
+      }
+    }
+    decoderLease = scan.decoderMemory.reserveChunks(chunks);
+  }
+
   @Override
   public void close() {
+    if (decoderLease != null) {
+      decoderLease.close();
+    }
     prefetches.forEach(ChunkPrefetch::releaseBuffers);
   }
 

@@ -77,6 +77,14 @@ final class StoredColumn implements ColumnCursor {
     return packed;
   }
 
+  boolean mayReadPages() {
+    return packed == null && !isAdmitted;
+  }
+
+  ColumnChunk getChunk() {
+    return chunk;
+  }
+
   private void prunePages(ScanFilter.Restriction restriction, RowMask mask) {
     PageIndex pages = chunk.getPageIndex(owner.openInput());
     for (int page = 0; page < pages.getPageCount(); page++) {
@@ -134,6 +142,7 @@ final class StoredColumn implements ColumnCursor {
       if (isAdmitted) {
         packed = owner.scan.cache.getColumn(key, () -> decodeColumn(pages));
       } else {
+        owner.reserveDecoders();
         pageReader = owner.workspace.getDecoders().getReader(columnIndex);
         pageReader.open(pages, chunk, field);
       }

@@ -64,6 +64,7 @@ public final class TableScan implements BatchSource {
 
   final DataCache cache;
   final TaskContext context;
+  final DecoderMemory decoderMemory;
   final ScanFilter filter;
   final int[] outputIndexes;
   private final boolean admitsColumns;
@@ -97,6 +98,7 @@ public final class TableScan implements BatchSource {
     this.cache = cache;
     this.node = node;
     this.context = context;
+    this.decoderMemory = new DecoderMemory(context);
     this.admitsColumns = admitsColumns;
     this.hotFields = hotFields;
     this.filter = new ScanFilter(node, keySets);

@@ -76,7 +76,8 @@ public final class ColumnReader {
       }
     }
     hasLargeBuffers |=
-        chunk.getStringBytes() / chunk.getRowCount() > Batch.MAX_STRING_BYTES / Batch.MAX_ROWS;
+        chunk.getStringBytes() / chunk.getRowCount() > Batch.MAX_STRING_BYTES / Batch.MAX_ROWS
+            || chunk.estimateFetchedBytes(1) > PageFetcher.MAX_WINDOW_BYTES;
     locations = null;
   }
 
@@ -115,7 +116,10 @@ public final class ColumnReader {
     }
   }
 
-  /** Returns whether it has opened a chunk of wide values, and so should not be kept for reuse. */
+  /**
+   * Returns whether it has opened a chunk of wide values or large reads, and so should not be kept
+   * for reuse.
+   */
   public boolean hasLargeBuffers() {
     return hasLargeBuffers;
   }

@@ -38,6 +38,10 @@ final class LeafChunk implements ColumnChunk {
   private final long compressedBytes;
   private final long uncompressedBytes;
   private final long unencodedStringBytes;
+
+  /** Whether decoding copies a prefix that is stored once into each value. */
+  private final boolean sharesPrefixes;
+
   private final long entryCount;
   private final long offsetIndexOffset;
   private final int offsetIndexLength;
@@ -91,6 +95,7 @@ final class LeafChunk implements ColumnChunk {
     uncompressedBytes = metadata.getTotal_uncompressed_size();
     SizeStatistics sizes = metadata.getSize_statistics();
     unencodedStringBytes = sizes == null ? 0 : sizes.getUnencoded_byte_array_data_bytes();
+    sharesPrefixes = requireNonNull(metadata.getEncodings()).contains(Encoding.DELTA_BYTE_ARRAY);
     entryCount = metadata.getNum_values();
     offsetIndexOffset = chunk.getOffset_index_offset();
     offsetIndexLength = chunk.getOffset_index_length();
@@ -122,7 +127,8 @@ final class LeafChunk implements ColumnChunk {
   @Override
   public long getStringBytes() {
     return column.getType().getPhysicalType() == PhysicalType.BYTES
-        ? Math.max(uncompressedBytes, compressedBytes)
+        ? Math.max(
+            Math.max(uncompressedBytes, compressedBytes), sharesPrefixes ? unencodedStringBytes : 0)
         : 0;
   }
 

@@ -11,7 +11,7 @@ import io.wharf.storage.RangeReader;
  */
 final class PageFetcher {
 
-  private static final int MAX_WINDOW_BYTES = 2 * 1024 * 1024;
+  static final int MAX_WINDOW_BYTES = 2 * 1024 * 1024;
 
   private byte[] window = {};
   private long windowStart;

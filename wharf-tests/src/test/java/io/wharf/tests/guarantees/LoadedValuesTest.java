@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.KeyValue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -116,5 +117,22 @@ class LoadedValuesTest extends ExternalFileTestBase {
     assertThat(client.tryExecute(formatAddFiles(""))).isEqualTo("22023");
     client.execute(formatAddFiles("v=1/"));
     assertThat(client.tryExecute(formatAddFiles("v=2/"))).isEqualTo("22023");
+  }
+
+  @Test
+  void refusesCodecThatScansCannotRead() throws IOException {
+    editFooter(
+        writeFile("a.parquet", "SELECT 1 AS v"),
+        footer ->
+            footer
+                .getRow_groups()
+                .getFirst()
+                .getColumns()
+                .getFirst()
+                .getMeta_data()
+                .setCodec(CompressionCodec.LZO));
+    client.execute("CREATE TABLE t (v integer)");
+
+    assertThat(client.tryExecute(formatAddFiles(""))).isEqualTo("0A000");
   }
 }

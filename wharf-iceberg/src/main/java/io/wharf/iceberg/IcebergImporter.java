@@ -86,10 +86,14 @@ public final class IcebergImporter implements TableImporter {
               .map(Types.NestedField::fieldId)
               .distinct()
               .toList();
+      List<Integer> remappedFieldIds = listRemappedFieldIds(metadata);
       return new SourceTable(
           table,
           tasks.stream()
-              .map(task -> convertFile(table, metadata.schema(), task, defaultedFieldIds))
+              .map(
+                  task ->
+                      convertFile(
+                          table, metadata.schema(), task, defaultedFieldIds, remappedFieldIds))
               .toList());
     } catch (IOException | RuntimeException e) {
       WharfException failure = WharfException.from(e);
@@ -132,6 +136,33 @@ public final class IcebergImporter implements TableImporter {
             List.of(),
             Map.of()),
         fieldIdsByName);
+  }
+
+  private static List<Integer> listRemappedFieldIds(TableMetadata metadata) {
+    String mapping = metadata.properties().get(TableProperties.DEFAULT_NAME_MAPPING);
+    if (mapping == null) {
+      return List.of();
+    }
+    var mappedFields = NameMappingParser.fromJson(mapping);
+    return metadata.schema().columns().stream()
+        .filter(column -> isRemapped(column, mappedFields.find(column.fieldId())))
+        .map(Types.NestedField::fieldId)
+        .toList();
+  }
+
+  /** Returns whether {@code mapped} gives the name of a part of {@code field} to another id. */
+  private static boolean isRemapped(Types.NestedField field, @Nullable MappedField mapped) {
+    if (mapped == null || mapped.nestedMapping() == null || !field.type().isNestedType()) {
+      return false;
+    }
+    for (Types.NestedField part : field.type().asNestedType().fields()) {
+      Integer mappedId = mapped.nestedMapping().id(part.name());
+      if ((mappedId != null && mappedId != part.fieldId())
+          || isRemapped(part, mapped.nestedMapping().field(part.fieldId()))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static Field convertField(Types.NestedField column) {
@@ -188,7 +219,11 @@ public final class IcebergImporter implements TableImporter {
   }
 
   private static SourceFile convertFile(
-      TableDefinition table, Schema schema, FileScanTask task, List<Integer> defaultedFieldIds) {
+      TableDefinition table,
+      Schema schema,
+      FileScanTask task,
+      List<Integer> defaultedFieldIds,
+      List<Integer> remappedFieldIds) {
     Map<PartitionField, Integer> indexes = convertSpec(task.spec(), schema);
     List<Value> values = new ArrayList<>();
     Map<Integer, Value> constants = new HashMap<>();
@@ -212,11 +247,13 @@ public final class IcebergImporter implements TableImporter {
         locateFile(task.file(), FileFormat.PARQUET),
         constants,
         Set.copyOf(constants.keySet()),
+        Set.of(),
         new SourceFile.IcebergEntry(
             task.file().location(),
             table.partitionSpecs().specs().indexOf(List.copyOf(indexes.keySet())),
             values,
             Stream.concat(defaultedFieldIds.stream(), omittedFieldIds).toList(),
+            remappedFieldIds,
             task.deletes().stream().map(IcebergImporter::convertDeletes).toList()));
   }
 

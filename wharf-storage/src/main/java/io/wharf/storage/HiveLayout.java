@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -96,9 +97,17 @@ public final class HiveLayout {
             });
   }
 
+  /** Returns the column names in the directory names of {@code path}. */
+  public static Set<String> listColumnNames(String path) {
+    return Set.copyOf(parseAssignments(path).keySet());
+  }
+
   private static Map<String, String> parseAssignments(String path) {
     Map<String, String> values = new HashMap<>();
-    ASSIGNMENT.matcher(path).results().forEach(match -> values.put(match.group(1), match.group(2)));
+    ASSIGNMENT
+        .matcher(path)
+        .results()
+        .forEach(match -> values.put(decodeName(match.group(1)), match.group(2)));
     return values;
   }
 

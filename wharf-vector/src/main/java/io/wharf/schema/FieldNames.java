@@ -1,6 +1,7 @@
 package io.wharf.schema;
 
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,24 @@ public final class FieldNames {
   public @Nullable Field findField(String name) {
     Field field = table.findField(name);
     return field != null ? field : fieldsByName.getOrDefault(name, fieldsByFormerName.get(name));
+  }
+
+  /**
+   * Returns {@code successor} with the former names of this table's columns, for its columns of the
+   * same present names. That is its next version, unless it has them all.
+   */
+  public TableDefinition copyFormerNames(TableDefinition successor) {
+    Map<String, String> properties = new HashMap<>(successor.properties());
+    fieldsByFormerName.forEach(
+        (formerName, field) -> {
+          Field match = successor.findField(field.name());
+          if (match != null) {
+            properties.putIfAbsent(FORMER_NAME_PREFIX + formerName, String.valueOf(match.id()));
+          }
+        });
+    return properties.equals(successor.properties())
+        ? successor
+        : successor.withProperties(Map.copyOf(properties));
   }
 
   /** Returns a map whose keys ignore case. It has no dropped column. */

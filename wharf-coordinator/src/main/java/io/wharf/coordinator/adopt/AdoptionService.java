@@ -22,6 +22,7 @@ import io.wharf.storage.HiveLayout;
 import io.wharf.storage.ObjectNames;
 import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.DeletionVector;
+import io.wharf.storage.file.FileVersion;
 import io.wharf.table.AdoptionHistory;
 import io.wharf.table.TableState;
 import io.wharf.table.gc.PublicationLease;
@@ -36,6 +37,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
@@ -76,30 +78,61 @@ public final class AdoptionService {
       ZoneId zone,
       long startSequence,
       Cancellation cancellation) {
-    List<SourceFile> sources = new ArrayList<>();
-    FieldNames names = new FieldNames(table.getDefinition());
+    List<ExternalFile> files;
     try {
-      for (ExternalFile file : HiveLayout.listDataFiles(externalFiles, pattern)) {
-        if (table.hasAdopted(file.location())) {
-          continue;
-        }
-        String realPath = ExternalFiles.resolveLinks(file.location());
-        if (table.hasAdopted(realPath)) {
-          HiveLayout.requireSamePartition(file.location(), realPath);
-        } else {
-          String matchedPart = ExternalFiles.getMatchedPart(pattern, file.location());
-          sources.add(
-              new SourceFile(
-                  file,
-                  HiveLayout.parseValues(names::findField, file.location(), zone),
-                  Set.copyOf(HiveLayout.parseValues(names::findField, matchedPart, zone).keySet()),
-                  null));
-        }
-      }
+      files =
+          HiveLayout.listDataFiles(externalFiles, pattern).stream()
+              .filter(file -> !table.hasAdopted(file.location()))
+              .toList();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return planAdoption(List.of(), table.getDefinition(), sources, startSequence, cancellation);
+    FieldNames names = new FieldNames(table.getDefinition());
+    Set<String> linkTargets = resolveLiveFiles(table, files);
+    List<SourceFile> sources = new ArrayList<>();
+    List<String> aliases = new ArrayList<>();
+    for (ExternalFile file : files) {
+      String realPath = ExternalFiles.resolveLinks(file.location());
+      // A link may move, so it is recorded only together with its target.
+      String link = file.location() + " -> " + realPath;
+      if (!table.hasAdopted(realPath) && !linkTargets.contains(realPath)) {
+        String matchedPart = ExternalFiles.getMatchedPart(pattern, file.location());
+        sources.add(
+            new SourceFile(
+                file,
+                HiveLayout.parseValues(names::findField, file.location(), zone),
+                Set.copyOf(HiveLayout.parseValues(names::findField, matchedPart, zone).keySet()),
+                HiveLayout.listColumnNames(file.location()),
+                null));
+        if (!realPath.equals(file.location())) {
+          aliases.add(link);
+        }
+      } else if (!table.hasAdopted(link)) {
+        HiveLayout.requireSamePartition(file.location(), realPath);
+        if (!table.hasAdopted(realPath)) {
+          aliases.add(realPath);
+        }
+      }
+    }
+    return planAdoption(
+        AdoptionHistory.planAliases(table.getDefinition().id(), aliases),
+        table.getDefinition(),
+        sources,
+        startSequence,
+        cancellation);
+  }
+
+  /**
+   * Returns the real paths of the live files that may be among {@code candidates}. Earlier releases
+   * stored a path with its symbolic links.
+   */
+  private static Set<String> resolveLiveFiles(TableState table, List<ExternalFile> candidates) {
+    Set<Long> sizes = candidates.stream().map(ExternalFile::size).collect(Collectors.toSet());
+    return table.getFiles().stream()
+        .map(FileVersion::file)
+        .filter(file -> file.adoption() != null && sizes.contains(file.byteSize()))
+        .map(file -> ExternalFiles.resolveLinks(file.objectName()))
+        .collect(Collectors.toSet());
   }
 
   /** Creates {@code target} with the columns and rows of the table at {@code location}. */
@@ -141,7 +174,12 @@ public final class AdoptionService {
     List<DataFile> files = new ArrayList<>();
     Map<Long, DeletionVector> sourceDeletes = new HashMap<>();
     Map<String, Integer> addedNames = new HashMap<>();
-    for (AdoptionResult result : runOnWorkers(table, sources, startSequence, cancellation)) {
+    for (AdoptionResult result :
+        runOnWorkers(
+            table,
+            sources.stream().map(SourceFile::withRealPath).toList(),
+            startSequence,
+            cancellation)) {
       files.addAll(result.decodeFiles());
       sourceDeletes.putAll(result.positionDeletes());
       addedNames.putAll(result.addedNames());
@@ -159,17 +197,6 @@ public final class AdoptionService {
     changes.add(new Change.WriteRows(table.id(), mapped.schemaVersion(), files, Map.of()));
     changes.add(
         new Change.WriteRows(table.id(), mapped.schemaVersion(), List.of(), positionDeletes));
-
-    changes.addAll(
-        AdoptionHistory.planAliases(
-            table.id(),
-            files.stream()
-                .map(DataFile::objectName)
-                .flatMap(
-                    location ->
-                        Stream.of(ExternalFiles.resolveLinks(location))
-                            .filter(realPath -> !realPath.equals(location)))
-                .toList()));
     return new AdoptionPlan(
         changes,
         files.size(),

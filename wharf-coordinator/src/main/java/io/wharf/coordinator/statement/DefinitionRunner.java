@@ -79,7 +79,12 @@ public final class DefinitionRunner {
               List.of());
     }
     if (!alter.table().name().equals(alter.previous().name())) {
-      InheritedAdoptions.recordRename(scope, alter.table());
+      return define(
+          scope,
+          alter.commandTag(),
+          Stream.concat(
+                  changes.stream(), InheritedAdoptions.recordRename(scope, alter.table()).stream())
+              .toList());
     }
     // A new schema version would fail the table's open writers.
     boolean isUnchanged =

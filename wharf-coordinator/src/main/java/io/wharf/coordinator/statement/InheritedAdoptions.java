@@ -2,6 +2,7 @@ package io.wharf.coordinator.statement;
 
 import static java.util.Objects.requireNonNull;
 
+import io.wharf.schema.FieldNames;
 import io.wharf.schema.TableDefinition;
 import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.sql.plan.PlanNode;
@@ -12,6 +13,7 @@ import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.commit.Transaction;
 import io.wharf.table.model.Change;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,8 +24,11 @@ final class InheritedAdoptions {
   /**
    * A table replaces the one whose name it takes. If an earlier commit freed the name, the table
    * must have rows and have existed beside that one.
+   *
+   * @return the changes that follow the rename, and give the table the former names of its columns
    */
-  static void recordRename(StatementScope scope, TableDefinition renamed) {
+  static List<Change> recordRename(StatementScope scope, TableDefinition renamed) {
+    List<TableDefinition> replacedTables = new ArrayList<>();
     Snapshot current = scope.catalog().getSnapshot();
     TableState committed =
         scope
@@ -43,8 +48,23 @@ final class InheritedAdoptions {
       Snapshot source = findLastSnapshot(scope, replacedId);
       if (source != null && (committed != null || source.findTable(renamed.id()) != null)) {
         recordInheritance(scope, replacedId, source, renamed.id());
+        replacedTables.add(requireNonNull(source.findTable(replacedId)).getDefinition());
       }
     }
+    return planFormerNames(replacedTables, renamed);
+  }
+
+  private static List<Change> planFormerNames(
+      List<TableDefinition> replacedTables, TableDefinition target) {
+    List<Change> changes = new ArrayList<>();
+    for (TableDefinition replaced : replacedTables) {
+      TableDefinition next = new FieldNames(replaced).copyFormerNames(target);
+      if (!next.equals(target)) {
+        changes.add(new Change.AlterTable(next));
+        target = next;
+      }
+    }
+    return changes;
   }
 
   /** A table also replaces one that had its name, and whose rows {@code insertion} copies. */
@@ -54,6 +74,7 @@ final class InheritedAdoptions {
       return;
     }
     TableDefinition target = insertion.table();
+    List<TableDefinition> replacedTables = new ArrayList<>();
     for (PlanNode.Scan scan : PlanNodes.collect(insertion.root(), PlanNode.Scan.class)) {
       if (scan.tableId() != target.id()
           && scan.version() instanceof ScanVersion.Current
@@ -61,8 +82,13 @@ final class InheritedAdoptions {
               .getFormerNames()
               .hadNameAfter(scan.tableId(), target.schemaName(), target.name(), 0)) {
         recordInheritance(scope, scan.tableId(), current, target.id());
+        replacedTables.add(requireNonNull(current.findTable(scan.tableId())).getDefinition());
       }
     }
+    scope
+        .transactions()
+        .getTransaction()
+        .record(List.of(), planFormerNames(replacedTables, target));
   }
 
   /** Returns the transaction's last state that has the table, or null if that has expired. */

@@ -10,6 +10,7 @@ import io.wharf.schema.TableDefinition;
 import io.wharf.storage.parquet.ParquetColumn;
 import io.wharf.storage.parquet.ParquetFooter;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -36,8 +37,18 @@ final class ColumnMatcher {
    * Matches as Iceberg does: by field id, or by the name mapping if the file has no ids. The file's
    * partition values, those of {@code constantFieldIds}, take precedence over the mapping.
    */
-  List<Integer> matchByFieldId(ParquetFooter footer, Set<Integer> constantFieldIds) {
+  List<Integer> matchByFieldId(
+      ParquetFooter footer, Set<Integer> constantFieldIds, List<Integer> remappedFieldIds) {
     boolean hasIds = hasFieldIds(footer);
+    for (ParquetColumn column : footer.getColumns()) {
+      if (!hasIds
+          && remappedFieldIds.contains(findMappedField(column.getName(), constantFieldIds))) {
+        throw WharfException.format(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "column \"%s\" has no field ids, and the name of one of its fields was reused: compact the source table first",
+            column.getName());
+      }
+    }
     return footer.getColumns().stream()
         .map(
             column ->
@@ -61,7 +72,7 @@ final class ColumnMatcher {
   }
 
   /** Matches by name, and refuses a file that Iceberg readers of the table would read otherwise. */
-  List<Integer> matchByName(ParquetFooter footer, Set<Integer> constantFieldIds) {
+  List<Integer> matchByName(ParquetFooter footer, SourceFile source) {
     boolean hasIds = hasFieldIds(footer);
     List<Integer> fieldIds = new ArrayList<>();
     for (ParquetColumn column : footer.getColumns()) {
@@ -85,23 +96,29 @@ final class ColumnMatcher {
       }
       fieldIds.add(fieldId);
     }
+    Set<Integer> suppliedFieldIds = new HashSet<>(fieldIds);
+    suppliedFieldIds.addAll(source.constants().keySet());
     for (ParquetColumn column : footer.getColumns()) {
-      String name = column.getName();
-      Field renamed = names.getFieldsByFormerName().get(name);
-      if (!hasIds
-          && renamed != null
-          && !knownNames.containsKey(name)
-          && !fieldIds.contains(renamed.id())) {
-        throw WharfException.format(
-            SqlState.AMBIGUOUS_COLUMN,
-            "\"%s\" names a column of the table, but is also the former name of column \"%s\": use COPY",
-            name,
-            renamed.name());
+      if (!hasIds && !knownNames.containsKey(column.getName())) {
+        requireOneMeaning(column.getName(), suppliedFieldIds);
       }
     }
+    source.directoryNames().forEach(name -> requireOneMeaning(name, suppliedFieldIds));
     fieldIds.replaceAll(
-        id -> !hasIds && isOverridden(id, constantFieldIds) ? NameMapping.NO_FIELD : id);
+        id -> !hasIds && isOverridden(id, source.partitionFieldIds()) ? NameMapping.NO_FIELD : id);
     return fieldIds;
+  }
+
+  /** A reused name means its present column only if the renamed one has values from elsewhere. */
+  private void requireOneMeaning(String name, Set<Integer> suppliedFieldIds) {
+    Field renamed = names.getFieldsByFormerName().get(name);
+    if (renamed != null && !suppliedFieldIds.contains(renamed.id())) {
+      throw WharfException.format(
+          SqlState.AMBIGUOUS_COLUMN,
+          "\"%s\" names a column of the table, but is also the former name of column \"%s\": use COPY",
+          name,
+          renamed.name());
+    }
   }
 
   private int resolveName(String name) {

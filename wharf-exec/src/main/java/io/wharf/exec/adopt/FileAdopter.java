@@ -102,8 +102,9 @@ public final class FileAdopter {
       SourceFile.IcebergEntry entry = source.entry();
       List<Integer> fieldIds =
           entry == null
-              ? matcher.matchByName(footer, source.partitionFieldIds())
-              : matcher.matchByFieldId(footer, source.partitionFieldIds());
+              ? matcher.matchByName(footer, source)
+              : matcher.matchByFieldId(
+                  footer, source.partitionFieldIds(), entry.remappedFieldIds());
       FooterChecker checker = new FooterChecker(table, source, footer, fieldIds);
       verifier.verifyColumns(
           input,

@@ -1,5 +1,6 @@
 package io.wharf.exec.adopt;
 
+import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.ExternalFiles.ExternalFile;
 import io.wharf.type.Value;
 import java.util.List;
@@ -12,13 +13,25 @@ import org.jspecify.annotations.Nullable;
  *
  * @param constants by field id, the values of columns that the file may lack
  * @param partitionFieldIds the fields whose constant takes precedence over a column of the file
+ * @param directoryNames the column names that its directories assign values to
  * @param entry null unless the file belongs to an Iceberg table
  */
 public record SourceFile(
     ExternalFile file,
     Map<Integer, Value> constants,
     Set<Integer> partitionFieldIds,
+    Set<String> directoryNames,
     @Nullable IcebergEntry entry) {
+  /** Returns this file without the symbolic links in its path, which may move. */
+  public SourceFile withRealPath() {
+    return new SourceFile(
+        new ExternalFile(ExternalFiles.resolveLinks(file.location()), file.size()),
+        constants,
+        partitionFieldIds,
+        directoryNames,
+        entry);
+  }
+
   /**
    * What an Iceberg table records about the file.
    *
@@ -26,6 +39,8 @@ public record SourceFile(
    * @param partitionValues one for each field of the Wharf table's spec {@code partitionSpecId}
    * @param defaultedFieldIds the fields that need not be NULL if the file lacks them: those with an
    *     {@code initial-default}, and dropped columns that partition the file
+   * @param remappedFieldIds the columns with a nested field that the name mapping does not give its
+   *     present name
    * @param deletes those that apply to the file
    */
   public record IcebergEntry(
@@ -33,6 +48,7 @@ public record SourceFile(
       int partitionSpecId,
       List<Value> partitionValues,
       List<Integer> defaultedFieldIds,
+      List<Integer> remappedFieldIds,
       List<Deletes> deletes) {}
 
   /** An Iceberg delete file. */

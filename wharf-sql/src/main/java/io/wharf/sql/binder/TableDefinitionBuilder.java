@@ -144,7 +144,12 @@ final class TableDefinitionBuilder {
   }
 
   private void addFormerName(String formerName, int fieldId) {
-    properties.put(FieldNames.FORMER_NAME_PREFIX + formerName, String.valueOf(fieldId));
+    // A name keeps its first meaning while that column exists.
+    String key = FieldNames.FORMER_NAME_PREFIX + formerName;
+    if (fields.stream()
+        .noneMatch(field -> String.valueOf(field.id()).equals(properties.get(key)))) {
+      properties.put(key, String.valueOf(fieldId));
+    }
   }
 
   void dropNotNull(String columnName) {

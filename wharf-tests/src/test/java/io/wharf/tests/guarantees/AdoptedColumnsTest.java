@@ -7,6 +7,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.parquet.format.LogicalTypes;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** ADD FILES gives each column the values of the file or of its directory. */
 class AdoptedColumnsTest extends ExternalFileTestBase {
@@ -57,6 +59,38 @@ class AdoptedColumnsTest extends ExternalFileTestBase {
     assertThat(client.tryExecute(formatAddFiles("old.parquet"))).isEqualTo("42702");
     client.execute(formatAddFiles("new.parquet"));
     assertThat(client.query("TABLE t")).isEqualTo("2 3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE u AS TABLE t; BEGIN; DROP TABLE t; ALTER TABLE u RENAME TO t; COMMIT",
+        "ALTER TABLE t RENAME TO u; CREATE TABLE t AS SELECT 0 AS added, * FROM u; DROP TABLE u",
+        "ALTER TABLE t RENAME TO u; CREATE TABLE t (LIKE u); INSERT INTO t TABLE u; DROP TABLE u",
+        "ALTER TABLE t ADD cost integer; ALTER TABLE t RENAME cost TO net"
+      })
+  void keepsFirstMeaningOfFormerName(String script) throws IOException {
+    writeFile("a.parquet", "SELECT 2 AS id, 20 AS cost");
+    client.execute(
+        "CREATE TABLE t AS SELECT 1 AS id, 10 AS cost", "ALTER TABLE t RENAME cost TO gross");
+    client.execute(script.split(";", -1));
+
+    client.execute(formatAddFiles(""));
+    assertThat(client.query("SELECT gross FROM t ORDER BY id")).isEqualTo("10, 20");
+  }
+
+  @Test
+  void refusesReusedNameOfDirectoryUnlessRenamedColumnIsSupplied() throws IOException {
+    writeFile("hub=Rome/a.parquet", "SELECT 1 AS id");
+    writeFile("origin=Oslo/a.parquet", "SELECT 2 AS id, 'Kiel' AS hub");
+    client.execute(
+        "CREATE TABLE t (id integer, hub text, target text) WITH (partitioning = 'hub, target')",
+        "ALTER TABLE t RENAME hub TO origin",
+        "ALTER TABLE t RENAME target TO hub");
+
+    assertThat(client.tryExecute(formatAddFiles("hub=Rome/"))).isEqualTo("42702");
+    client.execute(formatAddFiles("origin=Oslo/"));
+    assertThat(client.query("TABLE t")).isEqualTo("2 Oslo Kiel");
   }
 
   @Test

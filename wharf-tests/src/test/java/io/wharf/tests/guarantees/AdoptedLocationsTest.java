@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -100,6 +101,28 @@ class AdoptedLocationsTest extends ExternalFileTestBase {
     Files.delete(link);
 
     assertThat(client.query("SELECT id FROM t ORDER BY id")).isEqualTo("1, 2, 3");
+  }
+
+  @Test
+  void keepsRowsWhenLinkMoves() throws IOException {
+    writeFile("day2/a.parquet", "SELECT unnest([4, 5, 6]) AS id");
+    for (String target : List.of("day1", "day2")) {
+      Files.deleteIfExists(directory.resolve("current"));
+      Files.createSymbolicLink(directory.resolve("current"), Path.of(target));
+      client.execute(formatAddFiles("current/"));
+    }
+
+    assertThat(client.query("SELECT id FROM t ORDER BY id")).isEqualTo("1, 2, 3, 4, 5, 6");
+  }
+
+  @Test
+  void skipsTargetOfLinkInStoredPath() throws IOException {
+    client.execute("ALTER TABLE t SET (auto_compaction = false)", formatAddFiles("day1/"));
+    Path moved = Files.move(directory.resolve("day1"), directory.resolve("moved"));
+    Files.createSymbolicLink(directory.resolve("day1"), moved);
+
+    client.execute(formatAddFiles("moved/"), "OPTIMIZE t", formatAddFiles("moved/"));
+    assertThat(client.queryLong("SELECT count(*) FROM t")).isEqualTo(3);
   }
 
   @Test

@@ -236,6 +236,27 @@ class IcebergTest {
   }
 
   @Test
+  void refusesMappedStructWhoseFieldWasReplaced() throws Exception {
+    LibraryTable source = createMigratedTable("SELECT 1::bigint AS id, {'x': 1, 'y': 2} AS point");
+    source
+        .table
+        .updateSchema()
+        .addColumn(
+            "point",
+            Types.StructType.of(
+                Types.NestedField.optional(1, "x", Types.IntegerType.get()),
+                Types.NestedField.optional(2, "y", Types.IntegerType.get())))
+        .commit();
+    String mapping = NameMappingParser.toJson(MappingUtil.create(source.table.schema()));
+    source.table.updateSchema().deleteColumn("point.y").commit();
+    source.table.updateSchema().addColumn("point", "y", Types.IntegerType.get()).commit();
+    source.table.updateProperties().set(TableProperties.DEFAULT_NAME_MAPPING, mapping).commit();
+
+    warehouse.assertRefused(
+        "CREATE TABLE remapped FROM ICEBERG '" + source.getMetadataLocation() + "'", "0A000");
+  }
+
+  @Test
   void prefersPartitionValuesToMappedColumns() throws Exception {
     LibraryTable source = createMigratedTable("SELECT 1::bigint AS id, 'stale' AS region");
 

@@ -96,11 +96,14 @@ public final class StatementLifecycle {
           isSheddable(first)
               ? admission.runSheddableQuery(source.computeFingerprint(), own, execution)
               : execution.get();
-      return results.onResume(
-          () -> {
-            own.restartTimeout();
-            cancellation = own;
-          });
+      // A cancel request between two fetches must not end the query.
+      return results
+          .onSuspend(() -> cancellation = createCancellation())
+          .onResume(
+              () -> {
+                own.restartTimeout();
+                cancellation = own;
+              });
     } finally {
       binder.resetReadBarrier();
       session.objects().getStatementMemory().close();

@@ -49,6 +49,10 @@ final class FrontendMessage {
     return charge;
   }
 
+  boolean isRefused() {
+    return refusal != null;
+  }
+
   private void throwIfRefused() {
     if (refusal != null) {
       throw refusal;

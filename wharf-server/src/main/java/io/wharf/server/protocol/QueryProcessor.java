@@ -136,7 +136,7 @@ final class QueryProcessor implements AutoCloseable {
     startBoundQueries(message);
     switch (message.getType()) {
       case 'Q' -> admitSimpleQuery(message);
-      case 'P' -> runWithPlanMemory(message.getBody().length, () -> parseStatement(message));
+      case 'P' -> admitParse(message);
       case 'B' -> bindPortal(message);
       case 'D' -> describeTarget(message);
       case 'E' -> executePortal(message);
@@ -226,15 +226,21 @@ final class QueryProcessor implements AutoCloseable {
     }
   }
 
+  /** The unnamed statement must not outlive a refused Parse, or a later Bind would run it. */
+  private void admitParse(FrontendMessage message) {
+    if (message.isRefused() || message.duplicate().readString().equals(UNNAMED)) {
+      channel.deallocate(UNNAMED);
+    }
+    runWithPlanMemory(message.getBody().length, () -> parseStatement(message));
+  }
+
   private void parseStatement(FrontendMessage message) {
     String name = message.readString();
     String text = message.readString();
     int[] declaredOids = new int[message.readUnsignedShort()];
     Arrays.setAll(declaredOids, _ -> message.readInt());
     message.requireEnd();
-    if (name.equals(UNNAMED)) {
-      channel.deallocate(UNNAMED);
-    } else if (statements.containsKey(name)) {
+    if (statements.containsKey(name)) {
       throw WharfException.format(
           SqlState.DUPLICATE_PREPARED_STATEMENT, "prepared statement \"%s\" already exists", name);
     }

@@ -134,7 +134,8 @@ final class RelationResolver {
 
   String resolveCreationSchema(QualifiedName name, boolean temporary) {
     String temporarySchema = context.getTemporarySchemaName();
-    if (name.schemaName() == null && temporary) {
+    if (name.schemaName() == null
+        && (temporary || context.getSearchPath().indexOf(TEMPORARY_ALIAS) == 0)) {
       return temporarySchema;
     }
     List<String> candidates =

@@ -19,6 +19,29 @@ import org.postgresql.PGStatement;
 /** Session commands, prepared statements, idle transactions and idle cursors. */
 class SessionTest extends InProcessClusterTest {
   @Test
+  void cancelRequestBetweenFetchesSparesThePortal() throws SQLException {
+    first.getConnection().setAutoCommit(false);
+    try (Statement statement = first.getConnection().createStatement()) {
+      statement.setFetchSize(10_000);
+      ResultSet rows = statement.executeQuery("SELECT generate_series(1, 1000000)");
+      first.cancel();
+      int rowCount = 0;
+      while (rows.next()) {
+        rowCount++;
+      }
+      assertThat(rowCount).isEqualTo(1_000_000);
+    }
+  }
+
+  @Test
+  void createsTemporaryTableIfSearchPathStartsWithItsSchema() {
+    first.execute(
+        "SET search_path = pg_temp, " + getSchemaName(), "CREATE TABLE staging (id integer)");
+    assertThat(first.tryExecute("TABLE pg_temp.staging")).isEqualTo(SqlClient.SUCCESS);
+    assertThat(second.tryExecute("TABLE staging")).isEqualTo("42P01");
+  }
+
+  @Test
   void discardAllIsRefusedInsideTransaction() {
     first.execute("CREATE TEMP TABLE scratch AS SELECT 1 id", "BEGIN");
     assertThat(first.tryExecute("DISCARD ALL")).isEqualTo("25001");

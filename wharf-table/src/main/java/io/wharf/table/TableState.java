@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One table in one snapshot. Immutable. Invariant: every file has at least one live row. */
 public final class TableState {
+  private static final Duration PURGE_LEAD = Duration.ofHours(6);
+
   /** A file whose deletion vector has more stored vectors than this should be folded. */
   public static final int MAX_STORED_VECTORS = 4;
 
@@ -291,10 +293,11 @@ public final class TableState {
     return selected;
   }
 
-  /** Returns the files that hold a row deleted more than {@code purge_deadline_days} ago. */
+  /** Returns the files that must be rewritten now to lose their deleted rows by the deadline. */
   public List<FileVersion> listFilesToPurge(long nowMillis) {
     long limitMillis =
         nowMillis
+            + PURGE_LEAD.toMillis()
             - Duration.ofDays(definition.getProperty(TableProperty.PURGE_DEADLINE_DAYS)).toMillis();
     return getFiles().stream()
         .filter(

@@ -158,8 +158,9 @@ class GarbageCollectorTest {
 
     TableState table = node.startPeer().getTable();
 
-    assertThat(table.listFilesToPurge(deadlineMillis - 1)).isEmpty();
-    assertThat(table.listFilesToPurge(deadlineMillis))
+    long startMillis = deadlineMillis - Duration.ofHours(6).toMillis();
+    assertThat(table.listFilesToPurge(startMillis - 1)).isEmpty();
+    assertThat(table.listFilesToPurge(startMillis))
         .containsExactly(node.getTable().getFiles().getFirst());
   }
 }

@@ -119,8 +119,18 @@ public final class Membership implements AutoCloseable {
         var _ =
             transport
                 .call(coordinator, new FetchRoster())
-                .thenAccept(other -> other.workers().forEach(this::addWorker));
+                .thenAccept(other -> other.workers().forEach(this::addIfAnswering));
       }
+    }
+  }
+
+  /** Another coordinator's roster may list workers that have been retired. */
+  private void addIfAnswering(Roster.Entry process) {
+    if (!workers.containsKey(process.address())) {
+      var _ =
+          transport
+              .call(process.address(), new Probe(transport.getAddress(), roster.version(), null))
+              .thenRun(() -> addWorker(process));
     }
   }
 

@@ -40,14 +40,17 @@ import io.wharf.rpc.SystemClock;
 import io.wharf.storage.ExportFiles;
 import io.wharf.storage.ObjectStore;
 import io.wharf.storage.ObjectStores;
+import io.wharf.table.log.LogPositionFile;
 import io.wharf.table.model.Role;
 import io.wharf.worker.Node;
 import io.wharf.worker.NodeConfiguration;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -101,6 +104,7 @@ public final class Coordinator implements SessionService, AutoCloseable {
             readPredicates,
             node.storeCheck()::requireNoOtherStore);
     scheduler.setLogPositionSource(commits::getLogPosition);
+    recordLogPositions(commits, new LogPositionFile(configuration.localDirectory()));
     this.compactor = new Compactor(commits, scheduler);
     this.monitoring = Monitoring.create(node, membership, commits);
     this.rollups = RollupCache.start(commits, scheduler, node.rpc(), monitoring.metrics());
@@ -177,6 +181,22 @@ public final class Coordinator implements SessionService, AutoCloseable {
       TableImporter importer,
       AdmissionLimits admissionLimits) {
     return new Coordinator(configuration, node, previousListIsStopped, importer, admissionLimits);
+  }
+
+  private static void recordLogPositions(CommitService commits, LogPositionFile file) {
+    AtomicBoolean hasFailed = new AtomicBoolean();
+    Runnable writer =
+        () -> {
+          try {
+            file.writePosition(commits.getLogPosition());
+          } catch (IOException e) {
+            if (!hasFailed.getAndSet(true)) {
+              LOGGER.warn("cannot record the log position: {}", e.toString());
+            }
+          }
+        };
+    writer.run();
+    commits.addListener(_ -> writer.run());
   }
 
   public CommitService getCommits() {

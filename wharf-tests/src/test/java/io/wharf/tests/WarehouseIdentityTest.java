@@ -113,6 +113,31 @@ class WarehouseIdentityTest {
   }
 
   @Test
+  void coordinatorRefusesStoreThatLostItsLastEntry() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 1, 1)) {
+      execute(cluster, "CREATE TABLE r (id bigint)");
+      cluster.killNode("coordinator-0");
+      Path lastEntry = findLastEntry();
+      Files.delete(lastEntry);
+
+      assertThatThrownBy(cluster::restartNodes)
+          .hasMessageContaining("log/" + lastEntry.getFileName())
+          .hasMessageContaining("log-position");
+    }
+  }
+
+  @Test
+  void coordinatorCreatesNoWarehouseInPlaceOfItsOwn() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 1, 1)) {
+      cluster.killNode("coordinator-0");
+      Files.move(directory.resolve("store"), directory.resolve("unmounted"));
+
+      assertThatThrownBy(cluster::restartNodes).hasMessageContaining("Check --store");
+      assertThat(directory.resolve("store/log")).doesNotExist();
+    }
+  }
+
+  @Test
   void workerThatOutlivesRollbackForgetsTheLostDeletes() throws Exception {
     try (TestCluster cluster = TestCluster.start(directory, 1, 1)) {
       execute(

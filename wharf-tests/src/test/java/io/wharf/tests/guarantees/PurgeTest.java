@@ -571,7 +571,8 @@ class PurgeTest {
       for (Path file : files.filter(Files::isRegularFile).toList()) {
         // A cached range cannot be decoded by itself, so it must be part of a clean object.
         if (containsValue(Files.readAllBytes(file))
-            || cachePrefixes.stream().noneMatch(file.getFileName().toString()::startsWith)) {
+            || (!file.endsWith("log-position")
+                && cachePrefixes.stream().noneMatch(file.getFileName().toString()::startsWith))) {
           traces.add(file.toString());
         }
       }

@@ -18,6 +18,7 @@ import io.wharf.table.format.SpanningIndexCodec;
 import io.wharf.table.format.Stored;
 import io.wharf.table.format.ValueCodec;
 import io.wharf.table.model.Change;
+import io.wharf.table.model.ClockSteps;
 import io.wharf.table.model.GcWatermark;
 import io.wharf.table.model.SequenceRanges;
 import java.util.List;
@@ -35,6 +36,16 @@ public final class CheckpointCodec {
             .setWarehouseId(ValueCodec.encodeUuid(snapshot.warehouseId))
             .setSequence(snapshot.sequence)
             .setTimestampMillis(snapshot.timestampMillis)
+            .addAllClockSteps(
+                snapshot.clockSteps.steps().stream()
+                    .map(
+                        step ->
+                            Stored.Checkpoint.ClockStep.newBuilder()
+                                .setSequence(step.sequence())
+                                .setFromMillis(step.fromMillis())
+                                .setToMillis(step.toMillis())
+                                .build())
+                    .toList())
             .setCommitter(snapshot.committer)
             .addAllSchemaNames(snapshot.getSchemaNames())
             .setCoordinators(ChangeCodec.encodeCoordinators(snapshot.coordinators))
@@ -90,6 +101,14 @@ public final class CheckpointCodec {
             Snapshot.createEmpty(ValueCodec.decodeUuid(checkpoint.getWarehouseId())));
     editor.sequence = checkpoint.getSequence();
     editor.timestampMillis = checkpoint.getTimestampMillis();
+    editor.clockSteps =
+        new ClockSteps(
+            checkpoint.getClockStepsList().stream()
+                .map(
+                    step ->
+                        new ClockSteps.Step(
+                            step.getSequence(), step.getFromMillis(), step.getToMillis()))
+                .toList());
     editor.committer = checkpoint.getCommitter();
     editor.coordinators = ChangeCodec.decodeCoordinators(checkpoint.getCoordinators());
     editor.access =

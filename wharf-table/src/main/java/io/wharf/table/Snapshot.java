@@ -6,6 +6,7 @@ import io.wharf.schema.ViewDefinition;
 import io.wharf.storage.file.FileVersion;
 import io.wharf.table.access.AccessControl;
 import io.wharf.table.model.Change;
+import io.wharf.table.model.ClockSteps;
 import io.wharf.table.model.Coordinators;
 import io.wharf.table.model.ErasureBatch;
 import io.wharf.table.model.GcWatermark;
@@ -32,6 +33,7 @@ public final class Snapshot {
   final UUID warehouseId;
   final long sequence;
   final long timestampMillis;
+  final ClockSteps clockSteps;
   final String committer;
   final RelationNames namespace;
   final AccessControl access;
@@ -55,6 +57,7 @@ public final class Snapshot {
     this.warehouseId = warehouseId;
     sequence = -1;
     timestampMillis = 0;
+    clockSteps = ClockSteps.EMPTY;
     committer = "";
     namespace = RelationNames.EMPTY;
     access = AccessControl.INITIAL;
@@ -74,6 +77,7 @@ public final class Snapshot {
     warehouseId = editor.warehouseId;
     sequence = editor.sequence;
     timestampMillis = editor.timestampMillis;
+    clockSteps = editor.clockSteps;
     committer = editor.committer;
     namespace = editor.namespace;
     access = editor.access;
@@ -97,7 +101,16 @@ public final class Snapshot {
     return sequence;
   }
 
-  /** Returns the commit time, which never decreases along the log. */
+  /** Returns the timestamp of the next entry, if its writer's clock reads {@code nowMillis}. */
+  public long chooseNextTimestamp(long nowMillis) {
+    return clockSteps.chooseTimestamp(timestampMillis, nowMillis);
+  }
+
+  public ClockSteps getClockSteps() {
+    return clockSteps;
+  }
+
+  /** Returns the commit time, which decreases along the log only as {@link ClockSteps} allows. */
   public long getTimestampMillis() {
     return timestampMillis;
   }

@@ -12,6 +12,7 @@ import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.FileVersion;
 import io.wharf.table.access.AccessControl;
 import io.wharf.table.model.Change;
+import io.wharf.table.model.ClockSteps;
 import io.wharf.table.model.CommitOutcome;
 import io.wharf.table.model.CommitRecord;
 import io.wharf.table.model.Coordinators;
@@ -41,6 +42,7 @@ public final class SnapshotEditor {
   final UUID warehouseId;
   long sequence;
   long timestampMillis;
+  ClockSteps clockSteps;
   String committer;
   RelationNames namespace;
   AccessControl access;
@@ -60,6 +62,7 @@ public final class SnapshotEditor {
     warehouseId = base.warehouseId;
     sequence = base.sequence;
     timestampMillis = base.timestampMillis;
+    clockSteps = base.clockSteps;
     committer = base.committer;
     namespace = base.namespace;
     access = base.access;
@@ -75,15 +78,41 @@ public final class SnapshotEditor {
     idempotencyKeys = base.idempotencyKeys;
   }
 
-  /** Starts the entry after that of {@code previous}. */
+  /** Starts the entry after that of {@code previous}, and no earlier than it. */
   public static SnapshotEditor beginEntry(Snapshot previous, long nowMillis, String committer) {
+    return beginEntryAt(previous, Math.max(previous.timestampMillis, nowMillis), committer);
+  }
+
+  /** Starts the next entry with a timestamp from {@link Snapshot#chooseNextTimestamp}. */
+  public static SnapshotEditor beginEntryAt(
+      Snapshot previous, long timestampMillis, String committer) {
     SnapshotEditor editor = new SnapshotEditor(previous);
     editor.sequence++;
-    editor.timestampMillis = Math.max(previous.timestampMillis, nowMillis);
+    editor.timestampMillis = timestampMillis;
+    if (editor.sequence > 0) {
+      editor.clockSteps =
+          previous.clockSteps.addEntry(editor.sequence, previous.timestampMillis, timestampMillis);
+    }
+    if (timestampMillis < previous.timestampMillis) {
+      editor.limitDeadlines();
+    }
     editor.idempotencyKeys =
         previous.idempotencyKeys.limitAging(editor.timestampMillis - previous.timestampMillis);
     editor.committer = committer;
     return editor;
+  }
+
+  /** After a correction of the clock, no purge deadline counts from the future. */
+  private void limitDeadlines() {
+    for (Map.Entry<Long, List<ErasureBatch>> table : erasures.entrySet()) {
+      erasures =
+          erasures.plus(
+              table.getKey(),
+              table.getValue().stream().map(batch -> batch.limitTimes(timestampMillis)).toList());
+    }
+    for (Map.Entry<Long, TableState> table : tables.entrySet()) {
+      tables = tables.plus(table.getKey(), table.getValue().limitDeleteTimes(timestampMillis));
+    }
   }
 
   public Snapshot build() {

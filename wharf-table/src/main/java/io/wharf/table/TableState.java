@@ -226,11 +226,29 @@ public final class TableState {
    * spanning indexes that read one of them before {@code sequence}.
    */
   TableState forgetErasedRows(long sequence) {
+    return rebuildIndex(sequence, Long.MAX_VALUE);
+  }
+
+  /** Returns this table with no first deletion after {@code nowMillis}. */
+  TableState limitDeleteTimes(long nowMillis) {
+    return getFiles().stream()
+            .anyMatch(
+                file ->
+                    file.deleted().cardinality() > 0
+                        && files.getFirstDeleteMillis(file.file().id()) > nowMillis)
+        ? rebuildIndex(0, nowMillis)
+        : this;
+  }
+
+  private TableState rebuildIndex(long sequence, long maxDeleteMillis) {
     TableEditor editor =
         new TableEditor(new TableState(definition, FileIndex.EMPTY, nextRowId, Map.of()), 0, 0);
     files.visitAdoptedLocations(editor::restoreAdoptedLocation);
     getFiles()
-        .forEach(file -> editor.restoreFile(file, files.getFirstDeleteMillis(file.file().id())));
+        .forEach(
+            file ->
+                editor.restoreFile(
+                    file, Math.min(maxDeleteMillis, files.getFirstDeleteMillis(file.file().id()))));
     for (SpanningIndex index : getSpanningIndexes()) {
       if (index.readSequence() >= sequence
           || Arrays.stream(index.fileIds()).allMatch(fileId -> findFile(fileId) != null)) {

@@ -472,6 +472,7 @@ public final class CommitService implements ManagedCache, AutoCloseable {
       return;
     }
     try {
+      logClockCorrection();
       if (nextCollection.getRemainingNanos() <= 0) {
         nextCollection = Deadline.after(runtime.clock(), COLLECTION_RETRY_DELAY);
         collector.collectExpired(GarbageCollector.DEFAULT_RETENTION);
@@ -480,6 +481,15 @@ public final class CommitService implements ManagedCache, AutoCloseable {
       summaries.writeIfDue();
     } catch (IOException e) {
       throw WharfException.from(e);
+    }
+  }
+
+  /** Without an entry, the deadlines of an idle warehouse would stay in the future. */
+  private void logClockCorrection() {
+    Snapshot known = log.getLatest();
+    long nowMillis = log.getEnvironment().clockMillis().getAsLong();
+    if (known.chooseNextTimestamp(nowMillis) < known.getTimestampMillis()) {
+      router.commit(CommitRequest.of(known.getSequence(), "CORRECT CLOCK"));
     }
   }
 

@@ -134,7 +134,10 @@ final class LaterErasures {
       throw new WharfException(
           SqlState.CONFIG_FILE_ERROR, "--erasures-from holds none of the backup's tables");
     }
-    if (newer.getTimestampMillis() < saved.getTimestampMillis()) {
+    boolean hasCorrectedClock =
+        newer.getWarehouseId().equals(saved.getWarehouseId())
+            && newer.getClockSteps().findSearchStart(Long.MAX_VALUE, 0) > saved.getSequence();
+    if (newer.getTimestampMillis() < saved.getTimestampMillis() && !hasCorrectedClock) {
       throw WharfException.format(
           SqlState.CONFIG_FILE_ERROR,
           "--erasures-from ends at %s, before the backup's %s",

@@ -213,9 +213,9 @@ public final class GarbageCollector {
         logStore.findSequenceAt(
             nowMillis - retention.toMillis(),
             snapshot.getWarehouseWatermark().snapshotSequence(),
-            sequence);
+            snapshot);
     return new GcWatermark(
-        logStore.findSequenceAt(nowMillis - MAX_STATEMENT_AGE.toMillis(), oldestRetained, sequence),
+        logStore.findSequenceAt(nowMillis - MAX_STATEMENT_AGE.toMillis(), oldestRetained, snapshot),
         oldestRetained);
   }
 

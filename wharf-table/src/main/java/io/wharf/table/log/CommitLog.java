@@ -349,8 +349,7 @@ public final class CommitLog {
     Snapshot newest = latest;
     long oldestSequence = newest.getWarehouseWatermark().snapshotSequence();
     Snapshot snapshot =
-        loadSnapshot(
-            logStore.findSequenceAt(time.toEpochMilli(), oldestSequence, newest.getSequence()));
+        loadSnapshot(logStore.findSequenceAt(time.toEpochMilli(), oldestSequence, newest));
     if (snapshot.getTimestampMillis() > time.toEpochMilli()) {
       throw WharfException.format(
           SqlState.SNAPSHOT_TOO_OLD,

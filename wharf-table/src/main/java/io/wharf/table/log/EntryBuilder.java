@@ -25,7 +25,10 @@ public final class EntryBuilder {
 
   public EntryBuilder(Environment environment, Snapshot previous, String committer) {
     snapshot =
-        SnapshotEditor.beginEntry(previous, environment.clockMillis().getAsLong(), committer)
+        SnapshotEditor.beginEntryAt(
+                previous,
+                previous.chooseNextTimestamp(environment.clockMillis().getAsLong()),
+                committer)
             .build();
     entry =
         Stored.Entry.newBuilder()

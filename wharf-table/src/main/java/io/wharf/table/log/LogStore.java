@@ -135,7 +135,7 @@ public final class LogStore {
       return null;
     }
     SnapshotEditor editor =
-        SnapshotEditor.beginEntry(previous, entry.getTimestampMillis(), entry.getCommitter());
+        SnapshotEditor.beginEntryAt(previous, entry.getTimestampMillis(), entry.getCommitter());
     List<CommitRecord> commits = new ArrayList<>();
     List<String> manifestNames = new ArrayList<>();
     for (Stored.Statement statement : entry.getStatementsList()) {
@@ -276,12 +276,14 @@ public final class LogStore {
   }
 
   /**
-   * Returns the last sequence in (start, end] that was committed by {@code timestampMillis}, or
-   * {@code start} if there is none.
+   * Returns the last sequence after {@code start}, up to {@code newest}, that was committed by
+   * {@code timestampMillis}, or {@code start} if there is none.
    */
-  public long findSequenceAt(long timestampMillis, long start, long end) throws IOException {
+  public long findSequenceAt(long timestampMillis, long start, Snapshot newest) throws IOException {
     return findLast(
-        start, end, entry -> entry.getExpired() || entry.getTimestampMillis() <= timestampMillis);
+        newest.getClockSteps().findSearchStart(timestampMillis, start),
+        newest.getSequence(),
+        entry -> entry.getExpired() || entry.getTimestampMillis() <= timestampMillis);
   }
 
   /** Replaces entries 1 to {@code sequence}, which must have a checkpoint, by stubs. */

@@ -135,6 +135,23 @@ public record ErasureBatch(
     return state == State.PURGED && purgeSequence < firstCopySequence;
   }
 
+  /** Moves the times after {@code nowMillis} back to it, and the expiry with its state's. */
+  public ErasureBatch limitTimes(long nowMillis) {
+    long excessMillis = Math.max(0, stateMillis - nowMillis);
+    return new ErasureBatch(
+        tableName,
+        firstSequence,
+        lastSequence,
+        Math.min(firstMillis, nowMillis),
+        keyCount,
+        state,
+        stateMillis - excessMillis,
+        purgeSequence,
+        Math.max(0, expiryMillis - excessMillis),
+        writtenBytes,
+        originSequence);
+  }
+
   public ErasureBatch withStateMillis(long nowMillis) {
     return new ErasureBatch(
         tableName,

@@ -129,11 +129,12 @@ public final class IdempotencyKeys {
 
   /**
    * Accounts for {@code stepMillis} between two log entries. A long step may be a jump of the
-   * clock, so keys age by at most {@link #MAX_CLOCK_STEP}.
+   * clock, so keys age by at most {@link #MAX_CLOCK_STEP}. They keep their age across a backward
+   * step.
    */
   public IdempotencyKeys limitAging(long stepMillis) {
-    long excessMillis = stepMillis - MAX_CLOCK_STEP.toMillis();
-    if (excessMillis <= 0) {
+    long excessMillis = stepMillis - Math.clamp(stepMillis, 0, MAX_CLOCK_STEP.toMillis());
+    if (excessMillis == 0) {
       return this;
     }
     IdempotencyKeys keys = EMPTY;

@@ -1,0 +1,69 @@
+package io.wharf.table.model;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The latest steps of over a day between the timestamps of consecutive log entries. A forward step
+ * is an idle period or a wrong clock. A backward step is the correction of one. Immutable.
+ *
+ * <p>Invariant: a timestamp decreases only into the interval that a forward step skipped. So a
+ * clock that was ahead can be corrected, but one that is set back ages no history.
+ */
+public record ClockSteps(List<Step> steps) {
+  public static final ClockSteps EMPTY = new ClockSteps(List.of());
+
+  private static final long MIN_STEP_MILLIS = Duration.ofDays(1).toMillis();
+  private static final int MAX_FORWARD_STEPS = 32;
+
+  /** The entry {@code sequence} has the timestamp {@code toMillis}. */
+  public record Step(long sequence, long fromMillis, long toMillis) {
+    boolean isForward() {
+      return fromMillis < toMillis;
+    }
+  }
+
+  /** Returns the timestamp of the entry after one with {@code previousMillis}. */
+  public long chooseTimestamp(long previousMillis, long nowMillis) {
+    boolean isCorrection =
+        previousMillis - nowMillis > MIN_STEP_MILLIS
+            && steps.stream()
+                .anyMatch(step -> step.fromMillis <= nowMillis && nowMillis < step.toMillis);
+    return isCorrection ? nowMillis : Math.max(previousMillis, nowMillis);
+  }
+
+  /** Returns the steps after the entry {@code sequence}, which follows entry 0. */
+  public ClockSteps addEntry(long sequence, long previousMillis, long timestampMillis) {
+    long stepMillis = timestampMillis - previousMillis;
+    if (stepMillis >= 0 && stepMillis <= MIN_STEP_MILLIS) {
+      return this;
+    }
+    List<Step> next = new ArrayList<>();
+    for (Step step : steps) {
+      if (step.toMillis <= timestampMillis) {
+        next.add(step);
+      } else if (step.fromMillis < timestampMillis - MIN_STEP_MILLIS) {
+        // The correction undoes only a part of this forward step.
+        next.add(new Step(step.sequence, step.fromMillis, timestampMillis));
+      }
+    }
+    next.add(new Step(sequence, previousMillis, timestampMillis));
+    List<Step> forwardSteps = next.stream().filter(Step::isForward).toList();
+    if (forwardSteps.size() > MAX_FORWARD_STEPS) {
+      next.remove(forwardSteps.getFirst());
+    }
+    return new ClockSteps(List.copyOf(next));
+  }
+
+  /**
+   * Returns the last correction by {@code millis}, or {@code minSequence} if that is later. From
+   * there on, the entries that were committed by {@code millis} precede all others.
+   */
+  public long findSearchStart(long millis, long minSequence) {
+    return steps.stream()
+        .filter(step -> !step.isForward() && step.toMillis <= millis)
+        .mapToLong(Step::sequence)
+        .reduce(minSequence, Math::max);
+  }
+}

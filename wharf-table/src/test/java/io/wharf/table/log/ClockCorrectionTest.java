@@ -1,0 +1,84 @@
+package io.wharf.table.log;
+
+import static io.wharf.table.testing.TestNode.TABLE_ID;
+import static io.wharf.table.testing.TestNode.createRows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.table.model.Change;
+import io.wharf.table.testing.Filter;
+import io.wharf.table.testing.Row;
+import io.wharf.table.testing.TestNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A clock that was far ahead is corrected, and one that is set back has no effect. */
+class ClockCorrectionTest {
+  private static final Duration YEAR = Duration.ofDays(365);
+  private static final Duration HOUR = Duration.ofHours(1);
+
+  private TestNode node;
+
+  @BeforeEach
+  void createTable() throws IOException {
+    node = TestNode.create(100);
+  }
+
+  @Test
+  void timeTravelAndRetentionFollowTheCorrectedClock() throws IOException {
+    Instant beforeJump = deleteAfter(HOUR, 1);
+    for (int id = 2; id <= 9; id++) {
+      deleteAfter(id == 2 ? YEAR : Duration.ZERO, id);
+    }
+    node.log.getLogStore().writeCheckpoint(node.log.getLatest());
+    node = node.startPeer();
+    Instant correction = deleteAfter(HOUR.minus(YEAR), 10);
+    long correctionSequence = node.log.getLatest().getSequence();
+    Instant last = deleteAfter(HOUR, 11);
+
+    assertThat(readRowsAt(beforeJump.plusSeconds(1))).isEqualTo(createRows(2, 100));
+    assertThat(readRowsAt(correction.plusSeconds(1))).isEqualTo(createRows(11, 100));
+    assertThat(readRowsAt(last)).isEqualTo(createRows(12, 100));
+    node.collect(Duration.ofMinutes(30), false);
+    assertThat(node.log.getLatest().getWarehouseWatermark().snapshotSequence())
+        .isEqualTo(correctionSequence);
+  }
+
+  @Test
+  void purgeDeadlinesCountFromTheCorrection() {
+    deleteAfter(YEAR, 1);
+    node.commitOrThrow(node.prepareChanges(Change.Erase.of(TABLE_ID, 1)));
+    Instant correction = deleteAfter(HOUR.minus(YEAR), 2);
+
+    assertThat(node.log.getLatest().getErasures(TABLE_ID).getFirst().firstMillis())
+        .isEqualTo(correction.toEpochMilli());
+    assertThat(
+            node.getTable().listFilesToPurge(correction.plus(Duration.ofDays(30)).toEpochMilli()))
+        .hasSize(1);
+  }
+
+  @Test
+  void clockThatIsSetBackAgesNoHistory() {
+    Instant last = Instant.EPOCH;
+    for (int id = 1; id <= 10; id++) {
+      last = deleteAfter(Duration.ofHours(20), id);
+    }
+
+    deleteAfter(Duration.ofDays(-8), 11);
+
+    assertThat(node.log.getLatest().getTimestampMillis()).isEqualTo(last.toEpochMilli());
+  }
+
+  private Instant deleteAfter(Duration clockStep, long id) {
+    long nowMillis = node.clockMillis.addAndGet(clockStep.toMillis());
+    node.commitOrThrow(node.prepareDelete(Filter.ofId(id)));
+    return Instant.ofEpochMilli(nowMillis);
+  }
+
+  private List<Row> readRowsAt(Instant time) throws IOException {
+    return node.engine.readTable(node.startPeer().log.loadSnapshot(time), TABLE_ID);
+  }
+}

@@ -123,7 +123,9 @@ final class LargeStatementGenerator {
               drawOneOf(
                   "SELECT max(md5(md5(i::text))) FROM generate_series(1, $series) i",
                   "SELECT count(*) FROM $facts f WHERE $wide LIKE '%a%b%c%z'",
-                  "SELECT count(*) FROM $facts f WHERE $wide ~ '[a-f]+[0-9]+z'");
+                  "SELECT count(*) FROM $facts f WHERE $wide ~ '[a-f]+[0-9]+z'",
+                  "WITH RECURSIVE r(n) AS (SELECT 1 UNION SELECT n + 1 FROM r WHERE n < $series) SELECT count(*) FROM r",
+                  "WITH RECURSIVE r(n, s) AS (SELECT 1, 'x'::text UNION ALL SELECT n + 1, s || s FROM r WHERE n < 40) SELECT max(length(s)) FROM r");
           case ROLLED_BACK_WRITE ->
               drawOneOf(
                   "INSERT INTO partitioned SELECT id, account, note FROM $facts f",

@@ -52,7 +52,16 @@ public final class OverloadRun {
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration STOP_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration MAINTENANCE_TIMEOUT = Duration.ofMinutes(5);
+
+  /** Longer than the sampling interval of {@code system.nodes}, which is one second. */
+  private static final Duration MAINTENANCE_QUIET_PERIOD = Duration.ofSeconds(3);
+
+  /** The tables to which the run commits writes. */
+  private static final List<String> WRITTEN_TABLES = List.of("shipments", NAME + ".documents");
+
   private static final int MAX_DESCRIPTIONS_PER_SQL_STATE = 10;
+  private static final int MAX_ALTER_ATTEMPT_COUNT = 100;
   private static final int MAX_QUOTED_LENGTH = 300;
 
   private final Session adminSession;
@@ -112,6 +121,11 @@ public final class OverloadRun {
   public Result finish(Duration idleTimeout) throws InterruptedException {
     List<String> violations = new ArrayList<>();
     Map<String, Object> metrics = new LinkedHashMap<>();
+    try {
+      stopCompaction();
+    } catch (SQLException error) {
+      violations.add("compaction was not stopped before the last cancellation: " + error);
+    }
     stopSignal.countDown();
     long cancelNanos = System.nanoTime();
     long deadlineNanos = cancelNanos + STOP_TIMEOUT.plus(idleTimeout).toNanos();
@@ -132,6 +146,7 @@ public final class OverloadRun {
           .filter(node -> !liveNodes.contains(node))
           .forEach(
               node -> violations.addFirst("node %s, exited or is unreachable".formatted(node)));
+      setAutoCompaction(true);
       dropUser();
     } catch (SQLException error) {
       violations.addFirst("the final check of the nodes failed: " + error);
@@ -140,6 +155,39 @@ public final class OverloadRun {
     metrics.putAll(countsByOutcome);
     metrics.put("overload_violations", (long) violations.size());
     return new Result(violations, metrics);
+  }
+
+  /**
+   * Compaction of acknowledged writes rightly outlasts a cancellation. It therefore ends first,
+   * while the sessions still run, so that the idle checks can count every task.
+   */
+  private void stopCompaction() throws SQLException, InterruptedException {
+    setAutoCompaction(false);
+    long startNanos = System.nanoTime();
+    long busyNanos = startNanos;
+    while (System.nanoTime() - busyNanos < MAINTENANCE_QUIET_PERIOD.toNanos()
+        && System.nanoTime() - startNanos < MAINTENANCE_TIMEOUT.toNanos()) {
+      Thread.sleep(POLL_INTERVAL);
+      if (!queryStrings("SELECT address FROM system.nodes WHERE system_task_count > 0").isEmpty()) {
+        busyNanos = System.nanoTime();
+      }
+    }
+  }
+
+  private void setAutoCompaction(boolean isEnabled) throws SQLException {
+    for (String table : WRITTEN_TABLES) {
+      String sql = "ALTER TABLE %s SET (auto_compaction = %b)".formatted(table, isEnabled);
+      for (int attemptCount = 1; ; attemptCount++) {
+        try {
+          executeStatements(adminSession.getConnection(), List.of(sql));
+          break;
+        } catch (SQLException error) {
+          if (!"40001".equals(error.getSQLState()) || attemptCount == MAX_ALTER_ATTEMPT_COUNT) {
+            throw error;
+          }
+        }
+      }
+    }
   }
 
   /** Cancels repeatedly, because a request that overtakes its statement has no effect. */

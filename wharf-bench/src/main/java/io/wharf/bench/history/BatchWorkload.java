@@ -13,8 +13,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Inserts batches at the ingest rate of {@code mixed}, whose own oracle cannot check that many rows
- * in reasonable time. Every snapshot must have a batch whole or not at all.
+ * Inserts batches at the ingest rate of {@code mixed}. Every snapshot must have a batch whole or
+ * not at all.
  */
 final class BatchWorkload implements Workload {
   private static final int ROW_COUNT = 1000;

@@ -19,10 +19,13 @@ final class EvolutionWorkload implements Workload {
 
   private static final int ACTIVE_ROW_COUNT = 40;
   private static final String NOT_NULL_VIOLATION = "23502";
+  private static final String FEATURE_NOT_SUPPORTED = "0A000";
 
-  /** As in PostgreSQL, a transaction fails if the result types of a prepared query change. */
+  /** The second attempt can meet another ALTER TABLE between its Parse and its Execute. */
+  private static final int MAX_AUDIT_ATTEMPT_COUNT = 3;
+
   private static final String AUDIT =
-      "SELECT count(*), sum(id)::bigint, sum(balance), sum(weight)::int, count(*) FILTER (WHERE weight = -2) FROM history_evolving";
+      "SELECT count(*), sum(id), sum(balance), sum(weight)::int, count(*) FILTER (WHERE weight = -2) FROM history_evolving";
 
   private static final List<String> EXPECTED_AUDIT =
       IntStream.of(ROW_COUNT, ROW_COUNT * (ROW_COUNT - 1) / 2, 0, -2 * ROW_COUNT, ROW_COUNT)
@@ -76,8 +79,7 @@ final class EvolutionWorkload implements Workload {
 
   @Override
   public List<Violation> check(RecordingSession session) throws SQLException {
-    session.begin("REPEATABLE READ");
-    List<String> audit = session.query(AUDIT).getFirst();
+    List<String> audit = beginAudit(session);
     String lookupCount =
         session.queryValue(
             "SELECT count(*) FROM history_evolving WHERE id = "
@@ -90,6 +92,27 @@ final class EvolutionWorkload implements Workload {
             "SELECT is_nullable FROM information_schema.columns WHERE table_name = 'history_evolving' AND column_name = 'flag'");
     session.commit("COMMIT");
     return checkSnapshot(audit, Integer.parseInt(lookupCount), hasNull && isNullable.equals("NO"));
+  }
+
+  /**
+   * Begins a transaction and returns the row of {@link #AUDIT}. As in PostgreSQL, the transaction
+   * in which a prepared query meets a changed result type fails. The driver must then prepare the
+   * query again, so that a retry on the same connection succeeds.
+   */
+  private static List<String> beginAudit(RecordingSession session) throws SQLException {
+    for (int attemptCount = 1; ; attemptCount++) {
+      session.begin("REPEATABLE READ");
+      try {
+        return session.query(AUDIT).getFirst();
+      } catch (SQLException e) {
+        if (!FEATURE_NOT_SUPPORTED.equals(e.getSQLState())
+            || !String.valueOf(e.getMessage()).contains("must not change result type")
+            || attemptCount == MAX_AUDIT_ATTEMPT_COUNT) {
+          throw e;
+        }
+        session.execute("ROLLBACK");
+      }
+    }
   }
 
   static List<Violation> checkSnapshot(

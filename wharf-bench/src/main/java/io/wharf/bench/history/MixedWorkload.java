@@ -36,9 +36,6 @@ final class MixedWorkload implements Workload {
   private static final Pattern SQL_STATE = Pattern.compile("SQLSTATE (\\w+)");
   private static final int MERGE_PAUSE_MILLIS = 20_000;
 
-  /** A tenth of the usual rate, for the oracle's sake. {@link BatchWorkload} has the full rate. */
-  private static final int INGEST_PAUSE_MILLIS = 20_000;
-
   private final Dataset dataset;
   private final Path dataDirectory;
   private final StatementGenerator generator;
@@ -75,7 +72,7 @@ final class MixedWorkload implements Workload {
         createWriter(2000, generator::drawDelete),
         createWriter(1000, generator::drawUpdate),
         createWriter(60_000, generator::drawRangeUpdate),
-        createWriter(INGEST_PAUSE_MILLIS, generator::drawIngest),
+        createWriter(2000, generator::drawIngest),
         Actor.of(MERGE_PAUSE_MILLIS, this::runMergeOnce));
   }
 

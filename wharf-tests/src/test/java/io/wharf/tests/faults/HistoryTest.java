@@ -1,7 +1,7 @@
 package io.wharf.tests.faults;
 
-import static io.wharf.tests.faults.PartitionableCluster.NODES;
 import static io.wharf.tests.faults.PartitionableCluster.STORE;
+import static io.wharf.tests.faults.PartitionableCluster.deleteDirectory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.bench.driver.Session.Endpoints;
@@ -9,22 +9,14 @@ import io.wharf.bench.history.HistoryRun;
 import io.wharf.bench.workload.Dataset;
 import io.wharf.simulator.StoreFaults;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.ResultSet;
-import java.sql.SQLException;
-import java.sql.Statement;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -39,7 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 final class HistoryTest {
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(90);
   private static final int COMMITS_PER_FAULT = 10;
-  private static final int DASHBOARD_RATE = 5;
+  private static final int DASHBOARD_RATE = 40;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
@@ -49,7 +41,7 @@ final class HistoryTest {
 
   @BeforeEach
   void createCluster() throws IOException {
-    cluster = new PartitionableCluster(directory);
+    cluster = new PartitionableCluster(directory, 2, /* startsQuickly= */ true);
     run =
         new HistoryRun(
             new Endpoints(List.of(cluster.getUrl(0), cluster.getUrl(1)), Map.of()),
@@ -78,7 +70,7 @@ final class HistoryTest {
       injectCrashes();
     }
     waitUntil("every kind of statement succeeds", run::isEveryKindExercised);
-    for (String node : NODES) {
+    for (String node : cluster.nodes) {
       cluster.killNode(node);
       deleteDirectory(cluster.getLocalDirectory(node));
     }
@@ -99,6 +91,10 @@ final class HistoryTest {
         (sender, receiver) -> sender.equals("coordinator-0") && !receiver.startsWith("worker"));
     awaitCommits("a coordinator that reaches only workers", 1);
     waitUntil("that coordinator serves last-known reads", () -> canRead(0, "last_known"));
+    cluster.network.setPartition(
+        (sender, receiver) -> sender.equals("coordinator-0") || receiver.equals("coordinator-0"));
+    awaitCommits("a coordinator that reaches nothing", 1);
+    assertThat(canRead(0, "fresh")).as("that coordinator serves a fresh read").isFalse();
     cluster.network.heal();
     awaitCommits("no partition", 0, 1);
     cluster.network.setPartition(
@@ -141,17 +137,10 @@ final class HistoryTest {
   }
 
   private void startAllNodes() throws Exception {
-    for (String node : NODES) {
+    for (String node : cluster.nodes) {
       cluster.startNode(node);
     }
-    for (int index = 0; index < 2; index++) {
-      int coordinatorIndex = index;
-      waitUntil(
-          "all nodes are up",
-          () ->
-              queryCount(coordinatorIndex, "fresh", "system.nodes WHERE reachable")
-                  == NODES.size());
-    }
+    waitUntil("all nodes are up", cluster::areAllNodesReachable);
   }
 
   private void awaitCommits(String fault, int... coordinatorIndexes) throws InterruptedException {
@@ -169,22 +158,7 @@ final class HistoryTest {
   }
 
   private boolean canRead(int coordinatorIndex, String readMode) {
-    return queryCount(coordinatorIndex, readMode, "history_constant WHERE id % 2 = 0") > 0;
-  }
-
-  /** Returns -1 if the query fails. */
-  private long queryCount(int coordinatorIndex, String readMode, String source) {
-    try (Connection connection =
-            DriverManager.getConnection(cluster.getUrl(coordinatorIndex) + "&socketTimeout=20");
-        Statement statement = connection.createStatement()) {
-      statement.execute("SET wharf.read_mode = '" + readMode + "'");
-      try (ResultSet resultSet = statement.executeQuery("SELECT count(*) FROM " + source)) {
-        resultSet.next();
-        return resultSet.getLong(1);
-      }
-    } catch (SQLException _) {
-      return -1;
-    }
+    return cluster.queryCount(coordinatorIndex, readMode, "history_constant WHERE id % 2 = 0") > 0;
   }
 
   private void waitUntil(String description, BooleanSupplier condition)
@@ -198,13 +172,5 @@ final class HistoryTest {
     }
     System.out.printf(
         "%5d ms: %s%n", Duration.ofNanos(System.nanoTime() - startNanos).toMillis(), description);
-  }
-
-  private static void deleteDirectory(Path root) throws IOException {
-    try (Stream<Path> paths = Files.walk(root)) {
-      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-        Files.delete(path);
-      }
-    }
   }
 }

@@ -1,6 +1,7 @@
 package io.wharf.tests.faults;
 
 import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.server.cli.WharfCommand;
 import io.wharf.simulator.StoreServer;
@@ -11,35 +12,50 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Two coordinators and two workers as processes, and a simulated store, all connected through a
+ * Two coordinators and some workers as processes, and a simulated store, all connected through a
  * {@link ProxyNetwork}.
  */
 final class PartitionableCluster implements AutoCloseable {
   static final String STORE = "store";
   static final List<String> COORDINATORS = List.of("coordinator-0", "coordinator-1");
-  static final List<String> NODES =
-      List.of("coordinator-0", "coordinator-1", "worker-0", "worker-1");
 
+  final List<String> nodes;
   final StoreServer store;
   final ProxyNetwork network;
   private final Path directory;
-  private final int firstPort = TestCluster.findFreePorts(NODES.size() + 1 + COORDINATORS.size());
+  private final int firstPort = TestCluster.findFreePorts(COORDINATORS.size());
+  private final boolean startsQuickly;
   private final Map<String, Process> processes = new HashMap<>();
 
-  PartitionableCluster(Path directory) throws IOException {
+  /**
+   * With {@code startsQuickly}, nodes have no warm-up, and a JVM that needs less CPU time to start.
+   */
+  PartitionableCluster(Path directory, int workerCount, boolean startsQuickly) throws IOException {
     this.directory = directory;
+    this.startsQuickly = startsQuickly;
+    nodes =
+        Stream.concat(
+                COORDINATORS.stream(),
+                IntStream.range(0, workerCount).mapToObj(index -> "worker-" + index))
+            .toList();
     Map<String, Integer> portsByHost = new HashMap<>();
-    Stream.concat(NODES.stream(), Stream.of(STORE))
-        .forEach(
-            host -> portsByHost.put(host, firstPort + COORDINATORS.size() + portsByHost.size()));
+    Stream.concat(nodes.stream(), Stream.of(STORE))
+        .forEach(host -> portsByHost.put(host, TestCluster.findFreePorts(1)));
     network = new ProxyNetwork(portsByHost);
     store =
         new StoreServer(
@@ -68,23 +84,27 @@ final class PartitionableCluster implements AutoCloseable {
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "@" + Path.of(System.getProperty("wharf.root"), "bin/lib/node-jvm.options"),
                 "-Xmx1g",
-                "-XX:-UseZGC",
-                "-XX:+UseSerialGC",
-                "-XX:TieredStopAtLevel=1",
-                "-Djdk.net.hosts.file=" + hostsFile,
-                WharfCommand.class.getName(),
-                isCoordinator ? "coordinator" : "worker",
-                "--address=" + getAddress(node),
-                "--bind=127.0.0.1",
-                "--threads=2",
-                "--warm-up=0",
-                "--local-directory=" + getLocalDirectory(node),
-                "--coordinators="
-                    + COORDINATORS.stream().map(this::getAddress).collect(Collectors.joining(",")),
-                "--store=s3://lake/wharf",
-                "--s3-endpoint=http://" + getAddress(STORE),
-                "--s3-region=simulated",
-                "--s3-path-style"));
+                "-Djdk.net.hosts.file=" + hostsFile));
+    if (startsQuickly) {
+      command.addAll(List.of("-XX:-UseZGC", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
+    }
+    command.addAll(
+        List.of(
+            WharfCommand.class.getName(),
+            isCoordinator ? "coordinator" : "worker",
+            "--address=" + getAddress(node),
+            "--bind=127.0.0.1",
+            "--threads=2",
+            "--local-directory=" + getLocalDirectory(node),
+            "--coordinators="
+                + COORDINATORS.stream().map(this::getAddress).collect(Collectors.joining(",")),
+            "--store=s3://lake/wharf",
+            "--s3-endpoint=http://" + getAddress(STORE),
+            "--s3-region=simulated",
+            "--s3-path-style"));
+    if (startsQuickly) {
+      command.add("--warm-up=0");
+    }
     if (isCoordinator) {
       command.add("--port=" + (firstPort + COORDINATORS.indexOf(node)));
     }
@@ -109,7 +129,40 @@ final class PartitionableCluster implements AutoCloseable {
   }
 
   void killNode(String node) {
-    requireNonNull(processes.remove(node)).destroyForcibly().onExit().join();
+    Process process = requireNonNull(processes.remove(node));
+    assertThat(process.isAlive())
+        .as("%s is running before its kill (logs are in %s)", node, directory)
+        .isTrue();
+    process.destroyForcibly().onExit().join();
+  }
+
+  /** Returns -1 if the query fails. */
+  long queryCount(int coordinatorIndex, String readMode, String source) {
+    try (Connection connection =
+            DriverManager.getConnection(getUrl(coordinatorIndex) + "&socketTimeout=20");
+        Statement statement = connection.createStatement()) {
+      statement.execute("SET wharf.read_mode = '" + readMode + "'");
+      try (ResultSet resultSet = statement.executeQuery("SELECT count(*) FROM " + source)) {
+        resultSet.next();
+        return resultSet.getLong(1);
+      }
+    } catch (SQLException _) {
+      return -1;
+    }
+  }
+
+  boolean areAllNodesReachable() {
+    return IntStream.range(0, COORDINATORS.size())
+        .allMatch(
+            index -> queryCount(index, "fresh", "system.nodes WHERE reachable") == nodes.size());
+  }
+
+  static void deleteDirectory(Path root) throws IOException {
+    try (Stream<Path> paths = Files.walk(root)) {
+      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(path);
+      }
+    }
   }
 
   void sendSignal(String node, String signal) throws IOException, InterruptedException {
@@ -118,7 +171,7 @@ final class PartitionableCluster implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    List.copyOf(processes.keySet()).forEach(this::killNode);
+    processes.values().forEach(process -> process.destroyForcibly().onExit().join());
     network.close();
     store.close();
   }

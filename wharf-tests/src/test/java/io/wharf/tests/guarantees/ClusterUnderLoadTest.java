@@ -36,7 +36,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -54,6 +53,9 @@ class ClusterUnderLoadTest {
   private static final Duration PHASE_DURATION =
       Duration.ofSeconds(Integer.getInteger("wharf.seconds", 0));
   private static final String MERGE = new Write.Merge(Dataset.Corrections.RECENT).getSql();
+  private static final int MAX_FAULT_RUN_COUNT = 10;
+  private static final int DEFAULT_MIXED_SECONDS = 10;
+  private static final int COMMITS_BEFORE_KILL = 10;
   private static final int DELETER_COUNT = 8;
   private static final long PROBE_INTERVAL_NANOS = 50_000_000;
 
@@ -244,9 +246,9 @@ class ClusterUnderLoadTest {
   }
 
   /**
-   * The signal follows the MERGE's first data file. {@link TaskRecoveryTest} is the small version.
+   * The signal follows the MERGE's first data file, so a short MERGE can finish the worker's tasks
+   * before it. Such a run must pass every check too, but the fault is then injected again.
    */
-  @EnabledIfSystemProperty(named = "wharf.rows", matches = ".+")
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void mergeSurvivesKilledOrPausedWorker(boolean kills)
@@ -255,50 +257,67 @@ class ClusterUnderLoadTest {
         ObjectStore store = new DirectoryObjectStore(directory.resolve("store"))) {
       loadShipments(client);
       client.execute("ALTER TABLE shipments SET (auto_compaction = false)");
-      String expected =
-          client.query(
-              """
+      for (int runCount = 1; !runMergeWithWorkerFault(client, store, kills); runCount++) {
+        assertThat(runCount).as("MERGEs that the fault missed").isLessThan(MAX_FAULT_RUN_COUNT);
+      }
+      client.execute("ALTER TABLE shipments SET (auto_compaction = true)");
+    }
+  }
+
+  /** Returns whether the MERGE was running at the signal and, if {@code kills}, retried a task. */
+  private boolean runMergeWithWorkerFault(SqlClient client, ObjectStore store, boolean kills)
+      throws IOException, InterruptedException {
+    String expected =
+        client.query(
+            """
           SELECT count(*), count(*), sum(coalesce(t.revision + 1, s.revision))
           FROM corrections s LEFT JOIN shipments t USING (shipment_id)
           WHERE s.action = 'I' OR (s.action = 'U' AND t.revision IS NOT NULL)
           """);
-      long startSequence = client.queryLong("SELECT max(sequence) FROM system.commits");
-      long startNanos = System.nanoTime();
-      CompletableFuture<String> merge = client.startExecution(MERGE);
-      Concurrency.waitUntil(
-          "the MERGE writes", () -> merge.isDone() || hasDataFileAfter(store, startSequence));
-      CompletableFuture<?> exit = CompletableFuture.completedFuture(null);
-      if (kills) {
-        exit = cluster.sendKillSignal("worker-1").onExit();
-      } else {
-        cluster.pauseNode("worker-1");
-      }
-      boolean wasRunning = !merge.isDone();
-      double signalSeconds = getSeconds(startNanos);
-      try {
-        assertThat(merge.join()).isEqualTo(SUCCESS);
-        assertThat(wasRunning).as("the MERGE was running at the signal").isTrue();
-        report(
-            "worker %s after %.1f s of a MERGE of %.1f s",
-            kills ? "killed" : "paused", signalSeconds, getSeconds(startNanos));
-      } finally {
-        if (!kills) {
-          cluster.resumeNode("worker-1");
-        }
-        exit.join();
-        cluster.restartNodes();
-      }
-      assertThat(
-              client.query(
-                  "SELECT count(*), count(DISTINCT shipment_id), sum(revision) FROM shipments WHERE shipment_id IN (SELECT shipment_id FROM corrections)"))
-          .isEqualTo(expected);
-      // A restart ends the superseded attempts, which could otherwise write after the listing.
-      cluster.killNode("worker-1");
-      cluster.restartNodes();
-      client.execute("DROP TABLE IF EXISTS hot, disjoint, probe");
-      StoreAudit.assertCollectionLeavesReachableSet(client, store);
-      client.execute("ALTER TABLE shipments SET (auto_compaction = true)");
+    long initialRetryCount = countTaskRetries();
+    long startSequence = client.queryLong("SELECT max(sequence) FROM system.commits");
+    long startNanos = System.nanoTime();
+    CompletableFuture<String> merge = client.startExecution(MERGE);
+    Concurrency.waitUntil(
+        "the MERGE writes", () -> merge.isDone() || hasDataFileAfter(store, startSequence));
+    CompletableFuture<?> exit = CompletableFuture.completedFuture(null);
+    if (kills) {
+      exit = cluster.sendKillSignal("worker-1").onExit();
+    } else {
+      cluster.pauseNode("worker-1");
     }
+    boolean wasRunning = !merge.isDone();
+    double signalSeconds = getSeconds(startNanos);
+    boolean hasRetried;
+    try {
+      assertThat(merge.join()).isEqualTo(SUCCESS);
+      hasRetried = countTaskRetries() > initialRetryCount;
+      report(
+          "worker %s after %.1f s of a MERGE of %.1f s; task retried: %b",
+          kills ? "killed" : "paused", signalSeconds, getSeconds(startNanos), hasRetried);
+    } finally {
+      if (!kills) {
+        cluster.resumeNode("worker-1");
+      }
+      exit.join();
+      cluster.restartNodes();
+    }
+    assertThat(
+            client.query(
+                "SELECT count(*), count(DISTINCT shipment_id), sum(revision) FROM shipments WHERE shipment_id IN (SELECT shipment_id FROM corrections)"))
+        .isEqualTo(expected);
+    // A restart ends the superseded attempts, which could otherwise write after the listing.
+    cluster.killNode("worker-1");
+    cluster.restartNodes();
+    client.execute("DROP TABLE IF EXISTS hot, disjoint, probe");
+    StoreAudit.assertCollectionLeavesReachableSet(client, store);
+    return wasRunning && (hasRetried || !kills);
+  }
+
+  private long countTaskRetries() throws IOException {
+    return Files.readAllLines(cluster.getNodeDirectory("coordinator-0").resolve("log")).stream()
+        .filter(line -> line.contains("retrying a task"))
+        .count();
   }
 
   private enum NodeRole {
@@ -313,6 +332,9 @@ class ClusterUnderLoadTest {
    * <p>The driver never resends a write whose connection was lost, so its write rate is required
    * only if all its connections survive. Each coordinator is therefore killed twice: with half of
    * the benchmark's connections, and with none.
+   *
+   * <p>Rates and latencies depend on the machine, so only a run with {@code wharf.seconds} checks
+   * them.
    */
   @ParameterizedTest
   @CsvSource({
@@ -322,7 +344,6 @@ class ClusterUnderLoadTest {
     "FOLLOWER, true",
     "FOLLOWER, false"
   })
-  @EnabledIfSystemProperty(named = "wharf.seconds", matches = ".+")
   void killedNodeUnderMixedLoadFailsNoQueryAndCommitsResume(NodeRole role, boolean losesConnections)
       throws IOException, SQLException {
     try (SqlClient client = connect(0)) {
@@ -330,6 +351,7 @@ class ClusterUnderLoadTest {
           "DROP TABLE IF EXISTS probe, shipments", "CREATE TABLE probe AS SELECT 0 AS v");
       loadShipments(client);
     }
+    boolean isTimed = PHASE_DURATION.isPositive();
     int committerIndex = readCommitterIndex();
     int survivorIndex = role == NodeRole.COMMITTER ? 1 - committerIndex : committerIndex;
     String nodeName = role == NodeRole.WORKER ? "worker-0" : "coordinator-" + (1 - survivorIndex);
@@ -339,6 +361,9 @@ class ClusterUnderLoadTest {
         SqlClient reader = connect(survivorIndex)) {
       Path reportFile = directory.resolve(role + "-" + losesConnections + ".json");
       Files.deleteIfExists(reportFile);
+      String keyedCommits =
+          "SELECT count(idempotency_key) FROM system.commits WHERE sequence > "
+              + reader.queryLong("SELECT max(sequence) FROM system.commits");
       CompletableFuture<Integer> benchmark =
           CompletableFuture.supplyAsync(
               () ->
@@ -347,8 +372,10 @@ class ClusterUnderLoadTest {
                       "--no-load",
                       "--json=" + reportFile,
                       "--rows=" + DATASET.rowCount(),
-                      "--warm-up=5",
-                      "--duration=" + PHASE_DURATION.toSeconds(),
+                      "--warm-up=" + (isTimed ? 5 : 0),
+                      "--rate=" + (isTimed ? 40 : 10),
+                      "--duration="
+                          + (isTimed ? PHASE_DURATION.toSeconds() : DEFAULT_MIXED_SECONDS),
                       "--url=" + cluster.getUrl(survivorIndex),
                       "--url=" + cluster.getUrl(secondUrlIndex)),
               Thread::startVirtualThread);
@@ -371,7 +398,15 @@ class ClusterUnderLoadTest {
                             index == 0 ? "commit" : "query", System.nanoTime() - startNanos);
                         LockSupport.parkNanos(PROBE_INTERVAL_NANOS);
                       }));
-      LockSupport.parkNanos(PHASE_DURATION.dividedBy(2).plusSeconds(5).toNanos());
+      if (isTimed) {
+        LockSupport.parkNanos(PHASE_DURATION.dividedBy(2).plusSeconds(5).toNanos());
+      } else {
+        try (SqlClient observer = connect(survivorIndex)) {
+          Concurrency.waitUntil(
+              "the benchmark commits",
+              () -> benchmark.isDone() || observer.queryLong(keyedCommits) >= COMMITS_BEFORE_KILL);
+        }
+      }
       assertThat(readCommitterIndex()).as("the committer at the kill").isEqualTo(committerIndex);
       assertThat(benchmark).isNotDone();
       cluster.killNode(nodeName);
@@ -389,14 +424,18 @@ class ClusterUnderLoadTest {
       assertThat(reportFile)
           .content()
           .containsPattern("wrong_answers\\W+0\\b")
-          .containsPattern("failed_statements\\W+0\\b")
-          .doesNotContain("behind their arrivals");
+          .containsPattern("failed_statements\\W+0\\b");
       if (!losesConnections) {
-        assertThat(benchmark.join()).isZero();
         assertThat(reportFile).content().containsPattern("connection_errors\\W+0\\b");
       }
       assertThat(reader.queryLong("SELECT v FROM probe")).isEqualTo(latencies.getCount("commit"));
-      assertThat(latencies.getPercentileMillis("commit", 100)).isLessThan(3000);
+      if (isTimed) {
+        assertThat(reportFile).content().doesNotContain("behind their arrivals");
+        if (!losesConnections) {
+          assertThat(benchmark.join()).isZero();
+        }
+        assertThat(latencies.getPercentileMillis("commit", 100)).isLessThan(3000);
+      }
     }
   }
 

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.util.StringJoiner;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -164,6 +165,28 @@ class ExtendedProtocolTest extends InProcessClusterTest {
     assertThat(runKeyedBatch(write, INCREMENT)).endsWith(retryResult + "; 55000");
     assertThat(socket.getInputStream().read()).isEqualTo(-1);
     assertDurableResult("SELECT count(*), sum(v) FROM t", "4 1");
+  }
+
+  @Test
+  void refusesRemainderOfBatchWhoseRetryOverlapsTheFirstCommit() throws IOException {
+    String job =
+        "SET LOCAL wharf.idempotency_key = '%s'; INSERT INTO t VALUES (4, 0)"
+            .formatted(getSchemaName());
+    InProcessCluster.Pause pause = cluster.pauseNextCall(InProcessCluster.StoreCall::appendsToLog);
+    CompletableFuture<String> firstRun = first.startExecution(job);
+    pause.awaitCall();
+    writeMessage('Q', job);
+    writeMessage('Q', INCREMENT);
+    output.flush();
+    Concurrency.waitUntil(
+        "both runs are committing",
+        () ->
+            second.queryLong("SELECT count(*) FROM system.queries WHERE phase = 'committing'")
+                == 2);
+    pause.resume();
+    assertThat(firstRun.join()).isEqualTo(SqlClient.SUCCESS);
+    assertThat(readUntil('Z') + "; " + readUntil('Z')).isEqualTo("SET, INSERT 0 1; 55000");
+    assertDurableResult("SELECT count(*), sum(v) FROM t", "4 0");
   }
 
   /** The client would resend the whole batch. */

@@ -7,4 +7,4 @@
   counts every statement of a keyed autocommit batch, so pgjdbc cannot split one after fewer writes.
 - **Failed attempts:** none.
 - **Cost:** a keyless write that a client sends after reading the retry's result is a transaction of its own, and is applied.
-- **Tests:** `IdempotencyScopeTest.acceptsKeylessWriteAfterRetry`, and the batch cases of `IdempotencyTest`.
+- **Tests:** `IdempotencyScopeTest.acceptsKeylessWriteAfterRetry`, and the batch cases of `IdempotencyTest` and `ExtendedProtocolTest`.

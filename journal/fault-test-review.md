@@ -1,0 +1,65 @@
+# Review of the changed fault tests
+
+A model that wrote none of these changes judged each from its commit. **Loosened** means that a test came to accept behavior that it was written
+to reject, or lost a part of its load. **Corrected** means that the test demanded something that no promise does, or only followed an interface.
+**Limit** means that the test never checked it.
+
+## Up to the second release
+
+| Test and change | Commit | Verdict | Now |
+|---|---|---|---|
+| History checker: each long UPDATE has its own text | 4a9fbfb7, eedae092 | Loosened: written to avoid a known false 55000 | Equal texts since b1b3cef2 |
+| `IdempotencyTest`: a required refusal became a required success, and both the duplicate write and the false refusal were documented | 58d26e4f, d2d56015, 008048a2 | Loosened after a failed history run | A key outside its transaction ends the connection (`IdempotencyScopeTest`, `PgBouncerTest`) |
+| `HistoryTest`: rate 40 to 5 | f9a3a26b | Loosened, for 2 cores and not after a failure | **Restored** |
+| `HistoryTest`: the isolated coordinator keeps its workers | bb88df87 | Corrected: no node that it reached had the data. But full isolation left CI | **Both run.** The isolated one must refuse fresh reads |
+| `HistoryTest`: read gaps of 90 s; no clock jump or power loss | bb88df87 | Limit | `LongHistoryTest` checks 5 s. The other two need separate machines |
+| History checker: 080xx, 53xxx, 58030 and 72000 are accepted at any time | bb88df87 | Limit. The checker does not know the faults, so only P7 bounds a false refusal | Unchanged, and documented |
+| History checker: TCP keep-alives | 2b176892 | Corrected: they end only a connection whose peer has restarted | |
+| History checker: a tenth of the ingest of `mixed` | 2b176892, 83bd167c | Loosened after the oracle did not finish. The separate table checks no dashboard over new rows | **Restored** |
+| History checker: errors on close are ignored | 78ff83d1 | Corrected: the call's outcome is already decided | |
+| History checker: the store is listed last | d85793eb | Corrected: it restores the earlier order, and an orphan outlasts any wait | |
+| `EvolutionWorkload`: the audit casts its sum | 18d4b7d7 | Loosened after 426 failures. One 0A000 is PostgreSQL's behavior, but the cast also hid the bug, a connection that fails forever | **The cast is gone.** A retry on that connection must succeed |
+| Oracle: retracts a guess; later verifies the reported order | f98bec06, 410e8185 | Corrected: each verdict is a full check under one order, and the second is stricter. Averages to three decimals and the time of a resolved write are limits | |
+| `ClusterUnderLoadTest`: the MERGE that loses a worker needs `wharf.rows` | 09484630 | Loosened: it left CI when it gained its precondition | **In CI.** A kill must also cause a retry |
+| `ClusterUnderLoadTest`: the kills under `mixed` need `wharf.seconds` | a9a2232e | Limit | **In CI,** at 10 queries/s. Its limits on rates and latency still need that property |
+| `ClusterUnderLoadTest`: the MERGE must run at the signal, not at the exit | ab883d76 | Corrected: SIGKILL acts at the signal | |
+| `ClusterUnderLoadTest`: no write rate for a killed coordinator | 545d1ce2, bf07e2f2 | Loosened, then corrected: the driver never resends a write, so the rate is required where no connection is lost | |
+| `IcebergTest`: PyIceberg and Spark need properties; apache/parquet-testing needs a copy | | Limit | **PyIceberg is in CI.** The other two are not |
+| `ManyWorkersTest`: a fatal task kills three of 40 workers, not two | 777a0adf, 123077a0 | Corrected: the policy changed on purpose, the count is still exact, and `SchedulerRecoveryTest` has both limits | |
+| `SchedulerSimulationTest`: three seeds on 300 workers | 39fca76c | Corrected: the first seed must still pass. Only the required `RelayMerge` event can come from another | |
+| Simulation: 1 of 400 seeds catches a planted bug in a change of the coordinator list | | Limit | `ReadBarrierTest` has fixed interleavings |
+| Overload: the idle limit was read as covering only canceled work | 626e7024 | The check was never changed, and failed. It was wrong: see below | **Same limits, on all tasks** |
+| `OverloadTest`: 12 sessions, 20 s, 60 s to become idle, no rates, no check of large results | 159fc8bd | Limit | The 30-minute run checks the times. Large results stay unchecked |
+| Overload generator: no recursions | 31a925b1 | Corrected then, and weaker since recursion exists | **Restored** |
+| Overload generator: no `array_agg` with `OVER` | 31a925b1 | Corrected: it is a documented 0A000. Restoring it failed for that reason alone | |
+| `PurgeTest`: cache files by object name, without compaction | 7f223483 | Corrected: nodes merge cache files, and a rewrite changes the objects that the test follows | |
+| `RollupCacheTest`: each round repeats the usual query | 931d5302 | Corrected: it compares at least as many answers, and still requires hits | |
+| `TableKeysTest`: a pause ignores earlier tables | | Corrected: it had paused another test's compaction | |
+| `DifferentialTest`: skips two refusals, by their messages | 82b206d0, 69410392 | Corrected: both are documented 0A000 errors, and any other refusal is a difference | |
+| `HistoryTest`: a restart of 30 s, and a `RejectedExecutionException` | | No test changed | Neither is explained. That step took 58 s at a load average of 190 |
+
+## After the second release
+
+These are all changed or removed lines of tests and checkers from 05041ce6 to cd0866d2, and two later changes.
+
+| Test and change | Verdict |
+|---|---|
+| `ListWorkload`, `RecordingSession`, `AccessTest`, `ReleasedStoreTest`, and most of `IdempotencyTest` and `TransactionTest`: the key is set inside its transaction | Corrected: the faults and the required rows are the same. A COPY with other rows is now refused at its COMMIT |
+| `LongUpdateWorkload`: equal texts. `Scenarios`: no reconnection after a failed MERGE | Stricter |
+| `IdempotencyTest`: the cases of a pool that separates a key from its write, of a resent script, and of a COMMIT that sets the next key are removed | Corrected: each set a key in a way that is now refused |
+| `TransactionTest`: a keyless write after a failed keyed one succeeds, instead of 55000 | Corrected: the key ends with its transaction. The write must be applied once |
+| `IdempotencyTest`: the remainder of a resent batch, now in `ExtendedProtocolTest` | **Narrower, as is the promise:** only a remainder that has already arrived is refused. One that is sent after the retry's result is applied again. The wider rule [refused other clients of a pool](bug-pool-inherits-repeated-batch.md) |
+| `IdempotencyTest`: that remainder, when the retry overlaps the first commit | Lost in the move. **Restored** in `ExtendedProtocolTest` |
+| `PgBouncerTest`: psycopg 3 reads the FATAL error (a2f878e7) | Corrected: the message, the refused next write and the other client's rows are still required. A user of psycopg2 behind PgBouncer sees only a closed connection |
+| `ChangeEncodingTest`: three changes are removed | Corrected: nothing writes them, and `ReleasedStoreTest` replays a store that has announcements |
+| `GuidesTest`: also beside other writers, with a key for each run | Stricter |
+| `ForeignParquetTest`, `InProcessCluster`, `FakeSession`, `IdempotencyKeyStateTest`, `ValidationTest`, `Simulation` | Only fixtures and constructors changed |
+
+## The idle check
+
+The promise is that workers are idle within 2 s of the last cancellation. In a run of 180 s at a load average near 190, the statements' tasks ended after 0.8 s,
+and the last task after 5.0 s. In between, about 270 rewrites committed: compaction was catching up on acknowledged writes. An engine could pass that only by delaying
+compaction, so the check was wrong.
+
+Ignoring system tasks would have been weaker, since validation and the rollup cache run as such for a statement. The scenario instead ends compaction before the last cancellation, while
+the large statements still run. The three checks and their limits are unchanged. It no longer shows a cancellation beside a running rewrite at the very end; those of the 30 minutes before still meet rewrites.

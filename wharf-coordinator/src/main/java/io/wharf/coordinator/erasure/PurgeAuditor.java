@@ -2,6 +2,8 @@ package io.wharf.coordinator.erasure;
 
 import io.wharf.coordinator.commit.CommitService;
 import io.wharf.error.WharfException;
+import io.wharf.storage.ObjectNames;
+import io.wharf.storage.ObjectNames.ParsedName;
 import io.wharf.storage.ObjectStore;
 import io.wharf.table.Snapshot;
 import io.wharf.table.gc.GarbageCollector;
@@ -42,10 +44,37 @@ final class PurgeAuditor {
     sweeper = commits.createSweeper();
   }
 
-  /** Checks all objects of the tables, as the last step of their purges. Thread-safe. */
-  void auditTables(Snapshot snapshot, Set<Long> tableIds) {
-    boolean _ = sweepTables(tableIds, false);
+  /** Returns by name the key sets of all statements that began before {@code sequence}. */
+  Map<String, ParsedName> listKeySets(long sequence) {
+    Map<String, ParsedName> keySets = new HashMap<>();
+    try {
+      for (ObjectStore.ObjectInfo object : store.list(ObjectNames.DATA_PREFIX)) {
+        ParsedName name = ObjectNames.parse(object.name());
+        if (name != null
+            && name.kind() == ObjectNames.Kind.KEYS
+            && name.startSequence() < sequence) {
+          keySets.put(object.name(), name);
+        }
+      }
+    } catch (IOException e) {
+      throw WharfException.from(e);
+    }
+    return keySets;
+  }
+
+  /** Checks the tables' objects and deletes {@code keySets}, as the last step of a purge. */
+  void auditTables(Snapshot snapshot, Set<Long> tableIds, Map<String, ParsedName> keySets) {
+    Set<Long> sweptIds = new HashSet<>(tableIds);
+    keySets.values().forEach(name -> sweptIds.add(name.tableId()));
+    boolean _ = sweepTables(sweptIds, false);
     UntrackedCopies.deleteAll(store, snapshot, tableIds);
+    try {
+      for (String name : keySets.keySet()) {
+        store.deleteNoncurrentVersions(name);
+      }
+    } catch (IOException e) {
+      throw WharfException.from(e);
+    }
   }
 
   void auditIfDue(long nowMillis) {

@@ -13,6 +13,7 @@ import io.wharf.rpc.Membership;
 import io.wharf.rpc.PeriodicTask;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKind;
+import io.wharf.storage.ObjectNames.ParsedName;
 import io.wharf.storage.file.DeletionVector;
 import io.wharf.storage.file.FileVersion;
 import io.wharf.table.Snapshot;
@@ -23,6 +24,7 @@ import io.wharf.table.gc.PurgedHistory;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.ErasureBatch;
 import io.wharf.table.model.ErasureBatch.State;
+import io.wharf.table.model.GcWatermark;
 import io.wharf.table.model.ResidualCopy;
 import io.wharf.worker.Node;
 import java.time.Duration;
@@ -187,11 +189,39 @@ public final class Purger {
           ranges.stream()
               .flatMap(
                   range -> PurgedHistory.listCollectedTables(watermarked, range.tableId()).stream())
-              .collect(Collectors.toSet()));
+              .collect(Collectors.toSet()),
+          expireKeySets(ranges.stream().mapToLong(PurgeRange::lastSequence).max().orElseThrow()));
       commit(steps.toArray(Change[]::new));
       ranges.forEach(range -> deleteExpiredRowTombstones(range.tableId()));
     }
     return report;
+  }
+
+  /**
+   * A join stores one table's keys under the other's prefix. Refuses the commits that could still
+   * name a key set from before {@code sequence}, and returns those sets. No history expires.
+   */
+  private Map<String, ParsedName> expireKeySets(long sequence) {
+    Map<String, ParsedName> keySets = auditor.listKeySets(sequence);
+    Snapshot snapshot = commits.getLastKnownSnapshot();
+    Change[] changes =
+        keySets.values().stream()
+            .filter(
+                name ->
+                    name.startSequence()
+                        >= snapshot.getWatermark(name.tableId()).statementSequence())
+            .collect(Collectors.toMap(ParsedName::tableId, ParsedName::startSequence, Math::max))
+            .entrySet()
+            .stream()
+            .map(
+                table ->
+                    new Change.RaiseWatermark(
+                        table.getKey(), new GcWatermark(table.getValue() + 1, 0)))
+            .toArray(Change[]::new);
+    if (changes.length > 0) {
+      commit(changes);
+    }
+    return keySets;
   }
 
   private void recheckCopies(long tableId) {
@@ -201,7 +231,7 @@ public final class Purger {
         range == null ? List.of() : residualCopies.recheckCopies(snapshot, range);
     if (!changes.isEmpty()) {
       List<Change> redacted = redactLocations(changes);
-      auditor.auditTables(snapshot, Set.of(tableId));
+      auditor.auditTables(snapshot, Set.of(tableId), Map.of());
       commit(redacted.toArray(Change[]::new));
     }
   }

@@ -6,6 +6,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.error.CancellationScope;
 import io.wharf.error.Completions;
 import io.wharf.exec.morsel.MorselScheduler;
+import io.wharf.exec.morsel.PurgeFence;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -48,6 +49,7 @@ public final class ByteBoundedCache {
   private final @Nullable ByteBoundedCache borrower;
 
   private final AtomicLong purgeCount = new AtomicLong();
+  private final PurgeFence fence = new PurgeFence();
   private final AtomicLong borrowedBytes = new AtomicLong();
   private final AtomicLong bytesAddedSinceLoan = new AtomicLong();
 
@@ -67,6 +69,10 @@ public final class ByteBoundedCache {
   }
 
   private void recordAddition(Key<?> key, Object value) {
+    if (fence.rejectsCurrentTask()) {
+      remove(key);
+      return;
+    }
     if (borrower != null
         && bytesAddedSinceLoan.addAndGet(computeWeight(key, value)) > ownBytes / UNLENT_RATIO) {
       updateLoan();
@@ -92,6 +98,7 @@ public final class ByteBoundedCache {
 
   void retainFiles(LongPredicate isLive) {
     purgeCount.incrementAndGet();
+    fence.recordPurge();
     entries.asMap().keySet().removeIf(key -> !key.belongsToFile(isLive));
   }
 

@@ -7,6 +7,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Expiry;
 import com.github.benmanes.caffeine.cache.Scheduler;
+import io.wharf.exec.morsel.PurgeFence;
 import io.wharf.storage.LocalFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -48,6 +49,7 @@ public final class DiskCache {
   private final NavigableSet<Extent> extents = new ConcurrentSkipListSet<>();
 
   private final AtomicLong purgeCount = new AtomicLong();
+  final PurgeFence fence = new PurgeFence();
 
   /** Opens the cache in {@code directory}, which it creates if necessary and then owns. */
   public DiskCache(Path directory, String warehouseId, long maxBytes) throws IOException {
@@ -222,7 +224,7 @@ public final class DiskCache {
       }
       extents.add(added);
       writeTimes.put(added, Instant.now());
-      if (purgeCount.get() != initialPurgeCount) {
+      if (purgeCount.get() != initialPurgeCount || fence.rejectsCurrentTask()) {
         removeExtent(added);
         return;
       }

@@ -116,7 +116,12 @@ public final class StoreReader implements ManagedCache, AutoCloseable {
   @Override
   public void invalidate(Invalidation invalidation) {
     switch (invalidation) {
-      case Purge purge -> retainObjects(purge.isLiveObject());
+      case Purge purge -> {
+        if (disk != null) {
+          disk.cache().fence.recordPurge();
+        }
+        retainObjects(purge.isLiveObject());
+      }
       case Drop drop -> retainObjects(drop.isDroppedObject().negate());
     }
   }

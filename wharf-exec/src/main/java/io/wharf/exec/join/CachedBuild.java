@@ -2,6 +2,7 @@ package io.wharf.exec.join;
 
 import io.wharf.exec.cache.ByteBoundedCache;
 import io.wharf.exec.cache.PlanKeys;
+import io.wharf.exec.morsel.PurgeFence;
 import io.wharf.exec.operator.RowOperators;
 import io.wharf.exec.pipeline.TaskRuntime;
 import io.wharf.exec.scan.TableScan;
@@ -85,6 +86,7 @@ public final class CachedBuild {
   private final Key key;
   private final List<Version> versions;
   private final boolean mayBePackable;
+  private final long startNanos = System.nanoTime();
 
   private CachedBuild(TableScan scan, Key key, List<Version> versions, JoinLayout layout) {
     this.scan = scan;
@@ -219,7 +221,9 @@ public final class CachedBuild {
     long bytes = table.computeRetainedBytes();
     // Replacing an equal table would change its id, and orphan the partial results that name it.
     if (bytes <= cache.getMaxBytes() / MAX_SHARE_RATIO && findEntry() == null) {
-      cache.put(key, new Entry(NEXT_TABLE_ID.incrementAndGet(), versions, table, bytes));
+      Entry entry = new Entry(NEXT_TABLE_ID.incrementAndGet(), versions, table, bytes);
+      // No driver runs this step.
+      PurgeFence.runInTask(startNanos, () -> cache.put(key, entry));
     }
   }
 

@@ -4,6 +4,7 @@ import io.wharf.error.CancellationScope;
 import io.wharf.exec.morsel.CpuAccount;
 import io.wharf.exec.morsel.MorselScheduler;
 import io.wharf.exec.morsel.MorselSource;
+import io.wharf.exec.morsel.PurgeFence;
 import io.wharf.exec.spill.MemoryBudget;
 import io.wharf.exec.spill.SpillFile;
 import io.wharf.memory.HeapGuard;
@@ -32,6 +33,7 @@ public final class TaskRuntime {
   private final MorselScheduler scheduler;
   private final CpuAccount account;
   private final TaskContext context;
+  private final long startNanos;
   private final Queue<Runnable> releaseActions;
   private final UnaryOperator<BatchSource> sourceDecorator;
 
@@ -39,6 +41,12 @@ public final class TaskRuntime {
   private final Map<Integer, BatchSource> exchangesById;
 
   public TaskRuntime(MorselScheduler scheduler, CpuAccount account, TaskContext context) {
+    this(scheduler, account, context, System.nanoTime());
+  }
+
+  private TaskRuntime(
+      MorselScheduler scheduler, CpuAccount account, TaskContext context, long startNanos) {
+    this.startNanos = startNanos;
     this.scheduler = scheduler;
     this.account = account;
     this.context = context;
@@ -53,6 +61,7 @@ public final class TaskRuntime {
     this.scheduler = runtime.scheduler;
     this.account = runtime.account;
     this.context = runtime.context;
+    this.startNanos = runtime.startNanos;
     this.releaseActions = runtime.releaseActions;
     this.scansById = runtime.scansById;
     this.exchangesById = runtime.exchangesById;
@@ -61,7 +70,7 @@ public final class TaskRuntime {
 
   /** Returns a runtime of the same task, whose resources the caller releases separately. */
   public TaskRuntime createNestedRuntime() {
-    return new TaskRuntime(scheduler, account, context);
+    return new TaskRuntime(scheduler, account, context, startNanos);
   }
 
   public static CompletableFuture<Void> complete() {
@@ -154,7 +163,10 @@ public final class TaskRuntime {
 
   <T> T callAsDriver(Supplier<T> action) {
     return ScopedValue.where(CURRENT, this)
-        .call(() -> CancellationScope.callWithCheck(context::checkCanceled, action));
+        .call(
+            () ->
+                CancellationScope.callWithCheck(
+                    context::checkCanceled, () -> PurgeFence.callInTask(startNanos, action)));
   }
 
   boolean isSaturated() {

@@ -267,7 +267,7 @@ final class Simulation {
     if (bug == PlantedBug.EMPTY_LOG_SUMMARY
         && operation == Operation.GET
         && name.startsWith(LogSummaries.PREFIX)) {
-      return Envelope.LOG_SUMMARY.wrap(LogSummary.getDefaultInstance());
+      return Envelope.LOG_SUMMARY.wrap(LogSummary.newBuilder().setCoversAdoptions(true).build());
     }
     if (operation == Operation.DELETE && isRetained(name)) {
       fibers.fail(new AssertionError("deleted object " + name + " is in a retained snapshot"));

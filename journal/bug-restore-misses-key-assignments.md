@@ -8,7 +8,7 @@
 the first release logged none and a restored warehouse had lost them, and it ignored a replaced key column.
 
 **Fix.** It reads changes in log order, and reads every later entry for a backup of format 1. A restored warehouse records that it lacks assignments.
-That, and a replaced key column, make the erasures unproven.
+That, a replaced key column, and assignments in a warehouse that branched off before the backup, whose row ids differ, make the erasures unproven.
 
 **Cost.** A backup of the first release with later erasures needs the source's history since, or `--allow-unproven-erasures`.
 

@@ -269,11 +269,18 @@ final class LaterErasures {
    * A row of the backup may have got an erased key later, which only the source's history shows.
    */
   private void readReassignments(TableDefinition table, ErasedRowFinder finder) {
+    long oldestSequence = newer.getWatermark(table.id()).snapshotSequence();
+    // A restore drops the history, so this source did not descend from the backup.
+    if (!newer.getWarehouseId().equals(saved.getWarehouseId())
+        && oldestSequence < saved.getSequence()
+        && !newer.getKeyReassignments(table.id(), oldestSequence).bounds().isEmpty()) {
+      addUnprovenCause(table, "had erase keys assigned in another warehouse, whose row ids differ");
+      return;
+    }
     SequenceRanges sequences = getReassignments(table.id());
     if (sequences.bounds().isEmpty()) {
       return;
     }
-    long oldestSequence = newer.getWatermark(table.id()).snapshotSequence();
     if (oldestSequence > saved.getSequence()) {
       addUnprovenCause(
           table, "had erase keys assigned in versions that --erasures-from no longer holds");

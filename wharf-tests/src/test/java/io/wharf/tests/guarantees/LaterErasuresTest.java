@@ -155,4 +155,22 @@ class LaterErasuresTest {
 
     assertRefusal();
   }
+
+  /** Both branches give their next row the same id. */
+  @Test
+  void refusesKeyAssignmentsOfAnotherBranch() throws IOException {
+    ObjectStore branch = new MemoryObjectStore();
+    Restore.run(backup, branch, cluster.store, false);
+    client.execute("INSERT INTO t VALUES (5, 50)");
+    Backup.run(cluster.store, backup, true);
+    try (InProcessCluster copy = new InProcessCluster(directory.resolve("branch"), branch)) {
+      copy.connect(0)
+          .execute(
+              "INSERT INTO t VALUES (6, 60)", "UPDATE t SET customer = 42 WHERE id = 6", ERASE);
+      copy.reset();
+    }
+
+    assertThatThrownBy(() -> Restore.run(backup, restored, branch, false))
+        .hasFieldOrPropertyWithValue("sqlState", SqlState.FEATURE_NOT_SUPPORTED);
+  }
 }

@@ -8,6 +8,6 @@
 
 **Fix.** `CsvCharacters` reserves the buffer's next size before the parser grows it, until the input ends.
 
-**Cost.** A field of 1 MiB or more reserves up to 192 MiB, or fails with 53200.
+**Cost.** A field of 1 MiB or more reserves up to 128 MiB, or fails with 53200.
 
 **Test.** `CopyTest.reservesMemoryForLongFieldUntilItsEnd`.

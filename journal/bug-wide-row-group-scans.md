@@ -12,6 +12,8 @@ were sized by a column's stored bytes, which shared prefixes make much smaller t
 task's pool was tried first, but refused a COPY of 25 columns that fits in 1 GiB. Segments use the footer's size of the decoded
 strings, if it has one.
 
+A first estimate of 3 MiB for each column, which left out single columns and pooled decoders, still let a worker exit under load.
+
 **Cost.** A row group whose decoders exceed half the heap is refused with 53200, although it might have fitted.
 
 **Test.** `wide_adopted_file_scans.py`, `shared_prefix_strings.py`.

@@ -50,10 +50,9 @@ final class CsvCharacters extends Reader {
     }
     fieldBytes += Math.max(0, count);
     if (fieldBytes >= MIN_RESERVED_FIELD_BYTES) {
-      // The buffer doubles, and the old one is live during the copy.
+      // The buffer doubles when the field has nearly filled it.
       long capacity = Long.highestOneBit(fieldBytes + 4L * block.length) * 2;
-      memoryReserver.accept(
-          Character.BYTES * Math.min(capacity, RecordChunk.MAX_RECORD_BYTES) * 3 / 2);
+      memoryReserver.accept(Character.BYTES * Math.min(capacity, RecordChunk.MAX_RECORD_BYTES));
     }
     return count;
   }

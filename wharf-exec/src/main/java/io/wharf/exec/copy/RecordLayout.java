@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
  */
 record RecordLayout(int firstRecord, int[] columnIndexes) {
   private static final int MAX_TITLE_RECORD_COUNT = 20;
+  private static final int MAX_HEADER_BYTES = 1 << 20;
   private static final List<Character> DELIMITERS = List.of(',', '\t', ';', '|');
   private static final Pattern WORD_SEPARATORS = Pattern.compile("[\\s_-]+");
 
@@ -89,6 +90,7 @@ record RecordLayout(int firstRecord, int[] columnIndexes) {
         record < Math.min(chunk.getRecordCount(), MAX_TITLE_RECORD_COUNT);
         record++) {
       if (chunk.getFieldCount(record) >= columnNames.size()
+          && chunk.getStart(record + 1, 0) - chunk.getStart(record, 0) <= MAX_HEADER_BYTES
           && namesColumns(chunk.decodeFields(record), columnNames)) {
         return record;
       }

@@ -26,10 +26,10 @@ final class DecoderMemory {
   /** How long a source without a lease waits for those of other sources. */
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-  private static final long MIN_RESERVED_BYTES = 16 << 20;
+  private static final long MIN_RESERVED_BYTES = 4 << 20;
 
-  /** A dictionary and a page of the usual size, decompressed and decoded. */
-  private static final long MAX_DECODED_BYTES = 3 << 20;
+  /** A dictionary and a page of the usual size, each fetched, decompressed and decoded. */
+  private static final long MAX_DECODED_BYTES = 6 << 20;
 
   private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
@@ -50,9 +50,11 @@ final class DecoderMemory {
 
   /** Reserves for reading {@code chunks} together, or fails with 53200. */
   Lease reserveChunks(List<ColumnChunk> chunks) {
-    long byteCount = chunks.stream().mapToLong(DecoderMemory::estimateBytes).sum();
-    // The heap guard bounds the buffers of one column, which cannot be read in smaller groups.
-    if (chunks.size() < 2 || byteCount < MIN_RESERVED_BYTES) {
+    long estimatedBytes = chunks.stream().mapToLong(DecoderMemory::estimateBytes).sum();
+    // One column is never refused here, since it cannot be read in smaller groups.
+    long byteCount =
+        chunks.size() == 1 ? Math.min(estimatedBytes, POOL.getLimitBytes()) : estimatedBytes;
+    if (byteCount < MIN_RESERVED_BYTES) {
       return Lease.NONE;
     }
     MemoryReservation memory = POOL.createReservation();

@@ -49,15 +49,25 @@ final class ScanWorkspace {
    * inconsistent.
    */
   void release() {
-    if (decoders != null) {
-      decoders.release();
-      decoders = null;
-    }
+    releaseDecoders();
     if (Thread.currentThread().isVirtual()) {
       boolean _ = SHARED_WORKSPACES.offer(this);
     } else {
       IDLE_WORKSPACE.set(this);
     }
+  }
+
+  /** No reader of the decoders may be used afterward. */
+  void releaseDecoders() {
+    if (decoders != null) {
+      decoders.release();
+      decoders = null;
+    }
+  }
+
+  /** Like {@link #releaseDecoders}, but their buffers are not reused. */
+  void discardDecoders() {
+    decoders = null;
   }
 
   ColumnBuffers getBuffers(int columnIndex) {

@@ -3,6 +3,7 @@ package io.wharf.exec.scan;
 import io.wharf.exec.cache.CachedFile;
 import io.wharf.exec.cache.ColumnBuffers;
 import io.wharf.exec.cache.DataCache;
+import io.wharf.exec.cache.PackedColumn;
 import io.wharf.schema.Field;
 import io.wharf.statistics.ColumnStatistics;
 import io.wharf.statistics.Domain;
@@ -13,12 +14,16 @@ import io.wharf.type.Value;
 import io.wharf.vector.ColumnBuilder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The columns of one segment, each opened at its first use. Not thread-safe. */
 final class SegmentColumns implements ScanColumns, AutoCloseable {
   private static final long MAX_PREFETCHED_BYTES = 2L * ChunkPrefetch.MAX_BYTES;
   private static final int MAX_PREFETCH_COUNT = 64;
+
+  /** The buffers of more readers of an adopted file must not outlive their reservation. */
+  private static final int MAX_REUSED_READER_COUNT = 8;
 
   final TableScan scan;
   final ScanWorkspace workspace;
@@ -28,6 +33,7 @@ final class SegmentColumns implements ScanColumns, AutoCloseable {
   private final @Nullable ColumnCursor[] cursors;
   private final List<ChunkPrefetch> prefetches = new ArrayList<>();
   private long prefetchedBytes;
+  private int pagedColumnCount;
 
   /** Null until a column of an adopted file is read page by page. */
   private DecoderMemory.@Nullable Lease decoderLease;
@@ -97,12 +103,28 @@ final class SegmentColumns implements ScanColumns, AutoCloseable {
         chunks.add(column.getChunk());
       }
     }
+    pagedColumnCount = chunks.size();
     decoderLease = scan.decoderMemory.reserveChunks(chunks);
+  }
+
+  /** Runs {@code loader}, which may decode {@code chunk}, with memory reserved for that. */
+  PackedColumn loadColumn(ColumnChunk chunk, Supplier<PackedColumn> loader) {
+    if (decoderLease != null || version.file().adoption() == null) {
+      return loader.get();
+    }
+    try (var _ = scan.decoderMemory.reserveChunks(List.of(chunk))) {
+      PackedColumn column = loader.get();
+      workspace.releaseDecoders();
+      return column;
+    }
   }
 
   @Override
   public void close() {
     if (decoderLease != null) {
+      if (pagedColumnCount > MAX_REUSED_READER_COUNT) {
+        workspace.discardDecoders();
+      }
       decoderLease.close();
     }
     prefetches.forEach(ChunkPrefetch::releaseBuffers);

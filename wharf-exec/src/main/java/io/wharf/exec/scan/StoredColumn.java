@@ -140,7 +140,9 @@ final class StoredColumn implements ColumnCursor {
         prefetch.awaitLocations();
       }
       if (isAdmitted) {
-        packed = owner.scan.cache.getColumn(key, () -> decodeColumn(pages));
+        packed =
+            owner.loadColumn(
+                chunk, () -> owner.scan.cache.getColumn(key, () -> decodeColumn(pages)));
       } else {
         owner.reserveDecoders();
         pageReader = owner.workspace.getDecoders().getReader(columnIndex);

@@ -6,5 +6,5 @@
 - **Fix:** each expansion is charged to the statement's memory, apart from the elements for which its text and array parameters were charged.
 - **Failed attempt:** a limit for each statement alone. Sixteen concurrent statements below it still ended the coordinator.
 - **Rejected, not built:** charging every comma of every text parameter, which would refuse ordinary JSON documents.
-- **Cost:** concurrent statements with large computed arrays fail with 53200 instead of queueing. An array parameter queues, and may be larger.
+- **Cost:** a statement waits for its first such array, and fails with 53200 if a further one does not fit. Without the wait, a third of 60 ordinary lookups failed.
 - **Test:** `CoordinatorMemoryTest.refusesComputedOrRepeatedArraysThatExceedTheHeap`.

@@ -4,7 +4,7 @@
 - **Symptom:** a client pipelined a keyed autocommit transaction and a keyless write. If the first one failed, also as a retry whose RETURNING rows
   were lost, the second was applied, and the resent batch applied it again.
 - **Cause:** only a retry that succeeded marked the following messages as the remainder of a batch.
-- **Fix:** the rollback of a keyed implicit transaction marks them too.
+- **Fix:** the rollback of a keyed implicit transaction marks them too, and so does the Sync that ends it, before which over 1 MiB may have been unread.
 - **Not fixable:** a keyless write that arrives after the keyed transaction's result. On the wire it equals another client's write behind a transaction
   pool: the same messages in the same order, with no acknowledgement that could tell them apart. Refusing writes of the same command and table, as
   the second release did, fails those other clients. Comparing the text misses a remainder with other literals, and logging what followed the first run

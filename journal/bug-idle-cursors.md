@@ -9,3 +9,5 @@
 **Fix.** Such a cursor keeps only a general slot within the limits, and otherwise fails with 53200. Its charge lasts until it is closed, so only its first suspension can fail. A stalled reader without that memory loses its short slot to another user. A worker's heap guard may fail tasks that wait for a client. Cost: the script's session gets 92 large cursors on a 1 GiB coordinator.
 
 **Test:** `AdmissionQueueTest`, and `idle_cursors_take_all_slots.py` and `idle_cursors_crash_nodes.py`, in `ReproductionsTest`.
+
+**Failed attempt:** refusing at once in a short slot. Each refusal admitted the next queued cursor, so 63 of 150 short-lived cursors failed. They now wait up to 10 s, and the same burst succeeds.

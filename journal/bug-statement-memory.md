@@ -8,4 +8,7 @@
 
 **Fix.** `MemoryAccount` charges them to the connection without waiting (53200), and EXECUTE waits for the plan memory of its prepared text. The first 256 KiB are free, so cancellations get through.
 
-**Test:** `StatementMemoryTest`. The charge for views has no test of its own.
+**Test:** `StatementMemoryTest`.
+
+**Failed attempt:** a charge for long views. It refused 27 of 60 concurrent queries of a 200 KB view, and catalog queries took its 53200 for a broken view and omitted columns (`catalog_omits_long_views.py`).
+It cannot wait, because a queued statement would hold it while an admitted one binds again. It is removed, so concurrent queries of very long views stay uncharged; no crash from them was shown.

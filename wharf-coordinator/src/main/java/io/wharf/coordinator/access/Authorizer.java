@@ -109,7 +109,12 @@ public record Authorizer(
             .filter(table -> !TableDefinition.isTemporarySchema(table.schemaName()))
             .anyMatch(
                 table ->
-                    Stream.of(Privilege.INSERT, Privilege.UPDATE, Privilege.DELETE, Privilege.ERASE)
+                    Stream.of(
+                            Privilege.INSERT,
+                            Privilege.UPDATE,
+                            Privilege.DELETE,
+                            Privilege.TRUNCATE,
+                            Privilege.ERASE)
                         .anyMatch(privilege -> hasPrivilege(table, privilege)));
   }
 

@@ -24,6 +24,11 @@ public interface ClientChannel {
     void release();
   }
 
+  /** Like {@link #reserveMemory}, but waits for other statements until {@code check} throws. */
+  default MemoryCharge awaitMemory(long byteCount, Runnable check) {
+    return reserveMemory(byteCount);
+  }
+
   /** Charges {@code byteCount} bytes that the session retains, or throws 53200. */
   default MemoryCharge reserveMemory(long byteCount) {
     return MemoryCharge.NONE;

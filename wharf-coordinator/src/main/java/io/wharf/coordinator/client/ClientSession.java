@@ -111,6 +111,9 @@ public interface ClientSession extends AutoCloseable {
     return 0;
   }
 
+  /** Notes the Sync up to which messages were skipped after an error. */
+  default void endSkippedMessages() {}
+
   String getUserName();
 
   int getProcessId();

@@ -31,6 +31,15 @@ public final class MemoryAccount implements AutoCloseable {
     }
   }
 
+  /** Like {@link #addBytes}, but waits if this account holds nothing, which cannot deadlock. */
+  public void awaitBytes(long byteCount, Runnable cancellationCheck) {
+    if (charges.isEmpty() && byteCount > STEP_BYTES) {
+      charges.add(channel.awaitMemory(byteCount, cancellationCheck));
+    } else {
+      addBytes(byteCount);
+    }
+  }
+
   /** Charges {@code copyCount} copies of each of {@code values}. */
   public void addValues(List<Value> values, int copyCount) {
     for (Value value : values) {

@@ -191,6 +191,11 @@ final class Session implements ClientSession, SessionDirectory.Member {
   }
 
   @Override
+  public void endSkippedMessages() {
+    transactions.endSkippedMessages();
+  }
+
+  @Override
   public TransactionStatus getTransactionStatus() {
     return transactions.getStatus();
   }

@@ -3,6 +3,7 @@ package io.wharf.coordinator.statement;
 import io.wharf.coordinator.client.MemoryAccount;
 import io.wharf.sql.plan.ConstantEvaluator;
 import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.PlanningCancellation;
 import io.wharf.type.Value;
 
 /** Charges the array elements that one plan expands, beyond those that its text can hold. */
@@ -27,7 +28,9 @@ final class ChargingEvaluator implements ConstantEvaluator {
 
   @Override
   public void reserveElements(long elementCount) {
-    memory.addBytes(BYTES_PER_ELEMENT * Math.max(0, elementCount - freeElementCount));
+    memory.awaitBytes(
+        BYTES_PER_ELEMENT * Math.max(0, elementCount - freeElementCount),
+        PlanningCancellation::checkCancellation);
     freeElementCount = Math.max(0, freeElementCount - elementCount);
   }
 }

@@ -3,7 +3,6 @@ package io.wharf.coordinator.system;
 import io.wharf.coordinator.access.Authorizer;
 import io.wharf.coordinator.system.AccessTables.Ownership;
 import io.wharf.coordinator.system.SystemTable.Column;
-import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableIndex;
@@ -34,8 +33,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The system tables that describe schemas, relations, types and settings, on which {@link
@@ -45,8 +42,6 @@ import org.slf4j.LoggerFactory;
  * table's id or another object's name, so it is the same on all coordinators.
  */
 final class CatalogTables {
-  private static final Logger LOGGER = LoggerFactory.getLogger(CatalogTables.class);
-
   /** PostgreSQL's types have lower OIDs. */
   private static final long FIRST_OID = 16384;
 
@@ -297,7 +292,7 @@ final class CatalogTables {
                     builtinRelations.containsKey(view.schemaName())
                         ? builtinViewColumns.computeIfAbsent(
                             view, _ -> Binder.describeView(view, session))
-                        : describeStoredView(view, session));
+                        : Binder.describeViewIfValid(view, session));
           };
       for (int index = 0; index < fields.size(); index++) {
         rows.add(new ColumnRow(relation, index + 1, fields.get(index)));
@@ -333,16 +328,6 @@ final class CatalogTables {
 
   private static Map<String, String> getComments(SessionView session, Securable object) {
     return session.getSnapshot().getAccess().getComments(object);
-  }
-
-  /** A view that no longer binds, because what it used was dropped, has no columns. */
-  private static List<ResultColumn> describeStoredView(ViewDefinition view, SessionView session) {
-    try {
-      return Binder.describeView(view, session);
-    } catch (WharfException e) {
-      LOGGER.debug("view {} no longer binds: {}", view.name(), e.getMessage());
-      return List.of();
-    }
   }
 
   private static List<Field> toFields(List<ResultColumn> columns) {

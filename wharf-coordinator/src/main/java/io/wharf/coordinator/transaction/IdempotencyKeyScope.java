@@ -25,6 +25,7 @@ public final class IdempotencyKeyScope {
   private boolean isKeyLost;
 
   private int preparedStatementCount;
+  private boolean hasJustBegunBatch;
 
   /**
    * Whether the current message was sent before the result of a repeated or failed keyed
@@ -87,6 +88,18 @@ public final class IdempotencyKeyScope {
    */
   void beginRepeatedBatch() {
     continuesRepeatedBatch = channel.markReceivedMessages();
+    hasJustBegunBatch = true;
+  }
+
+  /** Adds the messages that have arrived since the last transaction began a repeated batch. */
+  void extendRepeatedBatch() {
+    if (hasJustBegunBatch) {
+      beginRepeatedBatch();
+    }
+  }
+
+  void beginTransaction() {
+    hasJustBegunBatch = false;
   }
 
   void endBatch() {

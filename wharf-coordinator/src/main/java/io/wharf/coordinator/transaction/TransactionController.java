@@ -175,7 +175,7 @@ public final class TransactionController {
   /** Begins a transaction, unless one is open. */
   public void beginImplicit() {
     if (initialState == null) {
-
+      keyScope.beginTransaction();
       initialState = captureState();
       startMicroseconds = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
       updateSettings(SessionSettings::beginTransaction);
@@ -191,6 +191,11 @@ public final class TransactionController {
   /** Notes that the current statement is not part of a repeated batch. */
   public void endBatch() {
     keyScope.endBatch();
+  }
+
+  /** Notes the Sync that ends a failed batch, up to which its remainder may have been unread. */
+  public void endSkippedMessages() {
+    keyScope.extendRepeatedBatch();
   }
 
   /** Notes an Execute message. Throws 55000 if the idempotency key cannot cover its batch. */
@@ -265,7 +270,9 @@ public final class TransactionController {
       return null;
     }
     keyScope.requireNoRepeatedBatch();
-    getTransaction().beginDurableWrite();
+    if (!write.existingTargetIds().isEmpty() || !write.createdTargetIds().isEmpty()) {
+      getTransaction().beginDurableWrite();
+    }
     IdempotencyKeys.Entry repeated = keyState.repeated();
     return repeated != null && keyState.digest().durableCount() == 1
         ? new WriteResult(repeated.result().commandTag(), repeated.result().rowCount())

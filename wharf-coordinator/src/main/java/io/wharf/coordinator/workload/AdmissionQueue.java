@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,7 @@ import org.jspecify.annotations.Nullable;
 public final class AdmissionQueue {
   static final Duration SHORT_RUN_TIME = Duration.ofSeconds(1);
 
+  private static final Duration IDLE_MEMORY_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration ASSIGNMENT_INTERVAL = Duration.ofMillis(5);
 
   /** A user gets more of a resource only while holding less than this multiple of what is free. */
@@ -401,19 +403,28 @@ public final class AdmissionQueue {
 
     /**
      * Frees the slot of an idle cursor. If the memory for idle cursors is exhausted, the cursor
-     * keeps a general slot that lies within the limits, and otherwise this throws 53200.
+     * keeps a general slot that lies within the limits. In a short slot it waits for either, so
+     * that a burst of cursors queues. Throws 53200 otherwise.
      */
     public void releaseSlot() {
-      synchronized (AdmissionQueue.this) {
-        if (!hasSlot()) {
-          return;
-        }
-        if (tryChargeIdleMemory(this)) {
-          changeState(this, State.IDLE);
-          assignSlots();
-        } else if (state == State.IN_SHORT_SLOT || hasExceededLimit) {
+      long deadlineNanos = System.nanoTime() + IDLE_MEMORY_TIMEOUT.toNanos();
+      while (!tryReleaseSlot()) {
+        if (hasExceededLimit || System.nanoTime() - deadlineNanos > 0) {
           throw createIdleMemoryError(this);
         }
+        cancellation.throwIfRequested();
+        LockSupport.parkNanos(ASSIGNMENT_INTERVAL.toNanos());
+      }
+    }
+
+    /** Returns false if the ticket may neither free its slot nor keep it. */
+    private boolean tryReleaseSlot() {
+      synchronized (AdmissionQueue.this) {
+        if (hasSlot() && tryChargeIdleMemory(this)) {
+          changeState(this, State.IDLE);
+          assignSlots();
+        }
+        return !hasSlot() || (state == State.IN_GENERAL_SLOT && !hasExceededLimit);
       }
     }
 

@@ -7,13 +7,16 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.memory.MemoryPool;
 import io.wharf.memory.MemoryReservation;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Bounds what one connection retains: received messages, prepared statements and portals.
  * Thread-safe.
  *
- * <p>Invariant: a reservation never waits, because only a client can release this memory.
+ * <p>Invariant: no reservation waits without a timeout, because only a client may be able to
+ * release this memory.
  */
 final class ClientMemory implements AutoCloseable {
   private static final MemoryPool PROCESS_POOL =
@@ -24,6 +27,8 @@ final class ClientMemory implements AutoCloseable {
           .weakValues()
           .build(userName -> PROCESS_POOL.createChild(userName, USER_LIMIT_BYTES));
 
+  private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(20);
   private static final int MAX_UNCHARGED_BYTES = 64 << 10;
 
   /**
@@ -48,6 +53,22 @@ final class ClientMemory implements AutoCloseable {
   /** Like {@link #reserveBytes}, for a kind of object of which a connection has only a few. */
   MemoryCharge reserveBytesIfLarge(long byteCount) {
     return byteCount > MAX_UNCHARGED_BYTES ? reserveBytes(byteCount) : MemoryCharge.NONE;
+  }
+
+  /** Like {@link #reserveBytes}, but retries until {@code check} throws or the timeout ends. */
+  MemoryCharge awaitBytes(long byteCount, Runnable check) {
+    long deadlineNanos = System.nanoTime() + WAIT_TIMEOUT.toNanos();
+    while (true) {
+      try {
+        return reserveBytes(byteCount);
+      } catch (WharfException e) {
+        if (byteCount > USER_LIMIT_BYTES || System.nanoTime() - deadlineNanos > 0) {
+          throw e;
+        }
+      }
+      check.run();
+      LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
+    }
   }
 
   /** Throws 53200 if {@code byteCount} bytes do not fit. */

@@ -64,6 +64,9 @@ final class QueryProcessor implements AutoCloseable {
     if (channel.skipMessageOfCopy(type) || (skippingUntilSync && type != 'S')) {
       return;
     }
+    if (skippingUntilSync) {
+      session.endSkippedMessages();
+    }
     boolean endsCycle = type == 'Q' || type == 'S' || type == 'F';
     isInCycle = !endsCycle && (isInCycle || type != 'C');
     try {

@@ -102,6 +102,11 @@ final class SessionChannel implements ClientChannel {
   }
 
   @Override
+  public MemoryCharge awaitMemory(long byteCount, Runnable check) {
+    return memory.awaitBytes(byteCount, check);
+  }
+
+  @Override
   public MemoryCharge reserveMemory(long byteCount) {
     return memory.reserveBytes(byteCount);
   }

@@ -1,5 +1,7 @@
 package io.wharf.sql.binder;
 
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.schema.ViewDefinition;
 import io.wharf.sql.ast.AccessCommand;
 import io.wharf.sql.ast.Command;
@@ -92,6 +94,21 @@ public final class Binder {
     BoundQuery query = RelationBinder.bindView(view, 0, BindState.createForDefinition(context));
     return Lists.mapAll(
         query.columns(), column -> new ResultColumn(column.name(), column.value().type()));
+  }
+
+  /**
+   * Returns no columns if {@code view} no longer binds. A cancellation or a lack of memory is
+   * thrown.
+   */
+  public static List<ResultColumn> describeViewIfValid(ViewDefinition view, BindContext context) {
+    try {
+      return describeView(view, context);
+    } catch (WharfException e) {
+      if (e.getSqlState() == SqlState.QUERY_CANCELED || e.getSqlState() == SqlState.OUT_OF_MEMORY) {
+        throw e;
+      }
+      return List.of();
+    }
   }
 
   /** Returns the schemas in which an unqualified relation name is looked up, in order. */

@@ -23,12 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds a reference to a table, a view, a system table or a WITH query. */
 final class RelationBinder {
-  private static final int MAX_UNCHARGED_VIEW_LENGTH = 32 << 10;
-  private static final int BYTES_PER_VIEW_CHARACTER = 40;
-
-  /** Below a user's limit, so that any stored view can be queried by one statement at a time. */
-  private static final long MAX_VIEW_CHARGE_BYTES = Runtime.getRuntime().maxMemory() / 6;
-
   private RelationBinder() {}
 
   static Source bind(FromItem.Named reference, Scope scope) {
@@ -194,11 +188,6 @@ final class RelationBinder {
 
   /** An error inside the view is reported at {@code position}, that of the reference. */
   static BoundQuery bindView(ViewDefinition stored, int position, BindState state) {
-    long chargedLength = Math.max(0, stored.queryText().length() - MAX_UNCHARGED_VIEW_LENGTH);
-    state
-        .getContext()
-        .reservePlanMemory(
-            Math.min(BYTES_PER_VIEW_CHARACTER * chargedLength, MAX_VIEW_CHARGE_BYTES));
     try {
       boolean needsMigration =
           stored.sources() == null

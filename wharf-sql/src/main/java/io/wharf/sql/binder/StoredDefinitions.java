@@ -80,13 +80,8 @@ public final class StoredDefinitions {
    */
   static void checkReplacement(
       ViewDefinition existing, List<NamedValue> columns, BindContext context) {
-    List<ResultColumn> previous;
-    try {
-      previous = Binder.describeView(existing, context);
-    } catch (WharfException _) {
-      // Replacing a broken view is how it is repaired.
-      return;
-    }
+    // Replacing a broken view is how it is repaired.
+    List<ResultColumn> previous = Binder.describeViewIfValid(existing, context);
     if (columns.size() < previous.size()) {
       throw WharfException.format(
           SqlState.INVALID_TABLE_DEFINITION,

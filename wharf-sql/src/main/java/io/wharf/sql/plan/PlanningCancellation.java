@@ -23,6 +23,13 @@ public final class PlanningCancellation {
     return ScopedValue.where(CURRENT, new PlanningCancellation(check)).call(action::get);
   }
 
+  /** Like {@link #pollCancellation}, for a loop whose iterations are slow. */
+  public static void checkCancellation() {
+    if (CURRENT.isBound()) {
+      CURRENT.get().check.run();
+    }
+  }
+
   /** Does nothing outside {@link #callWithCheck}. */
   @SuppressWarnings(
       "ThreadPriorityCheck") // A virtual thread is never preempted, so other sessions run only if

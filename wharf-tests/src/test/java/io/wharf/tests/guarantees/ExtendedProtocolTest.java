@@ -267,6 +267,7 @@ class ExtendedProtocolTest extends InProcessClusterTest {
     do {
       type = input.read();
       if (type < 0) {
+        assertThat(results.toString()).as("the error that ends the connection").endsWith("55000");
         break;
       }
       String body = new String(input.readNBytes(input.readInt() - Integer.BYTES), UTF_8);

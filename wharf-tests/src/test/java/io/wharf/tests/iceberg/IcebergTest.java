@@ -481,6 +481,12 @@ class IcebergTest {
             "INSERT INTO defaulted VALUES (7, 'web', 1)")) {
       warehouse.execute(statement);
       Table table = warehouse.loadTable("defaulted");
+      // Iceberg 1.10 applies a residual filter to the missing column as if it were NULL.
+      try (var tasks = table.newScan().filter(Expressions.equal("rank", 0)).planFiles()) {
+        assertThat(tasks)
+            .isNotEmpty()
+            .allMatch(task -> task.residual().op() == Expression.Operation.TRUE);
+      }
       Map<String, Expression> filters =
           Map.of(
               "channel = 'web'", Expressions.equal("channel", "web"),

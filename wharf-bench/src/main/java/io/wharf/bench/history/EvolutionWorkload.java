@@ -24,20 +24,21 @@ final class EvolutionWorkload implements Workload {
   /** The second attempt can meet another ALTER TABLE between its Parse and its Execute. */
   private static final int MAX_AUDIT_ATTEMPT_COUNT = 3;
 
+  /** The type of {@code max(units)} changes twice in each cycle of {@link #ALTERATIONS}. */
   private static final String AUDIT =
-      "SELECT count(*), sum(id), sum(balance), sum(weight)::int, count(*) FILTER (WHERE weight = -2) FROM history_evolving";
+      "SELECT count(*), sum(id), sum(balance), sum(weight)::int, count(*) FILTER (WHERE weight = -2), max(units) FROM history_evolving";
 
   private static final List<String> EXPECTED_AUDIT =
-      IntStream.of(ROW_COUNT, ROW_COUNT * (ROW_COUNT - 1) / 2, 0, -2 * ROW_COUNT, ROW_COUNT)
+      IntStream.of(ROW_COUNT, ROW_COUNT * (ROW_COUNT - 1) / 2, 0, -2 * ROW_COUNT, ROW_COUNT, 1)
           .mapToObj(Integer::toString)
           .toList();
   private static final List<String> ALTERATIONS =
       List.of(
           "SET (partitioning = 'branch, bucket(id, 3)')",
-          "ALTER weight TYPE numeric(30,2), ALTER id TYPE bigint",
+          "ALTER weight TYPE numeric(30,2), ALTER id TYPE bigint, ALTER units TYPE bigint",
           "ALTER flag SET NOT NULL",
           "SET (partitioning = 'bucket(id, 2), branch')",
-          "DROP weight, ADD weight numeric(9,2) NOT NULL DEFAULT -2",
+          "DROP weight, ADD weight numeric(9,2) NOT NULL DEFAULT -2, DROP units, ADD units integer DEFAULT 1",
           "ALTER flag DROP NOT NULL",
           "SET (partitioning = 'branch')");
 
@@ -52,7 +53,7 @@ final class EvolutionWorkload implements Workload {
   public void createTables(RecordingSession session) throws SQLException {
     session.replaceTable(
         "history_evolving",
-        "WITH (partitioning = 'branch') AS SELECT id, id %% 2 AS branch, 0 AS balance, (-2)::numeric(9,2) AS weight, 1 AS flag FROM generate_series(0, %d) ids (id)"
+        "WITH (partitioning = 'branch') AS SELECT id, id %% 2 AS branch, 0 AS balance, (-2)::numeric(9,2) AS weight, 1 AS flag, 1 AS units FROM generate_series(0, %d) ids (id)"
             .formatted(ROW_COUNT - 1));
   }
 

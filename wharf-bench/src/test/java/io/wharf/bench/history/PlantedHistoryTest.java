@@ -324,12 +324,13 @@ final class PlantedHistoryTest {
 
   @Test
   void findsViolationsBesideSchemaChanges() {
-    List<String> audit = List.of("12000", "71994000", "0", "-24000", "12000");
+    List<String> audit = List.of("12000", "71994000", "0", "-24000", "12000", "1");
     assertThat(EvolutionWorkload.checkSnapshot(audit, 1, false)).isEmpty();
     assertThat(EvolutionWorkload.checkSnapshot(audit, 0, false)).hasSize(1);
     assertThat(EvolutionWorkload.checkSnapshot(audit, 1, true)).hasSize(1);
     assertThat(
-            EvolutionWorkload.checkSnapshot(List.of("12000", "71994000", "0", "-4", "2"), 1, false))
+            EvolutionWorkload.checkSnapshot(
+                List.of("12000", "71994000", "0", "-4", "2", "1"), 1, false))
         .hasSize(1);
   }
 }

@@ -1,5 +1,6 @@
 package io.wharf.coordinator.commit;
 
+import io.wharf.error.CancellationScope;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.rpc.Clock;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 
 /**
@@ -24,6 +26,10 @@ import java.util.stream.Collectors;
 final class ReadBarrier {
   private static final long STORE_HEDGE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int MAX_UNANSWERED_TICKS = 5;
+
+  /** A sole coordinator has no other proof, so it waits longer, but only at the outage's start. */
+  private static final int MAX_UNANSWERED_TICKS_WITHOUT_PEERS = 18;
+
   private static final long BARRIER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(10_000);
   private static final int NO_PENDING_PROBE = -1;
 
@@ -45,8 +51,7 @@ final class ReadBarrier {
   Snapshot getFreshSnapshot() {
     Snapshot snapshot = catchUpWithLog();
     // No confirmation asks a node that has left the list. Unless a listed one also has this
-    // snapshot, a
-    // later read could miss a commit that this one returns.
+    // snapshot, a later read could miss a commit that this one returns.
     if (!snapshot.getCoordinators().active().contains(follower.getAddress())
         && !awaitConfirmation(
             new ArrayList<>(), peerProbes.requestRound(), BARRIER_TIMEOUT_NANOS)) {
@@ -68,7 +73,10 @@ final class ReadBarrier {
   /** Counts heartbeats, not time, so that a pause of this process is no outage of the store. */
   void advanceTick() {
     unansweredTickCount.updateAndGet(
-        count -> count == NO_PENDING_PROBE ? count : Math.min(count + 1, MAX_UNANSWERED_TICKS));
+        count ->
+            count == NO_PENDING_PROBE
+                ? count
+                : Math.min(count + 1, MAX_UNANSWERED_TICKS_WITHOUT_PEERS));
   }
 
   private CompletableFuture<Void> trackProbe(CompletableFuture<Void> probe) {
@@ -76,16 +84,17 @@ final class ReadBarrier {
     return probe.thenRun(() -> unansweredTickCount.set(NO_PENDING_PROBE));
   }
 
-  /** Returns false once all {@code probes} have failed, or the store counts as unreachable. */
-  private boolean awaitProbes(List<CompletableFuture<Void>> probes) {
-    CompletableFuture<Void> first = Futures.anySuccess(probes);
-    for (long waitedNanos = 0;
-        !first.isDone() && isStoreResponsive() && waitedNanos < BARRIER_TIMEOUT_NANOS;
-        waitedNanos += STORE_HEDGE_NANOS) {
-      unansweredTickCount.compareAndSet(NO_PENDING_PROBE, 0);
-      clock.awaitCompletion(first, STORE_HEDGE_NANOS);
-    }
-    return first.isDone() && !first.isCompletedExceptionally();
+  /**
+   * Returns false once all {@code probes} have failed, or none has succeeded for that many ticks.
+   */
+  private boolean awaitProbes(List<CompletableFuture<Void>> probes, int maxTickCount) {
+    return awaitSuccess(
+        Futures.anySuccess(probes),
+        BARRIER_TIMEOUT_NANOS,
+        () -> {
+          unansweredTickCount.compareAndSet(NO_PENDING_PROBE, 0);
+          return unansweredTickCount.get() < maxTickCount;
+        });
   }
 
   private boolean isStoreResponsive() {
@@ -100,14 +109,14 @@ final class ReadBarrier {
         !peers.isEmpty() && peers.stream().allMatch(follower::isResponsive)
             ? peerReports.requestRound()
             : null;
-    long hedgeNanos = isStoreResponsive() ? STORE_HEDGE_NANOS : 0;
-    if (awaitConfirmation(
-        confirmations, probeStore(), peers.isEmpty() ? BARRIER_TIMEOUT_NANOS : hedgeNanos)) {
+    long hedgeNanos = isStoreResponsive() || peers.isEmpty() ? STORE_HEDGE_NANOS : 0;
+    if (awaitConfirmation(confirmations, probeStore(), hedgeNanos)
+        || (peers.isEmpty() && awaitProbes(confirmations, MAX_UNANSWERED_TICKS_WITHOUT_PEERS))) {
       return log.getLatest();
     }
     if (!peers.isEmpty()) {
       confirmations.add(trackProbe(peerProbes.requestRound()));
-      if (awaitProbes(confirmations)) {
+      if (awaitProbes(confirmations, MAX_UNANSWERED_TICKS)) {
         return log.getLatest();
       }
       if (reports != null) {
@@ -137,7 +146,20 @@ final class ReadBarrier {
     confirmations.add(added);
     CompletableFuture<Void> first =
         confirmations.size() == 1 ? added : Futures.anySuccess(confirmations);
-    return clock.awaitCompletion(first, timeoutNanos) && !first.isCompletedExceptionally();
+    return awaitSuccess(first, timeoutNanos, () -> true);
+  }
+
+  /** Polls {@code mayWait}, and the cancellation of the caller's statement. */
+  private boolean awaitSuccess(
+      CompletableFuture<Void> future, long timeoutNanos, BooleanSupplier mayWait) {
+    for (long remainingNanos = timeoutNanos;
+        remainingNanos > 0 && !future.isDone() && mayWait.getAsBoolean();
+        remainingNanos -= STORE_HEDGE_NANOS) {
+      if (!clock.awaitCompletion(future, Math.min(remainingNanos, STORE_HEDGE_NANOS))) {
+        CancellationScope.throwIfCanceled();
+      }
+    }
+    return future.isDone() && !future.isCompletedExceptionally();
   }
 
   /** The reports prove freshness only if the coordinator list is the same after catching up. */

@@ -3,8 +3,10 @@ package io.wharf.coordinator.statement;
 import io.wharf.coordinator.catalog.CatalogLookups;
 import io.wharf.coordinator.catalog.CatalogSources;
 import io.wharf.coordinator.catalog.SnapshotCatalog;
+import io.wharf.coordinator.scheduler.Cancellation;
 import io.wharf.coordinator.settings.Setting;
 import io.wharf.coordinator.transaction.TransactionController;
+import io.wharf.error.CancellationScope;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.binder.Binder;
@@ -64,11 +66,17 @@ final class StatementBinder {
   /**
    * Without a read barrier, only a query that reads no current snapshot of a table can be answered.
    */
-  Bound bindStatement(SourceStatement source, List<Type> parameterTypes, long startMicroseconds) {
+  Bound bindStatement(
+      SourceStatement source,
+      List<Type> parameterTypes,
+      long startMicroseconds,
+      Cancellation cancellation) {
     Snapshot snapshot;
     WharfException freshnessFailure = null;
     try {
-      snapshot = beginFreshStatement();
+      snapshot =
+          CancellationScope.callWithCheck(
+              cancellation::throwIfRequested, this::beginFreshStatement);
     } catch (WharfException e) {
       if (e.getSqlState() != SqlState.CANNOT_CONNECT_NOW
           || transactions.getTransaction().pinsSnapshot()) {

@@ -62,7 +62,9 @@ public final class StatementLifecycle {
     cancellation = new Cancellation(session.getSettings().statementTimeout);
     session.transactions().getTransaction().setCancellationCheck(cancellation::throwIfRequested);
     try (MemoryAccount _ = session.objects().getStatementMemory()) {
-      return binder.bindStatement(source, declaredTypes, getStartMicroseconds()).statement();
+      return binder
+          .bindStatement(source, declaredTypes, getStartMicroseconds(), cancellation)
+          .statement();
     }
   }
 
@@ -198,7 +200,8 @@ public final class StatementLifecycle {
       long startMicroseconds) {
     session.objects().getStatementMemory().close();
     StatementBinder.Bound bound =
-        binder.bindStatement(source, Expressions.getTypes(parameters), startMicroseconds);
+        binder.bindStatement(
+            source, Expressions.getTypes(parameters), startMicroseconds, cancellation);
     BoundStatement statement = bound.statement();
     if (statement.parameterTypes().size() > parameters.size()) {
       throw WharfException.format(

@@ -8,9 +8,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wharf.coordinator.simulation.EventLoop;
 import io.wharf.coordinator.simulation.SimulatedNetwork;
+import io.wharf.coordinator.simulation.SimulatedProcess;
+import io.wharf.error.CancellationScope;
 import io.wharf.error.Completions;
 import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.rpc.NodeAddress;
+import io.wharf.storage.ForwardingObjectStore;
 import io.wharf.storage.MemoryObjectStore;
 import io.wharf.storage.ObjectStore;
 import io.wharf.table.Environment;
@@ -37,6 +41,7 @@ class ReadBarrierTest {
   private final EventLoop loop = new EventLoop(0);
   private final SimulatedNetwork network = new SimulatedNetwork(loop);
   private final ObjectStore store = new MemoryObjectStore();
+  private boolean isStoreSilent;
 
   @Test
   void refusesReportsOfOldListAfterChange() {
@@ -118,6 +123,47 @@ class ReadBarrierTest {
   }
 
   @Test
+  void soleCoordinatorWaitsForSilentStoreOnlyAtTheStartOfTheOutage() {
+    loop.runScenario(
+        () -> {
+          SimulatedCoordinator node = startNode(FIRST, List.of(FIRST));
+          isStoreSilent = true;
+          long startNanos = loop.getNanos();
+          for (int readCount = 0; readCount < 5; readCount++) {
+            assertReadIsRefused(node, "cannot learn the newest snapshot");
+          }
+          assertThat(loop.getNanos() - startNanos).isLessThan(STEP_NANOS);
+
+          isStoreSilent = false;
+          loop.runFor(STEP_NANOS);
+          assertThat(readSnapshot(node)).isCompleted();
+        });
+  }
+
+  @Test
+  void cancellationEndsTheWaitForSilentStore() {
+    loop.runScenario(
+        () -> {
+          SimulatedCoordinator node = startNode(FIRST, List.of(FIRST));
+          isStoreSilent = true;
+          Runnable check =
+              () -> {
+                throw new WharfException(SqlState.QUERY_CANCELED, "canceled");
+              };
+          CompletableFuture<Snapshot> read =
+              CompletableFuture.supplyAsync(
+                  () -> CancellationScope.callWithCheck(check, node.service::getFreshSnapshot),
+                  node.process);
+
+          loop.runFor(SECONDS.toNanos(1));
+
+          assertThat(read).isCompletedExceptionally();
+          assertThat(read.exceptionNow()).hasMessage("canceled");
+          isStoreSilent = false;
+        });
+  }
+
+  @Test
   void readsLateEntryOfKilledCommitter() {
     loop.runScenario(
         () -> {
@@ -191,14 +237,20 @@ class ReadBarrierTest {
 
   private SimulatedCoordinator startNode(
       SimulatedNetwork nodeNetwork, NodeAddress address, List<NodeAddress> list) {
+    SimulatedProcess process = nodeNetwork.startProcess(address);
+    ObjectStore nodeStore =
+        new ForwardingObjectStore(store) {
+          @Override
+          public byte[] get(String name) throws IOException {
+            while (isStoreSilent) {
+              process.sleep(SECONDS.toNanos(1));
+            }
+            return super.get(name);
+          }
+        };
     SimulatedCoordinator node =
         new SimulatedCoordinator(
-            loop,
-            nodeNetwork.startProcess(address),
-            store,
-            new CommitOracle(loop),
-            CommitBug.NONE,
-            () -> 0);
+            loop, process, nodeStore, new CommitOracle(loop), CommitBug.NONE, () -> 0);
     node.process.execute(() -> node.start(list, _ -> false));
     loop.runFor(STEP_NANOS);
     return node;

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Identifies a durable log entry, and so is evidence that a store must hold it.
  *
  * @param writerToken distinguishes the entry from one that took its slot after a loss; null if the
- *     entry is known only from a checkpoint or a stub
+ *     entry is known only from a checkpoint, or from an earlier release's stub
  */
 public record LogPosition(UUID warehouseId, long sequence, @Nullable UUID writerToken) {
   static LogPosition of(Stored.Entry entry) {

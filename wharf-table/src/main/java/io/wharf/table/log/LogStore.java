@@ -313,7 +313,8 @@ public final class LogStore {
         LongStream.rangeClosed(Math.max(baseSequence + 1, firstSequence), lastSequence)
             .boxed()
             .toList(),
-        slot -> store.put(getSlotName(slot), List.of(ByteBuffer.wrap(encodeStub(slot)))));
+        slot ->
+            store.put(getSlotName(slot), List.of(ByteBuffer.wrap(encodeStubOfStoredEntry(slot)))));
   }
 
   /** Writes the checkpoint at {@code sequence} unless it exists. */
@@ -350,12 +351,36 @@ public final class LogStore {
   }
 
   private byte[] encodeStub(long sequence) {
-    return Envelope.ENTRY.wrap(
-        Stored.Entry.newBuilder()
-            .setWarehouseId(ValueCodec.encodeUuid(genesis.getWarehouseId()))
-            .setSequence(sequence)
-            .setExpired(true)
-            .build());
+    return Envelope.ENTRY.wrap(createStub(sequence).build());
+  }
+
+  /** Keeps the entry's tokens, by which a node that was away tells its history from another. */
+  private byte[] encodeStubOfStoredEntry(long sequence) throws IOException {
+    Stored.Entry.Builder stub = createStub(sequence);
+    byte[] bytes = readSlot(sequence);
+    try {
+      Stored.Entry entry =
+          bytes == null ? Stored.Entry.getDefaultInstance() : parseEntry(sequence, bytes);
+      if (entry.hasWriterToken()) {
+        stub.setWriterToken(entry.getWriterToken());
+      }
+      if (entry.hasPreviousWriterToken()) {
+        stub.setPreviousWriterToken(entry.getPreviousWriterToken());
+      }
+    } catch (WharfException e) {
+      // A damaged entry expires too, since a checkpoint covers it.
+      if (e.getSqlState() != SqlState.DATA_CORRUPTED) {
+        throw e;
+      }
+    }
+    return Envelope.ENTRY.wrap(stub.build());
+  }
+
+  private Stored.Entry.Builder createStub(long sequence) {
+    return Stored.Entry.newBuilder()
+        .setWarehouseId(ValueCodec.encodeUuid(genesis.getWarehouseId()))
+        .setSequence(sequence)
+        .setExpired(true);
   }
 
   private byte[] readFilledSlot(long sequence) throws IOException {

@@ -85,6 +85,22 @@ class IncompleteLogTest {
   }
 
   @Test
+  void expiryDoesNotHideRollback() throws IOException {
+    CommitLog survivor = openLog();
+    appendEntry(survivor, "survivor");
+    store.delete(LogStore.getSlotName(1));
+    CommitLog restarted = openLog();
+    appendEntry(restarted, "restarted");
+    appendEntry(restarted, "restarted");
+    restarted.getLogStore().ensureCheckpoint(2);
+    restarted.getLogStore().expireEntries(2);
+
+    restarted.verifyTail();
+    assertThatThrownBy(survivor::readToTail).hasMessageContaining("does not continue");
+    assertThatThrownBy(survivor::verifyTail).hasMessageContaining("holds another entry");
+  }
+
+  @Test
   void auditNamesLostTailThatTableObjectFollows() throws IOException {
     appendEntry(openLog(), "committer");
     store.put(ObjectNames.create(1, 1, ObjectNames.Kind.PARQUET), List.of());

@@ -309,7 +309,8 @@ final class InProcessCluster implements AutoCloseable {
     }
     Coordinator coordinator =
         Coordinator.start(
-            configuration, node, false, new IcebergImporter(), AdmissionLimits.DEFAULT);
+            // An unpacked store lists ports that another test may be using.
+            configuration, node, true, new IcebergImporter(), AdmissionLimits.DEFAULT);
     PostgresServer server =
         new PostgresServer(
             new ServerOptions(

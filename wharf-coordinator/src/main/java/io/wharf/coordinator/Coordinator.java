@@ -33,7 +33,9 @@ import io.wharf.coordinator.validation.ReadPredicates;
 import io.wharf.coordinator.workload.AdmissionLimits;
 import io.wharf.coordinator.workload.AdmissionQueue;
 import io.wharf.coordinator.workload.SessionDirectory;
+import io.wharf.error.WharfException;
 import io.wharf.protocol.admin.SessionMessages;
+import io.wharf.protocol.cache.LocalDirectoryId;
 import io.wharf.rpc.Membership;
 import io.wharf.rpc.PeriodicTask;
 import io.wharf.rpc.SystemClock;
@@ -59,6 +61,7 @@ import org.slf4j.LoggerFactory;
 /** Starts and connects the services of a coordinator process. */
 public final class Coordinator implements SessionService, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Coordinator.class);
+  private static final Duration WORKER_DISCOVERY_INTERVAL = Duration.ofSeconds(5);
   private static final long LOGIN_FRESHNESS_TIMEOUT_MILLIS = 1000;
 
   private final Node node;
@@ -126,9 +129,7 @@ public final class Coordinator implements SessionService, AutoCloseable {
                 List.of(
                     DroppedTableEvictor.start(commits, node.rpc(), membership),
                     PeriodicTask.start(
-                        "worker discovery",
-                        Duration.ofSeconds(1),
-                        () -> membership.discoverWorkers(commits.listCoordinators()))))
+                        "worker discovery", WORKER_DISCOVERY_INTERVAL, this::discoverWorkers)))
             .flatMap(List::stream)
             .toList();
     this.sessions = new SessionDirectory(node.rpc(), commits::listCoordinators);
@@ -181,6 +182,21 @@ public final class Coordinator implements SessionService, AutoCloseable {
       TableImporter importer,
       AdmissionLimits admissionLimits) {
     return new Coordinator(configuration, node, previousListIsStopped, importer, admissionLimits);
+  }
+
+  /** One worker is enough, since it holds the roster of the others. */
+  private void discoverWorkers() {
+    if (membership.getReachableMembers().isEmpty()) {
+      try {
+        membership.discoverWorkers(
+            LocalDirectoryId.listRegistered(node.store()).stream()
+                .map(LocalDirectoryId::address)
+                .distinct()
+                .toList());
+      } catch (IOException e) {
+        throw WharfException.from(e);
+      }
+    }
   }
 
   private static void recordLogPositions(CommitService commits, LogPositionFile file) {

@@ -61,8 +61,6 @@ public final class Membership implements AutoCloseable {
 
   record Announce(Roster.Entry process) implements Request<Acknowledgement> {}
 
-  record FetchRoster() implements Request<Roster> {}
-
   /** {@code roster} is null if the worker has reported {@code rosterVersion} before. */
   record Probe(NodeAddress coordinator, long rosterVersion, @Nullable Roster roster)
       implements Request<ProbeReply> {}
@@ -97,7 +95,7 @@ public final class Membership implements AutoCloseable {
           createProbe(addWorker(announce.process())).ifPresent(Runnable::run);
           return Acknowledgement.INSTANCE;
         });
-    transport.registerNonBlocking(FetchRoster.class, _ -> roster);
+
     clock.repeat(
         Duration.ofSeconds(1).dividedBy(TICKS_PER_SECOND),
         () -> {
@@ -110,27 +108,18 @@ public final class Membership implements AutoCloseable {
   }
 
   /**
-   * Learns the workers of other {@code coordinators}, unless this one reaches some. A worker
-   * announces itself only to the list that it was started with.
+   * Adds those of {@code candidates} that answer as workers. A worker announces itself only to the
+   * coordinators that it was started with.
    */
-  public void discoverWorkers(List<NodeAddress> coordinators) {
-    if (reachableMembers.isEmpty()) {
-      for (NodeAddress coordinator : coordinators) {
+  public void discoverWorkers(List<NodeAddress> candidates) {
+    for (NodeAddress address : candidates) {
+      if (!workers.containsKey(address)) {
         var _ =
             transport
-                .call(coordinator, new FetchRoster())
-                .thenAccept(other -> other.workers().forEach(this::addIfAnswering));
+                .call(address, new Probe(transport.getAddress(), roster.version(), null))
+                .thenAccept(
+                    reply -> addWorker(new Roster.Entry(address, reply.member().incarnation())));
       }
-    }
-  }
-
-  /** Another coordinator's roster may list workers that have been retired. */
-  private void addIfAnswering(Roster.Entry process) {
-    if (!workers.containsKey(process.address())) {
-      var _ =
-          transport
-              .call(process.address(), new Probe(transport.getAddress(), roster.version(), null))
-              .thenRun(() -> addWorker(process));
     }
   }
 

@@ -129,6 +129,30 @@ class SharedStoreTest {
     }
   }
 
+  @Test
+  void coordinatorThatReplacesAllOthersFindsTheWorkers() throws IOException {
+    NodeAddress address = createAddress();
+    cluster.killNode("coordinator-0");
+    cluster.killNode("coordinator-1");
+    NodeConfiguration configuration = createConfiguration(address, List.of(address));
+
+    try (Coordinator added =
+        Coordinator.start(
+            configuration,
+            Node.open(configuration, cluster.store),
+            true,
+            new IcebergImporter(),
+            AdmissionLimits.DEFAULT)) {
+      Concurrency.waitUntil(
+          "the coordinator reaches all workers",
+          () ->
+              added.getMonitoring().nodes().listNodes().stream()
+                      .filter(NodeStatus::reachable)
+                      .count()
+                  == 1 + InProcessCluster.WORKER_COUNT);
+    }
+  }
+
   private void assertStartIsRefused(
       NodeAddress address, List<NodeAddress> list, ObjectStore store) {
     NodeConfiguration configuration = createConfiguration(address, list);

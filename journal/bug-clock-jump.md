@@ -7,8 +7,7 @@ nothing.
 
 **Cause:** An entry's timestamp was the maximum of the clock and the previous timestamp, while deadlines were compared with the clock.
 
-**Fix:** Snapshots remember the steps of over a day between entries. A timestamp may go back into an interval that such a step skipped, and
-the deadlines and idempotency keys move with it. A clock that is set back to any other time changes nothing, so it ages no history. Refusing
+**Fix:** Snapshots remember the steps of over a day between entries. A timestamp may go back into an interval that such a step skipped, and the deadlines move with it. A clock that is set back to any other time changes nothing, so it ages no history. Refusing
 a step forward was rejected, because it looks like an idle period. For the same reason, a collection that runs under the wrong clock still
 expires history early: a directory store has no second clock to ask.
 

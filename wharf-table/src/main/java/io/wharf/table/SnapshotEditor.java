@@ -89,15 +89,19 @@ public final class SnapshotEditor {
     SnapshotEditor editor = new SnapshotEditor(previous);
     editor.sequence++;
     editor.timestampMillis = timestampMillis;
-    if (editor.sequence > 0) {
-      editor.clockSteps =
-          previous.clockSteps.addEntry(editor.sequence, previous.timestampMillis, timestampMillis);
-    }
+    editor.clockSteps =
+        editor.sequence == 0
+            ? ClockSteps.ofFirstEntry(timestampMillis)
+            : previous.clockSteps.addEntry(
+                editor.sequence, previous.timestampMillis, timestampMillis);
     if (timestampMillis < previous.timestampMillis) {
       editor.limitDeadlines();
     }
     editor.idempotencyKeys =
-        previous.idempotencyKeys.limitAging(editor.timestampMillis - previous.timestampMillis);
+        timestampMillis < previous.timestampMillis
+            ? previous.idempotencyKeys.restartAging(timestampMillis)
+            : previous.idempotencyKeys.limitAging(
+                editor.timestampMillis - previous.timestampMillis);
     editor.committer = committer;
     return editor;
   }

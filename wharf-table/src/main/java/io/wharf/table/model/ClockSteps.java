@@ -1,6 +1,7 @@
 package io.wharf.table.model;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -17,11 +18,22 @@ public record ClockSteps(List<Step> steps) {
   private static final long MIN_STEP_MILLIS = Duration.ofDays(1).toMillis();
   private static final int MAX_FORWARD_STEPS = 32;
 
+  /** No correct clock reads an earlier time, as one that has lost its setting does. */
+  private static final long MIN_CREATION_MILLIS =
+      Instant.parse("2026-01-01T00:00:00Z").toEpochMilli();
+
   /** The entry {@code sequence} has the timestamp {@code toMillis}. */
   public record Step(long sequence, long fromMillis, long toMillis) {
     boolean isForward() {
       return fromMillis < toMillis;
     }
+  }
+
+  /** The clock may have been ahead when the warehouse was created. */
+  public static ClockSteps ofFirstEntry(long timestampMillis) {
+    return timestampMillis > MIN_CREATION_MILLIS
+        ? EMPTY.addEntry(0, MIN_CREATION_MILLIS, timestampMillis)
+        : EMPTY;
   }
 
   /** Returns the timestamp of the entry after one with {@code previousMillis}. */
@@ -33,7 +45,7 @@ public record ClockSteps(List<Step> steps) {
     return isCorrection ? nowMillis : Math.max(previousMillis, nowMillis);
   }
 
-  /** Returns the steps after the entry {@code sequence}, which follows entry 0. */
+  /** Returns the steps after the entry {@code sequence}. */
   public ClockSteps addEntry(long sequence, long previousMillis, long timestampMillis) {
     long stepMillis = timestampMillis - previousMillis;
     if (stepMillis >= 0 && stepMillis <= MIN_STEP_MILLIS) {

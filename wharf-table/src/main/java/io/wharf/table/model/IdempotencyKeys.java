@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PMap;
 import org.pcollections.TreePMap;
@@ -129,19 +130,27 @@ public final class IdempotencyKeys {
 
   /**
    * Accounts for {@code stepMillis} between two log entries. A long step may be a jump of the
-   * clock, so keys age by at most {@link #MAX_CLOCK_STEP}. They keep their age across a backward
-   * step.
+   * clock, so keys age by at most {@link #MAX_CLOCK_STEP}.
    */
   public IdempotencyKeys limitAging(long stepMillis) {
-    long excessMillis = stepMillis - Math.clamp(stepMillis, 0, MAX_CLOCK_STEP.toMillis());
-    if (excessMillis == 0) {
+    long excessMillis = stepMillis - MAX_CLOCK_STEP.toMillis();
+    if (excessMillis <= 0) {
       return this;
     }
+    return mapTimestamps(millis -> millis + excessMillis);
+  }
+
+  /** After a correction of the clock, the keys' ages are unknown, so they count from it. */
+  public IdempotencyKeys restartAging(long nowMillis) {
+    return mapTimestamps(_ -> nowMillis);
+  }
+
+  private IdempotencyKeys mapTimestamps(LongUnaryOperator mapper) {
     IdempotencyKeys keys = EMPTY;
     for (Entry entry : getEntries()) {
       keys =
           keys.addEntry(
-              new Entry(entry.key(), entry.result(), entry.timestampMillis() + excessMillis));
+              new Entry(entry.key(), entry.result(), mapper.applyAsLong(entry.timestampMillis())));
     }
     return keys;
   }

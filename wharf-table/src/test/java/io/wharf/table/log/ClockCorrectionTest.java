@@ -4,7 +4,10 @@ import static io.wharf.table.testing.TestNode.TABLE_ID;
 import static io.wharf.table.testing.TestNode.createRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wharf.storage.MemoryObjectStore;
+import io.wharf.table.commit.Transaction;
 import io.wharf.table.model.Change;
+import io.wharf.table.model.IdempotencyKey;
 import io.wharf.table.testing.Filter;
 import io.wharf.table.testing.Row;
 import io.wharf.table.testing.TestNode;
@@ -12,6 +15,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -70,6 +75,39 @@ class ClockCorrectionTest {
     deleteAfter(Duration.ofDays(-8), 11);
 
     assertThat(node.log.getLatest().getTimestampMillis()).isEqualTo(last.toEpochMilli());
+  }
+
+  @Test
+  void clocksThatAlternateExpireNoIdempotencyKey() throws IOException {
+    Transaction transaction = new Transaction(node.validator, false);
+    node.execute(
+        transaction, snapshot -> node.engine.insert(snapshot, TABLE_ID, createRows(101, 101)));
+    node.commitOrThrow(transaction.toRequest("INSERT", 1, new IdempotencyKey("job", "", false)));
+    for (int id = 1; id <= 20; id++) {
+      deleteAfter(Duration.ofDays(id % 2 == 1 ? 2 : -2), id);
+    }
+
+    node.collect(Duration.ZERO, false);
+
+    assertThat(node.log.getLatest().getIdempotencyKeys().findEntry("job")).isNotNull();
+  }
+
+  @Test
+  void correctsClockThatWasAheadAtCreation() throws IOException {
+    Instant now = Instant.parse("2027-01-01T00:00:00Z");
+    node =
+        new TestNode(
+            new MemoryObjectStore(),
+            new SplittableRandom(1),
+            new AtomicLong(now.plus(YEAR).toEpochMilli()));
+    node.clockMillis.set(0);
+    node.commitOrThrow(node.prepareChanges(new Change.CreateSchema("unset")));
+    assertThat(node.log.getLatest().getTimestampMillis()).isEqualTo(now.plus(YEAR).toEpochMilli());
+
+    node.clockMillis.set(now.toEpochMilli());
+    node.commitOrThrow(node.prepareChanges(new Change.CreateSchema("corrected")));
+
+    assertThat(node.log.loadSnapshot(now).getSequence()).isEqualTo(2);
   }
 
   private Instant deleteAfter(Duration clockStep, long id) {

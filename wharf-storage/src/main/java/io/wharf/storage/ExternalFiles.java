@@ -25,6 +25,7 @@ import java.util.regex.PatternSyntaxException;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
 
 /** Finds and reads files outside the warehouse. One instance serves a node. Thread-safe. */
 public final class ExternalFiles implements AutoCloseable {
@@ -200,20 +201,32 @@ public final class ExternalFiles implements AutoCloseable {
       Set<String> remaining = new HashSet<>(directory.getValue());
       Matcher s3 = S3_LOCATION.matcher(directory.getKey());
       if (s3.matches()) {
-        for (ObjectStore.ObjectInfo object : openBucket(s3.group(1)).list(s3.group(2))) {
-          remaining.remove("s3://" + s3.group(1) + "/" + object.name());
-        }
-        if (!remaining.isEmpty()) {
-          for (String name : openBucket(s3.group(1)).listVersionedNames(s3.group(2))) {
-            remaining.remove("s3://" + s3.group(1) + "/" + name);
-          }
-        }
+        removeStoredLocations(s3.group(1), s3.group(2), remaining);
       } else {
         remaining.removeIf(location -> !Files.notExists(Path.of(location)));
       }
       absent.addAll(remaining);
     }
     return absent;
+  }
+
+  /** Removes the {@code locations} under {@code prefix} that have a version, current or not. */
+  private void removeStoredLocations(String bucket, String prefix, Set<String> locations)
+      throws IOException {
+    try {
+      for (ObjectStore.ObjectInfo object : openBucket(bucket).list(prefix)) {
+        locations.remove("s3://" + bucket + "/" + object.name());
+      }
+      if (!locations.isEmpty()) {
+        for (String name : openBucket(bucket).listVersionedNames(prefix)) {
+          locations.remove("s3://" + bucket + "/" + name);
+        }
+      }
+    } catch (IOException e) {
+      if (!(e.getCause() instanceof NoSuchBucketException)) {
+        throw e;
+      }
+    }
   }
 
   /** Returns {@code location} without symbolic links, or unchanged if it is no existing path. */

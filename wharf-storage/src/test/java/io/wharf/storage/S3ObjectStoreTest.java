@@ -288,4 +288,12 @@ class S3ObjectStoreTest extends ObjectStoreContract {
           .containsExactlyInAnyOrder("data/video.mp4", "exports/a.csv");
     }
   }
+
+  @Test
+  void fileOfDeletedBucketIsAbsent() throws IOException {
+    List<String> locations = List.of("s3://deleted/day/a.parquet");
+    try (ExternalFiles files = new ExternalFiles(options)) {
+      assertThat(files.listAbsentLocations(locations)).isEqualTo(locations);
+    }
+  }
 }

@@ -52,35 +52,42 @@ public record FormerNames(PMap<Long, List<Name>> namesByTable) {
   }
 
   /**
-   * Returns the ids of the dropped tables that had a name before table {@code tableId} had it
-   * during or after {@code batch}. Their history may hold the batch's rows.
+   * Returns the ids of the dropped tables whose history may hold the rows of {@code batch}: those
+   * that had the name which table {@code tableId} had after the batch's last ERASE.
+   *
+   * <p>Unrelated tables are built under one staging name and then renamed. So a table that lost the
+   * name by a rename counts only if table {@code tableId} got it by a rename.
    */
   Set<Long> listDroppedPredecessors(
       long tableId, ErasureBatch batch, Map<Long, TableState> tables) {
     List<Name> ownNames = new ArrayList<>(getNames(tableId));
-    ownNames.removeIf(own -> own.endSequence() < batch.firstSequence());
     TableState table = tables.get(tableId);
     if (table != null) {
       ownNames.add(
           new Name(table.definition.schemaName(), table.definition.name(), Long.MAX_VALUE));
     }
+    if (ownNames.isEmpty()) {
+      return Set.of();
+    }
+    int lostCount =
+        (int) ownNames.stream().filter(name -> name.endSequence() <= batch.lastSequence()).count();
+    int ownIndex = Math.min(lostCount, ownNames.size() - 1);
+    Name own = ownNames.get(ownIndex);
     Set<Long> predecessorIds = new TreeSet<>();
     namesByTable.forEach(
         (otherId, names) -> {
           if (otherId != tableId
               && !tables.containsKey(otherId)
-              && names.stream()
-                  .filter(former -> former.endSequence() <= batch.lastSequence())
-                  .anyMatch(former -> ownNames.stream().anyMatch(own -> precedes(former, own)))) {
+              && (ownIndex > 0 ? names : List.of(names.getLast()))
+                  .stream()
+                      .anyMatch(
+                          former ->
+                              former.endSequence() <= batch.lastSequence()
+                                  && former.matches(own.schemaName(), own.name()))) {
             predecessorIds.add(otherId);
           }
         });
     return predecessorIds;
-  }
-
-  private static boolean precedes(Name earlier, Name later) {
-    return earlier.matches(later.schemaName(), later.name())
-        && earlier.endSequence() <= later.endSequence();
   }
 
   /** Records the name of {@code previous} unless {@code next}, which is null for a drop, has it. */

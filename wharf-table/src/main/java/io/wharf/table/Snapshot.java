@@ -217,6 +217,16 @@ public final class Snapshot {
     return formerNames.listDroppedPredecessors(tableId, batch, tables);
   }
 
+  /** Returns whether the table is dropped, and is known to be in no retained version. */
+  public boolean isExpiredTable(long tableId) {
+    List<FormerNames.Name> names = formerNames.getNames(tableId);
+    // The drop of a table with erasures raises its watermark.
+    return !tables.containsKey(tableId)
+        && (erasures.containsKey(tableId)
+            || (!names.isEmpty()
+                && getWatermark(tableId).snapshotSequence() >= names.getLast().endSequence()));
+  }
+
   public ResidualCopies getResidualCopies() {
     return residualCopies;
   }

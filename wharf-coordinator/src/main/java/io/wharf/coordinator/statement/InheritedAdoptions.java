@@ -23,7 +23,8 @@ final class InheritedAdoptions {
 
   /**
    * A table replaces the one whose name it takes. If an earlier commit freed the name, the table
-   * must have rows and have existed beside that one.
+   * must have rows and have existed beside that one. A table that gets its own name back undoes a
+   * rebuild, unless it has been refilled to the same row count.
    *
    * @return the changes that follow the rename, and give the table the former names of its columns
    */
@@ -36,17 +37,24 @@ final class InheritedAdoptions {
             .getTransaction()
             .getBase()
             .findTable(renamed.schemaName(), renamed.name());
-    boolean hasRows = requireNonNull(current.findTable(renamed.id())).getLiveRowCount() > 0;
+    long rowCount = requireNonNull(current.findTable(renamed.id())).getLiveRowCount();
+    boolean regainsName =
+        current
+            .getFormerNames()
+            .hadNameAfter(renamed.id(), renamed.schemaName(), renamed.name(), 0);
     List<Long> replacedIds =
         committed != null
             ? List.of(committed.getDefinition().id())
             : current.getFormerNames().listLastHolders(renamed.schemaName(), renamed.name());
     for (long replacedId : replacedIds) {
-      if (replacedId == renamed.id() || (committed == null && !hasRows)) {
+      if (replacedId == renamed.id() || (committed == null && rowCount == 0)) {
         continue;
       }
       Snapshot source = findLastSnapshot(scope, replacedId);
-      if (source != null && (committed != null || source.findTable(renamed.id()) != null)) {
+      if (source != null
+          && (committed != null || source.findTable(renamed.id()) != null)
+          && (!regainsName
+              || requireNonNull(source.findTable(replacedId)).getLiveRowCount() == rowCount)) {
         recordInheritance(scope, replacedId, source, renamed.id());
         replacedTables.add(requireNonNull(source.findTable(replacedId)).getDefinition());
       }
@@ -67,8 +75,12 @@ final class InheritedAdoptions {
     return changes;
   }
 
-  /** A table also replaces one that had its name, and whose rows {@code insertion} copies. */
-  static void recordCopy(StatementScope scope, LogicalStatement.Modification insertion) {
+  /**
+   * A table also replaces one that had its name, if {@code insertion} reads it and writes as many
+   * rows as it has.
+   */
+  static void recordCopy(
+      StatementScope scope, LogicalStatement.Modification insertion, long writtenRowCount) {
     Snapshot current = scope.catalog().getSnapshot();
     if (current.getFormerNames().namesByTable().isEmpty()) {
       return;
@@ -80,7 +92,9 @@ final class InheritedAdoptions {
           && scan.version() instanceof ScanVersion.Current
           && current
               .getFormerNames()
-              .hadNameAfter(scan.tableId(), target.schemaName(), target.name(), 0)) {
+              .hadNameAfter(scan.tableId(), target.schemaName(), target.name(), 0)
+          && requireNonNull(current.findTable(scan.tableId())).getLiveRowCount()
+              == writtenRowCount) {
         recordInheritance(scope, scan.tableId(), current, target.id());
         replacedTables.add(requireNonNull(current.findTable(scan.tableId())).getDefinition());
       }

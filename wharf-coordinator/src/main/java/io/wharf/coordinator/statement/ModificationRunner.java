@@ -9,8 +9,11 @@ import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.coordinator.scheduler.PlanInputs;
 import io.wharf.coordinator.scheduler.Scheduler;
 import io.wharf.coordinator.transaction.WriteResult;
+import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TableKeys;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.collection.Lists;
 import io.wharf.sql.plan.DistributedPlan;
@@ -302,13 +305,24 @@ public final class ModificationRunner {
     }
     long skippedRowCount = execution.sumRowCounts(countsKeys.negate());
     if (skippedRowCount > 0) {
+      Field key = requireNonNull(TableKeys.findEraseKey(table));
+      if (kind instanceof ModificationKind.Restore && !key.initialDefault().isNull()) {
+        // Skipping them would delete rows that are live with another key.
+        throw WharfException.format(
+            SqlState.CHECK_VIOLATION,
+            "cannot restore table \"%s\": %d rows would get an erased key, such as the default that column \"%s\" was added with",
+            table.name(),
+            skippedRowCount,
+            key.name());
+      }
       scope.binding().sendNotice("skipped %d rows with erased keys".formatted(skippedRowCount));
     }
 
     preparation.awaitEnd(scope.cancellation());
     scope.transactions().recordChanges(reads, changes);
     if (!rows.files().isEmpty()) {
-      InheritedAdoptions.recordCopy(scope, modification);
+      InheritedAdoptions.recordCopy(
+          scope, modification, rows.files().stream().mapToLong(DataFile::rowCount).sum());
     }
     if (kind.commandName().equals(BoundStatement.ModifyKind.MERGE.name())) {
       scope.transactions().getTransaction().recordMerge();

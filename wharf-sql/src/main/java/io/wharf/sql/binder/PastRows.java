@@ -63,7 +63,11 @@ final class PastRows {
     }
     ScanVersion tombstoneVersion = new ScanVersion.Difference(end, start);
     Variable rowId = KeyLookups.getColumn(scan, Field.ROW_ID);
-    Field predecessor = findPredecessor(table, key, start, state);
+    TableDefinition past =
+        state.getContext().getCatalog().getVersion(start.sequence()).findDefinition(table.id());
+    // The column that had the name of the key in that version.
+    Field predecessor = past == null ? null : past.findField(key.name());
+    boolean precedesKey = past != null && !past.hasField(key.id());
     PlanNode.Scan extended = addColumn(scan, predecessor, state);
     PlanNode rows =
         removeMatches(
@@ -76,7 +80,7 @@ final class PastRows {
                 state));
     Expression pastKey = PlanBuilders.createNull(key.type());
     for (PlanNode.ScanColumn column : extended.columns()) {
-      if (column.field().id() == key.id()
+      if ((column.field().id() == key.id() && !precedesKey)
           || (predecessor != null && column.field().id() == predecessor.id())) {
         pastKey = column.variable();
         rows =
@@ -86,8 +90,7 @@ final class PastRows {
                 KeyLookups.scanTombstones(table, tombstoneVersion, state));
       }
     }
-    if (!key.initialDefault().isNull()
-        && scan.columns().stream().noneMatch(column -> column.field().id() == key.id())) {
+    if (!key.initialDefault().isNull() && precedesKey) {
       rows = hideErasedDefault(rows, rowId, table, key, tombstoneVersion, state);
     }
     if (mayHaveReassignedKeys) {
@@ -144,16 +147,6 @@ final class PastRows {
             || scan.columns().stream().anyMatch(column -> column.field().id() == field.id())
         ? scan
         : RelationBinder.addColumns(scan, List.of(field.withNullable(true)), state);
-  }
-
-  /**
-   * Returns the column that had the name of {@code key} in {@code version}, or null if none did.
-   */
-  private static @Nullable Field findPredecessor(
-      TableDefinition table, Field key, ScanVersion.Past version, BindState state) {
-    TableDefinition past =
-        state.getContext().getCatalog().getVersion(version.sequence()).findDefinition(table.id());
-    return past == null ? null : past.findField(key.name());
   }
 
   /**

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * The objects that one collection may delete, until a root names them. Where they come from decides
@@ -21,7 +22,7 @@ final class Candidates {
   }
 
   /** {@code horizon} is the last sequence whose entry no longer keeps the object. */
-  private record Candidate(ObjectInfo object, long startSequence, long horizon) {}
+  private record Candidate(ObjectInfo object, long tableId, long startSequence, long horizon) {}
 
   private final Snapshot watermarked;
   private final Map<String, Candidate> byName = new LinkedHashMap<>();
@@ -38,7 +39,10 @@ final class Candidates {
       byName.put(
           object.name(),
           new Candidate(
-              object, name.startSequence(), RetainedObjects.getHorizon(watermarked, name)));
+              object,
+              name.tableId(),
+              name.startSequence(),
+              RetainedObjects.getHorizon(watermarked, name)));
     }
   }
 
@@ -55,13 +59,13 @@ final class Candidates {
     RetainedObjects.visitCurrent(watermarked, byName::remove);
     if (!byName.isEmpty()) {
       summaries.visitRange(
-          listHorizons()[0],
+          listHorizons(_ -> true)[0],
           tailSequence,
           byName.values().stream().mapToLong(Candidate::startSequence).max().orElseThrow(),
           !dryRun,
           this::removeNamedObjects);
     }
-    for (long horizon : listHorizons()) {
+    for (long horizon : listHorizons(this::mayBeInSnapshot)) {
       RetainedObjects.visitTablesAtWatermark(
           loader.loadSnapshot(horizon), watermarked, byName::remove);
     }
@@ -77,7 +81,17 @@ final class Candidates {
     }
   }
 
-  private long[] listHorizons() {
-    return byName.values().stream().mapToLong(Candidate::horizon).distinct().sorted().toArray();
+  /** Each expired table has its own horizon, and loading a snapshot is slow. */
+  private boolean mayBeInSnapshot(Candidate candidate) {
+    return !watermarked.isExpiredTable(candidate.tableId());
+  }
+
+  private long[] listHorizons(Predicate<Candidate> filter) {
+    return byName.values().stream()
+        .filter(filter)
+        .mapToLong(Candidate::horizon)
+        .distinct()
+        .sorted()
+        .toArray();
   }
 }

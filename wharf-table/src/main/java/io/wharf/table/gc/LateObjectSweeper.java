@@ -51,27 +51,31 @@ public final class LateObjectSweeper {
     Set<String> redactedNames = new HashSet<>();
     selectUnchecked(LogStore.CHECKPOINT_PREFIX, checkpoints, skipsChecked)
         .forEach(object -> redactedNames.add(object.name()));
-    boolean hasDeleted = false;
+    List<ObjectInfo> candidates = new ArrayList<>();
     for (long tableId : tableIds) {
       String prefix = ObjectNames.getTablePrefix(tableId);
       long sequence = snapshot.getWatermark(tableId).statementSequence();
       Set<ObjectInfo> objects =
           store.list(prefix).stream()
               .filter(object -> startedBefore(object, sequence))
-              .collect(Collectors.toCollection(HashSet::new));
+              .collect(Collectors.toSet());
       List<ObjectInfo> unchecked = selectUnchecked(prefix, objects, skipsChecked);
-      for (ObjectInfo deleted : deleteUnreachable(tableId, unchecked)) {
-        hasDeleted |= objects.remove(deleted);
-      }
+      candidates.addAll(unchecked);
       unchecked.stream()
           .filter(LateObjectSweeper::isManifest)
           .forEach(object -> redactedNames.add(object.name()));
       listings.put(prefix, objects);
     }
+    Set<ObjectInfo> deleted = Set.copyOf(deleteUnreachable(tableIds, candidates));
+    listings.replaceAll(
+        (_, objects) ->
+            objects.stream()
+                .filter(object -> !deleted.contains(object))
+                .collect(Collectors.toSet()));
     boolean hasRedacted =
         !redactedNames.isEmpty() && LogRedactor.redactAgain(log, summaries, redactedNames);
     checkedObjectsByPrefix.putAll(listings);
-    return hasDeleted || hasRedacted;
+    return !deleted.isEmpty() || hasRedacted;
   }
 
   /** Frees the memory of the checks of all tables but {@code tableIds}. */
@@ -88,7 +92,7 @@ public final class LateObjectSweeper {
     return objects.stream().filter(object -> !checked.contains(object)).toList();
   }
 
-  private List<ObjectInfo> deleteUnreachable(long tableId, List<ObjectInfo> objects)
+  private List<ObjectInfo> deleteUnreachable(Set<Long> tableIds, List<ObjectInfo> objects)
       throws IOException {
     if (objects.isEmpty()) {
       return List.of();
@@ -100,7 +104,9 @@ public final class LateObjectSweeper {
         new ArrayList<>(
             candidates.listUnreachable(
                 summaries, log::loadSnapshot, snapshot.getSequence(), false));
-    Publications.adjustGarbage(log.getEnvironment(), OptionalLong.of(tableId), snapshot, garbage);
+    for (long tableId : tableIds) {
+      Publications.adjustGarbage(log.getEnvironment(), OptionalLong.of(tableId), snapshot, garbage);
+    }
     log.getEnvironment().runInParallel(garbage, object -> store.delete(object.name()));
     return garbage;
   }

@@ -46,7 +46,7 @@ record Publications(List<PublicationLease> liveLeases, List<ObjectInfo> expiredL
   private static boolean isRevoked(PublicationLease lease, Snapshot snapshot) {
     long watermark = snapshot.getWatermark(lease.tableId()).snapshotSequence();
     boolean isPurgedPredecessor =
-        snapshot.findTable(lease.tableId()) == null
+        snapshot.isExpiredTable(lease.tableId())
             && watermark > snapshot.getWarehouseWatermark().snapshotSequence();
     return lease.sequence() < watermark
         && (isPurgedPredecessor

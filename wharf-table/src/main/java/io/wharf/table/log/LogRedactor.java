@@ -19,6 +19,7 @@ import io.wharf.table.format.StoredMaintenance.RedactionProgress;
 import io.wharf.table.format.ValueCodec;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.LocationAliases;
+import io.wharf.table.model.Reservation;
 import io.wharf.table.model.ResidualCopy;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -32,7 +33,9 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Removes column values from the log's history of purged tables, without expiring the history of
@@ -54,8 +57,25 @@ public final class LogRedactor {
   private final long warehouseHorizon;
   private final Map<Long, Long> horizonSequences;
 
-  /** For each table with a rewritten erasure batch, the snapshot at its watermark. */
-  private final Map<Long, Snapshot> horizons = new HashMap<>();
+  /**
+   * One table at its watermark. It holds no whole snapshot, since there can be one for each drop.
+   *
+   * @param table null if it had been dropped
+   * @param reservationIds the owners of the reservations that were live
+   */
+  private record Horizon(long sequence, @Nullable TableState table, Set<UUID> reservationIds) {
+    static Horizon of(long sequence, long tableId, Snapshot snapshot) {
+      return new Horizon(
+          sequence,
+          snapshot.findTable(tableId),
+          snapshot.getReservations().stream()
+              .map(Reservation::ownerId)
+              .collect(Collectors.toSet()));
+    }
+  }
+
+  /** The tables with erasures, and their expired predecessors. */
+  private final Map<Long, Horizon> horizons = new HashMap<>();
 
   /** For each table with erasures or a horizon, the copies whose locations the log must keep. */
   private final Map<Long, Set<ResidualCopy>> keptCopies = new HashMap<>();
@@ -73,7 +93,11 @@ public final class LogRedactor {
     environment = log.getEnvironment();
     warehouseHorizon = watermarked.getWarehouseWatermark().snapshotSequence();
     for (Map.Entry<Long, Long> horizon : horizonSequences.entrySet()) {
-      horizons.put(horizon.getKey(), log.loadSnapshot(horizon.getValue()));
+      long tableId = horizon.getKey();
+      // The tail lacks an expired table too, and no commit is checked against an ended reservation.
+      Snapshot snapshot =
+          watermarked.isExpiredTable(tableId) ? watermarked : log.loadSnapshot(horizon.getValue());
+      horizons.put(tableId, Horizon.of(horizon.getValue(), tableId, snapshot));
     }
     for (Set<Long> tableIds : List.of(horizons.keySet(), watermarked.getErasures().keySet())) {
       tableIds.forEach(
@@ -172,7 +196,7 @@ public final class LogRedactor {
     Set<Long> tableIds = new HashSet<>(snapshot.getErasures().keySet());
     // A purge also raises the watermarks of its table's dropped predecessors.
     snapshot.getFormerNames().namesByTable().keySet().stream()
-        .filter(tableId -> snapshot.findTable(tableId) == null)
+        .filter(snapshot::isExpiredTable)
         .forEach(tableIds::add);
     for (long tableId : tableIds) {
       long horizon = snapshot.getWatermark(tableId).snapshotSequence();
@@ -198,16 +222,17 @@ public final class LogRedactor {
             ? progress.getRedactedSequence()
             : -1;
     long lastSequence = -1;
-    Map<Long, Snapshot> previousHorizons = new HashMap<>();
-    for (Map.Entry<Long, Snapshot> horizon : horizons.entrySet()) {
+    Map<Long, Horizon> previousHorizons = new HashMap<>();
+    for (Map.Entry<Long, Horizon> horizon : horizons.entrySet()) {
       long previous = progress.getCompletedHorizonsOrDefault(horizon.getKey(), 0);
-      if (previous == horizon.getValue().getSequence()) {
+      if (previous == horizon.getValue().sequence()) {
         previousHorizons.put(horizon.getKey(), horizon.getValue());
         continue;
       }
-      lastSequence = Math.max(lastSequence, horizon.getValue().getSequence());
+      lastSequence = Math.max(lastSequence, horizon.getValue().sequence());
       if (previous > warehouseHorizon) {
-        previousHorizons.put(horizon.getKey(), log.loadSnapshot(previous));
+        previousHorizons.put(
+            horizon.getKey(), Horizon.of(previous, horizon.getKey(), log.loadSnapshot(previous)));
       }
     }
     NavigableSet<Long> entries =
@@ -242,7 +267,7 @@ public final class LogRedactor {
    * its table's snapshot in {@code previousHorizons}.
    */
   private NavigableSet<Long> selectEntries(
-      long start, long end, Map<Long, Snapshot> previousHorizons) throws IOException {
+      long start, long end, Map<Long, Horizon> previousHorizons) throws IOException {
     NavigableSet<Long> sequences = new TreeSet<>();
     summaries.visitRange(
         start,
@@ -271,12 +296,12 @@ public final class LogRedactor {
 
   /** Returns whether a file that existed at {@code sequence} is gone from its table's snapshot. */
   private static boolean hasEnded(
-      Map<Long, Snapshot> snapshotsByTableId, long sequence, long tableId, long fileId) {
-    Snapshot snapshot = snapshotsByTableId.get(tableId);
-    if (snapshot == null || sequence > snapshot.getSequence()) {
+      Map<Long, Horizon> horizonsByTableId, long sequence, long tableId, long fileId) {
+    Horizon horizon = horizonsByTableId.get(tableId);
+    if (horizon == null || sequence > horizon.sequence()) {
       return false;
     }
-    TableState table = snapshot.findTable(tableId);
+    TableState table = horizon.table();
     return table == null || table.findFile(fileId) == null;
   }
 
@@ -430,7 +455,7 @@ public final class LogRedactor {
     if (horizons.values().stream()
         .anyMatch(
             horizon ->
-                sequence <= horizon.getSequence() && horizon.findReservation(ownerId) == null)) {
+                sequence <= horizon.sequence() && !horizon.reservationIds().contains(ownerId))) {
       reservation.clearReads();
     }
   }

@@ -160,4 +160,61 @@ class AdoptedLocationsTest extends ExternalFileTestBase {
 
     assertThat(client.query("SELECT id FROM t ORDER BY id")).isEqualTo("1, 2, 3");
   }
+
+  @Test
+  void copyOfSomeRowsInheritsNoLocation() {
+    client.execute(
+        formatAddFiles(""),
+        "ALTER TABLE t RENAME TO v",
+        "CREATE TABLE t AS SELECT max(id) + 1 AS id FROM v",
+        "DROP TABLE v",
+        formatAddFiles(""));
+
+    assertThat(client.query("SELECT id FROM t ORDER BY id")).isEqualTo("1, 2, 3, 4");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void undoneRebuildInheritsNoLocation(boolean isAtomic) throws IOException {
+    client.execute(
+        formatAddFiles(""),
+        "CREATE TABLE u AS TABLE t",
+        "ALTER TABLE t RENAME TO v",
+        "ALTER TABLE u RENAME TO t");
+    writeFile("day2/a.parquet", "SELECT 4 AS id");
+    client.execute(
+        formatAddFiles(""),
+        isAtomic ? "BEGIN" : "SELECT 1",
+        "DROP TABLE t",
+        "ALTER TABLE v RENAME TO t",
+        "COMMIT");
+
+    client.execute(formatAddFiles(""));
+
+    assertThat(client.query("SELECT id FROM t ORDER BY id")).isEqualTo("1, 2, 3, 4");
+  }
+
+  @Test
+  void purgeOfOtherTableKeepsLocationsThatRestoreInherits() {
+    client.execute(
+        "ALTER TABLE t RENAME TO undone",
+        "ALTER TABLE undone ADD FILES '%s'".formatted(original),
+        "DELETE FROM undone WHERE id = 3",
+        "OPTIMIZE undone PURGE",
+        "VACUUM undone RETAIN '0 seconds'",
+        "INSERT INTO undone VALUES (4)");
+    long version = cluster.getCommits().getFreshSnapshot().getSequence();
+    client.execute(
+        "DROP TABLE undone",
+        "CREATE TABLE unrelated WITH (erase_key = 'id') AS SELECT 1 AS id",
+        "ERASE FROM unrelated WHERE id = 1",
+        "OPTIMIZE unrelated PURGE",
+        "VACUUM unrelated",
+        "RESTORE TABLE undone TO VERSION AS OF " + version,
+        "ERASE FROM undone WHERE id = 2",
+        "OPTIMIZE undone PURGE",
+        "VACUUM undone");
+
+    assertThat(client.query(LAST_ERASURE_STATE)).isEqualTo("residual");
+  }
 }

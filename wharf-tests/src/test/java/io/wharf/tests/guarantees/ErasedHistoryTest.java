@@ -414,4 +414,20 @@ class ErasedHistoryTest extends InProcessClusterTest {
     first.execute("SET wharf.read_mode = 'last_known'");
     assertThat(first.query(pastQuery)).isEqualTo("3");
   }
+
+  @Test
+  void erasedDefaultRemovesNoRowThatHasAnotherKey() {
+    first.execute("CREATE TABLE t AS SELECT generate_series(1, 3) AS id");
+    long start = getVersion();
+    first.execute(
+        "ALTER TABLE t ADD customer integer DEFAULT 0",
+        "UPDATE t SET customer = id WHERE id < 3",
+        "ALTER TABLE t SET (erase_key = 'customer')",
+        "ERASE FROM t WHERE customer = 0");
+
+    assertThat(queryChanges("id, _change_type", start))
+        .isEqualTo("1 update_postimage, 1 update_preimage, 2 update_postimage, 2 update_preimage");
+    assertThat(first.tryExecute("RESTORE TABLE t TO VERSION AS OF " + start)).isEqualTo("23514");
+    assertDurableResult("SELECT id FROM t ORDER BY id", "1, 2");
+  }
 }

@@ -2,15 +2,21 @@ package io.wharf.tests.guarantees;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wharf.coordinator.commit.CommitService;
+import io.wharf.memory.ManagedCache;
 import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
+import io.wharf.table.log.LogStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A purge also removes what other statements have derived from the erased rows. */
 class PurgeDerivedDataTest {
@@ -51,5 +57,55 @@ class PurgeDerivedDataTest {
         .map(ObjectStore.ObjectInfo::name)
         .filter(name -> name.endsWith(".keys"))
         .toList();
+  }
+
+  /** The second rebuild either takes its final name in the commit of its ERASE, or is abandoned. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DROP TABLE t; ALTER TABLE rebuilt RENAME TO t; COMMIT; OPTIMIZE t PURGE",
+        "COMMIT; DROP TABLE rebuilt"
+      })
+  void purgeKeepsHistoryOfTableThatOnlySharedStagingName(String ending) {
+    client.execute(
+        "CREATE TABLE rebuilt AS SELECT 1 AS id",
+        "ALTER TABLE rebuilt RENAME TO other",
+        "CREATE TABLE t WITH (erase_key = 'id') AS SELECT generate_series(1, 2) AS id",
+        "CREATE TABLE rebuilt (LIKE t INCLUDING ALL)",
+        "INSERT INTO rebuilt TABLE t");
+    long version = cluster.getCommits().getFreshSnapshot().getSequence();
+    client.execute(
+        "DROP TABLE other", "ERASE FROM t WHERE id = 1", "BEGIN", "ERASE FROM rebuilt LIKE t");
+    client.execute(ending.split("; "));
+    client.execute("VACUUM");
+
+    assertThat(client.execute("RESTORE TABLE other TO VERSION AS OF " + version)).isOne();
+  }
+
+  @Test
+  void purgeLoadsNoSnapshotForEachDroppedPredecessor() {
+    int predecessorCount = 40;
+    String create = "CREATE TABLE t WITH (erase_key = 'id') AS SELECT generate_series(1, 2) AS id";
+    for (int index = 0; index < predecessorCount; index++) {
+      client.execute(create, "DROP TABLE t");
+    }
+    client.execute(create, "ERASE FROM t WHERE id = 1", "OPTIMIZE t PURGE");
+    CommitService commits = cluster.getCommits();
+    commits.invalidate(
+        new ManagedCache.Purge(commits.getFreshSnapshot().getSequence(), _ -> true, _ -> true));
+    AtomicInteger readCount = new AtomicInteger();
+    cluster.setInterceptor(
+        call -> {
+          if (call.methodName().equals("get")
+              && call.objectName().equals(LogStore.getSlotName(3))) {
+            readCount.incrementAndGet();
+          }
+          return call.action().call();
+        });
+
+    client.execute("VACUUM t");
+
+    assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("purged");
+    assertThat(readCount).as("replays of the log").hasValueLessThan(predecessorCount);
   }
 }

@@ -18,7 +18,7 @@ to reject, or lost a part of its load. **Corrected** means that the test demande
 | History checker: a tenth of the ingest of `mixed` | 2b176892, 83bd167c | Loosened after the oracle did not finish. The separate table checks no dashboard over new rows | **Restored** |
 | History checker: errors on close are ignored | 78ff83d1 | Corrected: the call's outcome is already decided | |
 | History checker: the store is listed last | d85793eb | Corrected: it restores the earlier order, and an orphan outlasts any wait | |
-| `EvolutionWorkload`: the audit casts its sum | 18d4b7d7 | Loosened after 426 failures. One 0A000 is PostgreSQL's behavior, but the cast also hid the bug, a connection that fails forever | **The cast is gone.** A retry on that connection must succeed |
+| `EvolutionWorkload`: the audit casts its sum | 18d4b7d7 | Loosened after 426 failures. One 0A000 is PostgreSQL's behavior, but the cast also hid the bug, a connection that fails forever | **The cast is gone,** and the type changes in every cycle. A retry on that connection must succeed |
 | Oracle: retracts a guess; later verifies the reported order | f98bec06, 410e8185 | Corrected: each verdict is a full check under one order, and the second is stricter. Averages to three decimals and the time of a resolved write are limits | |
 | `ClusterUnderLoadTest`: the MERGE that loses a worker needs `wharf.rows` | 09484630 | Loosened: it left CI when it gained its precondition | **In CI.** A kill must also cause a retry |
 | `ClusterUnderLoadTest`: the kills under `mixed` need `wharf.seconds` | a9a2232e | Limit | **In CI,** at 10 queries/s. Its limits on rates and latency still need that property |
@@ -36,7 +36,7 @@ to reject, or lost a part of its load. **Corrected** means that the test demande
 | `RollupCacheTest`: each round repeats the usual query | 931d5302 | Corrected: it compares at least as many answers, and still requires hits | |
 | `TableKeysTest`: a pause ignores earlier tables | | Corrected: it had paused another test's compaction | |
 | `DifferentialTest`: skips two refusals, by their messages | 82b206d0, 69410392 | Corrected: both are documented 0A000 errors, and any other refusal is a difference | |
-| `HistoryTest`: a restart of 30 s, and a `RejectedExecutionException` | | No test changed | Neither is explained. That step took 58 s at a load average of 190 |
+| `HistoryTest`: a restart of 30 s, and a `RejectedExecutionException` | | No test changed | Neither is explained on an idle machine. That step took 13 s at a load average near 100, and 58 s near 190 |
 
 ## After the second release
 
@@ -63,3 +63,17 @@ compaction, so the check was wrong.
 
 Ignoring system tasks would have been weaker, since validation and the rollup cache run as such for a statement. The scenario instead ends compaction before the last cancellation, while
 the large statements still run. The three checks and their limits are unchanged. It no longer shows a cancellation beside a running rewrite at the very end; those of the 30 minutes before still meet rewrites.
+
+## Runs after the review
+
+These are all the runs of `LongHistoryTest` and of the changed `bench overload` so far. Other work shared the 32 cores. None had a wrong answer, a lost row or an orphan.
+
+| Run | Load average | Result |
+|---|---|---|
+| History, 420 s, 4 workers, nodes without a warm-up | 130 to 310 | **Failed:** 6 reports of P7. After a kill of all nodes, the first reads took 12 to 14 s. The test now uses the default warm-up |
+| History, 720 s, 8 workers, 16 faults | 75 to 290 | **Failed:** 1 report of P7. At a load average near 290, a coordinator's first fresh read ended 10 s after its pause of 40 s |
+| History, 200 s, with the first five of those faults, that pause among them | 55 to 80 | Passed |
+| Overload, 180 s | 190 to 310 | Idle after 0.4 s. **Failed:** load shedding refused 34 dashboard queries |
+| Overload, 600 s | 75 to 290 | Idle after 1.0 s, and no read failed. **Failed:** one INSERT got 53100 when the shared disk was full |
+
+Load is the likely cause of the P7 reports, but only a long run on an idle machine can show that.

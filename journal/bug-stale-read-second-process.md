@@ -15,4 +15,4 @@ would end either reads in an outage or restarts after one.
 **Cost:** One GET for each barrier, which concurrent statements share, and so S3's latency for each statement. The first reads of an outage
 wait up to 1 s. A sole coordinator serves no fresh read while its store is down.
 
-**Test:** `ReadBarrierTest`.
+**Test:** `ReadBarrierTest`. `replaced_coordinators_without_store_read_stale.py` shows the remaining case.

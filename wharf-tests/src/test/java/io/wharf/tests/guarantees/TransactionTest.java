@@ -3,7 +3,7 @@ package io.wharf.tests.guarantees;
 import static io.wharf.tests.guarantees.SqlClient.SUCCESS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.wharf.tests.guarantees.InProcessCluster.Pause;
 import io.wharf.tests.guarantees.InProcessCluster.StoreCall;
@@ -335,8 +335,13 @@ class TransactionTest extends InProcessClusterTest {
       for (int row = 0; row <= statement.getFetchSize(); row++) {
         assertThat(rows.next()).isTrue();
       }
-      first.cancel();
-      assertThatThrownBy(() -> countRows(rows)).hasFieldOrPropertyWithValue("SQLState", "57014");
+      // A cancel request has an effect only during a fetch, as in PostgreSQL.
+      CompletableFuture<Throwable> failure =
+          CompletableFuture.supplyAsync(() -> catchThrowable(() -> countRows(rows)));
+      while (!failure.isDone()) {
+        first.cancel();
+      }
+      assertThat(failure.join()).hasFieldOrPropertyWithValue("SQLState", "57014");
     }
   }
 

@@ -336,6 +336,7 @@ class TransactionTest extends InProcessClusterTest {
         assertThat(rows.next()).isTrue();
       }
       // A cancel request has an effect only during a fetch, as in PostgreSQL.
+      rows.setFetchSize(1);
       CompletableFuture<Throwable> failure =
           CompletableFuture.supplyAsync(() -> catchThrowable(() -> countRows(rows)));
       while (!failure.isDone()) {

@@ -44,6 +44,9 @@ class PostgresResultsTest {
                 if (method.getName().equals("getAccessPolicy")) {
                   return AccessPolicy.UNRESTRICTED;
                 }
+                if (method.getName().equals("findPreparedConventions")) {
+                  return null;
+                }
                 throw new UnsupportedOperationException(method.getName());
               });
 

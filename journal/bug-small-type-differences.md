@@ -3,6 +3,7 @@
 - **Found by:** independent model-run tests of SQL results and of everyday use.
 - **Symptom:** `nullif(date, timestamp)` was a timestamp, `'abc'::"char"` had three characters, and `real DEFAULT '0.1'` became another number when the column was widened.
 - **Cause:** NULLIF returned its promoted operand, `"char"` was `text`, and the default's text was read as the new type.
-- **Fix:** NULLIF keeps a date's type, the cast truncates, and widening adds `::real` to a quoted default.
+- **Fix:** the cast truncates, and widening adds `::real` to a quoted default. NULLIF is still open.
+- **Failed attempt:** NULLIF kept a date's type. That changed the columns of stored views, so views over them raised 42804 after an upgrade, as an independent model-run test of the fix found. It was undone.
 - **Cost:** none.
-- **Test:** `conversions.sql`, "NULLIF keeps the type of a date"; `evolution.sql`, "a quoted default keeps its value when real is widened".
+- **Test:** `conversions.sql`, the case on `"char"`; `nullif_promotes_date.py`, which is expected to fail; `evolution.sql`, "a quoted default keeps its value when real is widened".

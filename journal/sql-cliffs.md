@@ -61,7 +61,7 @@ plans of TPC-H 4, 8 and 16 differ from those of the earlier build, and no query 
 
 Their statements had not been kept, and about 10,500 more with seeds 7 and 8, before the guard, had no timeout. So their cause is **not confirmed**.
 A handwritten query shows that the suspected one was real. `EmptyInputGuard` covers it only where the estimates show the
-multiplication, and in self-joins.
+multiplication, and not in UPDATE, DELETE or MERGE.
 
 ## Twice DuckDB's speed
 

@@ -1,6 +1,6 @@
 """A join of two tables with a skewed key is computed although the other input of its consumer is empty.
 
-EmptyInputGuard relies on an estimate that assumes uniform keys, except for a table that is joined to itself.
+EmptyInputGuard relies on an estimate that assumes uniform keys.
 """
 import psycopg
 

@@ -92,8 +92,8 @@ CREATE VIEW v AS SELECT id, coalesce(code, wide) AS c FROM t;
 CREATE VIEW w AS SELECT id, c FROM v;
 SELECT c, id FROM w WHERE c IN ('ab', 'x'); -- rows: ab  |1
 
--- case: NULLIF keeps the type of a date, and "char" has one character
-SELECT nullif(DATE '2024-01-01', TIMESTAMP '2024-01-01 10:00')::text, nullif(1, 2.5)::text; -- rows: 2024-01-01|1
+-- case: NULLIF keeps the scale of an integer, and "char" has one character
+SELECT nullif(1, 2.5)::text; -- rows: 1
 SELECT 'abc'::"char", 'abc'::"char" = 'a', 65::"char"; -- rows: a|t|A
 
 -- case: a sum of powers may have terms that are too small by themselves
@@ -105,3 +105,72 @@ CREATE TABLE t (x) AS VALUES (0.00000012345);
 SELECT sum(power(x, 2)) FROM t; -- error: 22003
 SELECT sum(power(x, 3)) FROM t; -- error: 22003
 SELECT sum(power(x - x, 2)) = 0 FROM t; -- rows: t
+
+-- case: equal char(n) values of different lengths are one value in every operator
+CREATE TABLE t (id int, code char(3));
+INSERT INTO t VALUES (1, 'a'), (2, NULL), (3, 'b'), (4, 'b'), (5, 'b'), (6, 'a'), (7, NULL), (8, 'zz');
+CREATE TABLE zones (code char(3));
+INSERT INTO zones VALUES ('a'), ('b'), ('z');
+CREATE VIEW v AS SELECT id, coalesce(code, 'a') AS c FROM t;
+SELECT id, (SELECT count(*) FROM zones WHERE code >= c) FROM v WHERE id < 4 ORDER BY id; -- rows: 1|3 2|3 3|2
+SELECT id, (SELECT max(concat(c, '.', code::text)) FROM zones) FROM v WHERE id < 3 ORDER BY id; -- rows: 1|a  .z 2|a.z
+SELECT id, z FROM v LEFT JOIN LATERAL (SELECT code::text AS z FROM zones WHERE code <= c ORDER BY code DESC LIMIT 1) l ON true WHERE id < 3 ORDER BY id; -- rows: 1|a 2|a
+SELECT id FROM v WHERE NOT EXISTS (SELECT FROM zones WHERE code >= c GROUP BY code HAVING count(*) > 0); -- rows: 8
+SELECT id, (SELECT count(*) FROM v w WHERE w.c = v.c AND w.id <> octet_length(v.c)) FROM v WHERE id < 3 ORDER BY id; -- rows: 1|4 2|3
+SELECT mode() WITHIN GROUP (ORDER BY c)::text, percentile_disc(0.5) WITHIN GROUP (ORDER BY c)::text FROM v; -- rows: a|a
+SELECT count(DISTINCT c), count(DISTINCT (c, 1)), cardinality(array_agg(DISTINCT c)), length(string_agg(DISTINCT c, '')) FROM v; -- rows: 3|3|3|4
+SELECT json_array_length(json_agg(DISTINCT c)), jsonb_array_length(jsonb_agg(DISTINCT c ORDER BY c)) FROM v; -- rows: 3|3
+SELECT c::text, count(*) FROM v GROUP BY ROLLUP (c) ORDER BY 1; -- rows: a|4 b|3 zz|1 NULL|8
+SELECT count(*) FROM (SELECT DISTINCT c FROM v) s; -- rows: 3
+SELECT count(*) FROM (SELECT DISTINCT ON (c) id FROM v) s; -- rows: 3
+SELECT count(*) OVER (PARTITION BY c), rank() OVER (ORDER BY c), count(*) OVER (ORDER BY c) FROM v ORDER BY id LIMIT 2; -- rows: 4|1|4 4|1|4
+SELECT count(*) FROM (SELECT id FROM v ORDER BY c FETCH FIRST 1 ROW WITH TIES) s; -- rows: 4
+SELECT count(*) FROM v a JOIN v b USING (c); -- rows: 26
+SELECT count(*) FROM v a FULL JOIN zones z ON a.c = z.code; -- rows: 9
+SELECT count(*) FROM zones WHERE code IN (SELECT c FROM v WHERE id = 2); -- rows: 1
+SELECT count(*) FROM v WHERE c NOT IN (SELECT c FROM v WHERE id = 2); -- rows: 4
+SELECT count(*) FROM v WHERE c >= ALL (SELECT c FROM v WHERE id < 3); -- rows: 8
+SELECT count(*) FROM v WHERE (c, 1) IN (SELECT c, 1 FROM v WHERE id = 2) AND c IS NOT DISTINCT FROM 'a'; -- rows: 4
+SELECT count(*) FROM (SELECT c FROM v UNION SELECT code FROM zones) s; -- rows: 4
+SELECT count(*) FROM (SELECT c FROM v EXCEPT ALL SELECT c FROM v WHERE id IN (2, 7)) s; -- rows: 6
+SELECT c::text FROM (SELECT c FROM v WHERE id = 1 INTERSECT ALL SELECT c FROM v WHERE id = 2) s; -- rows: a
+WITH RECURSIVE r (c) AS (SELECT c FROM v UNION SELECT c FROM r) SELECT count(*) FROM r; -- rows: 3
+SELECT concat(max(c), '.'), concat(nullif(max(c), 'x'::text), '.') FROM v; -- rows: zz .|zz.
+CREATE VIEW tabs AS SELECT CASE WHEN id = 1 THEN code ELSE E'a\t' END AS c FROM t WHERE id < 3;
+SELECT length(min(c)), length(max(c)) FROM tabs; -- rows: 1|2
+SELECT length(min(c) OVER ()), length(max(c) OVER (ORDER BY c ROWS 1 PRECEDING)) FROM tabs ORDER BY c; -- rows: 1|1 1|2
+SELECT length(least(c, E'a\t')), length(greatest(c, E'a\t')) FROM v WHERE id = 1; -- rows: 1|2
+DELETE FROM t WHERE id IN (SELECT id FROM v WHERE (SELECT count(*) FROM zones WHERE code >= c) = 0) RETURNING id; -- rows: 8
+
+-- case: a small product or power may be added, aggregated, compared and rounded
+CREATE TABLE t (id int, age numeric, amount numeric(12, 2));
+INSERT INTO t VALUES (1, 1, 300), (2, 28, 1);
+SELECT sum(amount * exp(-age)) BETWEEN 110.36 AND 110.37, round(max(exp(-age)), 4) FROM t; -- rows: t|0.3679
+SELECT round(sum(exp(-age)) OVER (), 4), round(1 / (1 + exp(-age)), 4) FROM t ORDER BY id; -- rows: 0.3679|0.7311 0.3679|1.0000
+SELECT round(sum(exp(-age)), 4) FROM t GROUP BY id ORDER BY id; -- rows: 0.3679 0.0000
+SELECT id, left(sum(exp(-age))::text, 6) FROM t GROUP BY id HAVING sum(exp(-age)) > 0.001; -- rows: 1|0.3678
+WITH w AS (SELECT id, exp(-age) AS weight FROM t) SELECT left(sum(weight)::text, 6) FROM w; -- rows: 0.3678
+SELECT id FROM t WHERE exp(-age) < 0.5 ORDER BY exp(-age); -- rows: 2 1
+WITH RECURSIVE r (n, x) AS (SELECT 1, 1.0 UNION ALL SELECT n + 1, x * 0.85 FROM r WHERE n < 200) SELECT left(sum(x)::text, 6) FROM r; -- rows: 6.6666
+
+-- Wharf-only case: a small product or power is refused wherever it is returned or stored
+CREATE TABLE t (id int, age numeric);
+INSERT INTO t VALUES (1, 1), (2, 28);
+SELECT exp(-28.0); -- error: 22003
+VALUES (exp(-28.0)), (1); -- error: 22003
+SELECT (exp(-age) * 1000000)::text FROM t; -- error: 22003
+WITH w AS (SELECT exp(-age) AS weight FROM t) SELECT 1 FROM w UNION SELECT weight FROM w; -- error: 22003
+SELECT (SELECT coalesce(exp(-age), 0) FROM t WHERE id = 2); -- error: 22003
+SELECT array_agg(exp(-age)) FROM t; -- error: 22003
+SELECT sum(2 * exp(-age)) FROM t GROUP BY id; -- error: 22003
+SELECT min(exp(-age)) OVER () FROM t; -- error: 22003
+CREATE TABLE weights AS SELECT exp(-age) FROM t; -- error: 22003
+CREATE TABLE weights AS SELECT sum(exp(-age)) FROM t GROUP BY id; -- error: 22003
+UPDATE t SET id = id RETURNING exp(-age); -- error: 22003
+WITH RECURSIVE r (n, x) AS (SELECT 1, 1.0 UNION ALL SELECT n + 1, x * 0.85 FROM r WHERE n < 200) SELECT x FROM r; -- error: 22003
+SELECT id, sum(exp(-age)) FROM t GROUP BY id ORDER BY 2 DESC LIMIT 1; -- rows: 1|0.3678794411714423
+SELECT power(age / 10, 12) FROM t WHERE id = 1; -- rows: 0.0000000000010000
+
+-- case: floats in an array constructor keep their own scales as numerics
+SELECT ARRAY[0.1::float8, 2]::numeric[], ARRAY[0.1::real, 2]::numeric[]; -- rows: {0.1,2}|{0.1,2}
+SELECT (ARRAY[0.1::real, 12345678]::numeric[])[2] = 12345678; -- rows: t

@@ -28,6 +28,11 @@ public record Type(TypeKind kind, int precision, int scale, Variant variant, Lis
      */
     INEXACT,
     /**
+     * An inexact DECIMAL that a statement returns or stores. It keeps {@link
+     * Decimals#MIN_SIGNIFICANT_DIGITS} digits even as a product, a power or a cast. Never stored.
+     */
+    INEXACT_RESULT,
+    /**
      * Plain {@code numeric}. It refuses input that exceeds the scale, and prints no trailing zeros.
      */
     UNCONSTRAINED,
@@ -133,7 +138,7 @@ public record Type(TypeKind kind, int precision, int scale, Variant variant, Lis
   }
 
   public boolean isInexact() {
-    return variant == Variant.INEXACT;
+    return variant == Variant.INEXACT || variant == Variant.INEXACT_RESULT;
   }
 
   public boolean isUnconstrained() {
@@ -183,7 +188,10 @@ public record Type(TypeKind kind, int precision, int scale, Variant variant, Lis
         ? kind == TypeKind.DECIMAL_ARRAY
             || kind == TypeKind.TIMESTAMPTZ_ARRAY
             || getElementType().hasUnequalEquivalents()
-        : getPhysicalType() == PhysicalType.DOUBLE || kind == TypeKind.INTERVAL || isJson();
+        : getPhysicalType() == PhysicalType.DOUBLE
+            || kind == TypeKind.INTERVAL
+            || isJson()
+            || variant == Variant.MIXED_CHARACTER;
   }
 
   public boolean isArray() {

@@ -156,7 +156,7 @@ final class CastFunctions {
     Int128 value =
         call.loadAccumulator(0).rescale(call.getResultType().scale() - call.getType(0).scale());
     if (value.mayUnderflow()) {
-      call.returnDecimal(call.getBigDecimal(0));
+      call.returnTerm(call.getBigDecimal(0));
     } else {
       call.returnExact(value);
     }

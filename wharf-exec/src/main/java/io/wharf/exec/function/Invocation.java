@@ -274,6 +274,19 @@ final class Invocation {
     returnExact(accumulator.setSignificant(value, resultType));
   }
 
+  /**
+   * Like {@link #returnDecimal} for a product, a power or a cast. Unless it is a statement's
+   * result, it underflows only if it rounds to zero, since the terms of a sum may be very small.
+   */
+  void returnTerm(BigDecimal value) {
+    if (resultType.variant() == Type.Variant.INEXACT_RESULT
+        || accumulator.set(value, resultType).getSign() == 0) {
+      returnDecimal(value);
+    } else {
+      returnExact(accumulator);
+    }
+  }
+
   /** Returns an interval or a UUID. */
   void returnWords(Int128 value) {
     output.appendInt128(value.getHigh(), value.getLow());

@@ -143,7 +143,7 @@ final class MathFunctions {
         && call.getResultType().isInexact()) {
       throw Decimals.createUnderflowError(call.getResultType());
     }
-    call.returnDecimal(logarithm < -MAX_LOGARITHM ? BigDecimal.ZERO : result.get());
+    call.returnTerm(logarithm < -MAX_LOGARITHM ? BigDecimal.ZERO : result.get());
   }
 
   static RowFunction createLogarithm(

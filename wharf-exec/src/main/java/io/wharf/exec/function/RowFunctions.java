@@ -12,12 +12,12 @@ import io.wharf.type.DateTimes;
 import io.wharf.type.IntervalArithmetic;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
-import io.wharf.vector.ColumnVector;
 import io.wharf.vector.Ordering;
 import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -265,19 +265,37 @@ final class RowFunctions {
    * Returns the greatest non-null argument if {@code direction} is 1, and the least if it is -1.
    */
   private static void selectExtreme(Invocation call, int direction) {
-    int row = call.getRow();
-    ColumnVector best = call.getColumn(0);
+    int best = 0;
     for (int i = 1; i < call.getArgumentCount(); i++) {
       if (!call.isNull(i)
-          && (best.isNull(row)
-              || Ordering.compareRows(
-                          call.getResultType().kind(), call.getColumn(i), row, best, row)
-                      * direction
-                  > 0)) {
-        best = call.getColumn(i);
+          && (call.isNull(best) || compareArguments(call, i, best) * direction > 0)) {
+        best = i;
       }
     }
-    call.getOutput().appendRow(best, row);
+    call.getOutput().appendRow(call.getColumn(best), call.getRow());
+  }
+
+  private static int compareArguments(Invocation call, int left, int right) {
+    if (call.getResultType().variant() == Type.Variant.MIXED_CHARACTER) {
+      return Arrays.compareUnsigned(
+          call.getData(left),
+          call.getStart(left),
+          findUnpaddedEnd(call, left),
+          call.getData(right),
+          call.getStart(right),
+          findUnpaddedEnd(call, right));
+    }
+    int row = call.getRow();
+    return Ordering.compareRows(
+        call.getResultType().kind(), call.getColumn(left), row, call.getColumn(right), row);
+  }
+
+  private static int findUnpaddedEnd(Invocation call, int index) {
+    int end = call.getEnd(index);
+    while (end > call.getStart(index) && call.getData(index)[end - 1] == ' ') {
+      end--;
+    }
+    return end;
   }
 
   private static void generateUuid(Invocation call) {

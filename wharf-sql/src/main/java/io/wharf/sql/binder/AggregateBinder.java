@@ -9,6 +9,7 @@ import io.wharf.sql.function.ResolvedSignature;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Variable;
+import io.wharf.sql.resolution.BlankPadding;
 import io.wharf.sql.resolution.ComparisonKeys;
 import io.wharf.type.Type;
 import java.util.List;
@@ -24,16 +25,7 @@ final class AggregateBinder {
   private AggregateBinder() {}
 
   static Expression bindAggregate(AggregateFunction function, Expr.FunctionCall call, Scope scope) {
-    BoundAggregate aggregate = bindCall(function, call, scope.withClause(Clause.AGGREGATE));
-    if (!PowerSums.isPowerSum(function, aggregate.arguments())) {
-      return addAggregate(aggregate, scope);
-    }
-    Expression.Call term = (Expression.Call) aggregate.arguments().getFirst();
-    return PowerSums.checkTotal(
-        addAggregate(
-            aggregate.mapInputs(input -> input.equals(term) ? PowerSums.relaxTerm(term) : input),
-            scope),
-        term.type());
+    return addAggregate(bindCall(function, call, scope.withClause(Clause.AGGREGATE)), scope);
   }
 
   static Expression addAggregate(BoundAggregate aggregate, Scope scope) {
@@ -92,6 +84,7 @@ final class AggregateBinder {
           Lists.mapAll(
               ordering, key -> ComparisonKeys.requireOrdered(key.expression(), call.name())));
     }
+    removeComparedPadding(function, arguments);
     ResolvedSignature signature = resolver.apply(Expressions.getTypes(arguments));
     List<Expression> coerced = CallBinder.coerceArguments(arguments, signature, state);
     ordering =
@@ -117,6 +110,17 @@ final class AggregateBinder {
             .getSharedOperands()
             .share(scope.bindCondition(call.filter(), "FILTER"), 1 + aggregate.getInputs().size());
     return aggregate.mapInputs(input -> guardInput(input, filter)).withFilter(filter);
+  }
+
+  /** Removes the padding of the argument whose bytes {@code function} compares. */
+  private static void removeComparedPadding(
+      AggregateFunction function, List<Expression> arguments) {
+    if (!arguments.isEmpty()
+        && (function == AggregateFunction.MODE
+            || function == AggregateFunction.MIN_BY
+            || function == AggregateFunction.MAX_BY)) {
+      arguments.addLast(BlankPadding.removePadding(arguments.removeLast()));
+    }
   }
 
   /** An input is not computed for the rows that {@code filter} rejects, where it could fail. */

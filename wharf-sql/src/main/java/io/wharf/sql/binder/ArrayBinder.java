@@ -19,8 +19,10 @@ import io.wharf.sql.resolution.CastContext;
 import io.wharf.sql.resolution.Coercions;
 import io.wharf.sql.resolution.FunctionCatalog;
 import io.wharf.sql.resolution.JsonCalls;
+import io.wharf.type.Decimals;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
+import io.wharf.type.Value;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -49,14 +51,10 @@ final class ArrayBinder {
       Expr.ArrayConstructor constructor, TypeName typeName, Scope scope) {
     List<Expression> elements = scope.bindAll(constructor.elements());
     Type type = TypeResolver.resolveType(typeName);
-    // The cast of a whole array lets each numeric keep its own scale.
     boolean castsWholeArray =
         !type.isArray()
             || elements.stream().anyMatch(element -> element.type().isArray())
-            || (type.kind() == TypeKind.DECIMAL_ARRAY
-                && elements.stream()
-                    .map(Expression::type)
-                    .allMatch(source -> source.isString() || source.equals(Type.UNKNOWN)));
+            || (type.kind() == TypeKind.DECIMAL_ARRAY && hasExactCommonType(elements));
     return TypeResolver.castTo(
         ArrayCalls.construct(
             castsWholeArray
@@ -64,6 +62,31 @@ final class ArrayBinder {
                 : Lists.mapAll(
                     elements, element -> TypeResolver.castTo(element, typeName.getElementType()))),
         typeName);
+  }
+
+  /**
+   * Returns whether {@code elements} are strings, or floats of one type and integers that it holds
+   * exactly. The cast of their whole array lets each numeric keep its own scale.
+   */
+  private static boolean hasExactCommonType(List<Expression> elements) {
+    List<Type> types = Lists.mapAll(elements, Expression::type);
+    if (types.stream().allMatch(type -> type.isString() || type.equals(Type.UNKNOWN))) {
+      return true;
+    }
+    Type floatType = types.contains(Type.DOUBLE) ? Type.DOUBLE : Type.REAL;
+    long limit = Math.powExact(10L, Decimals.getSignificantDigits(floatType));
+    return types.contains(floatType)
+        && elements.stream()
+            .allMatch(
+                element ->
+                    element.type().equals(floatType)
+                        || element.type().equals(Type.SMALLINT)
+                        || (element.type().equals(Type.INTEGER)
+                            && (floatType.equals(Type.DOUBLE)
+                                || (element
+                                        instanceof
+                                        Expression.Constant(_, Value.LongValue(long value))
+                                    && Math.abs(value) < limit))));
   }
 
   /** Binds {@code ARRAY(query)}, which keeps the order of the query's ORDER BY. */

@@ -150,11 +150,12 @@ final class CallBinder {
     List<Expression> operands = Coercions.promoteComparisonOperands("=", List.of(value, other));
     Expression promoted = operands.getFirst();
     Expression result =
-        promoted.type().kind() == value.type().kind()
-                || value.type().equals(Type.REAL)
-                || Coercions.isDateTime(value.type())
+        promoted.type().kind() == value.type().kind() || value.type().equals(Type.REAL)
             ? value
             : promoted;
+    if (other.type().equals(Type.TEXT)) {
+      result = BlankPadding.removePadding(result);
+    }
     if (value.type().isInteger() && result.type().kind() == TypeKind.DECIMAL) {
       result = Coercions.coerceToNumeric(value, CastContext.IMPLICIT);
     }

@@ -8,6 +8,7 @@ import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.function.ResolvedSignature;
 import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.plan.Expression;
+import io.wharf.sql.resolution.BlankPadding;
 import io.wharf.sql.resolution.CastContext;
 import io.wharf.sql.resolution.Coercions;
 import io.wharf.sql.resolution.JsonCalls;
@@ -107,6 +108,7 @@ final class JsonBinder {
                 arguments,
                 types -> new ResolvedSignature(types, Type.TEXT),
                 inputScope)
+            .mapInputs(input -> call.distinct() ? BlankPadding.removePadding(input) : input)
             .shareDistinctArguments(scope.state());
     Expr first = call.arguments().getFirst();
     boolean breaksLines =

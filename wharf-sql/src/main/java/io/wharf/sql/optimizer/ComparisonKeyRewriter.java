@@ -11,6 +11,7 @@ import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.Variable;
 import io.wharf.sql.plan.WindowCall;
 import io.wharf.sql.resolution.ComparisonKeys;
+import io.wharf.type.Type;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -134,6 +135,20 @@ final class ComparisonKeyRewriter {
           false,
           call.filter(),
           replaceSortKeys(List.of(key)));
+    }
+    if (isExtreme(call) && call.output().type().equals(Type.MIXED_CHARACTER)) {
+      Variable value = call.arguments().getFirst();
+      List<Variable> arguments = List.of(value, defineKey(value, true));
+      return new AggregateCall(
+          call.output(),
+          call.function() == AggregateFunction.MIN
+              ? AggregateFunction.MIN_BY
+              : AggregateFunction.MAX_BY,
+          arguments,
+          Expressions.getTypes(arguments),
+          false,
+          call.filter(),
+          List.of());
     }
     boolean countsDistinct =
         (call.function() == AggregateFunction.COUNT && call.distinct())

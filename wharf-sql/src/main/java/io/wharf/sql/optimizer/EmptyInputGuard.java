@@ -6,7 +6,6 @@ import io.wharf.sql.plan.PlanNode.Join;
 import io.wharf.sql.plan.PlanNode.JoinKind;
 import io.wharf.sql.plan.PlanNodes;
 import java.util.List;
-import java.util.OptionalInt;
 
 /**
  * Avoids computing a huge input of a join whose other input is empty. A build side is complete
@@ -24,17 +23,14 @@ final class EmptyInputGuard {
   private final OptimizerContext context;
   private final CardinalityEstimator estimator;
 
-  private final OptionalInt targetScanId;
-
-  private EmptyInputGuard(OptimizerContext context, OptionalInt targetScanId) {
-    this.targetScanId = targetScanId;
+  private EmptyInputGuard(OptimizerContext context) {
     this.context = context;
     this.estimator = context.getEstimator();
   }
 
   /** Runs before joins have keys or a build side. */
-  static PlanNode rewrite(PlanNode root, OptimizerContext context, OptionalInt targetScanId) {
-    return new EmptyInputGuard(context, targetScanId).rewriteNode(root);
+  static PlanNode rewrite(PlanNode root, OptimizerContext context) {
+    return new EmptyInputGuard(context).rewriteNode(root);
   }
 
   private PlanNode rewriteNode(PlanNode original) {
@@ -57,8 +53,7 @@ final class EmptyInputGuard {
     List<PlanNode> copiedNodes = PlanNodes.collect(required, PlanNode.class);
     if (copiedNodes.size() > MAX_COPIED_NODE_COUNT
         || copiedNodes.stream().anyMatch(PlanNode.CteReference.class::isInstance)
-        || !context.isCopyable(required)
-        || (targetScanId.isPresent() && Plans.containsScan(input, targetScanId.getAsInt()))) {
+        || !Plans.isRepeatable(required)) {
       return input;
     }
     double copiedRowCount = 0;
@@ -68,7 +63,7 @@ final class EmptyInputGuard {
               ? estimator.estimateScannedRowCount(scan)
               : estimator.estimateRowCount(node);
     }
-    return guardJoins(input, required, copiedRowCount, false);
+    return guardJoins(input, required, MIN_ROW_RATIO * copiedRowCount, false);
   }
 
   /**
@@ -76,16 +71,16 @@ final class EmptyInputGuard {
    * such as a count of 0 that is a divisor.
    */
   private PlanNode guardJoins(
-      PlanNode node, PlanNode required, double copiedRowCount, boolean consumerMayFail) {
+      PlanNode node, PlanNode required, double minRowCount, boolean consumerMayFail) {
     if (consumerMayFail && !isMonotonic(node)) {
       return node;
     }
     boolean mayFail = consumerMayFail || Plans.mayFail(node);
     if (!(node instanceof Join join
         && multipliesRows(join)
-        && justifiesCopy(join, copiedRowCount))) {
+        && estimator.estimateRowCount(join) >= minRowCount)) {
       return PlanNodes.mapChildren(
-          node, child -> guardJoins(child, required, copiedRowCount, mayFail));
+          node, child -> guardJoins(child, required, minRowCount, mayFail));
     }
     boolean guardsLeft =
         estimator.estimateRowCount(join.left()) < estimator.estimateRowCount(join.right());
@@ -96,7 +91,7 @@ final class EmptyInputGuard {
             new PlanCopier(required, context).getCopy(),
             Expression.TRUE);
     PlanNode other =
-        guardJoins(guardsLeft ? join.right() : join.left(), required, copiedRowCount, mayFail);
+        guardJoins(guardsLeft ? join.right() : join.left(), required, minRowCount, mayFail);
     return Plans.createJoin(
             JoinKind.INNER,
             guardsLeft ? guarded : other,
@@ -133,29 +128,9 @@ final class EmptyInputGuard {
     if (!(node instanceof Join join) || join.kind() != JoinKind.INNER) {
       return false;
     }
+    double inputRowCount =
+        estimator.estimateRowCount(join.left()) + estimator.estimateRowCount(join.right());
     return estimator.estimateRowCount(join)
-            >= Math.max(MIN_GUARDED_ROW_COUNT, MIN_ROW_RATIO * countInputRows(join))
-        || isLargeSelfJoin(join);
-  }
-
-  private boolean justifiesCopy(Join join, double copiedRowCount) {
-    return estimator.estimateRowCount(join) >= MIN_ROW_RATIO * copiedRowCount
-        || (isLargeSelfJoin(join) && copiedRowCount <= countInputRows(join));
-  }
-
-  private double countInputRows(Join join) {
-    return estimator.estimateRowCount(join.left()) + estimator.estimateRowCount(join.right());
-  }
-
-  /**
-   * Estimates assume uniform keys, but a table that is joined to itself has the square of the rows
-   * of its most frequent key.
-   */
-  private boolean isLargeSelfJoin(Join join) {
-    return join.left() instanceof PlanNode.Scan left
-        && join.right() instanceof PlanNode.Scan right
-        && left.tableId() == right.tableId()
-        && estimator.estimateRowCount(left) * estimator.estimateRowCount(right)
-            >= MIN_GUARDED_ROW_COUNT;
+        >= Math.max(MIN_GUARDED_ROW_COUNT, MIN_ROW_RATIO * inputRowCount);
   }
 }

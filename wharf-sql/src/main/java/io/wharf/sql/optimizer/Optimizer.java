@@ -20,11 +20,16 @@ public final class Optimizer {
   /**
    * Returns a plan without parameters or subqueries, whose joins have keys and a build side.
    *
-   * @param outputs the columns that the result must have
+   * @param outputs the columns that the result must have; a query's may be renamed
    */
   public static PlanNode optimize(
       LogicalStatement statement, List<Variable> outputs, OptimizerContext context) {
-    return new Optimizer(context).runPasses(statement, outputs);
+    if (statement instanceof LogicalStatement.Query) {
+      PlanNode root = ResultDigitChecks.rewriteQuery(statement.root(), context);
+      return new Optimizer(context).runPasses(statement, root, root.outputs());
+    }
+    return new Optimizer(context)
+        .runPasses(statement, ResultDigitChecks.rewrite(statement.root(), outputs), outputs);
   }
 
   /**
@@ -39,10 +44,10 @@ public final class Optimizer {
         : OptionalInt.empty();
   }
 
-  private PlanNode runPasses(LogicalStatement statement, List<Variable> outputs) {
-
-    ComparisonKeyRewriter.checkGroupings(statement.root());
-    PlanNode root = normalize(CteResolver.rewrite(statement.root(), context, this::normalize));
+  private PlanNode runPasses(
+      LogicalStatement statement, PlanNode boundRoot, List<Variable> outputs) {
+    ComparisonKeyRewriter.checkGroupings(boundRoot);
+    PlanNode root = normalize(CteResolver.rewrite(boundRoot, context, this::normalize));
     List<PlanNode> sharedPlans = context.getSharedPlans();
     OptionalInt targetScanId = findTargetScanId(statement);
     sharedPlans.replaceAll(plan -> restructure(plan, false, targetScanId));
@@ -98,11 +103,7 @@ public final class Optimizer {
     // The target of a modification must be scanned exactly once.
     if (targetScanId.isEmpty()) {
       root = runPass("EagerAggregation", root, plan -> EagerAggregation.rewrite(plan, context));
-    }
-    root =
-        runPass(
-            "EmptyInputGuard", root, plan -> EmptyInputGuard.rewrite(plan, context, targetScanId));
-    if (targetScanId.isEmpty()) {
+      root = runPass("EmptyInputGuard", root, plan -> EmptyInputGuard.rewrite(plan, context));
       root =
           runPass(
               "WindowAggregateJoiner", root, plan -> WindowAggregateJoiner.rewrite(plan, context));

@@ -18,3 +18,5 @@ needs `HEADER match`. Among one- and two-byte codes, `BIG5` still differs from P
 U+FFFD, and `GB18030` in 19 for which it has private-use characters or an older edition.
 
 **Test.** `CopyTest`, `csv_drops_or_changes_rows.py`, `csv_skips_rows.py`, `copy_text_loses_rows.py`.
+
+**Failed attempt:** the check of line ends refused CR CR LF, which Python's `csv` writes on Windows, as an independent model-run test of the fix found (`CopyTest`).

@@ -16,3 +16,6 @@ refused with 42702, because the file could mean either column.
 
 **Test.** `AdoptedColumnsTest.keepsFirstMeaningOfFormerName`, `refusesReusedNameOfDirectoryUnlessRenamedColumnIsSupplied`;
 `IcebergTest.refusesMappedStructWhoseFieldWasReplaced`.
+
+**Failed attempts:** a second rename of a reused name was not recorded, so the column read NULL once the first holder was dropped. Inheriting former names logged a new schema version,
+which gave open writers 40001; it now keeps the version. An independent model-run test of the fix found both (`AdoptedColumnsTest`).

@@ -14,3 +14,6 @@ stored paths of live files of equal size, since earlier releases stored links.
 until `OPTIMIZE`.
 
 **Test.** `AdoptedLocationsTest.keepsRowsWhenLinkMoves`, `skipsTargetOfLinkInStoredPath`.
+
+**Failed attempt:** recording only the real path. An independent model-run test of the fix moved a linked directory to another disk, and the repeated ADD FILES doubled its rows.
+It also added two partitions' links to one file in two statements, and the second was skipped. `LinkHistory` now records a link's size, footer and partition, and both cases raise 22023 (`AdoptedLinksTest`).

@@ -102,7 +102,8 @@ public final class HiveLayout {
     return Set.copyOf(parseAssignments(path).keySet());
   }
 
-  private static Map<String, String> parseAssignments(String path) {
+  /** Returns, by column name, the unparsed values in the directory names of {@code path}. */
+  public static Map<String, String> parseAssignments(String path) {
     Map<String, String> values = new HashMap<>();
     ASSIGNMENT
         .matcher(path)

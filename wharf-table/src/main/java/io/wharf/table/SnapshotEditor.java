@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.schema.FieldNames;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
 import io.wharf.schema.TableKind;
@@ -421,7 +422,8 @@ public final class SnapshotEditor {
 
   private void alterTable(TableDefinition definition) {
     TableState table = getTable(definition.id());
-    if (definition.schemaVersion() <= table.definition.schemaVersion()) {
+    if (definition.schemaVersion() <= table.definition.schemaVersion()
+        && !FieldNames.addsOnlyFormerNames(table.definition, definition)) {
       throw WharfException.format(
           SqlState.SERIALIZATION_FAILURE,
           "could not serialize access: table \"%s\" already has schema version %d",

@@ -37,7 +37,7 @@ public final class FieldNames {
 
   /**
    * Returns {@code successor} with the former names of this table's columns, for its columns of the
-   * same present names. That is its next version, unless it has them all.
+   * same present names. Its schema version stays, so that its open writers can commit.
    */
   public TableDefinition copyFormerNames(TableDefinition successor) {
     Map<String, String> properties = new HashMap<>(successor.properties());
@@ -48,9 +48,33 @@ public final class FieldNames {
             properties.putIfAbsent(FORMER_NAME_PREFIX + formerName, String.valueOf(match.id()));
           }
         });
-    return properties.equals(successor.properties())
-        ? successor
-        : successor.withProperties(Map.copyOf(properties));
+    return replaceProperties(successor, properties);
+  }
+
+  /** Returns whether {@code next} differs from {@code previous} only by additional former names. */
+  public static boolean addsOnlyFormerNames(TableDefinition previous, TableDefinition next) {
+    Map<String, String> properties = new HashMap<>(next.properties());
+    return properties
+            .keySet()
+            .removeIf(
+                key ->
+                    key.startsWith(FORMER_NAME_PREFIX) && !previous.properties().containsKey(key))
+        && replaceProperties(next, properties).equals(previous);
+  }
+
+  private static TableDefinition replaceProperties(
+      TableDefinition table, Map<String, String> properties) {
+    return new TableDefinition(
+        table.id(),
+        table.schemaName(),
+        table.name(),
+        table.schemaVersion(),
+        table.fields(),
+        table.lastFieldId(),
+        table.partitionSpecs(),
+        table.sortFieldIds(),
+        table.indexFieldIds(),
+        Map.copyOf(properties));
   }
 
   /** Returns a map whose keys ignore case. It has no dropped column. */

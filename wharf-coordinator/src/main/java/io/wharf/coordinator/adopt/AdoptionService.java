@@ -80,22 +80,22 @@ public final class AdoptionService {
       Cancellation cancellation) {
     List<ExternalFile> files;
     try {
-      files =
-          HiveLayout.listDataFiles(externalFiles, pattern).stream()
-              .filter(file -> !table.hasAdopted(file.location()))
-              .toList();
+      files = HiveLayout.listDataFiles(externalFiles, pattern);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    LinkHistory links = new LinkHistory(table, externalFiles);
+    files.forEach(
+        file -> links.requireSamePartition(file, ExternalFiles.resolveLinks(file.location())));
+    files = files.stream().filter(file -> !table.hasAdopted(file.location())).toList();
     FieldNames names = new FieldNames(table.getDefinition());
-    Set<String> linkTargets = resolveLiveFiles(table, files);
+    Map<String, String> storedPaths = resolveLiveFiles(table, files);
     List<SourceFile> sources = new ArrayList<>();
     List<String> aliases = new ArrayList<>();
     for (ExternalFile file : files) {
       String realPath = ExternalFiles.resolveLinks(file.location());
-      // A link may move, so it is recorded only together with its target.
-      String link = file.location() + " -> " + realPath;
-      if (!table.hasAdopted(realPath) && !linkTargets.contains(realPath)) {
+      if (!table.hasAdopted(realPath) && !storedPaths.containsKey(realPath)) {
+        links.requireNewContent(file);
         String matchedPart = ExternalFiles.getMatchedPart(pattern, file.location());
         sources.add(
             new SourceFile(
@@ -104,11 +104,12 @@ public final class AdoptionService {
                 Set.copyOf(HiveLayout.parseValues(names::findField, matchedPart, zone).keySet()),
                 HiveLayout.listColumnNames(file.location()),
                 null));
-        if (!realPath.equals(file.location())) {
-          aliases.add(link);
-        }
-      } else if (!table.hasAdopted(link)) {
-        HiveLayout.requireSamePartition(file.location(), realPath);
+        aliases.addAll(links.listContentAliases(file, realPath));
+        aliases.addAll(LinkHistory.listPartitionAliases(file, realPath));
+      } else if (!table.hasAdopted(LinkHistory.formatLink(file, realPath))) {
+        HiveLayout.requireSamePartition(
+            file.location(), storedPaths.getOrDefault(realPath, realPath));
+        aliases.addAll(links.listContentAliases(file, realPath));
         if (!table.hasAdopted(realPath)) {
           aliases.add(realPath);
         }
@@ -123,16 +124,17 @@ public final class AdoptionService {
   }
 
   /**
-   * Returns the real paths of the live files that may be among {@code candidates}. Earlier releases
-   * stored a path with its symbolic links.
+   * Returns, by real path, the stored paths of the live files that may be among {@code candidates}.
+   * Earlier releases stored a path with its symbolic links.
    */
-  private static Set<String> resolveLiveFiles(TableState table, List<ExternalFile> candidates) {
+  private static Map<String, String> resolveLiveFiles(
+      TableState table, List<ExternalFile> candidates) {
     Set<Long> sizes = candidates.stream().map(ExternalFile::size).collect(Collectors.toSet());
     return table.getFiles().stream()
         .map(FileVersion::file)
         .filter(file -> file.adoption() != null && sizes.contains(file.byteSize()))
-        .map(file -> ExternalFiles.resolveLinks(file.objectName()))
-        .collect(Collectors.toSet());
+        .map(DataFile::objectName)
+        .collect(Collectors.toMap(ExternalFiles::resolveLinks, path -> path, (first, _) -> first));
   }
 
   /** Creates {@code target} with the columns and rows of the table at {@code location}. */

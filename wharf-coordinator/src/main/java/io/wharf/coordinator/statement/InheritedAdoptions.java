@@ -85,7 +85,8 @@ final class InheritedAdoptions {
     if (current.getFormerNames().namesByTable().isEmpty()) {
       return;
     }
-    TableDefinition target = insertion.table();
+    TableState targetState = current.findTable(insertion.table().id());
+    TableDefinition target = targetState == null ? insertion.table() : targetState.getDefinition();
     List<TableDefinition> replacedTables = new ArrayList<>();
     for (PlanNode.Scan scan : PlanNodes.collect(insertion.root(), PlanNode.Scan.class)) {
       if (scan.tableId() != target.id()

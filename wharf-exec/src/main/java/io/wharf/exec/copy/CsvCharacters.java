@@ -62,10 +62,11 @@ final class CsvCharacters extends Reader {
   }
 
   /**
-   * Checks the end of the record before the one that the parser has read from {@code firstLine}.
+   * Checks the end of the record before the one that the parser has read from {@code firstLine}. A
+   * lone CR before a skipped line, as in CR CR LF, splits no row.
    */
-  void finishRecord(long firstLine) {
-    if (firstLine > 1) {
+  void finishRecord(long firstLine, boolean isSkipped) {
+    if (firstLine > 1 && !(isSkipped && carriageReturnLines.get(getBitIndex(firstLine - 1)))) {
       checkLineEnd(firstLine - 1);
     }
     if (firstLine - firstRetainedLine > MAX_RETAINED_LINE_COUNT) {

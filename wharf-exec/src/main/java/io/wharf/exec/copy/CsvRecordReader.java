@@ -20,11 +20,15 @@ import org.jspecify.annotations.Nullable;
 final class CsvRecordReader extends CsvCallbackHandler<RecordChunk> implements RecordReader {
   private final CsvCharacters input;
   private final boolean trimsSpaces;
+  private final boolean skipsEmptyLines;
   private final Iterator<RecordChunk> records;
   private @Nullable RecordChunk chunk; // Null before the first record.
   private long lineNumber;
+  private boolean isEmptyLine;
 
-  CsvRecordReader(CsvCharacters input, char delimiter, CopyOptions options) {
+  CsvRecordReader(
+      CsvCharacters input, char delimiter, CopyOptions options, boolean skipsEmptyLines) {
+    this.skipsEmptyLines = skipsEmptyLines;
     this.input = input;
     trimsSpaces = options.spaces() == CopyOptions.Spaces.TRIM;
     records =
@@ -50,7 +54,7 @@ final class CsvRecordReader extends CsvCallbackHandler<RecordChunk> implements R
         return false;
       }
       records.next().finishRecord(lineNumber);
-      input.finishRecord(lineNumber);
+      input.finishRecord(lineNumber, skipsEmptyLines && isEmptyLine);
       return true;
     } catch (CsvParseException e) {
       // The parser wraps the failures of the input and of this handler.
@@ -71,6 +75,7 @@ final class CsvRecordReader extends CsvCallbackHandler<RecordChunk> implements R
   @Override
   protected void beginRecord(long startingLineNumber) {
     lineNumber = startingLineNumber;
+    isEmptyLine = false;
   }
 
   @Override
@@ -97,6 +102,7 @@ final class CsvRecordReader extends CsvCallbackHandler<RecordChunk> implements R
 
   @Override
   protected void setEmpty() {
+    isEmptyLine = true;
     input.finishField();
     buildRecord().finishField(false);
   }

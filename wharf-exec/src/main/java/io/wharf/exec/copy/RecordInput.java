@@ -72,7 +72,7 @@ final class RecordInput implements AutoCloseable {
       reader =
           options.format() == CopyOptions.Format.CSV
               ? openCsv(new BufferedInputStream(utf8))
-              : new TextRecordReader(utf8, options);
+              : new TextRecordReader(utf8, options, fields.size() > 1);
       fillChunk(chunk);
       RecordLayout firstLayout = RecordLayout.detect(chunk, fields, options);
       layout = new RecordLayout(0, firstLayout.columnIndexes());
@@ -103,7 +103,7 @@ final class RecordInput implements AutoCloseable {
       utf8.reset();
     }
     return new CsvRecordReader(
-        new CsvCharacters(utf8, this::reserveParserMemory), delimiter, options);
+        new CsvCharacters(utf8, this::reserveParserMemory), delimiter, options, fields.size() > 1);
   }
 
   private void reserveParserMemory(long byteCount) {

@@ -107,7 +107,7 @@ record RecordLayout(int firstRecord, int[] columnIndexes) {
     for (String line : prefix.lines().limit(MAX_TITLE_RECORD_COUNT).toList()) {
       // A line that starts or ends within a quoted value is not a header.
       boolean startsQuoted = isQuoted;
-      isQuoted ^= line.chars().filter(character -> character == options.quote()).count() % 2 == 1;
+      isQuoted = endsQuoted(line, startsQuoted, options.quote());
       if (startsQuoted || isQuoted) {
         continue;
       }
@@ -123,6 +123,22 @@ record RecordLayout(int firstRecord, int[] columnIndexes) {
       }
     }
     return options.delimiter();
+  }
+
+  /** A quote opens a value only at the start of a field, or as the second of a doubled quote. */
+  private static boolean endsQuoted(String line, boolean startsQuoted, char quote) {
+    boolean isQuoted = startsQuoted;
+    boolean canOpen = true;
+    for (int index = 0; index < line.length(); index++) {
+      char character = line.charAt(index);
+      if (character == quote && (isQuoted || canOpen)) {
+        isQuoted = !isQuoted;
+        canOpen = true;
+      } else if (character != ' ') {
+        canOpen = DELIMITERS.contains(character);
+      }
+    }
+    return isQuoted;
   }
 
   /** Ignores blank names, which spreadsheets save for empty columns. */

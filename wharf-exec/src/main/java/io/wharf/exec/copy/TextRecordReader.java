@@ -17,6 +17,7 @@ final class TextRecordReader implements RecordReader {
 
   private final InputStream input;
   private final char delimiter;
+  private final boolean skipsEmptyLines;
   private final byte[] nullMarker;
   private final byte[] buffer = new byte[64 << 10];
   private final LineEndCheck lineEnds = new LineEndCheck();
@@ -24,7 +25,8 @@ final class TextRecordReader implements RecordReader {
   private int limit;
   private long lineNumber;
 
-  TextRecordReader(InputStream input, CopyOptions options) {
+  TextRecordReader(InputStream input, CopyOptions options, boolean skipsEmptyLines) {
+    this.skipsEmptyLines = skipsEmptyLines;
     this.input = input;
     delimiter = options.delimiter();
     nullMarker = options.nullText().getBytes(UTF_8);
@@ -48,7 +50,7 @@ final class TextRecordReader implements RecordReader {
     if (terminator == '\r' && peekByte() == '\n') {
       terminator = readByte();
     }
-    if (terminator >= 0) {
+    if (terminator >= 0 && !(skipsEmptyLines && terminator == '\r' && peekByte() == '\r')) {
       lineEnds.addRecordEnd(lineNumber, terminator == '\r');
     }
     chunk.finishRecord(lineNumber);

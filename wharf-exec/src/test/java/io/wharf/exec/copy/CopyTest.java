@@ -177,6 +177,22 @@ class CopyTest {
     assertThat(read("1,a\r\n2,b\n".repeat(100_000), options)).hasSize(200_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"format=csv", "format=text delimiter=,"})
+  void acceptsDoubledCarriageReturnUnlessEmptyLineIsValue(String options) {
+    assertThat(read("1,a\r\r\n".repeat(100_000), options)).hasSize(100_000);
+    assertFails("1,a\r\r2,b\n", options, "22P04", "ends with a line feed");
+    assertThatThrownBy(() -> read("a\r\r\nb\r\r\n".getBytes(UTF_8), List.of(NAME), options))
+        .hasMessageContaining("ends with a line feed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"12\" pipes", "\"12\"\" pipes\"", "\"a \"\"\nfull_name|id\n\""})
+  void findsDelimiterBelowTitleWithQuote(String title) {
+    assertThat(read(title + "\n\"id\";full_name\n1;a\n", "format=csv header=true"))
+        .containsExactly(List.of(Value.of(1), Value.of("a")));
+  }
+
   @Test
   void acceptsAnyLineBreakWithinQuotes() {
     for (String lineEnd : List.of("\r", "\n", "\r\n")) {

@@ -29,12 +29,16 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the next definition of a table, and keeps it valid after every change. */
 final class TableDefinitionBuilder {
+  /** Followed by a former name; the value lists the fields that had it after its present holder. */
+  private static final String LATER_HOLDERS_PREFIX = "later_holders.";
+
   /** Without {@code _row_id}, so that a table can store the result of {@code table_changes}. */
   private static final Set<String> SYSTEM_COLUMN_NAMES =
       Stream.of(Field.LAST_UPDATED_SEQUENCE, Field.FILE_ID, Field.POSITION)
@@ -118,6 +122,7 @@ final class TableDefinitionBuilder {
   void dropColumn(String columnName) {
     // Files with this name now mean the dropped column, not one that had the name earlier.
     properties.remove(FieldNames.FORMER_NAME_PREFIX + columnName);
+    properties.remove(LATER_HOLDERS_PREFIX + columnName);
     Field field = resolveField(columnName);
     if (TableKeys.getUniqueKey(build()).contains(field)
         || field.equals(TableKeys.findEraseKey(build()))
@@ -134,6 +139,17 @@ final class TableDefinitionBuilder {
           SqlState.FEATURE_NOT_SUPPORTED, "cannot drop the only column of table \"%s\"", name);
     }
     fields.remove(field);
+    // A former name of the dropped column passes to the next column that had it.
+    for (String key : List.copyOf(properties.keySet())) {
+      if (key.startsWith(LATER_HOLDERS_PREFIX)) {
+        String formerName = key.substring(LATER_HOLDERS_PREFIX.length());
+        Pattern.compile(",")
+            .splitAsStream(requireNonNull(properties.remove(key)))
+            .mapToInt(Integer::parseInt)
+            .filter(id -> fields.stream().anyMatch(holder -> holder.id() == id))
+            .forEachOrdered(id -> addFormerName(formerName, id));
+      }
+    }
   }
 
   void renameColumn(String columnName, String newName) {
@@ -149,6 +165,9 @@ final class TableDefinitionBuilder {
     if (fields.stream()
         .noneMatch(field -> String.valueOf(field.id()).equals(properties.get(key)))) {
       properties.put(key, String.valueOf(fieldId));
+    } else if (!String.valueOf(fieldId).equals(properties.get(key))) {
+      properties.merge(
+          LATER_HOLDERS_PREFIX + formerName, String.valueOf(fieldId), (ids, id) -> ids + "," + id);
     }
   }
 

@@ -80,6 +80,41 @@ class AdoptedColumnsTest extends ExternalFileTestBase {
   }
 
   @Test
+  void passesFormerNameToNextHolderWhenFirstIsDropped() throws IOException {
+    writeFile("a.parquet", "SELECT 1 AS id, 'A' AS code");
+    client.execute(
+        "CREATE TABLE t (id integer, code integer)",
+        "ALTER TABLE t RENAME code TO first_code",
+        "ALTER TABLE t ADD code text",
+        "ALTER TABLE t RENAME code TO second_code",
+        "ALTER TABLE t ADD code text",
+        "ALTER TABLE t RENAME code TO label",
+        "ALTER TABLE t DROP second_code",
+        "ALTER TABLE t DROP first_code",
+        formatAddFiles(""));
+
+    assertThat(client.query("TABLE t")).isEqualTo("1 A");
+  }
+
+  @Test
+  void backfillPassesFormerNamesWithoutFailingOpenWriter() throws IOException {
+    writeFile("a.parquet", "SELECT 3 AS id, 30 AS cost");
+    client.execute(
+        "CREATE TABLE t AS SELECT 1 AS id, 10 AS cost",
+        "ALTER TABLE t RENAME cost TO gross",
+        "ALTER TABLE t RENAME TO predecessor",
+        "CREATE TABLE t (id integer, gross integer)");
+    try (SqlClient writer = cluster.connect(1)) {
+      writer.execute("BEGIN", "INSERT INTO t VALUES (2, 20)");
+      client.execute("INSERT INTO t TABLE predecessor", "DROP TABLE predecessor");
+      writer.execute("COMMIT");
+    }
+
+    client.execute(formatAddFiles(""));
+    assertThat(client.query("SELECT gross FROM t ORDER BY id")).isEqualTo("10, 20, 30");
+  }
+
+  @Test
   void refusesReusedNameOfDirectoryUnlessRenamedColumnIsSupplied() throws IOException {
     writeFile("hub=Rome/a.parquet", "SELECT 1 AS id");
     writeFile("origin=Oslo/a.parquet", "SELECT 2 AS id, 'Kiel' AS hub");

@@ -1,0 +1,97 @@
+package io.wharf.coordinator.adopt;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.storage.ExternalFiles;
+import io.wharf.storage.ExternalFiles.ExternalFile;
+import io.wharf.storage.HiveLayout;
+import io.wharf.table.TableState;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+
+/**
+ * What a table records about the symbolic links that ADD FILES followed, as aliases among its
+ * adopted locations. Only their digests are stored, so an alias can be tested but not listed.
+ */
+record LinkHistory(TableState table, ExternalFiles externalFiles) {
+  /** The end of a Parquet file is its footer, with the sizes and bounds of its columns. */
+  private static final int FINGERPRINT_BYTES = 16 << 10;
+
+  /** A link may move, so it is recorded only together with its target. */
+  static String formatLink(ExternalFile file, String realPath) {
+    return file.location() + " -> " + realPath;
+  }
+
+  /** Returns the aliases that {@link #requireNewContent} tests. */
+  List<String> listContentAliases(ExternalFile file, String realPath) {
+    return realPath.equals(file.location())
+        ? List.of()
+        : List.of(formatLink(file, realPath), formatSize(file), readFingerprint(file));
+  }
+
+  /** Fails if {@code file}, whose real path is new, may be an adopted file that has moved. */
+  void requireNewContent(ExternalFile file) {
+    if (table.hasAdopted(formatSize(file)) && table.hasAdopted(readFingerprint(file))) {
+      throw WharfException.format(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "\"%s\" has a new real path, but the size and footer of the file that was adopted through this path: if that file has moved, name only the new files; otherwise use COPY",
+          file.location());
+    }
+  }
+
+  /** Returns the aliases that {@link #requireSamePartition} tests. */
+  static List<String> listPartitionAliases(ExternalFile file, String realPath) {
+    Map<String, String> realValues = HiveLayout.parseAssignments(realPath);
+    List<String> aliases = new ArrayList<>();
+    HiveLayout.parseAssignments(file.location())
+        .forEach(
+            (name, value) -> {
+              if (!value.equals(realValues.get(name))) {
+                aliases.add(formatAssignment(realPath, name, ""));
+                aliases.add(formatAssignment(realPath, name, "=" + value));
+              }
+            });
+    return aliases;
+  }
+
+  /**
+   * Fails if the directories of {@code file} contradict the link by which {@code realPath} was
+   * adopted.
+   */
+  void requireSamePartition(ExternalFile file, String realPath) {
+    HiveLayout.parseAssignments(file.location())
+        .forEach(
+            (name, value) -> {
+              if (table.hasAdopted(formatAssignment(realPath, name, ""))
+                  && !table.hasAdopted(formatAssignment(realPath, name, "=" + value))) {
+                throw WharfException.format(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "\"%s\" was adopted through a symbolic link in another partition of \"%s\": replace it with a copy, or remove it",
+                    file.location(),
+                    name);
+              }
+            });
+  }
+
+  private static String formatAssignment(String realPath, String name, String suffix) {
+    return realPath + "\0directory " + name + suffix;
+  }
+
+  private static String formatSize(ExternalFile file) {
+    return file.location() + "\0size " + file.size();
+  }
+
+  private String readFingerprint(ExternalFile file) {
+    byte[] tail = new byte[(int) Math.min(file.size(), FINGERPRINT_BYTES)];
+    try {
+      externalFiles.readRange(file.location(), file.size() - tail.length, tail.length, tail);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return formatSize(file) + " tail " + UUID.nameUUIDFromBytes(tail);
+  }
+}

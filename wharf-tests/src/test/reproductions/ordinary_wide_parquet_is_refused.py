@@ -1,0 +1,43 @@
+"""A 25 MB Parquet file of 100 small integer columns, with pyarrow's defaults, no longer loads on a 1 GiB worker.
+
+Promise: L1, L5, L7; a regression from 05041ce6, which runs all three statements in a few seconds on the same heap.
+Expected: COPY loads the file, and SELECT and UPDATE read it after ADD FILES.
+Actual: each fails at once with 53200 ("could not reserve 654674287 more bytes") on an idle cluster.
+Cause: DecoderMemory.estimateBytes charges min(6 MiB, 8 bytes * the row group's rows) for each column, even if its
+whole chunk has 250 KB and a dictionary of 4 values. Any row group of 786,432 rows or more is refused from about 80
+columns for each GiB of heap. COPY has no remedy but rewriting the file.
+Control: 60 columns.
+Needs: pyarrow.
+"""
+import numpy
+import psycopg
+import pyarrow
+import pyarrow.parquet
+
+from harness import IS_CONTROL, Cluster, expect_equal, run_case
+
+COLUMN_COUNT = 60 if IS_CONTROL else 100
+
+
+def check_wide_file() -> None:
+    with Cluster(coordinators=1, workers=1) as cluster, cluster.connect() as connection:
+        generator = numpy.random.default_rng(1)
+        columns = {f"c{index}": generator.integers(0, 4, 1_000_000, dtype="int32") for index in range(COLUMN_COUNT)}
+        path = cluster.directory / "input.parquet"
+        pyarrow.parquet.write_table(pyarrow.table(columns), path)
+        for table in ("adopted", "loaded"):
+            connection.execute(f"CREATE TABLE {table} ({' int, '.join(columns)} int) WITH (auto_compaction = false)")
+        connection.execute(f"ALTER TABLE adopted ADD FILES '{path}'")
+        condition = " AND ".join(f"c{index} = 0" for index in range(1, 9))
+        failures = []
+        for statement in (f"COPY loaded FROM '{path}' (FORMAT parquet)", f"SELECT * FROM adopted WHERE {condition}",
+                          f"UPDATE adopted SET c0 = 9 WHERE {condition}"):
+            try:
+                connection.execute(statement)
+            except psycopg.errors.OutOfMemory as error:
+                print(error)
+                failures.append(statement.split()[0])
+        expect_equal(failures, [], "statements refused with 53200")
+
+
+run_case(check_wide_file)

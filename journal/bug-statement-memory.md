@@ -11,4 +11,4 @@
 **Test:** `StatementMemoryTest`.
 
 **Failed attempt:** a charge for long views. It refused 27 of 60 concurrent queries of a 200 KB view, and catalog queries took its 53200 for a broken view and omitted columns (`catalog_omits_long_views.py`).
-It cannot wait, because a queued statement would hold it while an admitted one binds again. It is removed, so concurrent queries of very long views stay uncharged; no crash from them was shown.
+It cannot wait, because a queued statement would hold it while an admitted one binds again. It is removed, so concurrent queries of very long views stay uncharged. An independent model-run test then ended a 1 GiB coordinator with 100 queries of a 663 KB view, as it did the second release. That bug is open.

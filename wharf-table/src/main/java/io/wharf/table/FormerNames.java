@@ -53,7 +53,8 @@ public record FormerNames(PMap<Long, List<Name>> namesByTable) {
 
   /**
    * Returns the ids of the dropped tables whose history may hold the rows of {@code batch}: those
-   * that had the name which table {@code tableId} had after the batch's last ERASE.
+   * that had the name which table {@code tableId} had after the batch's last ERASE, or had got by a
+   * rename before its first.
    *
    * <p>Unrelated tables are built under one staging name and then renamed. So a table that lost the
    * name by a rename counts only if table {@code tableId} got it by a rename.
@@ -69,8 +70,19 @@ public record FormerNames(PMap<Long, List<Name>> namesByTable) {
     if (ownNames.isEmpty()) {
       return Set.of();
     }
-    int lostCount =
-        (int) ownNames.stream().filter(name -> name.endSequence() <= batch.lastSequence()).count();
+    Set<Long> predecessorIds = listDroppedHolders(tableId, ownNames, batch.lastSequence(), tables);
+    if (ownNames.getFirst().endSequence() <= batch.firstSequence()) {
+      predecessorIds.addAll(listDroppedHolders(tableId, ownNames, batch.firstSequence(), tables));
+    }
+    return predecessorIds;
+  }
+
+  /**
+   * Returns the dropped tables that had the name which {@code tableId} had after {@code sequence}.
+   */
+  private Set<Long> listDroppedHolders(
+      long tableId, List<Name> ownNames, long sequence, Map<Long, TableState> tables) {
+    int lostCount = (int) ownNames.stream().filter(name -> name.endSequence() <= sequence).count();
     int ownIndex = Math.min(lostCount, ownNames.size() - 1);
     Name own = ownNames.get(ownIndex);
     Set<Long> predecessorIds = new TreeSet<>();
@@ -82,7 +94,7 @@ public record FormerNames(PMap<Long, List<Name>> namesByTable) {
                   .stream()
                       .anyMatch(
                           former ->
-                              former.endSequence() <= batch.lastSequence()
+                              former.endSequence() <= sequence
                                   && former.matches(own.schemaName(), own.name()))) {
             predecessorIds.add(otherId);
           }

@@ -4,6 +4,6 @@
 - **Symptom:** after a swap, a DROP of the old table and an ERASE, time travel on the old table gives 72000. After a rename and a second ERASE, it returns the erased row.
 - **Cause:** `FormerNames.listDroppedPredecessors` uses only the name that the table had at its batch's last ERASE.
 - **Fix:** a name that the table had got by a rename before the batch's first ERASE counts too.
-- **Left:** a name under which the table was created does not count, since it may be a staging name that unrelated tables share. Neither does one that it had only between the two.
+- **Left:** other renames, which [a later fix](bug-purge-misses-renamed-predecessors.md) covers.
 - **Cost:** none measured.
 - **Test:** `renamed_successor_revives_erased_history.py`.

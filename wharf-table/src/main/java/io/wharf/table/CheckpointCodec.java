@@ -24,6 +24,8 @@ import io.wharf.table.model.SequenceRanges;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 
 /** The stored form of a whole snapshot. */
@@ -89,7 +91,8 @@ public final class CheckpointCodec {
                             .setTableId(tableId)
                             .setSchemaName(name.schemaName())
                             .setName(name.name())
-                            .setEndSequence(name.endSequence())));
+                            .setEndSequence(name.endSequence())
+                            .setOwnerName(name.ownerName())));
     return Envelope.CHECKPOINT.wrap(checkpoint.build());
   }
 
@@ -123,10 +126,6 @@ public final class CheckpointCodec {
       editor.namespace = editor.namespace.addView(DefinitionCodec.decodeView(view));
     }
     checkpoint.getTablesList().forEach(table -> editor.addTable(decodeTable(table)));
-    for (Stored.Checkpoint.Erasures stored : checkpoint.getErasuresList()) {
-      editor.erasures =
-          editor.erasures.plus(stored.getTableId(), ErasureCodec.decodeBatches(stored));
-    }
     for (Stored.ResidualCopies stored : checkpoint.getResidualCopiesList()) {
       editor.residualCopies =
           editor.residualCopies.addCopies(ErasureCodec.decodeAddedCopies(stored));
@@ -149,7 +148,25 @@ public final class CheckpointCodec {
           editor.formerNames.addName(
               stored.getTableId(),
               new FormerNames.Name(
-                  stored.getSchemaName(), stored.getName(), stored.getEndSequence()));
+                  stored.getSchemaName(),
+                  stored.getName(),
+                  stored.getEndSequence(),
+                  stored.getOwnerName()));
+    }
+    for (Stored.Checkpoint.Erasures stored : checkpoint.getErasuresList()) {
+      editor.erasures =
+          editor.erasures.plus(
+              stored.getTableId(),
+              ErasureCodec.decodeBatches(
+                  stored,
+                  batch ->
+                      Stream.of(batch.getFirstSequence(), batch.getLastSequence())
+                          .flatMap(
+                              sequence ->
+                                  editor
+                                      .findPredecessors(stored.getTableId(), sequence, true)
+                                      .stream())
+                          .collect(Collectors.toSet())));
     }
     editor.idempotencyKeys =
         IdempotencyCodec.decodeKeys(checkpoint.getResultsList(), checkpoint.getTimestampMillis());

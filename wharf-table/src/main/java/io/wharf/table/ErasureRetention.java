@@ -46,7 +46,8 @@ public final class ErasureRetention {
             last.purgeSequence(),
             last.expiryMillis(),
             oldest.stream().mapToLong(ErasureBatch::writtenBytes).sum(),
-            oldest.stream().mapToLong(ErasureBatch::originSequence).min().orElseThrow());
+            oldest.stream().mapToLong(ErasureBatch::originSequence).min().orElseThrow(),
+            last.predecessorIds());
     return Stream.concat(Stream.of(merged), batches.stream().skip(oldest.size())).toList();
   }
 

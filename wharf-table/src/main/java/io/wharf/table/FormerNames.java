@@ -3,10 +3,13 @@ package io.wharf.table;
 import io.wharf.schema.TableDefinition;
 import io.wharf.table.model.ErasureBatch;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PMap;
@@ -21,8 +24,12 @@ import org.pcollections.TreePMap;
 public record FormerNames(PMap<Long, List<Name>> namesByTable) {
   static final FormerNames EMPTY = new FormerNames(TreePMap.empty());
 
-  /** A name that the entry {@code endSequence} took from its table. */
-  public record Name(String schemaName, String name, long endSequence) {
+  /**
+   * A name that the entry {@code endSequence} took from its table.
+   *
+   * @param ownerName the table's owner at that entry, or empty if unknown
+   */
+  public record Name(String schemaName, String name, long endSequence, String ownerName) {
     public boolean matches(String otherSchemaName, String otherName) {
       return schemaName.equals(otherSchemaName) && name.equals(otherName);
     }
@@ -52,60 +59,82 @@ public record FormerNames(PMap<Long, List<Name>> namesByTable) {
   }
 
   /**
-   * Returns the ids of the dropped tables whose history may hold the rows of {@code batch}: those
-   * that had the name which table {@code tableId} had after the batch's last ERASE, or had got by a
-   * rename before its first.
-   *
-   * <p>Unrelated tables are built under one staging name and then renamed. So a table that lost the
-   * name by a rename counts only if table {@code tableId} got it by a rename.
+   * Returns the predecessors of {@code batch} that are dropped. A table that has outlived the
+   * retention of its former names counts no longer.
    */
-  Set<Long> listDroppedPredecessors(
-      long tableId, ErasureBatch batch, Map<Long, TableState> tables) {
-    List<Name> ownNames = new ArrayList<>(getNames(tableId));
-    TableState table = tables.get(tableId);
-    if (table != null) {
-      ownNames.add(
-          new Name(table.definition.schemaName(), table.definition.name(), Long.MAX_VALUE));
-    }
-    if (ownNames.isEmpty()) {
-      return Set.of();
-    }
-    Set<Long> predecessorIds = listDroppedHolders(tableId, ownNames, batch.lastSequence(), tables);
-    if (ownNames.getFirst().endSequence() <= batch.firstSequence()) {
-      predecessorIds.addAll(listDroppedHolders(tableId, ownNames, batch.firstSequence(), tables));
-    }
-    return predecessorIds;
+  Set<Long> listDroppedPredecessors(ErasureBatch batch, Map<Long, TableState> tables) {
+    return batch.predecessorIds().stream()
+        .filter(
+            id ->
+                !tables.containsKey(id)
+                    && getNames(id).stream()
+                        .anyMatch(name -> name.endSequence() <= batch.lastSequence()))
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   /**
-   * Returns the dropped tables that had the name which {@code tableId} had after {@code sequence}.
+   * Returns the tables that table {@code tableId} has replaced, for an ERASE on it at {@code
+   * sequence}: the earlier holders of any name that it has had.
+   *
+   * <p>Unrelated tables share staging names too. So a shared name needs two of three indications:
+   * the ERASE used the name; the name was handed over, by a drop or to a renamed table; and both
+   * tables have one owner.
+   *
+   * @param isRepetition true for {@code ERASE ... LIKE}, which a rebuild runs under its staging
+   *     name
+   * @param presentNames returns a table's name and owner, or null if it is dropped
    */
-  private Set<Long> listDroppedHolders(
-      long tableId, List<Name> ownNames, long sequence, Map<Long, TableState> tables) {
+  Set<Long> findPredecessors(
+      long tableId,
+      long sequence,
+      boolean isRepetition,
+      LongFunction<@Nullable Name> presentNames) {
+    List<Name> ownNames = new ArrayList<>(getNames(tableId));
+    Name present = presentNames.apply(tableId);
+    if (present != null) {
+      ownNames.add(present);
+    }
     int lostCount = (int) ownNames.stream().filter(name -> name.endSequence() <= sequence).count();
-    int ownIndex = Math.min(lostCount, ownNames.size() - 1);
-    Name own = ownNames.get(ownIndex);
+    int erasedIndex = Math.min(lostCount, ownNames.size() - 1);
     Set<Long> predecessorIds = new TreeSet<>();
-    namesByTable.forEach(
-        (otherId, names) -> {
-          if (otherId != tableId
-              && !tables.containsKey(otherId)
-              && (ownIndex > 0 ? names : List.of(names.getLast()))
-                  .stream()
-                      .anyMatch(
-                          former ->
-                              former.endSequence() <= sequence
-                                  && former.matches(own.schemaName(), own.name()))) {
-            predecessorIds.add(otherId);
-          }
-        });
+    Set<List<Object>> searchedNames = new HashSet<>();
+    for (int index = erasedIndex; index >= 0; index--) {
+      Name own = ownNames.get(index);
+      boolean isErasedName = index == erasedIndex;
+      // A swap in one commit passes through a temporary name.
+      boolean wasRenamed =
+          index > 0 && (isErasedName || ownNames.get(index - 1).endSequence() < own.endSequence());
+      if (!searchedNames.add(List.of(own.name(), wasRenamed))) {
+        continue;
+      }
+      String ownerName = ownNames.get(erasedIndex).ownerName();
+      namesByTable.forEach(
+          (otherId, names) -> {
+            for (Name former : names) {
+              if (otherId == tableId
+                  || !former.matches(own.schemaName(), own.name())
+                  || former.endSequence() > Math.min(sequence, own.endSequence())) {
+                continue;
+              }
+              Name otherPresent = presentNames.apply(otherId);
+              Name last = otherPresent != null ? otherPresent : names.getLast();
+              boolean isHandover = wasRenamed || former.equals(last);
+              boolean hasSameOwner = !ownerName.isEmpty() && ownerName.equals(last.ownerName());
+              if (isHandover
+                  ? isErasedName || hasSameOwner
+                  : isErasedName && hasSameOwner && !isRepetition) {
+                predecessorIds.add(otherId);
+              }
+            }
+          });
+    }
     return predecessorIds;
   }
 
   /** Records the name of {@code previous} unless {@code next}, which is null for a drop, has it. */
   FormerNames recordChange(
-      TableDefinition previous, @Nullable TableDefinition next, long sequence) {
-    Name name = new Name(previous.schemaName(), previous.name(), sequence);
+      TableDefinition previous, @Nullable TableDefinition next, long sequence, String ownerName) {
+    Name name = new Name(previous.schemaName(), previous.name(), sequence, ownerName);
     return TableDefinition.isTemporarySchema(previous.schemaName())
             || (next != null && name.matches(next.schemaName(), next.name()))
         ? this
@@ -127,7 +156,7 @@ public record FormerNames(PMap<Long, List<Name>> namesByTable) {
           for (ErasureBatch batch : batches) {
             if (batch.state() != ErasureBatch.State.PURGED) {
               keptIds.add(tableId);
-              keptIds.addAll(listDroppedPredecessors(tableId, batch, tables));
+              keptIds.addAll(listDroppedPredecessors(batch, tables));
             }
           }
         });

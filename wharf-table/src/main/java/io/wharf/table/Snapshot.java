@@ -213,8 +213,8 @@ public final class Snapshot {
   }
 
   /** See {@link FormerNames#listDroppedPredecessors}. */
-  public Set<Long> listDroppedPredecessors(long tableId, ErasureBatch batch) {
-    return formerNames.listDroppedPredecessors(tableId, batch, tables);
+  public Set<Long> listDroppedPredecessors(ErasureBatch batch) {
+    return formerNames.listDroppedPredecessors(batch, tables);
   }
 
   /** Returns whether the table is dropped, and is known to be in no retained version. */

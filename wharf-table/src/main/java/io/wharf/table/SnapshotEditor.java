@@ -31,8 +31,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.pcollections.PMap;
 
 /**
@@ -57,6 +59,9 @@ public final class SnapshotEditor {
   FormerNames formerNames;
   PMap<Long, SequenceRanges> keyReassignments;
   IdempotencyKeys idempotencyKeys;
+
+  /** The statement's erasures, whose predecessors depend on the names and owners at its end. */
+  private final List<Change.Erase> pendingErasures = new ArrayList<>();
 
   /** Continues the entry of {@code base}, which is unaffected if an edit throws. */
   public SnapshotEditor(Snapshot base) {
@@ -137,6 +142,8 @@ public final class SnapshotEditor {
         inferErasure(change);
       }
     }
+    pendingErasures.forEach(this::addPredecessors);
+    pendingErasures.clear();
     release(summary.id());
     if (summary.idempotencyKey() != null) {
       CommitOutcome.Committed result =
@@ -328,7 +335,7 @@ public final class SnapshotEditor {
     TableState table = getTable(tableId);
     TableDefinition definition = table.definition;
     namespace = namespace.removeTable(definition);
-    formerNames = formerNames.recordChange(definition, null, sequence);
+    formerNames = formerNames.recordChange(definition, null, sequence, getOwnerName(tableId));
     tables = tables.minus(tableId);
     keyReassignments = keyReassignments.minus(tableId);
     access = access.removeObject(Securable.ofTable(tableId));
@@ -370,7 +377,40 @@ public final class SnapshotEditor {
                   sequence,
                   timestampMillis,
                   erase));
+      pendingErasures.add(erase);
     }
+  }
+
+  /** A batch never loses a predecessor, whatever later happens to names and owners. */
+  private void addPredecessors(Change.Erase erase) {
+    List<ErasureBatch> batches = new ArrayList<>(requireNonNull(erasures.get(erase.tableId())));
+    batches.add(
+        batches
+            .removeLast()
+            .addPredecessors(
+                findPredecessors(erase.tableId(), sequence, erase.originSequence() > 0)));
+    erasures = erasures.plus(erase.tableId(), List.copyOf(batches));
+  }
+
+  /** See {@link FormerNames#findPredecessors}. */
+  Set<Long> findPredecessors(long tableId, long erasureSequence, boolean isRepetition) {
+    return formerNames.findPredecessors(
+        tableId, erasureSequence, isRepetition, this::findPresentName);
+  }
+
+  private FormerNames.@Nullable Name findPresentName(long tableId) {
+    TableState table = tables.get(tableId);
+    return table == null
+        ? null
+        : new FormerNames.Name(
+            table.definition.schemaName(),
+            table.definition.name(),
+            Long.MAX_VALUE,
+            getOwnerName(tableId));
+  }
+
+  private String getOwnerName(long tableId) {
+    return access.getList(Securable.ofTable(tableId)).ownerName();
   }
 
   private void advancePurge(Change.AdvancePurge step) {
@@ -431,7 +471,9 @@ public final class SnapshotEditor {
           table.definition.schemaVersion());
     }
     namespace = namespace.removeTable(table.definition).addTable(definition);
-    formerNames = formerNames.recordChange(table.definition, definition, sequence);
+    formerNames =
+        formerNames.recordChange(
+            table.definition, definition, sequence, getOwnerName(definition.id()));
     putTable(table.withDefinition(definition));
     addTombstoneTables(definition);
     if (TableKeys.findEraseKey(table.definition) == null

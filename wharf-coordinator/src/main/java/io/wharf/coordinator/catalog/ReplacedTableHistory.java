@@ -4,7 +4,6 @@ import io.wharf.coordinator.commit.CommitService;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.TableDefinition;
-import io.wharf.table.FormerNames;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.model.Change;
@@ -44,38 +43,26 @@ record ReplacedTableHistory(
             batches.getLast().lastSequence());
       }
     }
-    if (!listEarlierNames().isEmpty()) {
-      requireNoErasureUnderEarlierName();
+    if (newest.findTable(table.id()) == null) {
+      requireNoErasureOnSuccessor();
     }
   }
 
-  /** Returns the names that the table lost before {@code past}, if it has been dropped since. */
-  List<FormerNames.Name> listEarlierNames() {
-    return newest.findTable(table.id()) != null
-        ? List.of()
-        : newest.getFormerNames().getNames(table.id()).stream()
-            .filter(name -> name.endSequence() <= past.getSequence())
-            .toList();
-  }
-
-  private void requireNoErasureUnderEarlierName() {
-    newest
-        .getErasures()
-        .forEach(
-            (otherId, batches) -> {
-              for (ErasureBatch batch : batches) {
-                if (batch.lastSequence() >= listEarlierNames().getFirst().endSequence()
-                    && newest.listDroppedPredecessors(otherId, batch).contains(table.id())) {
-                  throw WharfException.format(
-                      SqlState.SNAPSHOT_TOO_OLD,
-                      "version %d of the dropped table \"%s\" cannot be read, because it may hold rows that version %d erased from table \"%s\", which replaced it",
-                      past.getSequence(),
-                      table.name(),
-                      batch.lastSequence(),
-                      batch.tableName());
-                }
-              }
-            });
+  private void requireNoErasureOnSuccessor() {
+    for (List<ErasureBatch> batches : newest.getErasures().values()) {
+      for (ErasureBatch batch : batches) {
+        if (batch.predecessorIds().contains(table.id())
+            && newest.listDroppedPredecessors(batch).contains(table.id())) {
+          throw WharfException.format(
+              SqlState.SNAPSHOT_TOO_OLD,
+              "version %d of the dropped table \"%s\" cannot be read, because it may hold rows that version %d erased from table \"%s\", which replaced it",
+              past.getSequence(),
+              table.name(),
+              batch.lastSequence(),
+              batch.tableName());
+        }
+      }
+    }
   }
 
   /** Loading a snapshot is slow, so most tables are decided by the two that are in memory. */

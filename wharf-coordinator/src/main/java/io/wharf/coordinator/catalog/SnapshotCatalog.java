@@ -17,7 +17,6 @@ import io.wharf.statistics.ColumnStatistics;
 import io.wharf.statistics.Domain;
 import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.FileVersion;
-import io.wharf.table.FormerNames;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.commit.CatalogRead;
@@ -126,11 +125,8 @@ public final class SnapshotCatalog implements Catalog, Statistics {
     history.requireNoLaterErasure();
     if (history.hasLostName()) {
       lookups.addRead(
-          new CatalogRead.NoErasure(table.schemaName(), table.name(), newest.getSequence()));
-    }
-    for (FormerNames.Name name : history.listEarlierNames()) {
-      lookups.addRead(
-          new CatalogRead.NoErasure(name.schemaName(), name.name(), newest.getSequence()));
+          new CatalogRead.NoErasure(
+              tableId, table.schemaName(), table.name(), newest.getSequence()));
     }
     // Only a fresh snapshot has every tombstone.
     if (Stream.of(

@@ -134,23 +134,32 @@ public sealed interface CatalogRead {
     }
   }
 
-  /** No ERASE on a table of this name has committed after {@code sequence}. */
-  record NoErasure(String schemaName, String name, long sequence) implements CatalogRead {
+  /**
+   * No ERASE on a table of this name, or on a successor of {@code tableId}, has committed after
+   * {@code sequence}.
+   */
+  record NoErasure(long tableId, String schemaName, String name, long sequence)
+      implements CatalogRead {
     @Override
     public boolean holdsIn(Snapshot snapshot) {
       return snapshot.getErasures().entrySet().stream()
           .noneMatch(
               entry ->
                   hasErasure(snapshot.findTable(entry.getKey()), entry.getValue())
+                      || entry.getValue().stream()
+                          .anyMatch(
+                              batch ->
+                                  batch.lastSequence() > sequence
+                                      && snapshot.listDroppedPredecessors(batch).contains(tableId))
                       || (entry.getValue().getLast().lastSequence() > sequence
                           && hasHadName(snapshot, entry.getKey())));
     }
 
     /** A batch has only the name of its last ERASE. */
-    private boolean hasHadName(Snapshot snapshot, long tableId) {
+    private boolean hasHadName(Snapshot snapshot, long erasedId) {
       TableState holder = snapshot.findTable(schemaName, name);
-      return (holder != null && holder.getDefinition().id() == tableId)
-          || snapshot.getFormerNames().hadNameAfter(tableId, schemaName, name, sequence);
+      return (holder != null && holder.getDefinition().id() == erasedId)
+          || snapshot.getFormerNames().hadNameAfter(erasedId, schemaName, name, sequence);
     }
 
     /** A null {@code table} was dropped, and may have been in any schema. */

@@ -4,6 +4,8 @@ import io.wharf.table.model.Change;
 import io.wharf.table.model.ErasureBatch;
 import io.wharf.table.model.ResidualCopy;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
 
 /** The stored form of erasure batches, and of the steps of their purges. */
 public final class ErasureCodec {
@@ -25,29 +27,39 @@ public final class ErasureCodec {
           .setPurgeSequence(batch.purgeSequence())
           .setExpiryMillis(batch.expiryMillis())
           .setWrittenBytes(batch.writtenBytes())
-          .setOriginSequence(batch.originSequence());
+          .setOriginSequence(batch.originSequence())
+          .setPredecessors(
+              Stored.Checkpoint.TableIds.newBuilder().addAllIds(batch.predecessorIds()));
     }
     return stored.build();
   }
 
-  public static List<ErasureBatch> decodeBatches(Stored.Checkpoint.Erasures stored) {
+  /** Calls {@code predecessorFinder} for a batch that was stored without its predecessors. */
+  public static List<ErasureBatch> decodeBatches(
+      Stored.Checkpoint.Erasures stored,
+      Function<Stored.Checkpoint.ErasureBatch, Set<Long>> predecessorFinder) {
     return stored.getBatchesList().stream()
         .map(
             batch ->
                 new ErasureBatch(
-                    batch.getTableName(),
-                    batch.getFirstSequence(),
-                    batch.getLastSequence(),
-                    batch.getFirstMillis(),
-                    batch.getKeyCount(),
-                    ErasureBatch.State.valueOf(batch.getState()),
-                    batch.getStateMillis(),
-                    batch.getPurgeSequence(),
-                    batch.getExpiryMillis(),
-                    batch.getWrittenBytes(),
-                    batch.getOriginSequence() > 0
-                        ? batch.getOriginSequence()
-                        : batch.getFirstSequence()))
+                        batch.getTableName(),
+                        batch.getFirstSequence(),
+                        batch.getLastSequence(),
+                        batch.getFirstMillis(),
+                        batch.getKeyCount(),
+                        ErasureBatch.State.valueOf(batch.getState()),
+                        batch.getStateMillis(),
+                        batch.getPurgeSequence(),
+                        batch.getExpiryMillis(),
+                        batch.getWrittenBytes(),
+                        batch.getOriginSequence() > 0
+                            ? batch.getOriginSequence()
+                            : batch.getFirstSequence(),
+                        Set.of())
+                    .addPredecessors(
+                        batch.hasPredecessors()
+                            ? Set.copyOf(batch.getPredecessors().getIdsList())
+                            : predecessorFinder.apply(batch)))
         .toList();
   }
 

@@ -33,7 +33,7 @@ public final class PurgedHistory {
     Set<Long> tableIds = new TreeSet<>(Set.of(tableId));
     for (ErasureBatch batch : snapshot.getErasures(tableId).reversed()) {
       if (!batch.isInLiveFiles() && hasExpired(snapshot, tableId, batch)) {
-        tableIds.addAll(snapshot.listDroppedPredecessors(tableId, batch));
+        tableIds.addAll(snapshot.listDroppedPredecessors(batch));
       }
       if (batch.state() == ErasureBatch.State.PURGED) {
         break;
@@ -90,7 +90,7 @@ public final class PurgedHistory {
   private static Map<Long, Long> listRequiredWatermarks(
       Snapshot snapshot, long tableId, ErasureBatch batch) {
     Map<Long, Long> sequences = new TreeMap<>(Map.of(tableId, batch.purgeSequence()));
-    for (long id : snapshot.listDroppedPredecessors(tableId, batch)) {
+    for (long id : snapshot.listDroppedPredecessors(batch)) {
       sequences.put(id, snapshot.getFormerNames().getNames(id).getLast().endSequence());
     }
     return sequences;

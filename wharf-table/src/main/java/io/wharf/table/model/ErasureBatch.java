@@ -4,7 +4,10 @@ import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableProperty;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param writtenBytes the size of the files that its purge wrote
  * @param originSequence {@code firstSequence}, or that of an earlier ERASE on another table that
  *     the batch repeats
+ * @param predecessorIds the tables that its table had replaced at any of its ERASE statements
  */
 public record ErasureBatch(
     String tableName,
@@ -28,7 +32,8 @@ public record ErasureBatch(
     long purgeSequence,
     long expiryMillis,
     long writtenBytes,
-    long originSequence) {
+    long originSequence,
+    Set<Long> predecessorIds) {
   /** This long before the deadline, history and older reservations give way. */
   private static final Duration EXPIRY_LEAD = Duration.ofHours(4);
 
@@ -68,7 +73,8 @@ public record ErasureBatch(
             0,
             0,
             0,
-            open == null ? originSequence : Math.min(originSequence, open.originSequence)));
+            open == null ? originSequence : Math.min(originSequence, open.originSequence),
+            open == null ? Set.of() : open.predecessorIds));
     return List.copyOf(next);
   }
 
@@ -89,7 +95,8 @@ public record ErasureBatch(
           purgeSequence,
           Math.min(expiryMillis, step.expiryMillis()),
           writtenBytes,
-          originSequence);
+          originSequence,
+          predecessorIds);
     }
     if (step.state().compareTo(state) <= 0
         || (state == State.OPEN && step.state() != State.CLOSED)) {
@@ -107,7 +114,8 @@ public record ErasureBatch(
         isRewrite ? sequence : purgeSequence,
         isRewrite ? step.expiryMillis() : expiryMillis,
         writtenBytes + step.writtenBytes(),
-        originSequence);
+        originSequence,
+        predecessorIds);
   }
 
   /**
@@ -149,7 +157,26 @@ public record ErasureBatch(
         purgeSequence,
         Math.max(0, expiryMillis - excessMillis),
         writtenBytes,
-        originSequence);
+        originSequence,
+        predecessorIds);
+  }
+
+  public ErasureBatch addPredecessors(Set<Long> tableIds) {
+    Set<Long> allIds = new TreeSet<>(predecessorIds);
+    allIds.addAll(tableIds);
+    return new ErasureBatch(
+        tableName,
+        firstSequence,
+        lastSequence,
+        firstMillis,
+        keyCount,
+        state,
+        stateMillis,
+        purgeSequence,
+        expiryMillis,
+        writtenBytes,
+        originSequence,
+        Collections.unmodifiableSet(allIds));
   }
 
   public ErasureBatch withStateMillis(long nowMillis) {
@@ -164,7 +191,8 @@ public record ErasureBatch(
         purgeSequence,
         expiryMillis,
         writtenBytes,
-        originSequence);
+        originSequence,
+        predecessorIds);
   }
 
   /** A null {@code table} was dropped, and its purge is due a day after it was rewritten. */

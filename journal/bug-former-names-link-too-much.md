@@ -14,7 +14,7 @@ table that regains its name, inherits only with an equal row count. Only a table
 
 **Failed or rejected attempts.** Comparing erase secrets was rejected, because unrelated tables that were created from one template share theirs.
 
-**Cost.** A partial copy into a table that was created under the old name inherits no adopted locations. If the old table was renamed before that, and
+**Cost.** A partial copy into a table that was created under the old name inherits no adopted locations, so ADD FILES [refuses them](bug-partial-copy-doubles-adopted-rows.md). If the old table was renamed before that, and
 then dropped, a purge leaves its files until its history expires.
 
 **Test.** `PurgeDerivedDataTest.purgeKeepsHistoryOfTableThatOnlySharedStagingName`, and `copyOfSomeRowsInheritsNoLocation`,

@@ -18,6 +18,11 @@ import org.jspecify.annotations.Nullable;
 public final class AdoptionHistory {
   private record TableLocation(long tableId, UUID digest) {}
 
+  /** A location's digest is a UUID of version 3, and its copy marker has this version instead. */
+  private static final long COPY_MARKER_VERSION = 8;
+
+  private static final int VERSION_SHIFT = 12;
+
   private AdoptionHistory() {}
 
   /** Returns the changes after which ADD FILES skips {@code locations}. */
@@ -42,17 +47,52 @@ public final class AdoptionHistory {
     targetFiles.visitAdoptedLocations(digests::remove);
     List<Change> changes = new ArrayList<>(planDigests(targetId, List.copyOf(digests)));
     if (sourceId != targetId) {
-      Set<ResidualCopy> originals = new TreeSet<>(listLiveOriginals(source.files));
-      snapshot.getResidualCopies().getSequences(sourceId).keySet().stream()
-          .filter(copy -> copy.kind() == ResidualCopy.Kind.ADOPTED_FILE)
-          .forEach(originals::add);
-      listLiveOriginals(targetFiles).forEach(originals::remove);
-      if (!originals.isEmpty()) {
-        changes.add(
-            new Change.AddResidualCopies(targetId, snapshot.getSequence(), List.copyOf(originals)));
-      }
+      changes.addAll(planResidualCopies(snapshot, source, targetId, targetFiles));
     }
     return changes;
+  }
+
+  /**
+   * Like {@link #planInheritance}, for a target that may have only some of the rows. It gets copy
+   * markers instead of the locations: see {@link TableState#mayHaveCopied}.
+   */
+  public static List<Change> planPartialInheritance(
+      Snapshot snapshot, long sourceId, long targetId, @Nullable TableState target) {
+    TableState source = requireNonNull(snapshot.findTable(sourceId));
+    FileIndex targetFiles = target == null ? FileIndex.EMPTY : target.files;
+    Set<UUID> markers = new TreeSet<>();
+    source.files.visitAdoptedLocations(
+        digest -> {
+          if (!targetFiles.hasDigest(digest) && !targetFiles.hasDigest(toCopyMarker(digest))) {
+            markers.add(toCopyMarker(digest));
+          }
+        });
+    List<Change> changes = new ArrayList<>(planDigests(targetId, List.copyOf(markers)));
+    if (!markers.isEmpty()) {
+      changes.addAll(planResidualCopies(snapshot, source, targetId, targetFiles));
+    }
+    return changes;
+  }
+
+  /** The marker of a marker is itself, so that it survives further copies. */
+  static UUID toCopyMarker(UUID digest) {
+    return new UUID(
+        (digest.getMostSignificantBits() & ~(0xFL << VERSION_SHIFT))
+            | (COPY_MARKER_VERSION << VERSION_SHIFT),
+        digest.getLeastSignificantBits());
+  }
+
+  private static List<Change> planResidualCopies(
+      Snapshot snapshot, TableState source, long targetId, FileIndex targetFiles) {
+    Set<ResidualCopy> originals = new TreeSet<>(listLiveOriginals(source.files));
+    snapshot.getResidualCopies().getSequences(source.definition.id()).keySet().stream()
+        .filter(copy -> copy.kind() == ResidualCopy.Kind.ADOPTED_FILE)
+        .forEach(originals::add);
+    listLiveOriginals(targetFiles).forEach(originals::remove);
+    return originals.isEmpty()
+        ? List.of()
+        : List.of(
+            new Change.AddResidualCopies(targetId, snapshot.getSequence(), List.copyOf(originals)));
   }
 
   /** Returns whether {@code other} and one of {@code changes} give a table the same location. */
@@ -64,7 +104,10 @@ public final class AdoptionHistory {
 
   private static Stream<TableLocation> streamLocations(Change change) {
     if (change instanceof Change.AddAdoptedLocations(long tableId, List<UUID> digests)) {
-      return digests.stream().map(digest -> new TableLocation(tableId, digest));
+      // The parts of a table may be copied concurrently.
+      return digests.stream()
+          .filter(digest -> digest.version() != COPY_MARKER_VERSION)
+          .map(digest -> new TableLocation(tableId, digest));
     }
     return change instanceof Change.WriteRows write
         ? write.addedFiles().stream()

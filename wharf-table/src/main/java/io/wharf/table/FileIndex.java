@@ -133,9 +133,16 @@ final class FileIndex {
   }
 
   boolean hasAdopted(String location) {
-    UUID digest = digestLocation(location);
+    return hasDigest(digestLocation(location));
+  }
+
+  boolean hasDigest(UUID digest) {
     return adoptedLocations.contains(
         digest.getMostSignificantBits(), digest.getLeastSignificantBits());
+  }
+
+  boolean hasAdoptedLocations() {
+    return adoptedLocations.getSize() > 0;
   }
 
   void visitAdoptedLocations(Consumer<UUID> visitor) {

@@ -97,6 +97,15 @@ public final class TableState {
     return files.hasAdopted(location);
   }
 
+  /** Returns whether some rows of the file at {@code location} may have come from another table. */
+  public boolean mayHaveCopied(String location) {
+    return files.hasDigest(AdoptionHistory.toCopyMarker(FileIndex.digestLocation(location)));
+  }
+
+  public boolean hasAdoptedLocations() {
+    return files.hasAdoptedLocations();
+  }
+
   public List<FileVersion> getFiles() {
     return files.prune(List.of());
   }

@@ -22,13 +22,18 @@ public record TableProperty<T>(String name, String defaultText, Function<String,
   public static final TableProperty<Integer> SPANNING_INDEX_MIN_FILES =
       new TableProperty<>("spanning_index_min_files", "16384", TableProperty::parsePositiveInteger);
 
+  /** What ADD FILES does with a file whose rows may have been copied from a replaced table. */
+  public static final TableProperty<String> COPIED_FILES =
+      new TableProperty<>("copied_files", "refuse", TableProperty::parseFileAction);
+
   public static final List<TableProperty<?>> ALL =
       List.of(
           PUBLICATION_RETENTION_SECONDS,
           TARGET_FILE_ROWS,
           AUTO_COMPACTION,
           SPANNING_INDEX_MIN_FILES,
-          PURGE_DEADLINE_DAYS);
+          PURGE_DEADLINE_DAYS,
+          COPIED_FILES);
 
   public T parse(String text) {
     try {
@@ -47,6 +52,14 @@ public record TableProperty<T>(String name, String defaultText, Function<String,
       throw new IllegalArgumentException("expected a positive integer");
     }
     return value;
+  }
+
+  private static String parseFileAction(String text) {
+    String action = text.toLowerCase(Locale.ROOT);
+    if (!List.of("refuse", "skip", "add").contains(action)) {
+      throw new IllegalArgumentException("expected refuse, skip or add");
+    }
+    return action;
   }
 
   private static boolean parseBoolean(String text) {

@@ -15,6 +15,7 @@ import io.wharf.protocol.task.StatementContext;
 import io.wharf.schema.FieldNames;
 import io.wharf.schema.NameMapping;
 import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TableProperty;
 import io.wharf.sql.plan.EvaluationContext;
 import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.ExternalFiles.ExternalFile;
@@ -95,6 +96,11 @@ public final class AdoptionService {
     for (ExternalFile file : files) {
       String realPath = ExternalFiles.resolveLinks(file.location());
       if (!table.hasAdopted(realPath) && !storedPaths.containsKey(realPath)) {
+        if (isSkippedAsCopy(table, file, realPath)) {
+          aliases.add(realPath);
+          aliases.addAll(links.listContentAliases(file, realPath));
+          continue;
+        }
         links.requireNewContent(file);
         String matchedPart = ExternalFiles.getMatchedPart(pattern, file.location());
         sources.add(
@@ -121,6 +127,22 @@ public final class AdoptionService {
         sources,
         startSequence,
         cancellation);
+  }
+
+  /** Fails if the table may have rows of {@code file}, unless its option says what to do. */
+  private static boolean isSkippedAsCopy(TableState table, ExternalFile file, String realPath) {
+    if (!table.mayHaveCopied(file.location()) && !table.mayHaveCopied(realPath)) {
+      return false;
+    }
+    String action = table.getDefinition().getProperty(TableProperty.COPIED_FILES);
+    if (action.equals("refuse")) {
+      throw WharfException.format(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "table \"%s\" may have rows of \"%s\", which the table that it replaces adopted: run ALTER TABLE ... SET (copied_files = 'skip') to skip such files, or SET (copied_files = 'add') to add all their rows",
+          table.getDefinition().name(),
+          file.location());
+    }
+    return action.equals("skip");
   }
 
   /**

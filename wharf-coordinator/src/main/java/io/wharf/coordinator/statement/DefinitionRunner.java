@@ -1,7 +1,5 @@
 package io.wharf.coordinator.statement;
 
-import static java.util.Objects.requireNonNull;
-
 import io.wharf.coordinator.adopt.AdoptionService;
 import io.wharf.coordinator.transaction.WriteResult;
 import io.wharf.schema.TableDefinition;
@@ -36,7 +34,7 @@ public final class DefinitionRunner {
         "ALTER TABLE",
         snapshot ->
             adoptions.planAddFiles(
-                requireNonNull(snapshot.findTable(add.table().id())),
+                InheritedAdoptions.recordFirstAdoption(scope, add.table().id()),
                 add.pattern(),
                 scope.session().getSettings().timeZone,
                 snapshot.getSequence(),

@@ -9,12 +9,14 @@ import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.ScanVersion;
 import io.wharf.table.AdoptionHistory;
+import io.wharf.table.FormerNames;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.commit.Transaction;
 import io.wharf.table.model.Change;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Passes a table's {@link AdoptionHistory} to the table that restores or replaces it. */
@@ -77,33 +79,86 @@ final class InheritedAdoptions {
 
   /**
    * A table also replaces one that had its name, if {@code insertion} reads it and writes as many
-   * rows as it has.
+   * rows as it has. Any other copy from that table, or from one that has taken the target's former
+   * name, may be partial.
    */
   static void recordCopy(
       StatementScope scope, LogicalStatement.Modification insertion, long writtenRowCount) {
     Snapshot current = scope.catalog().getSnapshot();
-    if (current.getFormerNames().namesByTable().isEmpty()) {
+    FormerNames names = current.getFormerNames();
+    if (names.namesByTable().isEmpty()) {
       return;
     }
     TableState targetState = current.findTable(insertion.table().id());
     TableDefinition target = targetState == null ? insertion.table() : targetState.getDefinition();
     List<TableDefinition> replacedTables = new ArrayList<>();
-    for (PlanNode.Scan scan : PlanNodes.collect(insertion.root(), PlanNode.Scan.class)) {
-      if (scan.tableId() != target.id()
-          && scan.version() instanceof ScanVersion.Current
-          && current
-              .getFormerNames()
-              .hadNameAfter(scan.tableId(), target.schemaName(), target.name(), 0)
-          && requireNonNull(current.findTable(scan.tableId())).getLiveRowCount()
-              == writtenRowCount) {
-        recordInheritance(scope, scan.tableId(), current, target.id());
-        replacedTables.add(requireNonNull(current.findTable(scan.tableId())).getDefinition());
+    for (long sourceId : streamCopiedTableIds(insertion.root()).distinct().toList()) {
+      TableState sourceState = current.findTable(sourceId);
+      if (sourceId == target.id() || sourceState == null) {
+        continue;
+      }
+      TableDefinition source = sourceState.getDefinition();
+      boolean hadTargetName = names.hadNameAfter(sourceId, target.schemaName(), target.name(), 0);
+      if (hadTargetName && sourceState.getLiveRowCount() == writtenRowCount) {
+        recordInheritance(scope, sourceId, current, target.id());
+        replacedTables.add(source);
+      } else if (hadTargetName
+          || names.hadNameAfter(target.id(), source.schemaName(), source.name(), 0)) {
+        scope
+            .transactions()
+            .getTransaction()
+            .record(
+                List.of(),
+                AdoptionHistory.planPartialInheritance(
+                    current, sourceId, target.id(), targetState));
+        replacedTables.add(source);
       }
     }
     scope
         .transactions()
         .getTransaction()
         .record(List.of(), planFormerNames(replacedTables, target));
+  }
+
+  /** An aggregate without keys copies no row. */
+  private static Stream<Long> streamCopiedTableIds(PlanNode node) {
+    if (node instanceof PlanNode.Scan scan) {
+      return Stream.of(scan.tableId());
+    }
+    return node instanceof PlanNode.Aggregate aggregate && aggregate.keys().isEmpty()
+        ? Stream.empty()
+        : PlanNodes.getChildren(node).stream().flatMap(InheritedAdoptions::streamCopiedTableIds);
+  }
+
+  /**
+   * A table that was created under the name of a dropped one, and has rows before its first ADD
+   * FILES, may have them from that one through a staging table or an export.
+   *
+   * @return the state of table {@code tableId} with the recorded changes
+   */
+  static TableState recordFirstAdoption(StatementScope scope, long tableId) {
+    Snapshot current = scope.catalog().getSnapshot();
+    FormerNames names = current.getFormerNames();
+    TableState target = requireNonNull(current.findTable(tableId));
+    if (target.hasAdoptedLocations()
+        || target.getLiveRowCount() == 0
+        || !names.getNames(tableId).isEmpty()) {
+      return target;
+    }
+    TableDefinition table = target.getDefinition();
+    List<Change> changes = new ArrayList<>();
+    for (long holderId : names.listLastHolders(table.schemaName(), table.name())) {
+      Snapshot source =
+          names.getNames(holderId).getLast().matches(table.schemaName(), table.name())
+                  && current.findTable(holderId) == null
+              ? findLastSnapshot(scope, holderId)
+              : null;
+      if (source != null) {
+        changes.addAll(AdoptionHistory.planPartialInheritance(source, holderId, tableId, target));
+      }
+    }
+    scope.transactions().getTransaction().record(List.of(), changes);
+    return requireNonNull(current.overlay(changes).findTable(tableId));
   }
 
   /** Returns the transaction's last state that has the table, or null if that has expired. */

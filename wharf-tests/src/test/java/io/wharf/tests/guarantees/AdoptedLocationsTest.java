@@ -161,6 +161,78 @@ class AdoptedLocationsTest extends ExternalFileTestBase {
     assertThat(client.query("SELECT id FROM t ORDER BY id")).isEqualTo("1, 2, 3");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE t RENAME TO v; CREATE TABLE t AS SELECT * FROM v WHERE id > 1; DROP TABLE v",
+        "BEGIN; ALTER TABLE t RENAME TO v; CREATE TABLE t (LIKE v); INSERT INTO t SELECT 2 FROM v WHERE id = 2; INSERT INTO t SELECT * FROM v WHERE id = 3; DROP TABLE v; COMMIT",
+        "CREATE TEMP TABLE v AS SELECT * FROM t WHERE id > 1; DROP TABLE t; CREATE TABLE t AS TABLE v; DROP TABLE v",
+        "BEGIN; CREATE TABLE v AS SELECT * FROM t WHERE id > 1; DROP TABLE t; CREATE TABLE t AS TABLE v; DROP TABLE v; COMMIT",
+        "ALTER TABLE t RENAME TO v; CREATE TABLE t AS SELECT * FROM v WHERE id > 1; DROP TABLE v; CREATE TABLE u AS TABLE t; DROP TABLE t; ALTER TABLE u RENAME TO t"
+      })
+  void refusesFilesOfPartialCopyUntilOptionDecides(String script) throws IOException {
+    client.execute(formatAddFiles(""));
+    client.execute(script.split(";", -1));
+    writeFile("day2/a.parquet", "SELECT 4 AS id");
+    assertThat(client.tryExecute(formatAddFiles(""))).isEqualTo("55000");
+
+    client.execute(formatAddFiles("day2/"));
+    assertThat(client.tryExecute(formatAddFiles(""))).isEqualTo("55000");
+
+    client.execute("BEGIN", "ALTER TABLE t SET (copied_files = 'add')", formatAddFiles(""));
+    assertThat(client.query("SELECT id FROM t ORDER BY id")).isEqualTo("1, 2, 2, 3, 3, 4");
+    client.execute("ROLLBACK", "ALTER TABLE t SET (copied_files = 'skip')", formatAddFiles(""));
+    client.execute("ALTER TABLE t SET (copied_files = 'refuse')", formatAddFiles(""));
+    assertThat(client.query("SELECT id FROM t ORDER BY id")).isEqualTo("2, 3, 4");
+  }
+
+  @Test
+  void refusesFilesOfPartialCopyIntoTableThatIsSwappedBack() {
+    client.execute(
+        "ALTER TABLE t RENAME TO standby",
+        "CREATE TABLE t (id integer)",
+        formatAddFiles(""),
+        "INSERT INTO standby TABLE t",
+        "DELETE FROM standby WHERE id = 1",
+        "BEGIN; DROP TABLE t; ALTER TABLE standby RENAME TO t; COMMIT");
+
+    assertThat(client.tryExecute(formatAddFiles(""))).isEqualTo("55000");
+    client.execute("TRUNCATE t", formatAddFiles(""));
+    assertThat(client.query("SELECT id FROM t ORDER BY id")).isEqualTo("1, 2, 3");
+  }
+
+  @Test
+  void partsOfCopyCommitConcurrentlyAndPurgeWaitsForOriginal() {
+    client.execute(
+        formatAddFiles(""),
+        "ALTER TABLE t RENAME TO v",
+        "CREATE TABLE t (LIKE v INCLUDING ALL)",
+        "BEGIN",
+        "INSERT INTO t SELECT * FROM v WHERE id = 2");
+    try (SqlClient other = cluster.connect(1)) {
+      other.execute("INSERT INTO t SELECT * FROM v WHERE id = 3");
+    }
+    client.execute("COMMIT", "DROP TABLE v");
+
+    client.execute("ERASE FROM t WHERE id = 2", "OPTIMIZE t PURGE", "VACUUM RETAIN '0 seconds'");
+    assertThat(client.query(LAST_ERASURE_STATE)).isEqualTo("residual");
+    assertThat(client.tryExecute(formatAddFiles(""))).isEqualTo("55000");
+  }
+
+  @Test
+  void recreatedEmptyTableAdoptsTheSameFiles() throws IOException {
+    writeFile("day2/a.parquet", "SELECT 4 AS id");
+    client.execute(
+        formatAddFiles(""),
+        "DROP TABLE t",
+        "CREATE TABLE t (id integer)",
+        formatAddFiles("day1/"),
+        "UPDATE t SET id = -id",
+        formatAddFiles(""));
+
+    assertThat(client.query("SELECT id FROM t ORDER BY id")).isEqualTo("-3, -2, -1, 4");
+  }
+
   @Test
   void copyOfSomeRowsInheritsNoLocation() {
     client.execute(

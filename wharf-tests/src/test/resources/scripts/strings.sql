@@ -52,3 +52,9 @@ CREATE VIEW w AS SELECT v FROM (VALUES ('é'), ('a')) s (v) WHERE v COLLATE "C" 
 SELECT upper(string_agg(v, '' ORDER BY v COLLATE "C")) FROM w; -- rows: AÉ
 SELECT upper(v) FROM (SELECT v FROM w WHERE v > 'z' COLLATE "C") s; -- rows: É
 SELECT v FROM (SELECT v COLLATE "C" AS v FROM w) s ORDER BY v; -- rows: a é
+
+-- case: a regular expression that ignores case matches only the lower and the upper case
+SELECT 'ς' ~* 'Σ', 'Σ' ~* 'ς', 'σ' ~* 'ς', 'σ' ~* 'Σ', 'ſ' ~* 's', 'S' ~* 'ſ', 's' ~* 'ſ', 's' ~* '\x17f'; -- rows: f|t|f|t|f|t|f|f
+SELECT 'ſ' ~* '[a-z]', 'ſ' ~* '[^s]', 'ς' ~* '[Α-Ω]', 'É' ~* '[à-ÿ]', 'É' ~* '[^é]', 'é' ~* '[[:upper:]]'; -- rows: f|t|f|t|f|t
+SELECT regexp_replace('Straße ſS', '(s+)|]', '<\1>', 'gi'), 'é]-' ~* '^[]É-]{3}$', 'éA' ~ '(?i)É\141'; -- rows: <S>traße ſ<S>|t|t
+SELECT 'éa' ~* 'é[a'; -- error: 2201B

@@ -210,6 +210,11 @@ final class RegexFunctions {
     }
     try {
       requireBoundedExpansion(text);
+      if ((options & Pattern.CASE_INSENSITIVE) != 0
+          && RegexCaseExpander.needsExpansion(text, dialect)) {
+        text = RegexCaseExpander.expand(text);
+        options &= ~Pattern.CASE_INSENSITIVE;
+      }
       boolean multiline = (options & Pattern.MULTILINE) != 0;
       String translation = RegexTranslator.translate(text, dialect, multiline);
       RegexNode tree = RegexParser.parse(text, dialect, options);

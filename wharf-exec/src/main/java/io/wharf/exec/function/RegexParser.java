@@ -18,7 +18,7 @@ final class RegexParser {
   private static final java.util.regex.Pattern QUANTIFIER =
       java.util.regex.Pattern.compile(
           "(?:[*+?]|\\{(?<min>0|[1-9]\\d{0,3})(?:,(?<max>0|[1-9]\\d{0,3}|))?\\})(?<lazy>\\?)?");
-  private static final java.util.regex.Pattern ATOM =
+  static final java.util.regex.Pattern ATOM =
       java.util.regex.Pattern.compile(
           "(?s)\\[\\^?+\\]?+(?:\\[:\\^?\\w+:\\]|\\\\.|[^\\]])*+\\]|\\\\[xpP]\\{[^}]*\\}|\\\\[pP]."
               + "|\\\\x\\p{XDigit}+|\\\\[0-7]{1,3}|\\\\?.");

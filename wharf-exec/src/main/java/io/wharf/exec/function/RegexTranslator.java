@@ -88,14 +88,20 @@ final class RegexTranslator {
         result.append(translateToken(token, inBrackets, dialect));
       }
       index += token.length();
-      if (dialect != Dialect.ASCII && result.length() > MAX_TRANSLATED_LENGTH) {
-        throw WharfException.format(
-            SqlState.INVALID_REGULAR_EXPRESSION,
-            "the classes of the regular expression expand to more than %d characters",
-            MAX_TRANSLATED_LENGTH);
+      if (dialect != Dialect.ASCII) {
+        requireBoundedLength(result);
       }
     }
     return result.toString();
+  }
+
+  static void requireBoundedLength(StringBuilder translation) {
+    if (translation.length() > MAX_TRANSLATED_LENGTH) {
+      throw WharfException.format(
+          SqlState.INVALID_REGULAR_EXPRESSION,
+          "the classes of the regular expression expand to more than %d characters",
+          MAX_TRANSLATED_LENGTH);
+    }
   }
 
   private static int findTokenEnd(String pattern, int index, boolean inBrackets) {

@@ -65,3 +65,6 @@ SELECT timestamptz '2000-05-05 23:59 MSK' AT TIME ZONE 'UTC', timestamptz '2012-
 
 -- Wharf-only case: time zone rules do not depend on the age of the JDK
 SELECT at AT TIME ZONE 'America/Vancouver', at AT TIME ZONE 'America/Edmonton' FROM (VALUES (timestamptz '2027-01-08 12:00+00')) v(at); -- rows: 2027-01-08 05:00:00|2027-01-08 06:00:00
+
+-- case: date_trunc reads MSK as the zone of Moscow
+SELECT date_trunc('day', TIMESTAMPTZ '2000-07-01 20:30+00', 'MSK'), date_trunc('month', TIMESTAMPTZ '2000-04-15 12:00+00', 'msk'); -- rows: 2000-07-01 20:00:00+00|2000-03-31 20:00:00+00

@@ -15,6 +15,7 @@ import io.wharf.type.ZoneConverter;
 import java.time.LocalDate;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Function;
 
 /** Functions that construct and convert dates, times and intervals. */
 final class DateTimeFunctions {
@@ -31,7 +32,8 @@ final class DateTimeFunctions {
     };
   }
 
-  static ParsedArgument<ZoneConverter> createZoneArgument(int index) {
+  static ParsedArgument<ZoneConverter> createZoneArgument(
+      int index, Function<String, ZoneConverter> converterFactory) {
     Map<String, ZoneConverter> convertersByName = new HashMap<>();
     return new ParsedArgument<>(
         index,
@@ -39,7 +41,7 @@ final class DateTimeFunctions {
           if (convertersByName.size() > MAX_CACHED_ZONE_COUNT) {
             convertersByName.clear();
           }
-          return convertersByName.computeIfAbsent(name, TimeZones::createConverter);
+          return convertersByName.computeIfAbsent(name, converterFactory);
         });
   }
 
@@ -108,7 +110,7 @@ final class DateTimeFunctions {
   }
 
   static RowFunction createZoneConversion() {
-    ParsedArgument<ZoneConverter> zone = createZoneArgument(0);
+    ParsedArgument<ZoneConverter> zone = createZoneArgument(0, TimeZones::createConverter);
     return call -> {
       boolean toLocal = call.getResultType().kind() == TypeKind.TIMESTAMP;
       long value = call.getLong(1);

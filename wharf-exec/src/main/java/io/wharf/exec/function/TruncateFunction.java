@@ -1,6 +1,7 @@
 package io.wharf.exec.function;
 
 import io.wharf.text.TimeUnitName;
+import io.wharf.text.TimeZones;
 import io.wharf.type.DateTimes;
 import io.wharf.type.IntervalArithmetic;
 import io.wharf.type.Intervals;
@@ -13,8 +14,10 @@ import java.time.LocalDate;
 final class TruncateFunction implements RowFunction {
   private final ParsedArgument<TimeUnitName> unitArgument =
       new ParsedArgument<>(0, TimeUnitName::parse);
+
+  /** As in PostgreSQL, MSK here is its whole zone, with daylight saving time. */
   private final ParsedArgument<ZoneConverter> zoneArgument =
-      DateTimeFunctions.createZoneArgument(2);
+      DateTimeFunctions.createZoneArgument(2, name -> new ZoneConverter(TimeZones.parse(name)));
 
   @Override
   public void apply(Invocation call) {

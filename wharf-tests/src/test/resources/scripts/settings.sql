@@ -58,3 +58,11 @@ SELECT timestamptz '2026-07-01 12:00 PST'::text; -- rows: 2026-07-01 15:00:00-05
 
 -- Wharf-only case: pg_setting of earlier releases still reads a setting
 SELECT pg_setting('timezone'); -- rows: UTC
+
+-- case: the temporary schema is current if no other schema of the search path precedes it
+SET search_path = absent, pg_temp, script, script;
+SELECT left(current_schema(), 8), cardinality(current_schemas(false)), (current_schemas(true))[1], cardinality(current_schemas(true)); -- rows: pg_temp_|2|pg_catalog|3
+CREATE TABLE in_session (id int);
+SELECT relpersistence, relnamespace = pg_my_temp_schema() FROM pg_class WHERE relname = 'in_session'; -- rows: t|t
+SET search_path = script, pg_temp;
+SELECT current_schema(), cardinality(current_schemas(false)); -- rows: script|2

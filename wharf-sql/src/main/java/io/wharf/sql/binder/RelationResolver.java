@@ -6,6 +6,7 @@ import io.wharf.schema.TableDefinition;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.collection.Lists;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -127,15 +128,29 @@ final class RelationResolver {
         : name;
   }
 
-  /** Returns the schemas of the search path that exist. */
+  /**
+   * Returns the schemas of the search path that exist, each once. As in PostgreSQL, the temporary
+   * schema is included if no other precedes it, and is then where relations are created.
+   */
   List<String> getExistingSchemas() {
-    return getSearchPath().stream().filter(context.getCatalog()::hasSchema).toList();
+    Set<String> schemas = new LinkedHashSet<>();
+    for (String schemaName : getSearchPath()) {
+      if (schemaName.equals(context.getTemporarySchemaName())
+          ? schemas.isEmpty() || hasTemporaryTables()
+          : context.getCatalog().hasSchema(schemaName)) {
+        schemas.add(schemaName);
+      }
+    }
+    return List.copyOf(schemas);
+  }
+
+  private boolean hasTemporaryTables() {
+    return !context.getCatalog().listTables(context.getTemporarySchemaName()).isEmpty();
   }
 
   String resolveCreationSchema(QualifiedName name, boolean temporary) {
     String temporarySchema = context.getTemporarySchemaName();
-    if (name.schemaName() == null
-        && (temporary || context.getSearchPath().indexOf(TEMPORARY_ALIAS) == 0)) {
+    if (name.schemaName() == null && temporary) {
       return temporarySchema;
     }
     List<String> candidates =

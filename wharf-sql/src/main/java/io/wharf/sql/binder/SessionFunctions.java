@@ -12,6 +12,7 @@ import io.wharf.sql.resolution.CastContext;
 import io.wharf.text.ArrayText;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +42,10 @@ final class SessionFunctions {
     List<String> schemas = state.getRelations().getExistingSchemas();
     if (arguments.equals(List.of(Expression.TRUE))) {
       List<String> implicitSchemas =
-          List.of(state.getContext().getTemporarySchemaName(), RelationResolver.CATALOG_SCHEMA);
+          new ArrayList<>(
+              List.of(
+                  state.getContext().getTemporarySchemaName(), RelationResolver.CATALOG_SCHEMA));
+      implicitSchemas.removeAll(schemas);
       schemas = Lists.concatenate(implicitSchemas, schemas);
     } else if (!arguments.equals(List.of(Expression.FALSE))) {
       throw createNonConstantError("current_schemas");

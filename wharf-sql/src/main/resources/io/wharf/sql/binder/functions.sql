@@ -88,7 +88,8 @@ CREATE FUNCTION pg_table_is_visible(id oid) RETURN
 CREATE FUNCTION pg_type_is_visible(id oid) RETURN true;
 CREATE FUNCTION pg_function_is_visible(id oid) RETURN true;
 CREATE FUNCTION pg_collation_is_visible(id oid) RETURN true;
-CREATE FUNCTION pg_my_temp_schema() RETURN to_regnamespace((current_schemas(true))[1]);
+CREATE FUNCTION pg_my_temp_schema() RETURN
+  (SELECT oid FROM system.schemas WHERE name = ANY (current_schemas(true)) AND starts_with(name, 'pg_temp_'));
 CREATE FUNCTION pg_is_other_temp_schema(id oid) RETURN false;
 -- One key names a role and an object, so that these subqueries are not correlated.
 CREATE FUNCTION wharf_has_privilege(login name, object_key text, privileges text) RETURN

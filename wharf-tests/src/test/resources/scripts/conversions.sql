@@ -174,3 +174,30 @@ SELECT power(age / 10, 12) FROM t WHERE id = 1; -- rows: 0.0000000000010000
 -- case: floats in an array constructor keep their own scales as numerics
 SELECT ARRAY[0.1::float8, 2]::numeric[], ARRAY[0.1::real, 2]::numeric[]; -- rows: {0.1,2}|{0.1,2}
 SELECT (ARRAY[0.1::real, 12345678]::numeric[])[2] = 12345678; -- rows: t
+
+-- case: a literal between another literal and an instant keeps both comparisons
+SET TIME ZONE 'Europe/Berlin';
+CREATE VIEW v AS SELECT '2024-06-01' BETWEEN '2024-01-01 10:00' AND now() AS a, '2024-01-01' BETWEEN '2024-01-01' AND TIMESTAMPTZ '2023-12-31 23:00+00' AS b;
+SET TIME ZONE 'UTC';
+TABLE v; -- rows: t|t
+
+-- Wharf-only case: a literal is refused if fixing its instant would change its comparison as text
+CREATE VIEW v AS SELECT '2024-01-01' BETWEEN now() AND '2024-01-01'; -- error: 0A000
+PREPARE p AS SELECT '2024-01-01' BETWEEN TIMESTAMPTZ '2020-01-01' AND '2024-01-01';
+EXECUTE p; -- rows: t
+SET TIME ZONE 'Europe/Berlin';
+EXECUTE p; -- error: 0A000
+
+-- case: a stored literal at 24:00 keeps its day as a date
+CREATE TABLE t (day date, at timestamptz);
+INSERT INTO t VALUES ('2024-01-02', '2024-01-01 23:00+00');
+SET TIME ZONE 'Europe/Berlin';
+CREATE VIEW v AS SELECT '2024-01-01 24:00' BETWEEN day AND at AS a, '2024-01-01 24:00' BETWEEN at AND day + 0 AS b, '2024-01-01 24:00' BETWEEN day - 1 AND at AS c FROM t;
+PREPARE p AS SELECT '2024-01-01 24:00' BETWEEN day AND at FROM t;
+SET TIME ZONE 'UTC';
+TABLE v; -- rows: f|t|t
+EXECUTE p; -- rows: f
+
+-- Wharf-only case: the min and max of products keep six significant digits
+WITH RECURSIVE r (x, n) AS (SELECT 1::numeric, 1 UNION ALL SELECT x * 0.5, n + 1 FROM r WHERE n < 70) SELECT min(x) FROM r; -- error: 22003
+WITH RECURSIVE r (x, n) AS (SELECT 1::numeric, 1 UNION ALL SELECT x * 0.5, n + 1 FROM r WHERE n < 70) SELECT max(x) = 1, round(min(x), 4) FROM r; -- rows: t|0.0000

@@ -6,6 +6,7 @@ import io.wharf.sql.ast.Expr;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.TypeName;
 import io.wharf.sql.parser.Parser;
+import io.wharf.sql.plan.ConstantEvaluator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expression.Constant;
 import io.wharf.sql.plan.Expressions;
@@ -62,6 +63,12 @@ final class StoredText {
   private final IdentityHashMap<Value, Integer> evaluatedRanks = new IdentityHashMap<>();
 
   private final Set<Value> textValues = Collections.newSetFromMap(new IdentityHashMap<>());
+
+  /** The comparisons of two strings that are both constants. */
+  private final Set<Expression.Comparison> textComparisons =
+      Collections.newSetFromMap(new IdentityHashMap<>());
+
+  private final IdentityHashMap<Value, Value> evaluatedValues = new IdentityHashMap<>();
   private final Map<Expr.Literal, String> evaluatedTexts = new HashMap<>();
 
   StoredText(BindContext context, RelationResolver relations, @Nullable TextCodec originalCodec) {
@@ -111,6 +118,11 @@ final class StoredText {
       observeDateTime(value, type);
     } else if (expression instanceof Constant(Type type, Value value) && type.isString()) {
       textValues.add(value);
+    } else if (expression instanceof Expression.Comparison comparison
+        && comparison.left() instanceof Constant left
+        && comparison.right() instanceof Constant
+        && left.type().isString()) {
+      textComparisons.add(comparison);
     } else {
       Expressions.getChildren(expression).forEach(this::observeConversions);
     }
@@ -130,6 +142,10 @@ final class StoredText {
         type.kind() == TypeKind.TIMESTAMPTZ
             ? formatInstant(value)
             : new TextCodec(ZoneOffset.UTC).format(type, evaluateLiteral(value, type));
+    if (rank > 0) {
+      text = restoreEndOfDay(text, value);
+    }
+    evaluatedValues.put(value, Value.of(text));
     if (elementIndex != WHOLE_LITERAL) {
       List<@Nullable String> elements =
           ArrayText.parse(evaluatedTexts.getOrDefault(literal, literal.text()));
@@ -148,6 +164,20 @@ final class StoredText {
         .format(Type.TIMESTAMPTZ, instant);
   }
 
+  /**
+   * Spells the timestamp {@code text} with 24:00 if {@code literal}, as a date, is the day before.
+   */
+  private String restoreEndOfDay(String text, Value literal) {
+    if (!text.contains(" 00:00:00") || text.contains(" 00:00:00.")) {
+      return text;
+    }
+    long date = ((Value.LongValue) evaluateLiteral(literal, Type.DATE)).value();
+    TextCodec codec = new TextCodec(ZoneOffset.UTC);
+    return text.replace(
+        codec.format(Type.DATE, Value.of(date + 1)) + " 00:00:00",
+        codec.format(Type.DATE, Value.of(date)) + " 24:00:00");
+  }
+
   private Value evaluateLiteral(Value literal, Type type) {
     return originalCodec != null
         ? originalCodec.parse(type, literal.toString())
@@ -158,15 +188,39 @@ final class StoredText {
 
   /** Returns texts that mean the same in every session, for the literals that need one. */
   Map<Expr.Literal, String> getEvaluatedTexts() {
+    requireUnchangedStrings();
     return evaluatedTexts;
+  }
+
+  /**
+   * Throws 0A000 if the evaluated text of a literal may change a result that reads it as a string.
+   */
+  private void requireUnchangedStrings() {
+    if (evaluatedValues.keySet().stream().anyMatch(textValues::contains)
+        || textComparisons.stream().anyMatch(this::changesResult)) {
+      throw new WharfException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "a view, a default or a prepared statement cannot read one literal both as a date or time and as text: cast the literal");
+    }
+  }
+
+  private boolean changesResult(Expression.Comparison comparison) {
+    Expression rewritten =
+        Expressions.mapChildren(
+            comparison,
+            operand ->
+                operand instanceof Constant(Type type, Value value)
+                    ? new Constant(type, evaluatedValues.getOrDefault(value, value))
+                    : operand);
+    ConstantEvaluator evaluator = context.getConstantEvaluator();
+    return !rewritten.equals(comparison)
+        && !evaluator.evaluate(rewritten).equals(evaluator.evaluate(comparison));
   }
 
   /** Returns the form to store of {@code text}, which has been bound. */
   String rewrite(String text, boolean allowsTemporaryRelations) {
-    if (originalCodec == null && evaluatedRanks.keySet().stream().anyMatch(textValues::contains)) {
-      throw new WharfException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "a view or a default cannot read one literal both as a date or time and as text: cast the literal");
+    if (originalCodec == null) {
+      requireUnchangedStrings();
     }
     Map<Integer, Edit> editsByOffset = new TreeMap<>(Comparator.reverseOrder());
     evaluatedTexts.forEach(

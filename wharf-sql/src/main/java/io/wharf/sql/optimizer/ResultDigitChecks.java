@@ -2,6 +2,7 @@ package io.wharf.sql.optimizer;
 
 import io.wharf.error.WharfException;
 import io.wharf.sql.collection.Lists;
+import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.plan.Assignment;
@@ -38,6 +39,7 @@ final class ResultDigitChecks {
   private final Map<Variable, List<Expression>> sourcesByVariable = new HashMap<>();
 
   private final Map<Variable, Variable> argumentsByAggregate = new HashMap<>();
+  private final Set<Variable> extremeVariables = new HashSet<>();
   private final Set<Integer> visitedCteIds = new HashSet<>();
   private final Map<Integer, PlanNode> rewrittenCtePlans = new HashMap<>();
   private final Set<Variable> resultVariables = new HashSet<>();
@@ -117,6 +119,9 @@ final class ResultDigitChecks {
     }
     if (call.output().type().isInexact()) {
       argumentsByAggregate.put(call.output(), call.arguments().getFirst());
+      if (call.function() == AggregateFunction.MIN || call.function() == AggregateFunction.MAX) {
+        extremeVariables.add(call.output());
+      }
     } else if (call.output().type().isString()) {
       // Arrays and JSON are also aggregated as text.
       addSource(call.output(), call.arguments().getFirst());
@@ -234,15 +239,25 @@ final class ResultDigitChecks {
         : checked;
   }
 
-  /** Other aggregates are not checked, since terms of both signs may leave a tiny remainder. */
+  /**
+   * Includes the min and max of any product. Other aggregates are not checked, since terms of both
+   * signs may leave a tiny remainder.
+   */
   private boolean isPowerAggregate(Variable variable) {
     Variable argument = argumentsByAggregate.get(variable);
-    return argument != null && hasPowerFactor(argument, new HashSet<>());
+    return argument != null
+        && hasPowerFactor(argument, extremeVariables.contains(variable), new HashSet<>());
   }
 
-  private boolean hasPowerFactor(Expression value, Set<Variable> visitedVariables) {
+  private boolean hasPowerFactor(
+      Expression value, boolean acceptsProduct, Set<Variable> visitedVariables) {
     if (!value.type().isInexact()) {
       return false;
+    }
+    if (acceptsProduct
+        && value instanceof Call call
+        && call.function() == ScalarFunction.MULTIPLY) {
+      return true;
     }
     if (value instanceof Call call
         && (isPower(call) || call.function() != ScalarFunction.MULTIPLY)) {
@@ -252,7 +267,8 @@ final class ResultDigitChecks {
         value instanceof Variable variable && visitedVariables.add(variable)
             ? getSources(variable)
             : Expressions.getChildren(value);
-    return factors.stream().anyMatch(factor -> hasPowerFactor(factor, visitedVariables));
+    return factors.stream()
+        .anyMatch(factor -> hasPowerFactor(factor, acceptsProduct, visitedVariables));
   }
 
   private static boolean isPower(Call call) {

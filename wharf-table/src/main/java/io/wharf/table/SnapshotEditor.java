@@ -281,13 +281,13 @@ public final class SnapshotEditor {
   /** A batch counts as purged from the removal of its last copy. */
   private void removeResidualCopies(Change.RemoveResidualCopies change) {
     long tableId = change.tableId();
-    List<ErasureBatch> batches = erasures.get(tableId);
-    if (batches == null) {
-      return;
-    }
+    List<ErasureBatch> batches = erasures.getOrDefault(tableId, List.of());
     long previousSequence = residualCopies.computeFirstSequence(tableId);
     residualCopies =
         residualCopies.removeCopies(change, ErasureBatch.getLastPurgeSequence(batches));
+    if (batches.isEmpty()) {
+      return;
+    }
     long nextSequence = residualCopies.computeFirstSequence(tableId);
     erasures =
         erasures.plus(

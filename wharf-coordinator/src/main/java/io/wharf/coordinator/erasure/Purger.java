@@ -33,10 +33,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -186,9 +186,13 @@ public final class Purger {
       steps.addAll(0, redactLocations(residualCopies.evictRows(watermarked, ranges)));
       auditor.auditTables(
           watermarked,
-          ranges.stream()
-              .flatMap(
-                  range -> PurgedHistory.listCollectedTables(watermarked, range.tableId()).stream())
+          Stream.concat(
+                  streamTablesWithRemovals(steps),
+                  ranges.stream()
+                      .flatMap(
+                          range ->
+                              PurgedHistory.listCollectedTables(watermarked, range.tableId())
+                                  .stream()))
               .collect(Collectors.toSet()),
           expireKeySets(ranges.stream().mapToLong(PurgeRange::lastSequence).max().orElseThrow()));
       commit(steps.toArray(Change[]::new));
@@ -231,9 +235,19 @@ public final class Purger {
         range == null ? List.of() : residualCopies.recheckCopies(snapshot, range);
     if (!changes.isEmpty()) {
       List<Change> redacted = redactLocations(changes);
-      auditor.auditTables(snapshot, Set.of(tableId), Map.of());
+      auditor.auditTables(
+          snapshot, streamTablesWithRemovals(changes).collect(Collectors.toSet()), Map.of());
       commit(redacted.toArray(Change[]::new));
     }
+  }
+
+  private static Stream<Long> streamTablesWithRemovals(List<Change> changes) {
+    return changes.stream()
+        .flatMap(
+            change ->
+                change instanceof Change.RemoveResidualCopies removal
+                    ? Stream.of(removal.tableId())
+                    : Stream.empty());
   }
 
   /** Removes the locations of deleted originals from the log, and from the returned changes. */

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +57,9 @@ final class ResidualCopyTracker {
    */
   List<Change> evictRows(Snapshot snapshot, List<PurgeRange> ranges) {
     return evictAfterDeletions(
-        ranges, ranges.stream().map(range -> findDeletedOriginals(snapshot, range)).toList());
+        snapshot,
+        ranges,
+        ranges.stream().map(range -> findDeletedOriginals(snapshot, range)).toList());
   }
 
   /**
@@ -70,24 +73,53 @@ final class ResidualCopyTracker {
     }
     Change.RemoveResidualCopies deleted = findDeletedOriginals(snapshot, range);
     if (!deleted.copies().isEmpty()) {
-      changes.addAll(evictAfterDeletions(List.of(range), List.of(deleted)));
+      changes.addAll(evictAfterDeletions(snapshot, List.of(range), List.of(deleted)));
     }
     return changes;
   }
 
   private List<Change> evictAfterDeletions(
-      List<PurgeRange> ranges, List<Change.RemoveResidualCopies> deletions) {
+      Snapshot snapshot, List<PurgeRange> ranges, List<Change.RemoveResidualCopies> deletions) {
     Set<LocalDirectoryId> missed = listRegisteredDirectories();
     missed.removeAll(
         evictor.evictOnAllNodes(
             ranges.stream()
                 .collect(Collectors.toMap(PurgeRange::tableId, PurgeRange::lastSequence))));
     List<Change> changes = new ArrayList<>(deletions);
+    changes.addAll(planRemovalsFromOtherTables(snapshot, deletions));
     for (PurgeRange range : ranges) {
       changes.add(
           new Change.AddResidualCopies(
               range.tableId(), range.firstSequence(), toCopies(missed.stream())));
     }
+    return changes;
+  }
+
+  /** A location can hold an erased key, and a rebuilt table inherits those of its predecessor. */
+  private static List<Change> planRemovalsFromOtherTables(
+      Snapshot snapshot, List<Change.RemoveResidualCopies> deletions) {
+    Set<ResidualCopy> deleted =
+        deletions.stream()
+            .flatMap(deletion -> deletion.copies().stream())
+            .map(ResidualCopy::toRedacted)
+            .collect(Collectors.toSet());
+    List<Change> changes = new ArrayList<>();
+    snapshot
+        .getResidualCopies()
+        .sequencesByTable()
+        .forEach(
+            (tableId, sequences) -> {
+              Set<ResidualCopy> copies = new TreeSet<>(sequences.keySet());
+              copies.removeIf(copy -> !deleted.contains(copy.toRedacted()));
+              deletions.stream()
+                  .filter(deletion -> deletion.tableId() == tableId)
+                  .forEach(deletion -> deletion.copies().forEach(copies::remove));
+              if (!copies.isEmpty()) {
+                changes.add(
+                    new Change.RemoveResidualCopies(
+                        tableId, snapshot.getSequence(), List.copyOf(copies)));
+              }
+            });
     return changes;
   }
 

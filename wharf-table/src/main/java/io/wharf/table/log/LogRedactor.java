@@ -80,11 +80,15 @@ public final class LogRedactor {
   /** For each table with erasures or a horizon, the copies whose locations the log must keep. */
   private final Map<Long, Set<ResidualCopy>> keptCopies = new HashMap<>();
 
+  /** The aliases of the deleted originals, which no table's list of copies may name. */
+  private final Set<String> deletedAliases = new HashSet<>();
+
+  private final Snapshot watermarked;
   private final long tailSequence;
   private volatile boolean hasReplacedObject;
 
   private LogRedactor(CommitLog log, LogSummaries summaries) throws IOException {
-    Snapshot watermarked = log.readToTail();
+    watermarked = log.readToTail();
     tailSequence = watermarked.getSequence();
     this.log = log;
     this.summaries = summaries;
@@ -128,19 +132,16 @@ public final class LogRedactor {
       CommitLog log, LogSummaries summaries, List<Change.RemoveResidualCopies> removals)
       throws IOException {
     LogRedactor redactor = new LogRedactor(log, summaries);
-    Set<Long> tableIds = new HashSet<>();
     for (Change.RemoveResidualCopies removal : removals) {
-      tableIds.add(removal.tableId());
-      removal
-          .copies()
-          .forEach(redactor.keptCopies.getOrDefault(removal.tableId(), new HashSet<>())::remove);
+      for (ResidualCopy copy : removal.copies()) {
+        redactor.keptCopies.getOrDefault(removal.tableId(), new HashSet<>()).remove(copy);
+        redactor.deletedAliases.add(copy.toRedacted().location());
+      }
     }
     redactor.expireEntries();
+    // A table that has been dropped since may have listed the locations too.
     redactor.redactEntries(
-        summary ->
-            summary.getAdoptionsList().stream()
-                .filter(adoption -> tableIds.contains(adoption.getTableId()))
-                .map(LogSummary.AddedFiles::getSequence));
+        summary -> summary.getAdoptionsList().stream().map(LogSummary.AddedFiles::getSequence));
     redactor.redactCheckpoints(redactor.logStore.listCheckpoints());
   }
 
@@ -383,7 +384,8 @@ public final class LogRedactor {
   }
 
   private void redactManifest(long sequence, String name) throws IOException {
-    if (keptCopies.containsKey(requireNonNull(ObjectNames.parse(name)).tableId())) {
+    if (!deletedAliases.isEmpty()
+        || keptCopies.containsKey(requireNonNull(ObjectNames.parse(name)).tableId())) {
       updateObject(
           name,
           Envelope.MANIFEST,
@@ -435,9 +437,22 @@ public final class LogRedactor {
   private void redactCopies(Stored.ResidualCopies.Builder copies) {
     for (Stored.ResidualCopies.Copy.Builder copy : copies.getCopiesBuilderList()) {
       if (copy.getKind().equals(ResidualCopy.Kind.ADOPTED_FILE.name())) {
-        copy.setLocation(redactLocation(copies.getTableId(), copy.getLocation()));
+        copy.setLocation(
+            isUnlisted(copies.getTableId(), copy.getLocation())
+                ? LocationAliases.createAlias(copy.getLocation())
+                : redactLocation(copies.getTableId(), copy.getLocation()));
       }
     }
+  }
+
+  /** The list of a dropped table is empty, but a RESTORE inherits that of a past version. */
+  private boolean isUnlisted(long tableId, String location) {
+    return deletedAliases.contains(LocationAliases.createAlias(location))
+        || (watermarked.findTable(tableId) != null
+            && !watermarked
+                .getResidualCopies()
+                .getSequences(tableId)
+                .containsKey(new ResidualCopy(ResidualCopy.Kind.ADOPTED_FILE, location)));
   }
 
   private String redactLocation(long tableId, String name) {

@@ -856,4 +856,45 @@ class PurgeTest {
         .as("the rows of a location that was adopted before")
         .isZero();
   }
+
+  /** The erased table has been replaced, and each of its successors has inherited the location. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void purgeRedactsLocationThatRebuiltTablesList(int rebuildCount, @TempDir Path lake)
+      throws IOException {
+    Path original = Files.createDirectory(lake.resolve("name=" + NAME)).resolve("a.parquet");
+    try (SqlClient duckDb = new SqlClient("jdbc:duckdb:")) {
+      duckDb.execute("COPY (SELECT %d AS customer) TO '%s'".formatted(CUSTOMER, original));
+    }
+    client.execute(
+        "DROP TABLE t",
+        "CREATE TABLE t (customer bigint, name text) WITH (erase_key = 'customer', partitioning = 'name')",
+        "ALTER TABLE t ADD FILES '%s/'".formatted(lake),
+        "ERASE FROM t WHERE customer = " + CUSTOMER);
+    for (int index = 0; index < rebuildCount; index++) {
+      client.execute(
+          "CREATE TABLE u (LIKE t INCLUDING ALL)",
+          "BEGIN",
+          "DROP TABLE t",
+          "ALTER TABLE u RENAME TO t",
+          "COMMIT");
+    }
+    CommitLog log = StoreAudit.openLog(cluster.store);
+    Snapshot listed = log.getLatest();
+    assertThat(listed.getResidualCopies().getSequences(getTable().getDefinition().id())).hasSize(1);
+    log.getLogStore().writeCheckpoint(listed);
+    Files.delete(original);
+
+    client.execute("VACUUM");
+    log.getLogStore().writeCheckpoint(log.readToTail());
+
+    assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("purged");
+    assertThat(findTraces()).isEmpty();
+
+    // A checkpoint that the store completes late.
+    cluster.store.delete(LogStore.CHECKPOINT_PREFIX + LogStore.pad(listed.getSequence()));
+    log.getLogStore().writeCheckpoint(listed);
+    cluster.getCommits().createSweeper().sweepTables(listed.getErasures().keySet(), false);
+    assertThat(findTraces()).isEmpty();
+  }
 }

@@ -142,6 +142,18 @@ public final class GarbageCollector {
     return garbage.size();
   }
 
+  /**
+   * Returns whether {@link #collectExpired} has had work for at least {@code delay}, or must list.
+   */
+  public boolean isOverdue(Duration retention, Duration delay) throws IOException {
+    CollectionProgress progress = readProgress();
+    Snapshot snapshot = log.readToTail();
+    GcWatermark current = snapshot.getWarehouseWatermark();
+    long millis = environment.clockMillis().getAsLong() - delay.toMillis();
+    return (progress != null && needsListing(progress))
+        || !current.raiseTo(chooseWatermark(snapshot, retention, millis)).equals(current);
+  }
+
   /** Returns a snapshot with the watermark of {@code retention}, which a dry run does not log. */
   private Snapshot raiseWatermark(
       Snapshot before, OptionalLong tableId, Duration retention, boolean dryRun)
@@ -152,7 +164,8 @@ public final class GarbageCollector {
     }
     GcWatermark target =
         Publications.list(environment, tableId, before)
-            .limitWatermark(chooseWatermark(before, retention));
+            .limitWatermark(
+                chooseWatermark(before, retention, environment.clockMillis().getAsLong()));
     GcWatermark current = getWatermark(before, tableId);
     Snapshot watermarked = before;
     List<Change> changes = new ArrayList<>();
@@ -203,20 +216,29 @@ public final class GarbageCollector {
         : snapshot.getWarehouseWatermark();
   }
 
-  private GcWatermark chooseWatermark(Snapshot snapshot, Duration retention) throws IOException {
+  private GcWatermark chooseWatermark(Snapshot snapshot, Duration retention, long nowMillis)
+      throws IOException {
     long sequence = snapshot.getSequence();
     if (retention.isZero()) {
       return new GcWatermark(sequence + 1, sequence);
     }
-    long nowMillis = environment.clockMillis().getAsLong();
     long oldestRetained =
-        logStore.findSequenceAt(
-            nowMillis - retention.toMillis(),
-            snapshot.getWarehouseWatermark().snapshotSequence(),
-            snapshot);
+        findSequenceAtAge(
+            snapshot, nowMillis, retention, snapshot.getWarehouseWatermark().snapshotSequence());
     return new GcWatermark(
-        logStore.findSequenceAt(nowMillis - MAX_STATEMENT_AGE.toMillis(), oldestRetained, snapshot),
-        oldestRetained);
+        findSequenceAtAge(snapshot, nowMillis, MAX_STATEMENT_AGE, oldestRetained), oldestRetained);
+  }
+
+  /**
+   * A step of the clock counts as a day. The history of an idle warehouse still ages, because each
+   * raise of the watermark is an entry, which the watermark passes with another one a day later.
+   */
+  private long findSequenceAtAge(Snapshot snapshot, long nowMillis, Duration age, long minSequence)
+      throws IOException {
+    return logStore.findSequenceAt(
+        snapshot.getClockSteps().subtractAge(snapshot.getTimestampMillis(), nowMillis, age),
+        minSequence,
+        snapshot);
   }
 
   /**

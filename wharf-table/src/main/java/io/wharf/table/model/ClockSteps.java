@@ -69,6 +69,22 @@ public record ClockSteps(List<Step> steps) {
   }
 
   /**
+   * Returns the time that lies {@code age} before {@code nowMillis}, where {@code lastMillis} is
+   * the last entry's. A forward step may be a wrong clock, so each counts as a day.
+   */
+  public long subtractAge(long lastMillis, long nowMillis, Duration age) {
+    long millis = nowMillis - age.toMillis();
+    for (Step step : addEntry(0, lastMillis, Math.max(lastMillis, nowMillis)).steps.reversed()) {
+      if (step.isForward()
+          && step.toMillis <= nowMillis
+          && millis < step.toMillis - MIN_STEP_MILLIS) {
+        millis -= step.toMillis - step.fromMillis - MIN_STEP_MILLIS;
+      }
+    }
+    return millis;
+  }
+
+  /**
    * Returns the last correction by {@code millis}, or {@code minSequence} if that is later. From
    * there on, the entries that were committed by {@code millis} precede all others.
    */

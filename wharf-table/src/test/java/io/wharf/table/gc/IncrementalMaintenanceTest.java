@@ -38,6 +38,11 @@ class IncrementalMaintenanceTest {
       writer.commitOrThrow(writer.prepareDelete(Filter.ofId(id)));
       writer.commitOrThrow(writer.prepareCompaction(false));
     }
+    // A longer interval without an entry would count as one day.
+    for (int day = 1; day <= 6; day++) {
+      writer.clockMillis.addAndGet(Duration.ofDays(1).toMillis());
+      writer.commitOrThrow(writer.prepareChanges(new Change.CreateSchema("day" + day)));
+    }
     writer.log.getLogStore().writeCheckpoint(writer.log.getLatest());
     node = writer.startPeer();
     node.clockMillis.set(RETENTION.plusSeconds(2).toMillis());

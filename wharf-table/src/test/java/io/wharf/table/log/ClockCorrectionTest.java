@@ -4,8 +4,10 @@ import static io.wharf.table.testing.TestNode.TABLE_ID;
 import static io.wharf.table.testing.TestNode.createRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wharf.error.SqlState;
 import io.wharf.storage.MemoryObjectStore;
 import io.wharf.table.commit.Transaction;
+import io.wharf.table.gc.GarbageCollector;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.IdempotencyKey;
 import io.wharf.table.testing.Filter;
@@ -19,6 +21,8 @@ import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A clock that was far ahead is corrected, and one that is set back has no effect. */
 class ClockCorrectionTest {
@@ -50,6 +54,43 @@ class ClockCorrectionTest {
     node.collect(Duration.ofMinutes(30), false);
     assertThat(node.log.getLatest().getWarehouseWatermark().snapshotSequence())
         .isEqualTo(correctionSequence);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void collectionUnderClockThatIsAheadAgesHistoryByOneDay(boolean commitsFirst) throws IOException {
+    Instant[] times = new Instant[11];
+    for (int day = 1; day <= 10; day++) {
+      times[day] = deleteAfter(Duration.ofDays(1), day);
+    }
+    node.clockMillis.addAndGet(YEAR.toMillis());
+    if (commitsFirst) {
+      deleteAfter(Duration.ZERO, 11);
+    }
+
+    for (int hour = 0; hour < 3; hour++) {
+      node.collect(GarbageCollector.DEFAULT_RETENTION, false);
+      node.clockMillis.addAndGet(HOUR.toMillis());
+    }
+    deleteAfter(YEAR.negated(), 12);
+
+    assertThat(readRowsAt(times[4])).isEqualTo(createRows(5, 100));
+    TestNode.assertThrows(SqlState.SNAPSHOT_TOO_OLD, () -> readRowsAt(times[3]));
+  }
+
+  @Test
+  void historyOfIdleWarehouseExpires() throws IOException {
+    deleteAfter(HOUR, 1);
+    long sequence = node.log.getLatest().getSequence();
+    node.clockMillis.addAndGet(YEAR.toMillis());
+
+    for (int hour = 0; hour < 7 * 24; hour++) {
+      node.collector.collectExpired(GarbageCollector.DEFAULT_RETENTION);
+      node.clockMillis.addAndGet(HOUR.toMillis());
+    }
+
+    assertThat(node.log.getLatest().getWarehouseWatermark().snapshotSequence())
+        .isGreaterThanOrEqualTo(sequence);
   }
 
   @Test

@@ -12,6 +12,7 @@ import io.wharf.table.model.Role;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -72,7 +73,11 @@ final class HttpRouter {
     try {
       Role _ =
           authenticator.authenticate(
-              credentials.user(), verifier -> verifier.matches(credentials.password()));
+              credentials.user(),
+              verifier -> PasswordChecker.checkPassword(verifier, credentials.password()));
+    } catch (RejectedExecutionException _) {
+      return HttpReply.ofText(
+          503, "too many logins with a high SCRAM iteration count are waiting: retry later");
     } catch (WharfException e) {
       if (!credentials.password().isEmpty()) {
         LOGGER.warn("HTTP authentication failed with SQLSTATE {}", e.getSqlState().getCode());

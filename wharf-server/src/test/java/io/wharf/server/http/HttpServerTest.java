@@ -10,7 +10,13 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 
 class HttpServerTest {
@@ -51,6 +57,42 @@ class HttpServerTest {
       assertThat(sendRequest(server, "/echo/a", "Authorization: Bearer secret"))
           .endsWith("wharf a null");
       assertThat(sendRequest(server, "/echo/a", basic)).endsWith("wharf a null");
+    }
+  }
+
+  @Test
+  void queuesOnlyAFewLoginsAgainstAnExpensiveVerifier() throws Exception {
+    String key = Base64.getEncoder().encodeToString(new byte[32]);
+    Role role =
+        new Role(
+            1,
+            "eve",
+            1,
+            false,
+            true,
+            "SCRAM-SHA-256$1000000:c2FsdA==$" + key + ":" + key,
+            Long.MAX_VALUE,
+            -1,
+            Set.of(),
+            Map.of());
+    String login =
+        "Authorization: Basic " + Base64.getEncoder().encodeToString("eve:x".getBytes(UTF_8));
+    try (HttpServer server =
+            new HttpServer(
+                new ServerOptions(
+                    new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                    "secret",
+                    false,
+                    null,
+                    100),
+                name -> name.equals("eve") ? role : Role.BUILT_IN,
+                ROUTES);
+        ExecutorService clients = Executors.newCachedThreadPool()) {
+      List<Future<String>> replies =
+          clients.invokeAll(Collections.nCopies(60, () -> sendRequest(server, "/echo/a", login)));
+
+      assertThat(replies).map(reply -> reply.get().split(" ", 3)[1]).containsOnly("401", "503");
+      assertThat(sendRequest(server, "/echo/a", login)).startsWith("HTTP/1.1 401");
     }
   }
 

@@ -37,7 +37,7 @@ final class CommitRouter {
   private static final Logger LOGGER = LoggerFactory.getLogger(CommitRouter.class);
   private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(2);
-  private static final Duration RESOLUTION_TIMEOUT = Duration.ofSeconds(10);
+  static final Duration RESOLUTION_TIMEOUT = Duration.ofSeconds(10);
   private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final CommitLog log;
@@ -112,7 +112,11 @@ final class CommitRouter {
           if (resolutionDeadline == null) {
             resolutionDeadline = Deadline.after(clock, RESOLUTION_TIMEOUT);
           } else if (resolutionDeadline.getRemainingNanos() <= 0) {
-            throw createUnknownError(request, reason);
+            if (abortRequest != null) {
+              throw createUnknownError(request, reason);
+            }
+            // A slow validation looks like a stalled committer. A refusal needs no validation.
+            abortRequest = createTimeoutRefusal(request, reason);
           }
           clock.sleep(backoffNanos);
           backoffNanos =
@@ -146,6 +150,16 @@ final class CommitRouter {
       UUID statementId, UUID blockerId, Deadline deadline, Runnable cancellationCheck) {
     reservationWaiters.requireEnd(
         blockerId, deadline, cancellationCheck, () -> releaseReservation(statementId));
+  }
+
+  private static CommitOutcome.Aborted createTimeoutRefusal(CommitRequest request, String reason) {
+    return CommitOutcome.Aborted.from(
+        WharfException.format(
+            SqlState.SERIALIZATION_FAILURE,
+            "could not serialize access: statement %s was not validated and logged within %d s of its resubmission: %s",
+            request.summary().id(),
+            RESOLUTION_TIMEOUT.toSeconds(),
+            reason));
   }
 
   static WharfException createUnknownError(CommitRequest request, String reason) {

@@ -137,6 +137,39 @@ class CommitServiceTest {
   }
 
   @Test
+  void slowValidationOnBothCoordinatorsHasAKnownOutcome() throws InterruptedException {
+    cluster.write(first, -1, 1, 2, 3);
+    CommitRequest request = cluster.prepare(second, second.service.begin(false), 2);
+    cluster.write(first, -1, 1, 3);
+    CompletableFuture<Void> testEnd = new CompletableFuture<>();
+    CompletableFuture<Void> resubmission = new CompletableFuture<>();
+    CompletableFuture<Void> evaluationEnd = new CompletableFuture<>();
+    first.evaluationAction = testEnd::join;
+    second.evaluationAction =
+        () -> {
+          resubmission.complete(null);
+          (evaluationEnd.isDone() ? testEnd : evaluationEnd).join();
+        };
+    CompletableFuture<Void> commit =
+        CompletableFuture.runAsync(
+            () ->
+                assertThrows(
+                    SqlState.SERIALIZATION_FAILURE,
+                    () -> second.service.commit(request, Duration.ZERO)),
+            Thread::startVirtualThread);
+
+    resubmission.join();
+    Thread.sleep(CommitRouter.RESOLUTION_TIMEOUT);
+    cluster.write(first, -1, 1, 3);
+    second.service.getFreshSnapshot();
+    evaluationEnd.complete(null);
+    commit.join();
+    testEnd.complete(null);
+
+    assertThat(cluster.countRows(first)).isEqualTo(7);
+  }
+
+  @Test
   void committerWithoutStoreHandsOverLeaseAndKeepsServing() {
     first.storeIsDown = true;
 

@@ -60,6 +60,9 @@ final class TestCluster implements AutoCloseable {
     CommitService service;
     volatile boolean storeIsDown;
 
+    /** Runs before each evaluation of a predicate on this node. */
+    volatile Runnable evaluationAction = () -> {};
+
     private final ServerSocket relay = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
     private final List<Socket> sockets = new CopyOnWriteArrayList<>();
     private volatile CompletableFuture<Void> resumed = CompletableFuture.completedFuture(null);
@@ -83,7 +86,10 @@ final class TestCluster implements AutoCloseable {
               rpc,
               coordinators.stream().map(node -> node.address).toList(),
               false,
-              TestCluster.this::matchesAnyRow,
+              (read, files) -> {
+                evaluationAction.run();
+                return matchesAnyRow(read, files);
+              },
               _ -> {});
     }
 

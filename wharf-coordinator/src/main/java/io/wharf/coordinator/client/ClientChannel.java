@@ -8,6 +8,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,15 @@ public interface ClientChannel {
   /** Charges {@code byteCount} bytes that the session retains, or throws 53200. */
   default MemoryCharge reserveMemory(long byteCount) {
     return MemoryCharge.NONE;
+  }
+
+  /**
+   * Calls {@code action} once the plan of views with {@code textLength} characters fits, or throws
+   * 53200. It waits for other statements until {@code check} throws.
+   */
+  default <T> T callWithViewMemory(
+      String userName, int textLength, Runnable check, Supplier<T> action) {
+    return action.get();
   }
 
   /**

@@ -157,6 +157,11 @@ record BindScope(
   }
 
   @Override
+  public void requireViewMemory(int textLength) {
+    session.objects().getViewMemory().requireTextLength(textLength);
+  }
+
+  @Override
   public void hideProgress() {
     StatementProgress.hideFromUser();
   }

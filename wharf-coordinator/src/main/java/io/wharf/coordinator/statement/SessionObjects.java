@@ -28,12 +28,14 @@ public final class SessionObjects implements AutoCloseable {
   private final ClientChannel channel;
   private final Map<String, Prepared> preparedByName = new HashMap<>();
   private final MemoryAccount statementMemory;
+  private final ViewMemory viewMemory;
   private String temporarySchemaName;
   private List<RejectedRow> rejectedRows = List.of();
 
   public SessionObjects(TemporarySchemas temporarySchemas, ClientChannel channel) {
     this.channel = channel;
     this.statementMemory = new MemoryAccount(channel);
+    this.viewMemory = new ViewMemory(channel);
     this.temporarySchemas = temporarySchemas;
     this.temporarySchemaName = temporarySchemas.allocateSchemaName();
   }
@@ -41,6 +43,10 @@ public final class SessionObjects implements AutoCloseable {
   /** Returns the memory that is released when the current statement has its first rows. */
   MemoryAccount getStatementMemory() {
     return statementMemory;
+  }
+
+  ViewMemory getViewMemory() {
+    return viewMemory;
   }
 
   String getTemporarySchemaName() {

@@ -102,7 +102,11 @@ final class StatementBinder {
             startMicroseconds,
             new SnapshotCatalog(catalogSources, snapshot, lookups));
     try {
-      BoundStatement bound = Binder.bind(source.statement(), parameterTypes, scope);
+      BoundStatement bound =
+          session
+              .objects()
+              .getViewMemory()
+              .callBinder(() -> Binder.bind(source.statement(), parameterTypes, scope));
       if (freshnessFailure != null
           && (lookups.requiresFreshSnapshot() || !readsOnlyExplicitVersions(bound))) {
         throw freshnessFailure;

@@ -62,8 +62,12 @@ public final class StatementLifecycle {
     cancellation = new Cancellation(session.getSettings().statementTimeout);
     session.transactions().getTransaction().setCancellationCheck(cancellation::throwIfRequested);
     try (MemoryAccount _ = session.objects().getStatementMemory()) {
-      return binder
-          .bindStatement(source, declaredTypes, getStartMicroseconds(), cancellation)
+      return callWithViewMemory(
+              () -> {
+                session.objects().getStatementMemory().close();
+                return binder.bindStatement(
+                    source, declaredTypes, getStartMicroseconds(), cancellation);
+              })
           .statement();
     }
   }
@@ -91,13 +95,16 @@ public final class StatementLifecycle {
     try {
       Supplier<StatementBinder.Bound> binding =
           () -> bindForExecution(source, parameters, expectedColumns, startMicroseconds);
-      StatementBinder.Bound first = binding.get();
-      Supplier<Results> execution =
-          () -> admitAndRun(first, binding, bound -> runOnce(bound, parameters));
       Results results =
-          isSheddable(first)
-              ? admission.runSheddableQuery(source.computeFingerprint(), own, execution)
-              : execution.get();
+          callWithViewMemory(
+              () -> {
+                StatementBinder.Bound first = binding.get();
+                Supplier<Results> execution =
+                    () -> admitAndRun(first, binding, bound -> runOnce(bound, parameters));
+                return isSheddable(first)
+                    ? admission.runSheddableQuery(source.computeFingerprint(), own, execution)
+                    : execution.get();
+              });
       // A cancel request between two fetches must not end the query.
       return results
           .onSuspend(() -> cancellation = createCancellation())
@@ -110,6 +117,13 @@ public final class StatementLifecycle {
       binder.resetReadBarrier();
       session.objects().getStatementMemory().close();
     }
+  }
+
+  private <T> T callWithViewMemory(Supplier<T> statement) {
+    return session
+        .objects()
+        .getViewMemory()
+        .callStatement(session.user().getRole().name(), cancellation, statement);
   }
 
   private Cancellation createCancellation() {

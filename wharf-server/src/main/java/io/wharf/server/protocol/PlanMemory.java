@@ -6,6 +6,8 @@ import io.wharf.error.Completions;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 
@@ -19,6 +21,15 @@ final class PlanMemory {
       new PlanMemory(Runtime.getRuntime().maxMemory() / 4, WAIT_TIMEOUT);
   private static final PlanMemory ORDINARY_STATEMENTS =
       new PlanMemory(Runtime.getRuntime().maxMemory() / 8, WAIT_TIMEOUT);
+
+  /** Separate, because a statement waits for it while it holds the memory of its own text. */
+  private static final PlanMemory VIEWS =
+      new PlanMemory(Runtime.getRuntime().maxMemory() / 8, WAIT_TIMEOUT);
+
+  /**
+   * A view's syntax tree is discarded after binding, so its text counts less than a statement's.
+   */
+  private static final int VIEW_CHARACTERS_PER_CHARACTER = 2;
 
   static final int MIN_COUNTED_TEXT_LENGTH = 1 << 10;
   private static final int MIN_LONG_TEXT_LENGTH = 64 << 10;
@@ -58,6 +69,18 @@ final class PlanMemory {
     return textLength < MIN_LONG_TEXT_LENGTH ? ORDINARY_STATEMENTS : LONG_STATEMENTS;
   }
 
+  /** Like {@link #runStatement}, for the views that a statement expands. */
+  static <T> T callWithViewText(
+      String userName, int textLength, Runnable cancellationCheck, Supplier<T> action) {
+    List<T> results = new ArrayList<>(1);
+    VIEWS.runStatement(
+        userName,
+        textLength / VIEW_CHARACTERS_PER_CHARACTER,
+        () -> cancellationCheck,
+        () -> results.add(action.get()));
+    return results.getFirst();
+  }
+
   /**
    * Runs {@code action} once a statement of {@code textLength} characters fits, or throws 53200.
    *
@@ -74,7 +97,7 @@ final class PlanMemory {
     if (textLength > maxTextLength) {
       throw WharfException.format(
           SqlState.OUT_OF_MEMORY,
-          "out of memory: the statement and its parameters count as %d characters, and the coordinator's heap allows %d: divide it, or load its rows with COPY",
+          "out of memory: the statement and its parameters, or its views, count as %d characters, and the coordinator's heap allows %d: divide it, or load its rows with COPY",
           textLength,
           maxTextLength);
     }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,6 +110,12 @@ final class SessionChannel implements ClientChannel {
   @Override
   public MemoryCharge reserveMemory(long byteCount) {
     return memory.reserveBytes(byteCount);
+  }
+
+  @Override
+  public <T> T callWithViewMemory(
+      String userName, int textLength, Runnable check, Supplier<T> action) {
+    return PlanMemory.callWithViewText(userName, textLength, check, action);
   }
 
   /** Charges the statement or portal {@code name}, which retains {@code byteCount} other bytes. */

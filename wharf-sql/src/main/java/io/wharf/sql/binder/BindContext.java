@@ -60,4 +60,7 @@ public interface BindContext {
 
   /** Charges what the plan holds beyond the statement's own text, or throws 53200. */
   default void reservePlanMemory(long byteCount) {}
+
+  /** Throws unless the plan may expand views of {@code textLength} characters together. */
+  default void requireViewMemory(int textLength) {}
 }

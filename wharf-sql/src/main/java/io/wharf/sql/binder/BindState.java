@@ -18,6 +18,7 @@ import io.wharf.type.TypeKind;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** What the binders of one statement share. Not thread-safe. */
@@ -38,6 +39,8 @@ final class BindState {
   private int nextCteId;
   private int depth;
   private int relationCount;
+  private int viewTextLength;
+  private IntConsumer viewMemoryCheck;
   private boolean reusable = true;
   private boolean explained;
   private boolean needsRowPresence;
@@ -59,6 +62,7 @@ final class BindState {
     this.context = context;
     this.parameters = parameters;
     this.relations = new RelationResolver(context);
+    this.viewMemoryCheck = context::requireViewMemory;
   }
 
   /** Returns a state for describing or storing a definition, which needs no privilege. */
@@ -81,6 +85,17 @@ final class BindState {
 
   boolean needsRowPresence() {
     return needsRowPresence;
+  }
+
+  /** Replaces {@link BindContext#requireViewMemory}. */
+  void setViewMemoryCheck(IntConsumer check) {
+    viewMemoryCheck = check;
+  }
+
+  /** Accounts for one more expansion of a view, before its {@code text} is parsed. */
+  void addViewText(String text) {
+    viewTextLength = Math.clamp((long) viewTextLength + text.length(), 0, Integer.MAX_VALUE);
+    viewMemoryCheck.accept(viewTextLength);
   }
 
   BindContext getContext() {

@@ -91,9 +91,13 @@ public final class Binder {
   }
 
   public static List<ResultColumn> describeView(ViewDefinition view, BindContext context) {
-    BoundQuery query = RelationBinder.bindView(view, 0, BindState.createForDefinition(context));
-    return Lists.mapAll(
-        query.columns(), column -> new ResultColumn(column.name(), column.value().type()));
+    try (ViewDescriptionPermit permit = new ViewDescriptionPermit()) {
+      BindState state = BindState.createForDefinition(context);
+      state.setViewMemoryCheck(permit::requireTextLength);
+      return Lists.mapAll(
+          RelationBinder.bindView(view, 0, state).columns(),
+          column -> new ResultColumn(column.name(), column.value().type()));
+    }
   }
 
   /**

@@ -189,10 +189,11 @@ final class RelationBinder {
   /** An error inside the view is reported at {@code position}, that of the reference. */
   static BoundQuery bindView(ViewDefinition stored, int position, BindState state) {
     try {
-      boolean needsMigration =
-          stored.sources() == null
-              && state.executes()
-              && !BuiltinCatalog.getRelations().containsKey(stored.schemaName());
+      boolean isBuiltin = BuiltinCatalog.getRelations().containsKey(stored.schemaName());
+      if (!isBuiltin) {
+        state.addViewText(stored.queryText());
+      }
+      boolean needsMigration = stored.sources() == null && state.executes() && !isBuiltin;
       ViewDefinition view =
           needsMigration ? StoredDefinitions.migrateView(stored, state.getContext()) : stored;
       RelationResolver relations = state.getRelations();

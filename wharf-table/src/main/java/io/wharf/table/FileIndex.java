@@ -105,6 +105,9 @@ final class FileIndex {
 
   private final long liveRowCount;
 
+  /** The estimated heap bytes of the live files' descriptors. */
+  private final long descriptorBytes;
+
   /** The subset of {@code slots} for {@link TableState#hasUntrustedFiles}. */
   final LongPairSet untrustedSlots;
 
@@ -123,6 +126,7 @@ final class FileIndex {
     slots = editor.slots;
     untrustedSlots = editor.untrustedSlots;
     liveRowCount = editor.liveRowCount;
+    descriptorBytes = editor.descriptorBytes;
     firstOpenChunk = editor.firstOpenChunk;
     adoptedLocations = editor.adoptedLocations;
     spanningIndexes = editor.spanningIndexes;
@@ -155,6 +159,14 @@ final class FileIndex {
 
   long getLiveRowCount() {
     return liveRowCount;
+  }
+
+  long getDescriptorBytes() {
+    return descriptorBytes;
+  }
+
+  int getAdoptedLocationCount() {
+    return adoptedLocations.getSize();
   }
 
   /** Returns the estimated heap bytes of this index that {@code newer} does not share. */
@@ -307,6 +319,7 @@ final class FileIndex {
     private LongPairSet slots = LongPairSet.EMPTY;
     private LongPairSet untrustedSlots = LongPairSet.EMPTY;
     private long liveRowCount;
+    private long descriptorBytes;
     private int firstOpenChunk;
     private LongPairSet adoptedLocations = LongPairSet.EMPTY;
     private PMap<Long, SpanningIndex> spanningIndexes = TreePMap.empty();
@@ -320,6 +333,7 @@ final class FileIndex {
       slots = base.slots;
       untrustedSlots = base.untrustedSlots;
       liveRowCount = base.liveRowCount;
+      descriptorBytes = base.descriptorBytes;
       firstOpenChunk = base.firstOpenChunk;
       adoptedLocations = base.adoptedLocations;
       spanningIndexes = base.spanningIndexes;
@@ -373,6 +387,7 @@ final class FileIndex {
       }
       liveRowCount += version.getLiveRowCount();
       chunk.liveRowCount += version.getLiveRowCount();
+      descriptorBytes += HeapSizes.estimateDescriptor(version.file());
       return (long) firstOpenChunk * CHUNK_SLOTS + slot;
     }
 
@@ -447,6 +462,9 @@ final class FileIndex {
       liveRowCount += addedRowCount;
       chunk.liveRowCount += addedRowCount;
       chunk.files[slot] = next;
+      descriptorBytes +=
+          (next.getLiveRowCount() == 0 ? 0 : HeapSizes.estimateDescriptor(next.file()))
+              - HeapSizes.estimateDescriptor(previous.file());
       if (next.getLiveRowCount() == 0) {
         chunk.files[slot] = VACANT;
         chunk.occupiedMask &= ~(1L << slot);

@@ -1,5 +1,7 @@
 package io.wharf.table;
 
+import io.wharf.schema.TableDefinition;
+import io.wharf.schema.ViewDefinition;
 import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.DeletionVector;
 import io.wharf.storage.file.FileVersion;
@@ -7,6 +9,7 @@ import io.wharf.table.format.PackedStatistics;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.CommitRecord;
 import io.wharf.table.model.PositionDeleteDigest;
+import io.wharf.type.Value;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +25,10 @@ public final class HeapSizes {
   private static final int FILE_VERSION_BYTES = 72;
   private static final int VECTOR_REFERENCE_BYTES = 56;
   private static final int MAP_ENTRY_BYTES = 96;
+  private static final int PACKED_STATISTICS_BYTES = 100;
+  private static final int TABLE_STATISTICS_BYTES = 320;
+  private static final int FIELD_BYTES = 160;
+  private static final int ADOPTED_LOCATION_BYTES = 24;
 
   /**
    * An entry of {@link CommitRecord#markedFiles}, and a hash of its {@link PositionDeleteDigest}.
@@ -47,6 +54,47 @@ public final class HeapSizes {
       bytes += getFiles(older, tableId).estimateUnsharedBytes(getFiles(newer, tableId));
     }
     return bytes;
+  }
+
+  /**
+   * Like {@link #estimateUnshared}, with the definitions, which a checkpoint's load also copies.
+   */
+  @SuppressWarnings("ReferenceEquality") // Only the same instance saves memory.
+  public static long estimatePastSnapshot(Snapshot past, Snapshot other) {
+    long bytes = estimateUnshared(past, other);
+    for (TableState table : past.getTables()) {
+      TableState otherTable = other.findTable(table.definition.id());
+      if (otherTable == null || otherTable.definition != table.definition) {
+        bytes += (long) FIELD_BYTES * table.definition.fields().size();
+      }
+      if (otherTable == null || otherTable.columnStatistics != table.columnStatistics) {
+        bytes += (long) TABLE_STATISTICS_BYTES * table.columnStatistics.size();
+      }
+    }
+    for (ViewDefinition view : past.getViews()) {
+      if (other.findView(view.schemaName(), view.name()) != view) {
+        bytes += view.queryText().length();
+      }
+    }
+    return bytes;
+  }
+
+  /**
+   * Returns in constant time the bytes that {@code table} holds because it has or had files, apart
+   * from deleted positions, which folds bound.
+   */
+  public static long estimateFileMetadata(TableState table) {
+    return table.files.getDescriptorBytes()
+        + (long) FILE_VERSION_BYTES * table.getFileCount()
+        + (long) ADOPTED_LOCATION_BYTES * table.files.getAdoptedLocationCount()
+        + (long) TABLE_STATISTICS_BYTES * table.columnStatistics.size();
+  }
+
+  /** Returns the bytes of the descriptor of a file of {@code table} that is yet to be written. */
+  public static long estimateNewDescriptor(TableDefinition table) {
+    return DESCRIPTOR_BYTES
+        + FILE_VERSION_BYTES
+        + (long) PACKED_STATISTICS_BYTES * table.fields().size();
   }
 
   public static long estimateCommit(CommitRecord commit) {
@@ -119,11 +167,15 @@ public final class HeapSizes {
     return files.stream().mapToLong(HeapSizes::estimateDescriptor).sum();
   }
 
-  private static long estimateDescriptor(DataFile file) {
+  static long estimateDescriptor(DataFile file) {
     long statisticsBytes =
         file.statistics() instanceof PackedStatistics packed
             ? packed.getByteCount()
             : (long) DECODED_STATISTICS_BYTES * file.statistics().size();
-    return statisticsBytes + DESCRIPTOR_BYTES + file.objectName().length();
+    long partitionBytes = 0;
+    for (Value value : file.partitionValues()) {
+      partitionBytes += value instanceof Value.BytesValue(byte[] bytes) ? bytes.length : 0;
+    }
+    return statisticsBytes + partitionBytes + DESCRIPTOR_BYTES + file.objectName().length();
   }
 }

@@ -11,6 +11,7 @@ import io.wharf.sql.plan.Exchange;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.Variable;
+import io.wharf.table.format.FileCodec;
 import io.wharf.type.Type;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchCodec;
@@ -57,9 +58,12 @@ final class FragmentRunner {
       }
       case Fragment.ToClient _ -> startResultStream();
       case Fragment.ToDataFiles destination -> {
-        try (DataFileWriter writer = new DataFileWriter(destination, columns, writeContext)) {
+        try (DataFileWriter writer =
+            new DataFileWriter(
+                destination, columns, writeContext, task.statement().maxFileMetadataBytes())) {
           execute(() -> List.of(writer.createSink()));
-          yield new TaskOutput.Written(writer.finish().join(), rowCount.sum());
+          yield new TaskOutput.Written(
+              FileCodec.serializeFiles(writer.finish().join()), rowCount.sum());
         }
       }
       case Fragment.ToPositionDeletes destination -> {
@@ -70,10 +74,14 @@ final class FragmentRunner {
       case Fragment.ToUpdates(var positionDeletes, var files) -> {
         PositionDeleteWriter deleteWriter =
             new PositionDeleteWriter(positionDeletes, columns, writeContext);
-        try (DataFileWriter fileWriter = new DataFileWriter(files, columns, writeContext)) {
+        try (DataFileWriter fileWriter =
+            new DataFileWriter(
+                files, columns, writeContext, task.statement().maxFileMetadataBytes())) {
           execute(() -> List.of(deleteWriter.createSink(), fileWriter.createSink()));
           yield new TaskOutput.Updated(
-              deleteWriter.finish(), fileWriter.finish().join(), rowCount.sum());
+              deleteWriter.finish(),
+              FileCodec.serializeFiles(fileWriter.finish().join()),
+              rowCount.sum());
         }
       }
     };

@@ -111,6 +111,7 @@ class AttemptRegistryTest {
             "user",
             null,
             Long.MAX_VALUE,
+            Long.MAX_VALUE,
             null);
     MemoryPool memory = new MemoryPool("test", 0);
     SpillQuotas quotas = new SpillQuotas(directory);

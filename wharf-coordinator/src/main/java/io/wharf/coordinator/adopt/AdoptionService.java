@@ -26,6 +26,7 @@ import io.wharf.storage.file.DeletionVector;
 import io.wharf.storage.file.FileVersion;
 import io.wharf.table.AdoptionHistory;
 import io.wharf.table.TableState;
+import io.wharf.table.commit.FileMetadataLimit;
 import io.wharf.table.gc.PublicationLease;
 import io.wharf.table.model.Change;
 import io.wharf.text.DateOrder;
@@ -38,6 +39,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -234,6 +236,7 @@ public final class AdoptionService {
       long startSequence,
       Cancellation cancellation) {
     int parallelism = REQUESTS_PER_WORKER * Math.max(1, scheduler.getWorkerCount());
+    AtomicLong encodedFileBytes = new AtomicLong();
     return sources.stream()
         .gather(
             Gatherers.<SourceFile>windowFixed(
@@ -249,11 +252,16 @@ public final class AdoptionService {
                           startSequence,
                           Priority.BACKGROUND,
                           false);
-                  return scheduler.callOwner(
-                      DataFile.createId(),
-                      context,
-                      new AdoptFiles(context, 0, table, batch),
-                      cancellation);
+                  AdoptionResult result =
+                      scheduler.callOwner(
+                          DataFile.createId(),
+                          context,
+                          new AdoptFiles(context, 0, table, batch),
+                          cancellation);
+                  FileMetadataLimit.requireStatementFits(
+                      encodedFileBytes.addAndGet(
+                          result.encodedFiles().stream().mapToLong(file -> file.length).sum()));
+                  return result;
                 }))
         .toList();
   }

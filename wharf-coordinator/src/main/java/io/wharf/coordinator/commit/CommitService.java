@@ -51,7 +51,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CommitService implements ManagedCache, AutoCloseable {
   /** Holds 8 small snapshots, or fewer large ones, and at least one. */
-  private static final int OLD_SNAPSHOT_BYTES = 128 << 20;
+  private static final int OLD_SNAPSHOT_BYTES = Math.toIntExact(CommitLog.DEFAULT_HISTORY_BYTES);
 
   private static final int MIN_SNAPSHOT_WEIGHT_BYTES = OLD_SNAPSHOT_BYTES / 8;
   private static final Duration HOUSEKEEPING_INTERVAL = Duration.ofSeconds(1);
@@ -70,6 +70,7 @@ public final class CommitService implements ManagedCache, AutoCloseable {
   private final LogSummaries summaries;
   private final GarbageCollector collector;
   private final LoadingCache<Long, Snapshot> oldSnapshots;
+  private final PastSnapshotMemory pastSnapshots;
   private final List<PeriodicTask> tasks = new CopyOnWriteArrayList<>();
   private final Checkpointer checkpointer;
   private Deadline nextCollection;
@@ -103,6 +104,9 @@ public final class CommitService implements ManagedCache, AutoCloseable {
                         MIN_SNAPSHOT_WEIGHT_BYTES,
                         OLD_SNAPSHOT_BYTES))
             .build(log::loadSnapshot);
+    pastSnapshots =
+        new PastSnapshotMemory(
+            Runtime.getRuntime().maxMemory() / 4, log::getLatest, oldSnapshots::invalidateAll);
   }
 
   /**
@@ -217,6 +221,11 @@ public final class CommitService implements ManagedCache, AutoCloseable {
     return readBarrier.getFreshSnapshot();
   }
 
+  /** See {@link ReadBarrier#isCutOff}. */
+  public boolean isCutOff() {
+    return readBarrier.isCutOff();
+  }
+
   public LogPosition getLogPosition() {
     return log.getPosition();
   }
@@ -227,8 +236,8 @@ public final class CommitService implements ManagedCache, AutoCloseable {
   }
 
   /**
-   * Returns the snapshot at {@code sequence}, or throws 72000. A table's history may be shorter
-   * than the warehouse's: see {@link Snapshot#requireRetained}.
+   * Returns the snapshot at {@code sequence}, or throws 72000 or 53200. A table's history may be
+   * shorter than the warehouse's: see {@link Snapshot#requireRetained}.
    */
   public Snapshot getSnapshot(long sequence) {
     Snapshot known = log.getLatest();
@@ -237,13 +246,16 @@ public final class CommitService implements ManagedCache, AutoCloseable {
     }
     if (sequence < known.getWarehouseWatermark().snapshotSequence()) {
       oldSnapshots.invalidate(sequence);
+      return callStore(() -> log.loadSnapshot(sequence));
     }
-    return callStore(() -> oldSnapshots.get(sequence));
+    Snapshot _ = oldSnapshots.getIfPresent(sequence); // Keeps a frequently read version cached.
+    return pastSnapshots.getSnapshot(sequence, () -> callStore(() -> oldSnapshots.get(sequence)));
   }
 
   /** Returns the last known snapshot that was committed by {@code time}, or throws 72000. */
   public Snapshot getSnapshot(Instant time) {
-    return callStore(() -> log.loadSnapshot(time));
+    return CommitLog.requireCommittedBy(
+        getSnapshot(callStore(() -> log.findSequenceAt(time))), time);
   }
 
   /** Begins a transaction, which holds no resources. */
@@ -399,6 +411,7 @@ public final class CommitService implements ManagedCache, AutoCloseable {
   private void forgetHistory(long sequence) {
     log.forgetHistory(sequence);
     oldSnapshots.invalidateAll();
+    pastSnapshots.clear();
   }
 
   /** See {@link CommitLog#readChanges}. */

@@ -16,18 +16,21 @@ import io.wharf.protocol.maintenance.CompactDeletionVectors;
 import io.wharf.protocol.maintenance.RewriteFiles;
 import io.wharf.protocol.task.StatementContext;
 import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TableProperty;
 import io.wharf.sql.plan.EvaluationContext;
 import io.wharf.storage.file.DeletionVector;
 import io.wharf.storage.file.DeletionVectorReference;
 import io.wharf.storage.file.FileVersion;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
+import io.wharf.table.commit.FileMetadataLimit;
 import io.wharf.table.model.Change;
 import io.wharf.text.DateOrder;
 import io.wharf.type.Value;
 import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -282,7 +285,12 @@ public final class Compactor {
     }
     boolean sorting = inputs.size() > 1 && !table.getDefinition().sortFieldIds().isEmpty();
     RewriteResult result =
-        rewriteFiles(snapshot, table.getDefinition(), inputs, sorting, cancellation);
+        rewriteFiles(
+            snapshot,
+            limitOutputCount(snapshot, table.getDefinition(), inputs),
+            inputs,
+            sorting,
+            cancellation);
     result.outputs().forEach(file -> writtenBytes.add(file.byteSize()));
     List<FileVersion> outputs =
         result.outputs().stream()
@@ -304,6 +312,24 @@ public final class Compactor {
         "OPTIMIZE",
         new Change.Rewrite(
             tableId, inputIds, result.outputs(), result.positionMapName(), Map.of()));
+  }
+
+  /**
+   * Raises {@code target_file_rows} if it would split {@code inputs} into more files than the
+   * metadata's limit has room for. A compaction is never refused, because a purge needs it.
+   */
+  private static TableDefinition limitOutputCount(
+      Snapshot snapshot, TableDefinition table, List<FileVersion> inputs) {
+    long minRowsPerFile =
+        Math.ceilDiv(
+            inputs.stream().mapToLong(FileVersion::getLiveRowCount).sum(),
+            inputs.size() + FileMetadataLimit.countSpareFiles(snapshot, table));
+    if (minRowsPerFile <= table.getProperty(TableProperty.TARGET_FILE_ROWS)) {
+      return table;
+    }
+    Map<String, String> properties = new HashMap<>(table.properties());
+    properties.put(TableProperty.TARGET_FILE_ROWS.name(), Long.toString(minRowsPerFile));
+    return table.withProperties(properties);
   }
 
   /** Keeps the order of the rows if they cannot be sorted in the worker's memory. */

@@ -11,6 +11,7 @@ import io.wharf.protocol.task.TaskReply;
 import io.wharf.rpc.Clock;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.NodeUnreachableException;
+import io.wharf.table.commit.FileMetadataLimit;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -51,6 +52,7 @@ final class QueryStateMachine {
   private final Clock clock;
   private int nextAttemptNumber;
   private long runningStageCount;
+  private long encodedFileBytes;
 
   QueryStateMachine(
       List<Stage> stages,
@@ -237,6 +239,8 @@ final class QueryStateMachine {
     task.state =
         new Task.Result(attempt.node, attempt.getId(), reply, endNanos - attempt.startNanos);
     task.rejectedRows = reply.rejectedRows();
+    reply.output().encodedFiles().forEach(file -> encodedFileBytes += file.length);
+    FileMetadataLimit.requireStatementFits(encodedFileBytes);
     if (reply.output() instanceof TaskOutput.Exchanged exchanged) {
       task.keySets = exchanged.keySets();
     }

@@ -17,6 +17,7 @@ import io.wharf.sql.plan.EvaluationContext;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.storage.ObjectStore;
 import io.wharf.storage.file.FileVersion;
+import io.wharf.table.commit.FileMetadataLimit;
 import io.wharf.table.log.LogPosition;
 import io.wharf.worker.LocalInputs;
 import java.time.Duration;
@@ -122,6 +123,7 @@ public final class Scheduler implements AutoCloseable {
         CpuAccount.SYSTEM_USER,
         null,
         Long.MAX_VALUE,
+        FileMetadataLimit.PERMANENT_LIMIT_BYTES,
         logPositionSource.get());
   }
 

@@ -7,6 +7,7 @@ import io.wharf.error.WharfException;
 import io.wharf.protocol.task.TaskOutput;
 import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.DeletionVector;
+import io.wharf.table.format.FileCodec;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -33,7 +34,7 @@ record WrittenRows(
         new ArrayList<>(execution.getOutputs(TaskOutput.Written.class));
     List<TaskOutput.Marked> marked = new ArrayList<>(execution.getOutputs(TaskOutput.Marked.class));
     for (TaskOutput.Updated updated : execution.getOutputs(TaskOutput.Updated.class)) {
-      written.add(new TaskOutput.Written(updated.files(), updated.rowCount()));
+      written.add(new TaskOutput.Written(updated.encodedFiles(), updated.rowCount()));
       marked.add(new TaskOutput.Marked(updated.positionDeletes(), updated.rowCount()));
     }
     return collect(written, marked);
@@ -44,7 +45,7 @@ record WrittenRows(
     List<DataFile> files = new ArrayList<>();
     long newRowCount = 0;
     for (TaskOutput.Written written : fileOutputs) {
-      files.addAll(written.files());
+      written.encodedFiles().forEach(bytes -> files.add(FileCodec.parseFile(bytes)));
       newRowCount += written.rowCount();
     }
     Map<Long, DeletionVector> positionDeletes = new HashMap<>();

@@ -155,6 +155,7 @@ final class SimulatedCluster {
               "user",
               null,
               Long.MAX_VALUE,
+              Long.MAX_VALUE,
               null);
       PlanInputs inputs = PlanInputs.ofFiles((_, _) -> query.files(), LocalInputs.NONE, null);
       runningQueryCount++;

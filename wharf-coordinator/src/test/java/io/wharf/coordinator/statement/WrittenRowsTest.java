@@ -8,6 +8,7 @@ import io.wharf.exec.write.PositionDeleteResult;
 import io.wharf.protocol.task.TaskOutput;
 import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.DeletionVector;
+import io.wharf.table.format.FileCodec;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -57,7 +58,7 @@ class WrittenRowsTest {
     Map<Long, DeletionVector> positionDeletes =
         Map.of(2L, DeletionVector.of(RoaringBitmap.bitmapOfRange(0, positionDeleteCount)));
     return WrittenRows.collect(
-        List.of(new TaskOutput.Written(List.of(file), newCount)),
+        List.of(new TaskOutput.Written(FileCodec.serializeFiles(List.of(file)), newCount)),
         List.of(
             new TaskOutput.Marked(
                 new PositionDeleteResult(positionDeletes, Map.of(), updatedCount, deletedCount),

@@ -21,10 +21,7 @@ public record AdoptionResult(
       List<DataFile> files,
       Map<Long, DeletionVector> positionDeletes,
       Map<String, Integer> addedNames) {
-    return new AdoptionResult(
-        files.stream().map(file -> FileCodec.encodeFile(file).toByteArray()).toList(),
-        positionDeletes,
-        addedNames);
+    return new AdoptionResult(FileCodec.serializeFiles(files), positionDeletes, addedNames);
   }
 
   public List<DataFile> decodeFiles() {

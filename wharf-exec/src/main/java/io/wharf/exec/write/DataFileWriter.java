@@ -8,6 +8,8 @@ import io.wharf.schema.TableProperty;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.Variable;
 import io.wharf.storage.file.DataFile;
+import io.wharf.table.HeapSizes;
+import io.wharf.table.format.FileCodec;
 import io.wharf.type.Value;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSink;
@@ -25,6 +27,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +64,9 @@ public final class DataFileWriter implements AutoCloseable {
    */
   private static final int PARTITION_BYTES_PER_FIELD = 1024;
 
+  /** Rows may be skewed, so a task's share of the file metadata is at least that of so many. */
+  private static final int MAX_METADATA_SHARE_COUNT = 4;
+
   private static final int DESCRIPTOR_BYTES = 400;
   private static final int DESCRIPTOR_BYTES_PER_FIELD = 150;
 
@@ -78,13 +84,22 @@ public final class DataFileWriter implements AutoCloseable {
   private final Queue<DataFile> files = new ConcurrentLinkedQueue<>();
   private final WriterMemory memory;
   private final long maxPartitionCount;
+  private final long maxMetadataBytes;
+  private final AtomicLong metadataBytes = new AtomicLong();
 
   /** Rows that have left their partition's buffer. */
   private record PendingFile(List<Value> partitionValues, RowBuffer rows, long bytes) {}
 
-  /** Creates a writer of batches whose columns are {@code inputs}. */
+  /**
+   * Creates a writer of batches whose columns are {@code inputs}.
+   *
+   * @param maxStatementMetadataBytes the most heap bytes of the whole statement's file descriptors
+   */
   public DataFileWriter(
-      Fragment.ToDataFiles destination, List<Variable> inputs, WriteContext context) {
+      Fragment.ToDataFiles destination,
+      List<Variable> inputs,
+      WriteContext context,
+      long maxStatementMetadataBytes) {
     this.table = destination.table();
     this.partitionVariables = destination.columns().partitionValues();
     this.inputs = inputs;
@@ -107,6 +122,9 @@ public final class DataFileWriter implements AutoCloseable {
                 context.task().getMemoryPool().getLimitBytes()
                     / PARTITION_BYTES_PER_FIELD
                     / (fields.size() + 1)));
+    this.maxMetadataBytes =
+        maxStatementMetadataBytes
+            / Math.min(context.task().getTaskCount(), MAX_METADATA_SHARE_COUNT);
     this.memory = new WriterMemory(context.task().getMemoryPool());
   }
 
@@ -171,10 +189,21 @@ public final class DataFileWriter implements AutoCloseable {
       memory.reserveDescriptor(
           DESCRIPTOR_BYTES + (long) DESCRIPTOR_BYTES_PER_FIELD * fields.size());
       int[] _ = file.rows().writeSorted(encoder, partCount);
-      files.addAll(encoder.finish());
+      addFiles(encoder.finish().stream().map(FileCodec::compactFile).toList());
     } finally {
       memory.finishWrite(file.bytes());
     }
+  }
+
+  private void addFiles(List<DataFile> written) {
+    if (metadataBytes.addAndGet(HeapSizes.estimateDescriptors(written)) > maxMetadataBytes) {
+      throw WharfException.format(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "one task writes files of table \"%s\" with more than %d bytes of metadata, which the coordinator's heap allows: write fewer and larger files, or enlarge the heap",
+          table.name(),
+          maxMetadataBytes);
+    }
+    files.addAll(written);
   }
 
   private void limitMemory() {

@@ -165,7 +165,8 @@ public final class TestWarehouse extends SingleTaskContext {
             table,
             new LogicalStatement.RowColumns(variables, partitionValues, withRowId ? rowId : null)),
         Stream.concat(variables.stream(), Stream.of(rowId)).toList(),
-        getWriteContext());
+        getWriteContext(),
+        Long.MAX_VALUE);
   }
 
   /** Writes rows that have the table's fields, and possibly a row id after them. */

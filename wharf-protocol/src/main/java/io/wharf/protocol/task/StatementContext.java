@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param userName whose share of each node the tasks use
  * @param quota null if the user has no memory limit
  * @param tempFileLimitBytes the most bytes in the statement's spill files on each node
+ * @param maxFileMetadataBytes the most heap bytes that the coordinator accepts for new files
  * @param logPosition the coordinator's newest entry; null while it is starting
  */
 public record StatementContext(
@@ -32,6 +33,7 @@ public record StatementContext(
     String userName,
     @Nullable MemoryQuota quota,
     long tempFileLimitBytes,
+    long maxFileMetadataBytes,
     @Nullable LogPosition logPosition) {
   public StatementContext withUser(
       String newUserName, @Nullable MemoryQuota newQuota, long newTempFileLimitBytes) {
@@ -47,6 +49,7 @@ public record StatementContext(
         newUserName,
         newQuota,
         newTempFileLimitBytes,
+        maxFileMetadataBytes,
         logPosition);
   }
 
@@ -64,6 +67,7 @@ public record StatementContext(
         userName,
         quota,
         tempFileLimitBytes,
+        maxFileMetadataBytes,
         logPosition);
   }
 
@@ -80,6 +84,7 @@ public record StatementContext(
         userName,
         quota,
         tempFileLimitBytes,
+        maxFileMetadataBytes,
         logPosition);
   }
 }

@@ -1,7 +1,6 @@
 package io.wharf.protocol.task;
 
 import io.wharf.exec.write.PositionDeleteResult;
-import io.wharf.storage.file.DataFile;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +8,11 @@ import java.util.Map;
 /** What an attempt produced: one case for each {@link Fragment.Destination}. */
 public sealed interface TaskOutput {
   long rowCount();
+
+  /** Returns the stored form of the data files that the attempt wrote. */
+  default List<byte[]> encodedFiles() {
+    return List.of();
+  }
 
   /**
    * Returns whether a part of this output is on the attempt's node, until {@link ReleaseAttempts}.
@@ -53,13 +57,16 @@ public sealed interface TaskOutput {
   /** The next rows for the client. Unless {@code finished}, {@link FetchResults} returns more. */
   record Results(List<byte[]> pages, boolean finished, long rowCount) implements TaskOutput {}
 
-  /** New data files, which hold the {@code rowCount} rows that the fragment produced. */
-  record Written(List<DataFile> files, long rowCount) implements TaskOutput {}
+  /**
+   * New data files, which hold the {@code rowCount} rows that the fragment produced. They are in
+   * their stored form, which takes a fraction of the heap.
+   */
+  record Written(List<byte[]> encodedFiles, long rowCount) implements TaskOutput {}
 
   /** Position deletes. */
   record Marked(PositionDeleteResult positionDeletes, long rowCount) implements TaskOutput {}
 
   /** The old positions and the new versions of the same rows. */
-  record Updated(PositionDeleteResult positionDeletes, List<DataFile> files, long rowCount)
+  record Updated(PositionDeleteResult positionDeletes, List<byte[]> encodedFiles, long rowCount)
       implements TaskOutput {}
 }

@@ -131,7 +131,7 @@ public final class Committer {
     submission.requireAboveWatermark(entry.getSnapshot());
     submission.requireKeyCapacity(entry.getSnapshot());
     DefinitionLimit.requireCatalogFits(entry.getSnapshot(), rebase.getChanges());
-    TemporaryFileLimit.requireFilesFit(entry.getSnapshot(), rebase.getChanges());
+    FileMetadataLimit.requireFilesFit(entry.getSnapshot(), rebase.getChanges());
     List<RowCheck> checks = rebase.getOpenChecks();
     // Safety needs no reservation, so another statement's predicate never causes a refusal.
     if (submission.deferralCount < MAX_TOTAL_DEFERRALS) {

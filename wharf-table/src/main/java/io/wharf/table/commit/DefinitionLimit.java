@@ -23,7 +23,8 @@ import java.util.Objects;
  * enlarge the catalog passes however large that is.
  */
 final class DefinitionLimit {
-  private static final long LIMIT_BYTES = Runtime.getRuntime().maxMemory() / 32;
+  private static final long LIMIT_BYTES =
+      Math.min(Runtime.getRuntime().maxMemory() / 32, 128L << 20);
 
   /** Such changes have twice the limit, so that large definitions cannot block ordinary ones. */
   private static final int MAX_ORDINARY_CHANGE_BYTES = 64 << 10;

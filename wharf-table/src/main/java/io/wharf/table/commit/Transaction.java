@@ -85,10 +85,7 @@ public final class Transaction {
     cancellationCheck = check;
   }
 
-  /**
-   * Sets the listener that gets the size of new reads and temporary files, and throws if they do
-   * not fit.
-   */
+  /** Sets the listener that gets the size of new reads and files, and throws if they do not fit. */
   public void setMemoryListener(LongConsumer listener) {
     memoryListener = listener;
   }
@@ -156,7 +153,7 @@ public final class Transaction {
     memoryListener.accept(statementReads.stream().mapToLong(Transaction::estimateHeapBytes).sum());
     Snapshot known = overlay != null ? overlay : base;
     if (known != null) {
-      TemporaryFileLimit.measureAddedFiles(known, statementChanges)
+      FileMetadataLimit.measureAddedFiles(known, statementChanges)
           .values()
           .forEach(memoryListener::accept);
     }

@@ -110,6 +110,8 @@ public final class Validator {
         if (submission.outcome != null) {
           return;
         }
+        // The committer checks again, but by then every coordinator has loaded the manifests.
+        FileMetadataLimit.requireFilesFit(snapshot, submission.rebase.getChanges());
         loadAndEncode(submission);
       } catch (IOException | RuntimeException e) {
         refuse(submission, WharfException.from(e));

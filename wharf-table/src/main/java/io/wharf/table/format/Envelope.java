@@ -2,11 +2,16 @@ package io.wharf.table.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
@@ -38,10 +43,15 @@ public enum Envelope {
   }
 
   public byte[] wrap(MessageLite message) {
-    byte[] body = message.toByteArray();
-    byte[] bytes = new byte[HEADER_BYTES + body.length + CHECKSUM_BYTES];
-    ByteBuffer buffer = ByteBuffer.wrap(bytes).putInt(magic).putInt(formatVersion).put(body);
-    buffer.putInt(computeChecksum(bytes));
+    int bodyLength = message.getSerializedSize();
+    byte[] bytes = new byte[HEADER_BYTES + bodyLength + CHECKSUM_BYTES];
+    try {
+      message.writeTo(CodedOutputStream.newInstance(bytes, HEADER_BYTES, bodyLength));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    ByteBuffer buffer = ByteBuffer.wrap(bytes).putInt(magic).putInt(formatVersion);
+    buffer.putInt(HEADER_BYTES + bodyLength, computeChecksum(bytes));
     return bytes;
   }
 
@@ -54,6 +64,7 @@ public enum Envelope {
     return ByteBuffer.wrap(bytes).getInt(Integer.BYTES);
   }
 
+  /** The result shares {@code bytes} if it is a checkpoint, whose copy would be large. */
   public <T> T unwrap(String objectName, byte[] bytes, Parser<T> parser) {
     ByteBuffer buffer = ByteBuffer.wrap(bytes);
     int bodyLength = bytes.length - HEADER_BYTES - CHECKSUM_BYTES;
@@ -76,7 +87,12 @@ public enum Envelope {
           formatVersion);
     }
     try {
-      return parser.parseFrom(bytes, HEADER_BYTES, bodyLength);
+      CodedInputStream input =
+          UnsafeByteOperations.unsafeWrap(bytes, HEADER_BYTES, bodyLength).newCodedInput();
+      input.enableAliasing(this == CHECKPOINT);
+      T message = parser.parseFrom(input);
+      input.checkLastTagWas(0);
+      return message;
     } catch (InvalidProtocolBufferException e) {
       throw new WharfException(
           SqlState.DATA_CORRUPTED, "object \"%s\" is not a valid message".formatted(objectName), e);

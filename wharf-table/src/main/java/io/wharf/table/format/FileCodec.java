@@ -62,6 +62,11 @@ public final class FileCodec {
         .build();
   }
 
+  /** Returns the bytes of {@link #encodeFile}'s message for each of {@code files}. */
+  public static List<byte[]> serializeFiles(List<DataFile> files) {
+    return convertAll(files, file -> encodeFile(file).toByteArray());
+  }
+
   /** Decodes the bytes of {@link #encodeFile}'s message. */
   public static DataFile parseFile(byte[] bytes) {
     try {

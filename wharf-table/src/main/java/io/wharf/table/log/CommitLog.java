@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CommitLog {
   /** The heap for past entries and snapshots. Older ones are read from the store. */
-  public static final long DEFAULT_HISTORY_BYTES = 128 << 20;
+  public static final long DEFAULT_HISTORY_BYTES =
+      Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 8);
 
   private static final int APPEND_ATTEMPTS = 3;
   private static final long LISTING_RETENTION_MILLIS = 2000;
@@ -346,10 +347,18 @@ public final class CommitLog {
 
   /** Returns the last known snapshot that was committed by {@code time}; 72000 if there is none. */
   public Snapshot loadSnapshot(Instant time) throws IOException {
+    return requireCommittedBy(loadSnapshot(findSequenceAt(time)), time);
+  }
+
+  /** Returns the last known sequence that was committed by {@code time}, or the oldest retained. */
+  public long findSequenceAt(Instant time) throws IOException {
     Snapshot newest = latest;
-    long oldestSequence = newest.getWarehouseWatermark().snapshotSequence();
-    Snapshot snapshot =
-        loadSnapshot(logStore.findSequenceAt(time.toEpochMilli(), oldestSequence, newest));
+    return logStore.findSequenceAt(
+        time.toEpochMilli(), newest.getWarehouseWatermark().snapshotSequence(), newest);
+  }
+
+  /** Returns {@code snapshot}, that of {@link #findSequenceAt}, or throws 72000. */
+  public static Snapshot requireCommittedBy(Snapshot snapshot, Instant time) {
     if (snapshot.getTimestampMillis() > time.toEpochMilli()) {
       throw WharfException.format(
           SqlState.SNAPSHOT_TOO_OLD,

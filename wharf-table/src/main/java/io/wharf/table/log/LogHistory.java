@@ -16,14 +16,20 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Entries get half of the byte limit, the snapshots just before the newest a quarter, and older
  * replay starts a quarter. One statement can change every file, and the writers beside it still
- * need its entry, so four entries and three snapshots may stay whatever their size.
+ * need its entry, so four entries and three snapshots may stay above the limit. Only the newest
+ * entry stays above {@link #MAX_ENTRY_HEAP_BYTES}.
  */
 final class LogHistory {
   private static final int MIN_ENTRY_COUNT = 4;
+  private static final long MAX_ENTRY_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 8;
   private static final int REPLAY_STARTS_PER_HISTORY = 8;
 
   private record RetainedEntry(
-      List<CommitRecord> commits, List<String> manifestNames, byte[] bytes, long weightBytes) {}
+      List<CommitRecord> commits,
+      List<String> manifestNames,
+      byte[] bytes,
+      long weightBytes,
+      long heapBytes) {}
 
   private final long maxEntryBytes;
 
@@ -40,6 +46,7 @@ final class LogHistory {
 
   private long bytesSinceReplayStart;
   private long entryBytes;
+  private long entryHeapBytes;
   private long appliedBytes;
 
   LogHistory(Snapshot start, long maxBytes) {
@@ -57,10 +64,13 @@ final class LogHistory {
     long weightBytes = Math.min(heapBytes, Math.max(1, maxEntryBytes / MIN_ENTRY_COUNT));
     entries.put(
         snapshot.getSequence(),
-        new RetainedEntry(entry.commits(), entry.manifestNames(), entry.bytes(), weightBytes));
+        new RetainedEntry(
+            entry.commits(), entry.manifestNames(), entry.bytes(), weightBytes, heapBytes));
     appliedBytes += heapBytes;
     entryBytes += weightBytes;
-    while (entryBytes > maxEntryBytes && entries.size() > 1) {
+    entryHeapBytes += heapBytes;
+    while ((entryBytes > maxEntryBytes || entryHeapBytes > MAX_ENTRY_HEAP_BYTES)
+        && entries.size() > 1) {
       removeOldestEntry();
     }
     recentSnapshots.add(
@@ -138,7 +148,9 @@ final class LogHistory {
   }
 
   private void removeOldestEntry() {
-    entryBytes -= entries.pollFirstEntry().getValue().weightBytes();
+    RetainedEntry oldest = entries.pollFirstEntry().getValue();
+    entryBytes -= oldest.weightBytes();
+    entryHeapBytes -= oldest.heapBytes();
   }
 
   private static Set<Long> listChangedTables(AppliedEntry entry) {

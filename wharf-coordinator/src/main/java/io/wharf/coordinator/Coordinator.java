@@ -241,6 +241,11 @@ public final class Coordinator implements SessionService, AutoCloseable {
   }
 
   @Override
+  public void requireAvailable(Role role, Map<String, String> startupParameters) {
+    sessionFactory.requireAvailable(role, startupParameters);
+  }
+
+  @Override
   public void cancelStatement(int processId, int cancelSecret) {
     sessions.cancel(new SessionMessages.Key(processId, cancelSecret));
   }

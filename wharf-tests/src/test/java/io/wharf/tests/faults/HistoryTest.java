@@ -94,7 +94,11 @@ final class HistoryTest {
     cluster.network.setPartition(
         (sender, receiver) -> sender.equals("coordinator-0") || receiver.equals("coordinator-0"));
     awaitCommits("a coordinator that reaches nothing", 1);
-    assertThat(canRead(0, "fresh")).as("that coordinator serves a fresh read").isFalse();
+    // This query needs no worker, so only the proof of freshness can fail.
+    assertThat(cluster.queryCount(0, "last_known", "system.tables")).isPositive();
+    assertThat(cluster.queryCount(0, "fresh", "system.tables"))
+        .as("the result of a fresh read on that coordinator")
+        .isNegative();
     cluster.network.heal();
     awaitCommits("no partition", 0, 1);
     cluster.network.setPartition(

@@ -412,6 +412,8 @@ class ClusterUnderLoadTest {
       cluster.killNode(nodeName);
       try {
         probes.join();
+        // The benchmark may have ended before a probe started after the kill.
+        assertThat(writer.execute("UPDATE probe SET v = v + 1")).isEqualTo(1);
       } finally {
         cluster.restartNodes();
       }
@@ -428,7 +430,8 @@ class ClusterUnderLoadTest {
       if (!losesConnections) {
         assertThat(reportFile).content().containsPattern("connection_errors\\W+0\\b");
       }
-      assertThat(reader.queryLong("SELECT v FROM probe")).isEqualTo(latencies.getCount("commit"));
+      assertThat(reader.queryLong("SELECT v FROM probe"))
+          .isEqualTo(latencies.getCount("commit") + 1);
       if (isTimed) {
         assertThat(reportFile).content().doesNotContain("behind their arrivals");
         if (!losesConnections) {

@@ -14,6 +14,6 @@ strings, if it has one.
 
 A first estimate of 3 MiB for each column, which left out single columns and pooled decoders, still let a worker exit under load.
 
-**Cost.** A row group whose decoders exceed half the heap is refused with 53200, although it might have fitted.
+**Cost.** A row group whose decoders exceed half the heap was refused with 53200, although it might have fitted. [A later fix](bug-ordinary-loads-refused-for-memory.md) lets the measured heap decide.
 
 **Test.** `wide_adopted_file_scans.py`, `shared_prefix_strings.py`.

@@ -1,11 +1,6 @@
-"""A 25 MB Parquet file of 100 small integer columns, with pyarrow's defaults, no longer loads on a 1 GiB worker.
+"""COPY, SELECT and UPDATE read a 25 MB Parquet file of 100 small integer columns on a 1 GiB worker.
 
-Promise: L1, L5, L7; a regression from 05041ce6, which runs all three statements in a few seconds on the same heap.
-Expected: COPY loads the file, and SELECT and UPDATE read it after ADD FILES.
-Actual: each fails at once with 53200 ("could not reserve 654674287 more bytes") on an idle cluster.
-Cause: DecoderMemory.estimateBytes charges min(6 MiB, 8 bytes * the row group's rows) for each column, even if its
-whole chunk has 250 KB and a dictionary of 4 values. Any row group of 786,432 rows or more is refused from about 80
-columns for each GiB of heap. COPY has no remedy but rewriting the file.
+Promise: L1, L5, L7. An estimate of 6 MiB for each column's decoder refused all three with 53200.
 Control: 60 columns.
 Needs: pyarrow.
 """

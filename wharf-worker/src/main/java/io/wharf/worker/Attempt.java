@@ -281,6 +281,11 @@ final class Attempt implements TaskContext {
   }
 
   @Override
+  public boolean isWaitingForClient() {
+    return results.isFull();
+  }
+
+  @Override
   public int getTaskIndex() {
     return taskIndex;
   }

@@ -25,15 +25,15 @@ import io.wharf.vector.ColumnVector;
 import io.wharf.vector.DecimalWidths;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.ObjIntConsumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -42,7 +42,7 @@ import org.roaringbitmap.RoaringBitmap;
  * its content until {@link #close}. Thread-safe.
  */
 final class DeleteResolver implements AutoCloseable {
-  /** The heap size of a hash set's entry, and of each value and list beside a string's bytes. */
+  /** The heap size of a hash table's entry, and of each value and list beside a string's bytes. */
   private static final int SET_ENTRY_BYTES = 48;
 
   private static final int VALUE_BYTES = 32;
@@ -50,12 +50,21 @@ final class DeleteResolver implements AutoCloseable {
   private static final int FILE_PATH_FIELD_ID = 2147483546;
   private static final int POSITION_FIELD_ID = 2147483545;
 
-  /** The rows of an equality delete file, in which NULL equals NULL. */
-  private record DeletedKeys(List<Type> types, Set<List<Value>> keys) {}
+  /** An equality delete file whose keys are in the key index under {@code fileIndex}. */
+  private record DeletedKeys(List<Type> types, int fileIndex) {}
+
+  /** The equality delete files that contain one key; {@code next} is null after the last. */
+  private record KeyFiles(int fileIndex, @Nullable KeyFiles next) {}
 
   private final ExternalFiles externalFiles;
   private final TaskContext task;
   private final Queue<MemoryReservation> reservations = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger nextFileIndex = new AtomicInteger();
+
+  /** By the key's field ids. All data files share an index, in which NULL equals NULL. */
+  private final Map<List<Integer>, Map<List<Value>, KeyFiles>> keyIndexes =
+      new ConcurrentHashMap<>();
+
   private final LoadingCache<SourceFile.PositionDeletes, Map<Value, RoaringBitmap>>
       positionsByPath = Caffeine.newBuilder().build(this::readPositions);
   private final LoadingCache<SourceFile.EqualityDeletes, DeletedKeys> deletedKeys =
@@ -131,30 +140,28 @@ final class DeleteResolver implements AutoCloseable {
                         constants.getOrDefault(fieldId, Value.NULL))));
           }
           files.forEach(file -> requireComparable(columns, file.types()));
-          try (MemoryReservation memory = task.getMemoryPool().createReservation()) {
-            Set<List<Value>> keys = uniteKeys(files, memory);
-            readRows(
-                input,
-                footer,
-                columns,
-                (key, position) -> {
-                  if (keys.contains(key)) {
+          BitSet fileIndexes = new BitSet();
+          files.forEach(file -> fileIndexes.set(file.fileIndex()));
+          Map<List<Value>, KeyFiles> keyIndex = getKeyIndex(keyFieldIds);
+          readRows(
+              input,
+              footer,
+              columns,
+              (key, position) -> {
+                for (KeyFiles file = keyIndex.get(key); file != null; file = file.next()) {
+                  if (fileIndexes.get(file.fileIndex())) {
                     positions.add(position);
+                    return;
                   }
-                });
-          }
+                }
+              });
         });
     positions.remove(footer.getRowCount(), 1L << Integer.SIZE);
     return positions;
   }
 
-  private static Set<List<Value>> uniteKeys(List<DeletedKeys> files, MemoryReservation memory) {
-    if (files.size() == 1) {
-      return files.getFirst().keys();
-    }
-    reserveBytes(
-        memory, SET_ENTRY_BYTES * files.stream().mapToLong(file -> file.keys().size()).sum());
-    return files.stream().flatMap(file -> file.keys().stream()).collect(Collectors.toSet());
+  private Map<List<Value>, KeyFiles> getKeyIndex(List<Integer> keyFieldIds) {
+    return keyIndexes.computeIfAbsent(keyFieldIds, _ -> new ConcurrentHashMap<>());
   }
 
   /** Keys have decimals of 128 bits, because a column may have been widened between two files. */
@@ -216,7 +223,8 @@ final class DeleteResolver implements AutoCloseable {
     RangeReader input = externalFiles.open(deletes.file());
     ParquetFooter footer = ParquetFooter.read(input);
     List<KeyColumn> columns = requireColumns(input, footer, deletes.fieldIds());
-    Set<List<Value>> keys = new HashSet<>();
+    Map<List<Value>, KeyFiles> keyIndex = getKeyIndex(deletes.fieldIds());
+    KeyFiles file = new KeyFiles(nextFileIndex.getAndIncrement(), null);
     MemoryReservation memory = createReservation();
     reserveBytes(
         memory, footer.getRowCount() * (SET_ENTRY_BYTES + VALUE_BYTES * (columns.size() + 1L)));
@@ -230,10 +238,17 @@ final class DeleteResolver implements AutoCloseable {
               reserveBytes(memory, memory.getBytes() + bytes.length);
             }
           }
-          keys.add(key);
+          keyIndex.merge(
+              key,
+              file,
+              (others, _) ->
+                  others.fileIndex() == file.fileIndex()
+                      ? others
+                      : new KeyFiles(file.fileIndex(), others));
         });
     return new DeletedKeys(
-        columns.stream().map(key -> requireNonNull(key.column()).getType()).toList(), keys);
+        columns.stream().map(key -> requireNonNull(key.column()).getType()).toList(),
+        file.fileIndex());
   }
 
   private static List<KeyColumn> requireColumns(

@@ -28,6 +28,11 @@ public interface TaskContext {
     return false;
   }
 
+  /** Returns whether the buffer of rows for the client is full. */
+  default boolean isWaitingForClient() {
+    return false;
+  }
+
   /** Returns null unless the statement is an EXPLAIN ANALYZE. */
   default @Nullable OperatorProfiler getProfiler() {
     return null;

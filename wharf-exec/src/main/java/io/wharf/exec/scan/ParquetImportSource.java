@@ -100,13 +100,16 @@ public final class ParquetImportSource implements BatchSource {
                 Comparator.comparingLong(
                     chunks -> chunks.stream().mapToLong(ColumnChunk::getCompressedBytes).sum()))
             .orElse(List.of());
-    try (var _ = decoderMemory.reserveChunks(largest)) {
-      return readGroups(selected, sources, sink);
+    try (DecoderMemory.Lease lease = decoderMemory.reserveChunks(largest)) {
+      return readGroups(selected, sources, lease, sink);
     }
   }
 
   private boolean readGroups(
-      List<RowGroup> groups, List<ColumnImport.Source> sources, BatchSink sink) {
+      List<RowGroup> groups,
+      List<ColumnImport.Source> sources,
+      DecoderMemory.Lease lease,
+      BatchSink sink) {
     for (RowGroup group : groups) {
       sources.forEach(source -> source.open(group));
       int maxRowCount = group.computeSliceRowCount(Batch.MAX_STRING_BYTES, Batch.MAX_ROWS);
@@ -116,6 +119,7 @@ public final class ParquetImportSource implements BatchSource {
         int rowCount = Math.min(maxRowCount, group.getRowCount() - row);
         ColumnVector[] vectors = new ColumnVector[sources.size()];
         for (int i = 0; i < vectors.length; i++) {
+          lease.startRead();
           vectors[i] = sources.get(i).read(row, rowCount);
         }
         if (!sink.accept(new Batch(rowCount, vectors))) {

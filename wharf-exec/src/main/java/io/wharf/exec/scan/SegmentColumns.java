@@ -107,12 +107,21 @@ final class SegmentColumns implements ScanColumns, AutoCloseable {
     decoderLease = scan.decoderMemory.reserveChunks(chunks);
   }
 
+  /** Precedes each read of a column's pages. */
+  void startRead() {
+    if (decoderLease != null) {
+      decoderLease.startRead();
+    }
+  }
+
   /** Runs {@code loader}, which may decode {@code chunk}, with memory reserved for that. */
   PackedColumn loadColumn(ColumnChunk chunk, Supplier<PackedColumn> loader) {
     if (decoderLease != null || version.file().adoption() == null) {
+      startRead();
       return loader.get();
     }
-    try (var _ = scan.decoderMemory.reserveChunks(List.of(chunk))) {
+    try (DecoderMemory.Lease lease = scan.decoderMemory.reserveChunks(List.of(chunk))) {
+      lease.startRead();
       PackedColumn column = loader.get();
       workspace.releaseDecoders();
       return column;

@@ -192,6 +192,7 @@ final class StoredColumn implements ColumnCursor {
     for (int i = 0; i < count; i++) {
       groupRows[i] = firstRow + rows[i];
     }
+    owner.startRead();
     ColumnReader reader = requireNonNull(pageReader);
     return rows[count - 1] - rows[0] == count - 1
         ? reader.readRange(groupRows[0], count)

@@ -32,5 +32,8 @@ public sealed interface ColumnChunk permits LeafChunk, NestedChunk {
    */
   long estimateFetchedBytes(int fetchedRowCount);
 
+  /** Returns about the memory of a {@link ColumnReader}'s dictionary and one page, without I/O. */
+  long estimateDecodedPageBytes();
+
   long getRetainedBytes();
 }

@@ -16,6 +16,8 @@ import org.apache.parquet.format.ColumnIndex;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.PageEncodingStats;
+import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.SizeStatistics;
 import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.Util;
@@ -28,6 +30,12 @@ final class LeafChunk implements ColumnChunk {
 
   /** How many times larger than their encoding page indexes are on the heap. */
   private static final int INDEX_EXPANSION = 5;
+
+  /** The levels, code and value of an entry of a decoded page. */
+  private static final int DECODED_ENTRY_BYTES = 24;
+
+  /** A dictionary is decompressed, decoded and converted. */
+  private static final int DICTIONARY_COPY_COUNT = 3;
 
   private final ParquetColumn column;
   private final int rowCount;
@@ -42,6 +50,10 @@ final class LeafChunk implements ColumnChunk {
   /** Whether decoding copies a prefix that is stored once into each value. */
   private final boolean sharesPrefixes;
 
+  /** 1 if the footer does not count the pages. */
+  private final long dataPageCount;
+
+  private final long compressedDictionaryBytes;
   private final long entryCount;
   private final long offsetIndexOffset;
   private final int offsetIndexLength;
@@ -97,6 +109,8 @@ final class LeafChunk implements ColumnChunk {
     unencodedStringBytes = sizes == null ? 0 : sizes.getUnencoded_byte_array_data_bytes();
     sharesPrefixes = requireNonNull(metadata.getEncodings()).contains(Encoding.DELTA_BYTE_ARRAY);
     entryCount = metadata.getNum_values();
+    compressedDictionaryBytes = Math.min(dataOffset - startOffset, compressedBytes);
+    dataPageCount = countDataPages(metadata);
     offsetIndexOffset = chunk.getOffset_index_offset();
     offsetIndexLength = chunk.getOffset_index_length();
     columnIndexOffset = chunk.getColumn_index_offset();
@@ -109,6 +123,18 @@ final class LeafChunk implements ColumnChunk {
             stored.getMax_value(),
             stored.isSetNull_count() ? stored.getNull_count() : ColumnStatistics.UNKNOWN_COUNT,
             stored.isSetNan_count() ? stored.getNan_count() : ColumnStatistics.UNKNOWN_COUNT);
+  }
+
+  private static long countDataPages(ColumnMetaData metadata) {
+    List<PageEncodingStats> counts = metadata.getEncoding_stats();
+    return counts == null
+        ? 1
+        : Math.max(
+            1,
+            counts.stream()
+                .filter(entry -> entry.getPage_type() != PageType.DICTIONARY_PAGE)
+                .mapToLong(PageEncodingStats::getCount)
+                .sum());
   }
 
   private static int computeEncodingMask(List<Encoding> encodings) {
@@ -196,6 +222,19 @@ final class LeafChunk implements ColumnChunk {
     PageLocations pages = pageLocations;
     long pageBytes = pages == null ? SMALL_CHUNK_BYTES : compressedBytes / pages.getPageCount();
     return Math.max(pageBytes, (long) ((double) compressedBytes * fetchedRowCount / rowCount));
+  }
+
+  @Override
+  public long estimateDecodedPageBytes() {
+    PageLocations pages = pageLocations;
+    long pageCount = pages == null ? dataPageCount : pages.getPageCount();
+    double contentBytes = Math.max(getStringBytes(), getMaxPageBytes());
+    double dictionaryBytes = contentBytes * compressedDictionaryBytes / compressedBytes;
+    double pageBytes =
+        (contentBytes - dictionaryBytes + (double) DECODED_ENTRY_BYTES * entryCount) / pageCount;
+    // A damaged footer may declare any size.
+    return Math.clamp(
+        (long) (DICTIONARY_COPY_COUNT * dictionaryBytes + pageBytes), 0, ByteArrays.MAX_BYTES);
   }
 
   /**

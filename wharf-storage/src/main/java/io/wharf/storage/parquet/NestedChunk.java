@@ -75,6 +75,11 @@ record NestedChunk(ParquetColumn column, List<LeafChunk> leaves) implements Colu
   }
 
   @Override
+  public long estimateDecodedPageBytes() {
+    return leaves.stream().mapToLong(LeafChunk::estimateDecodedPageBytes).sum();
+  }
+
+  @Override
   public long getRetainedBytes() {
     return leaves.stream().mapToLong(LeafChunk::getRetainedBytes).sum();
   }

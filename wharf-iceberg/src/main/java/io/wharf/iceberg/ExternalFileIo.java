@@ -7,6 +7,7 @@ import io.wharf.storage.ExternalFiles.ExternalFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
@@ -46,13 +47,24 @@ record ExternalFileIo(ExternalFiles externalFiles) implements FileIO {
 
   @Override
   public InputFile newInputFile(String location, long length) {
+    return new InMemoryInputFile(location, readFile(location, length));
+  }
+
+  @Override
+  public InputFile newInputFile(ManifestFile manifest) {
+    return new InMemoryInputFile(
+        manifest.path(),
+        FixedPartitions.convertManifest(readFile(manifest.path(), manifest.length())));
+  }
+
+  private byte[] readFile(String location, long length) {
     byte[] content = new byte[Math.toIntExact(length)];
     try {
       externalFiles.readRange(normalizeLocation(location), 0, content.length, content);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return new InMemoryInputFile(location, content);
+    return content;
   }
 
   @Override

@@ -11,6 +11,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -65,6 +66,11 @@ class IcebergTest {
       i, i % 100, i % 2 = 0, i / 8.0, CASE WHEN i % 97 = 0 THEN 'NaN'::float8 ELSE i / 4.0 END, i / 100.0, i * 12345678901234567.8901,
       CASE WHEN i % 11 > 0 THEN 'région ' || i % 3 END, '\\x00ff'::bytea, DATE '1969-12-30' + (i % 4)::int,
       TIMESTAMP '1969-12-31 23:00' + i % 2 * INTERVAL '400 days', TIMESTAMPTZ '1969-11-30 23:00Z' + i % 3 * INTERVAL '20 days'""";
+
+  private static final String ADOPTED_ROWS =
+      "SELECT i AS ignored, 'name ' || i AS \"Name\", i::int AS id, CASE WHEN i >= 100 THEN 'a/b' WHEN i >= 10 THEN 'tiny' END AS region FROM range(20000) t(i)";
+  private static final String ADOPTED_DEFINITION =
+      " (id bigint NOT NULL, name text, region text) WITH (partitioning = 'region', auto_compaction = false)";
 
   @TempDir static Path clusterDirectory;
   private static Warehouse warehouse;
@@ -754,6 +760,41 @@ class IcebergTest {
   }
 
   @Test
+  @EnabledIfSystemProperty(named = "wharf.python", matches = ".+")
+  void importsFixedPartitionsOfPyIceberg() throws Exception {
+    runProcess(
+        List.of(
+            System.getProperty("wharf.python"),
+            READERS + "/write_with_pyiceberg.py",
+            directory.toString()));
+    warehouse.execute("CREATE TABLE coded FROM ICEBERG '" + directory + "/v1.metadata.json'");
+
+    for (String condition :
+        List.of(
+            "id = 1 AND code = '\\x616200ff'",
+            "id = 2 AND code = '\\x0878797a'",
+            "id = 3 AND code IS NULL")) {
+      assertThat(warehouse.queryRow("SELECT count(*) FROM coded WHERE " + condition))
+          .isEqualTo("1");
+    }
+  }
+
+  @Test
+  void importsFixedPartitionsOfJavaLibrary() throws Exception {
+    LibraryTable source = new LibraryTable(directory, 2);
+    source.table.updateSchema().addColumn("code", Types.FixedType.ofLength(2)).commit();
+    source.table.updateSpec().addField("code").commit();
+    PartitionData partition = new PartitionData(source.table.spec().partitionType());
+    partition.set(2, ByteBuffer.wrap(new byte[] {1, -1}));
+    Path file = directory.resolve("hive.parquet");
+    executeInDuckDb("COPY (SELECT 1::bigint AS id) TO '" + file + "' (FIELD_IDS {id: 1})");
+    source.table.newAppend().appendFile(source.describeFile(file, partition)).commit();
+
+    warehouse.execute("CREATE TABLE prefixed FROM ICEBERG '" + source.getMetadataLocation() + "'");
+    assertThat(warehouse.queryRow("SELECT id FROM prefixed WHERE code = '\\x01ff'")).isEqualTo("1");
+  }
+
+  @Test
   @EnabledIfSystemProperty(named = "wharf.spark.jars", matches = ".+")
   void matchesSpark() throws Exception {
     List<String> command =
@@ -777,11 +818,22 @@ class IcebergTest {
     assertReaderMatches("spark", command.toArray(String[]::new));
   }
 
-  /** The reader copies a written, an adopted and an imported table, all with deleted rows. */
+  /** The reader copies a written, an imported and two adopted tables, all with deleted rows. */
   private void assertReaderMatches(String prefix, String... reader) throws Exception {
     List<String> tableNames =
-        List.of(prefix + "_written", prefix + "_adopted", prefix + "_imported");
+        List.of(prefix + "_written", prefix + "_adopted", prefix + "_imported", prefix + "_flat");
     createAdoptedTable(tableNames.get(1));
+    // These files have their partition column, so PyIceberg may read them in place.
+    Path flatDirectory = Files.createDirectory(directory.resolve("flat"));
+    for (String condition : List.of("region = 'a/b'", "region = 'tiny'", "region IS NULL")) {
+      executeInDuckDb(
+          "COPY (FROM (%s) WHERE %s) TO '%s/%d.parquet' (ROW_GROUP_SIZE 4096)"
+              .formatted(ADOPTED_ROWS, condition, flatDirectory, listFiles(flatDirectory).size()));
+    }
+    warehouse.execute(
+        "CREATE TABLE " + tableNames.get(3) + ADOPTED_DEFINITION,
+        "ALTER TABLE " + tableNames.get(3) + " ADD FILES '" + flatDirectory + "/'",
+        "ALTER TABLE " + tableNames.get(3) + " RENAME name TO title");
     LibraryTable source = new LibraryTable(directory.resolve("source"), 2);
     source.table.newAppend().appendFile(source.writeRows("east", 0, 500)).commit();
     source
@@ -822,10 +874,7 @@ class IcebergTest {
     List<String> command = new ArrayList<>(List.of(reader));
     command.addAll(List.of(warehouse.getCatalogUri(), output.toString()));
     command.addAll(tableNames);
-    Process process =
-        new ProcessBuilder(command).directory(directory.toFile()).redirectErrorStream(true).start();
-    String log = new String(process.getInputStream().readAllBytes(), UTF_8);
-    assertThat(process.waitFor()).as(log.substring(Math.max(0, log.length() - 6000))).isZero();
+    runProcess(command);
     for (String tableName : tableNames) {
       String expected = "SELECT * FROM " + tableName;
       String copy = tableName + "_copy";
@@ -841,18 +890,23 @@ class IcebergTest {
     }
   }
 
+  private void runProcess(List<String> command) throws Exception {
+    Process process =
+        new ProcessBuilder(command).directory(directory.toFile()).redirectErrorStream(true).start();
+    String log = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assertThat(process.waitFor()).as(log.substring(Math.max(0, log.length() - 6000))).isZero();
+  }
+
   /** Adopts a large, a tiny and a NULL partition, and returns the statement that did so. */
   private String createAdoptedTable(String tableName) throws SQLException {
     executeInDuckDb(
-        "COPY (SELECT i AS ignored, 'name ' || i AS \"Name\", i::int AS id, CASE WHEN i >= 100 THEN 'a/b' WHEN i >= 10 THEN 'tiny' END AS region FROM range(20000) t(i)) TO '"
+        "COPY ("
+            + ADOPTED_ROWS
+            + ") TO '"
             + directory
             + "/files' (FORMAT parquet, PARTITION_BY region, ROW_GROUP_SIZE 4096)");
     String addFiles = "ALTER TABLE " + tableName + " ADD FILES '" + directory + "/'";
-    warehouse.execute(
-        "CREATE TABLE "
-            + tableName
-            + " (id bigint NOT NULL, name text, region text) WITH (partitioning = 'region', auto_compaction = false)",
-        addFiles);
+    warehouse.execute("CREATE TABLE " + tableName + ADOPTED_DEFINITION, addFiles);
     return addFiles;
   }
 

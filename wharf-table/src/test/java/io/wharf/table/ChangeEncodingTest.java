@@ -13,6 +13,7 @@ import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.DeletionVector;
 import io.wharf.storage.file.DeletionVectorReference;
 import io.wharf.table.format.ChangeCodec;
+import io.wharf.table.format.DefinitionCodec;
 import io.wharf.table.format.Stored;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.Coordinators;
@@ -38,6 +39,9 @@ import org.junit.jupiter.api.Test;
 class ChangeEncodingTest {
   private static final UUID OWNER_ID = new UUID(1, 2);
   private static final DeletionVectorReference VECTOR = new DeletionVectorReference("v", 4, 20, 3);
+  private static final String SECOND_RELEASE_DEFINITION =
+      "0907000000000000001201731a017420022a1308011201631a080a06424947494e543a02"
+          + "080a30015a0e0a0c080112064255434b455418046001";
   private static final ScanRead READ =
       new ScanRead(
           7,
@@ -159,8 +163,7 @@ class ChangeEncodingTest {
                 List.of(),
                 List.of(),
                 Map.of())),
-        "2a3a0907000000000000001201731a017420022a1308011201631a080a06424947494e543a02"
-            + "080a30015a0e0a0c080112064255434b455418046001");
+        "2a3c" + SECOND_RELEASE_DEFINITION + "6801");
     assertEncoding(
         new Change.RecordVerification(
             7, List.of(new DataFile(8, "f", 3, 40, 1, List.of(), List.of(), List.of(), null))),
@@ -169,6 +172,19 @@ class ChangeEncodingTest {
     assertThat(listVariants(Change.class))
         .as("variants of Change, each of which needs expected bytes")
         .isSubsetOf(coveredVariants);
+  }
+
+  @Test
+  void marksAlteredTableOfEarlierRelease() throws IOException {
+    var stored =
+        Stored.TableDefinition.parseFrom(HexFormat.of().parseHex(SECOND_RELEASE_DEFINITION));
+
+    assertThat(DefinitionCodec.decodeTable(stored).properties())
+        .isEqualTo(Map.of("unknown_former_names", "true"));
+    assertThat(
+            DefinitionCodec.decodeTable(stored.toBuilder().setSchemaVersion(1).build())
+                .properties())
+        .isEmpty();
   }
 
   private static Stream<Class<?>> listVariants(Class<?> type) {

@@ -48,6 +48,9 @@ public final class FieldNames {
             properties.putIfAbsent(FORMER_NAME_PREFIX + formerName, String.valueOf(match.id()));
           }
         });
+    if (hasUnknownFormerNames()) {
+      properties.putIfAbsent(TableProperty.UNKNOWN_FORMER_NAMES.name(), "true");
+    }
     return replaceProperties(successor, properties);
   }
 
@@ -58,7 +61,9 @@ public final class FieldNames {
             .keySet()
             .removeIf(
                 key ->
-                    key.startsWith(FORMER_NAME_PREFIX) && !previous.properties().containsKey(key))
+                    (key.startsWith(FORMER_NAME_PREFIX)
+                            || key.equals(TableProperty.UNKNOWN_FORMER_NAMES.name()))
+                        && !previous.properties().containsKey(key))
         && replaceProperties(next, properties).equals(previous);
   }
 
@@ -75,6 +80,10 @@ public final class FieldNames {
         table.sortFieldIds(),
         table.indexFieldIds(),
         Map.copyOf(properties));
+  }
+
+  public boolean hasUnknownFormerNames() {
+    return table.getProperty(TableProperty.UNKNOWN_FORMER_NAMES);
   }
 
   /** Returns a map whose keys ignore case. It has no dropped column. */

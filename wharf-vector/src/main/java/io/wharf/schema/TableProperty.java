@@ -26,6 +26,10 @@ public record TableProperty<T>(String name, String defaultText, Function<String,
   public static final TableProperty<String> COPIED_FILES =
       new TableProperty<>("copied_files", "refuse", TableProperty::parseFileAction);
 
+  /** Whether an earlier release may have renamed a column, which recorded no former name. */
+  public static final TableProperty<Boolean> UNKNOWN_FORMER_NAMES =
+      new TableProperty<>("unknown_former_names", "false", TableProperty::parseBoolean);
+
   public static final List<TableProperty<?>> ALL =
       List.of(
           PUBLICATION_RETENTION_SECONDS,
@@ -33,7 +37,8 @@ public record TableProperty<T>(String name, String defaultText, Function<String,
           AUTO_COMPACTION,
           SPANNING_INDEX_MIN_FILES,
           PURGE_DEADLINE_DAYS,
-          COPIED_FILES);
+          COPIED_FILES,
+          UNKNOWN_FORMER_NAMES);
 
   public T parse(String text) {
     try {

@@ -104,6 +104,16 @@ final class ColumnMatcher {
       }
     }
     source.directoryNames().forEach(name -> requireOneMeaning(name, suppliedFieldIds));
+    if (names.hasUnknownFormerNames()) {
+      for (int index = 0; index < fieldIds.size(); index++) {
+        if (fieldIds.get(index) == NameMapping.NO_FIELD) {
+          requireAllFields(footer.getColumns().get(index).getName(), suppliedFieldIds);
+        }
+      }
+      source.directoryNames().stream()
+          .filter(name -> names.findField(name) == null)
+          .forEach(name -> requireAllFields(name, suppliedFieldIds));
+    }
     fieldIds.replaceAll(
         id -> !hasIds && isOverridden(id, source.partitionFieldIds()) ? NameMapping.NO_FIELD : id);
     return fieldIds;
@@ -118,6 +128,19 @@ final class ColumnMatcher {
           "\"%s\" names a column of the table, but is also the former name of column \"%s\": use COPY",
           name,
           renamed.name());
+    }
+  }
+
+  /** {@code ignoredName} may be an unrecorded former name of any column that has no values. */
+  private void requireAllFields(String ignoredName, Set<Integer> suppliedFieldIds) {
+    for (Field field : table.fields()) {
+      if (!suppliedFieldIds.contains(field.id())) {
+        throw WharfException.format(
+            SqlState.AMBIGUOUS_COLUMN,
+            "it has \"%1$s\" and lacks column \"%2$s\", which an earlier release may have renamed: record each former name by renaming its column to it and back, and run ALTER TABLE ... SET (unknown_former_names = false)",
+            ignoredName,
+            field.name());
+      }
     }
   }
 

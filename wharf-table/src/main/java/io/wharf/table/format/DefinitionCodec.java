@@ -7,11 +7,13 @@ import io.wharf.schema.Field;
 import io.wharf.schema.PartitionField;
 import io.wharf.schema.PartitionSpecs;
 import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TableProperty;
 import io.wharf.schema.ViewDefinition;
 import io.wharf.statistics.Domain;
 import io.wharf.table.model.Reservation;
 import io.wharf.table.model.ScanRead;
 import io.wharf.type.Value;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -38,6 +40,7 @@ public final class DefinitionCodec {
         .addAllSortFieldIds(table.sortFieldIds())
         .addAllIndexFieldIds(table.indexFieldIds())
         .putAllProperties(new TreeMap<>(table.properties()))
+        .setFormerNamesRecorded(true)
         .build();
   }
 
@@ -65,7 +68,16 @@ public final class DefinitionCodec {
         decodeSpecs(table),
         List.copyOf(table.getSortFieldIdsList()),
         List.copyOf(table.getIndexFieldIdsList()),
-        Map.copyOf(table.getPropertiesMap()));
+        decodeProperties(table));
+  }
+
+  /** A table in its first schema version has had no rename. */
+  private static Map<String, String> decodeProperties(Stored.TableDefinition table) {
+    Map<String, String> properties = new HashMap<>(table.getPropertiesMap());
+    if (!table.getFormerNamesRecorded() && table.getSchemaVersion() > 1) {
+      properties.put(TableProperty.UNKNOWN_FORMER_NAMES.name(), "true");
+    }
+    return Map.copyOf(properties);
   }
 
   public static Stored.ViewDefinition encodeView(ViewDefinition view) {

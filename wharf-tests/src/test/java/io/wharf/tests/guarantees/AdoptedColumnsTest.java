@@ -2,6 +2,11 @@ package io.wharf.tests.guarantees;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wharf.coordinator.commit.CommitService;
+import io.wharf.coordinator.maintenance.MaintenanceCommits;
+import io.wharf.schema.TableDefinition;
+import io.wharf.table.format.DefinitionCodec;
+import io.wharf.table.model.Change;
 import java.io.IOException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -112,6 +117,68 @@ class AdoptedColumnsTest extends ExternalFileTestBase {
 
     client.execute(formatAddFiles(""));
     assertThat(client.query("SELECT gross FROM t ORDER BY id")).isEqualTo("10, 20, 30");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT 1",
+        "CREATE TABLE u AS TABLE t; BEGIN; DROP TABLE t; ALTER TABLE u RENAME TO t; COMMIT"
+      })
+  void refusesUnknownNameIfEarlierReleaseMayHaveRenamedMissingColumn(String script)
+      throws IOException {
+    writeFile("old.parquet", "SELECT 1 AS id, 10 AS cost");
+    writeFile("cost=10/a.parquet", "SELECT 1 AS id");
+    writeFile("new/wide.parquet", "SELECT 2 AS id, 20 AS gross, 0 AS ignored");
+    writeFile("new/narrow.parquet", "SELECT 3 AS id");
+    client.execute("CREATE TABLE t (id integer, gross integer)");
+    CommitService commits = cluster.getCommits();
+    TableDefinition table = commits.getFreshSnapshot().findTable("public", "t").getDefinition();
+    // As an earlier release stored a rename.
+    var stored =
+        DefinitionCodec.encodeTable(table).toBuilder()
+            .setSchemaVersion(2)
+            .clearFormerNamesRecorded();
+    assertThat(
+            MaintenanceCommits.tryCommit(
+                commits,
+                commits.getFreshSnapshot(),
+                "ALTER TABLE",
+                new Change.AlterTable(DefinitionCodec.decodeTable(stored.build()))))
+        .isTrue();
+    client.execute(script.split(";", -1));
+
+    client.execute(formatAddFiles("new/"));
+    assertThat(client.tryExecute(formatAddFiles("old.parquet"))).isEqualTo("42702");
+    assertThat(client.tryExecute(formatAddFiles("cost=10/"))).isEqualTo("42702");
+
+    writeFile("other.parquet", "SELECT 4 AS id, 0 AS ignored");
+    client.execute(
+        "ALTER TABLE t RENAME gross TO cost",
+        "ALTER TABLE t RENAME cost TO gross",
+        "ALTER TABLE t SET (unknown_former_names = false)",
+        formatAddFiles("old.parquet"),
+        formatAddFiles("other.parquet"));
+    assertThat(client.query("TABLE t ORDER BY id")).isEqualTo("1 10, 2 20, 3 null, 4 null");
+  }
+
+  @Test
+  void alterTableKeepsConcurrentlyInheritedFormerNames() throws IOException {
+    writeFile("a.parquet", "SELECT 2 AS id, 20 AS cost");
+    client.execute(
+        "CREATE TABLE t AS SELECT 1 AS id, 10 AS cost",
+        "ALTER TABLE t RENAME cost TO gross",
+        "ALTER TABLE t RENAME TO predecessor",
+        "CREATE TABLE t (id integer, gross integer)");
+    try (SqlClient other = cluster.connect(1)) {
+      other.execute("BEGIN", "ALTER TABLE t ADD note text");
+      client.execute("INSERT INTO t TABLE predecessor", "DROP TABLE predecessor");
+      assertThat(other.tryExecute("COMMIT")).isEqualTo("40001");
+      other.execute("ALTER TABLE t ADD note text");
+    }
+
+    client.execute(formatAddFiles(""));
+    assertThat(client.query("SELECT gross FROM t ORDER BY id")).isEqualTo("10, 20");
   }
 
   @Test

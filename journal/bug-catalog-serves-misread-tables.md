@@ -15,7 +15,7 @@ partition. Partition fields that readers misread are omitted. `ReaderLimits` ref
 values for every reader was tried first, but Spark reads them correctly, so only PyIceberg is refused.
 
 **Cost.** Some tables need `OPTIMIZE` or an UPDATE before they are published, and other engines do not prune `uuid`, float and
-`interval` partitions. The types of files that earlier releases adopted are not checked again.
+`interval` partitions. Files that earlier releases adopted needed [another fix](bug-catalog-serves-unchecked-files.md).
 
 **Test.** `PublishedValuesTest`; `IcebergTest.filtersFindDefaultsOfColumnsThatFilesLack`, `omitsPartitionFieldsThatReadersMisread`,
 `refusesOnlyPyIcebergUntilFilesHaveTheirColumns`, `publishesImportedRowIdsOnlyAfterRewrite`.

@@ -71,7 +71,7 @@ record ManifestEncoder(
     try (writer) {
       for (FileVersion version : files) {
         DataFile file = version.file();
-        ReaderLimits.requirePublishable(schema, file);
+        ReaderLimits.requirePublishable(schema, file, directory.store());
         entry
             .withPath(directory.getUri(file.objectName()))
             .withFileSizeInBytes(file.byteSize())

@@ -4,11 +4,16 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
 import io.wharf.statistics.ColumnStatistics;
+import io.wharf.storage.ObjectStore;
+import io.wharf.storage.RangeReader;
 import io.wharf.storage.file.Adoption;
 import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.FileVersion;
+import io.wharf.storage.parquet.ParquetColumn;
+import io.wharf.storage.parquet.ParquetFooter;
 import io.wharf.table.format.PackedStatistics;
 import io.wharf.type.Intervals;
+import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
 import java.util.EnumSet;
@@ -29,8 +34,8 @@ final class ReaderLimits {
   private ReaderLimits() {}
 
   /** Fails with 55000 unless {@code file} may be published. */
-  static void requirePublishable(PublishedSchema schema, DataFile file) {
-    String defect = findDefect(schema, file);
+  static void requirePublishable(PublishedSchema schema, DataFile file, ObjectStore store) {
+    String defect = findDefect(schema, file, store);
     if (defect != null) {
       throw new WharfException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, formatRefusal(schema, file, defect));
@@ -42,10 +47,8 @@ final class ReaderLimits {
         && value.equals(Value.of(Intervals.MICROSECONDS_PER_DAY));
   }
 
-  private static @Nullable String findDefect(PublishedSchema schema, DataFile file) {
-    if (file.adoption() != null && file.adoption().hasNonIcebergTypes()) {
-      return "has a column type that Iceberg lacks, or another table's row ids: run OPTIMIZE";
-    }
+  private static @Nullable String findDefect(
+      PublishedSchema schema, DataFile file, ObjectStore store) {
     for (Field field : schema.listConstantFields(file)) {
       if (field.type().kind() == TypeKind.INTERVAL) {
         return "lacks interval column \"%s\": %s"
@@ -53,16 +56,43 @@ final class ReaderLimits {
       }
     }
     for (Field field : schema.table.fields()) {
-      if (field.type().kind() == TypeKind.TIME) {
-        ColumnStatistics statistics = PackedStatistics.find(file, field);
-        if (isEndOfDay(
-            field, statistics == null ? file.getConstant(field) : statistics.maximum())) {
-          return "has the time 24:00 in column \"%s\", which Iceberg lacks: UPDATE those rows, and run OPTIMIZE"
-              .formatted(field.name());
-        }
+      if (hasEndOfDay(file, field, store)) {
+        return "has the time 24:00 in column \"%s\", which Iceberg lacks: UPDATE those rows, and run OPTIMIZE"
+            .formatted(field.name());
       }
     }
-    return null;
+    return file.adoption() == null
+        ? null
+        : switch (file.adoption().icebergVerification()) {
+          case PASSED -> null;
+          case PENDING ->
+              "has column types that are not yet checked: wait for the check, or run OPTIMIZE";
+          case FAILED ->
+              "has a column type that Iceberg lacks, times that may be 24:00, or another table's row ids: run OPTIMIZE";
+        };
+  }
+
+  /**
+   * Only the footer has the bounds of nested values. That of an adopted file is covered by its
+   * {@link Adoption#icebergVerification}.
+   */
+  private static boolean hasEndOfDay(DataFile file, Field field, ObjectStore store) {
+    if (field.type().kind() == TypeKind.TIME) {
+      ColumnStatistics statistics = PackedStatistics.find(file, field);
+      return isEndOfDay(field, statistics == null ? file.getConstant(field) : statistics.maximum());
+    }
+    if (file.adoption() != null || !containsTime(field.type())) {
+      return false;
+    }
+    ParquetFooter footer =
+        file.readFooter(RangeReader.of(store, file.objectName(), file.byteSize()));
+    ParquetColumn column = footer.findColumn(field.id());
+    return column != null && footer.mayHaveEndOfDay(column);
+  }
+
+  private static boolean containsTime(Type type) {
+    return type.kind() == TypeKind.TIME
+        || type.getChildren().stream().anyMatch(child -> containsTime(child.type()));
   }
 
   /**

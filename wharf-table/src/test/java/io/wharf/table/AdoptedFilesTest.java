@@ -32,7 +32,12 @@ class AdoptedFilesTest {
             List.of(),
             List.of(),
             List.of(),
-            new Adoption(List.of(1), Map.of(), List.of(), Adoption.Verification.PENDING, false));
+            new Adoption(
+                List.of(1),
+                Map.of(),
+                List.of(),
+                Adoption.Verification.PENDING,
+                Adoption.Verification.PENDING));
     SpanningIndex index =
         new SpanningIndex(
             7,
@@ -56,7 +61,9 @@ class AdoptedFilesTest {
         node.prepareChanges(
             new Change.RecordVerification(
                 TestNode.TABLE_ID,
-                List.of(file.withVerification(Adoption.Verification.PASSED, false, List.of())))));
+                List.of(
+                    file.withVerification(
+                        Adoption.Verification.PASSED, Adoption.Verification.PASSED, List.of())))));
     assertThat(lookUpKey.get()).noneMatch(version -> version.file().id() == 101);
   }
 
@@ -65,7 +72,11 @@ class AdoptedFilesTest {
     TestNode node = TestNode.create(2);
     Adoption adoption =
         new Adoption(
-            List.of(0, 1), Map.of(2, Value.of(9)), List.of(1), Adoption.Verification.PASSED, true);
+            List.of(0, 1),
+            Map.of(2, Value.of(9)),
+            List.of(1),
+            Adoption.Verification.PASSED,
+            Adoption.Verification.FAILED);
     List<DataFile> files =
         List.of(
             new DataFile(

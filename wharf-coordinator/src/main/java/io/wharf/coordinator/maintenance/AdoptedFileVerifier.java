@@ -18,8 +18,8 @@ import java.util.Optional;
 import java.util.stream.Gatherers;
 
 /**
- * Checks the statistics of files that were adopted without that check, so that scans can skip them
- * again. Thread-safe.
+ * Checks the statistics and types of files that were adopted without those checks, so that scans
+ * can skip them again and the catalog can publish them. Thread-safe.
  */
 public final class AdoptedFileVerifier {
   private static final int FILES_PER_COMMIT = 1024;
@@ -61,7 +61,10 @@ public final class AdoptedFileVerifier {
 
   private static boolean isUnverified(DataFile file) {
     Adoption adoption = file.adoption();
-    return adoption != null && adoption.verification() == Adoption.Verification.PENDING;
+    return adoption != null
+        && adoption.verification() != Adoption.Verification.FAILED
+        && (adoption.verification() == Adoption.Verification.PENDING
+            || adoption.icebergVerification() == Adoption.Verification.PENDING);
   }
 
   /** Logs a failure, which delays only this file's next attempt. */

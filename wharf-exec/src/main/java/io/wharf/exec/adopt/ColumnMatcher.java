@@ -137,7 +137,7 @@ final class ColumnMatcher {
       if (!suppliedFieldIds.contains(field.id())) {
         throw WharfException.format(
             SqlState.AMBIGUOUS_COLUMN,
-            "it has \"%1$s\" and lacks column \"%2$s\", which an earlier release may have renamed: record each former name by renaming its column to it and back, and run ALTER TABLE ... SET (unknown_former_names = false)",
+            "it has \"%1$s\" and lacks column \"%2$s\", whose former names may be unknown: record each former name by renaming its column to it and back, and run ALTER TABLE ... SET (unknown_former_names = false)",
             ignoredName,
             field.name());
       }

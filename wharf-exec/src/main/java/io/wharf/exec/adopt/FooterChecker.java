@@ -117,8 +117,18 @@ final class FooterChecker {
             Map.copyOf(constants),
             List.copyOf(widenedColumnIndexes),
             Adoption.Verification.PASSED,
-            listAdoptedColumns().stream().anyMatch(ParquetColumn::hasNonIcebergType)
-                || footer.findColumn(Field.ROW_ID.id()) != null));
+            verifyForIceberg(footer, listAdoptedColumns())));
+  }
+
+  /**
+   * Returns the {@link Adoption#icebergVerification} of a file whose table reads {@code columns}.
+   */
+  static Adoption.Verification verifyForIceberg(ParquetFooter footer, List<ParquetColumn> columns) {
+    return footer.findColumn(Field.ROW_ID.id()) != null
+            || columns.stream()
+                .anyMatch(column -> column.hasNonIcebergType() || footer.mayHaveEndOfDay(column))
+        ? Adoption.Verification.FAILED
+        : Adoption.Verification.PASSED;
   }
 
   private int getPartitionSpecId() {

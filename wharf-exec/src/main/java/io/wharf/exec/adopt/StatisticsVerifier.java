@@ -39,6 +39,10 @@ public final class StatisticsVerifier {
             .mapToObj(footer.getColumns()::get)
             .filter(ParquetColumn::isSupported)
             .toList();
+    Adoption.Verification icebergOutcome = FooterChecker.verifyForIceberg(footer, columns);
+    if (file.hasTrustedStatistics()) {
+      return file.withVerification(adoption.verification(), icebergOutcome, file.statistics());
+    }
     try {
       new ContentVerifier(context.executor(), context.task())
           .verifyColumns(
@@ -58,7 +62,8 @@ public final class StatisticsVerifier {
           table.name(),
           file.objectName(),
           failure.getMessage());
-      return file.withVerification(Adoption.Verification.FAILED, false, file.statistics());
+      return file.withVerification(
+          Adoption.Verification.FAILED, Adoption.Verification.PENDING, file.statistics());
     }
     List<ColumnStatistics> statistics = new ArrayList<>();
     for (Field field : table.fields()) {
@@ -71,10 +76,6 @@ public final class StatisticsVerifier {
                       field.id(), file.getConstant(field), file.rowCount())
                   : footer.computeStatistics(column, field.id())));
     }
-    return file.withVerification(
-        Adoption.Verification.PASSED,
-        columns.stream().anyMatch(ParquetColumn::hasNonIcebergType)
-            || footer.findColumn(Field.ROW_ID.id()) != null,
-        statistics);
+    return file.withVerification(Adoption.Verification.PASSED, icebergOutcome, statistics);
   }
 }

@@ -16,16 +16,17 @@ import org.jspecify.annotations.Nullable;
  * @param constants by field id, the value of each partition column that the file lacks, and of each
  *     column of Parquet's null type, unless both it and the field's initial default are NULL
  * @param widenedColumnIndexes the decimal columns of up to 18 digits whose field has more
- * @param hasNonIcebergTypes whether Iceberg readers may misread a column, or would use the row ids
- *     that the file stores; false unless PASSED
+ * @param verification of the file's statistics, by comparing them with its values
+ * @param icebergVerification FAILED if Iceberg readers may misread a column, or would use the row
+ *     ids that the file stores; PENDING unless {@code verification} is PASSED
  */
 public record Adoption(
     List<Integer> fieldIds,
     Map<Integer, Value> constants,
     List<Integer> widenedColumnIndexes,
     Verification verification,
-    boolean hasNonIcebergTypes) {
-  /** The outcome of comparing the file's statistics with its values. */
+    Verification icebergVerification) {
+  /** The outcome of a check of the file. */
   public enum Verification {
     PENDING,
     PASSED,

@@ -81,7 +81,7 @@ public record DataFile(
   /** Returns this adopted file with the outcome of its verification. */
   public DataFile withVerification(
       Adoption.Verification outcome,
-      boolean hasNonIcebergTypes,
+      Adoption.Verification icebergOutcome,
       List<ColumnStatistics> newStatistics) {
     Adoption old = requireNonNull(adoption);
     return new DataFile(
@@ -94,11 +94,7 @@ public record DataFile(
         newStatistics,
         indexedFieldIds,
         new Adoption(
-            old.fieldIds(),
-            old.constants(),
-            old.widenedColumnIndexes(),
-            outcome,
-            hasNonIcebergTypes));
+            old.fieldIds(), old.constants(), old.widenedColumnIndexes(), outcome, icebergOutcome));
   }
 
   /** Returns false if the statistics in the file's footer may be wrong, and so are ignored. */

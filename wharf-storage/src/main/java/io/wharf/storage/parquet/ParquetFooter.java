@@ -8,17 +8,23 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.statistics.ColumnStatistics;
 import io.wharf.storage.RangeReader;
+import io.wharf.type.Intervals;
 import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.Util;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +47,7 @@ public final class ParquetFooter {
   private final List<ParquetColumn> columns;
   private final List<RowGroup> rowGroups;
   private final long rowCount;
+  private final Set<Integer> endOfDayColumnIndexes;
 
   private ParquetFooter(
       FileMetaData metadata,
@@ -79,6 +86,7 @@ public final class ParquetFooter {
     columns = SCHEMAS.intern(List.copyOf(topLevelColumns));
 
     List<RowGroup> groups = new ArrayList<>();
+    Set<Integer> endOfDayIndexes = new HashSet<>();
     long firstRow = 0;
     for (var group : requireNonNull(metadata.getRow_groups())) {
       if (group.getNum_rows() < 0
@@ -97,16 +105,20 @@ public final class ParquetFooter {
             chunks[i] =
                 createChunk(
                     columns.get(i),
-                    leaf ->
-                        new LeafChunk(
-                            leaf,
-                            leaves.next(),
-                            groupRowCount,
-                            fileSize,
-                            writtenByWharf,
-                            checksCalendar
-                                ? HybridCalendar.find(metadata, leaf.getFormat())
-                                : null));
+                    leaf -> {
+                      var stored = leaves.next();
+                      if (stored.isSetMeta_data()
+                          && admitsEndOfDay(leaf, requireNonNull(stored.getMeta_data()))) {
+                        endOfDayIndexes.add(leaf.getIndex());
+                      }
+                      return new LeafChunk(
+                          leaf,
+                          stored,
+                          groupRowCount,
+                          fileSize,
+                          writtenByWharf,
+                          checksCalendar ? HybridCalendar.find(metadata, leaf.getFormat()) : null);
+                    });
           }
         }
         groups.add(new RowGroup(firstRow, groupRowCount, chunks));
@@ -115,6 +127,7 @@ public final class ParquetFooter {
     }
     rowGroups = List.copyOf(groups);
     rowCount = firstRow;
+    endOfDayColumnIndexes = Set.copyOf(endOfDayIndexes);
   }
 
   private static ColumnChunk createChunk(
@@ -251,6 +264,24 @@ public final class ParquetFooter {
           matches.stream().map(ParquetColumn::getName).toList());
     }
     return matches.isEmpty() ? null : matches.getFirst();
+  }
+
+  /** Returns false if the statistics prove that {@code column} has the time 24:00 at no depth. */
+  public boolean mayHaveEndOfDay(ParquetColumn column) {
+    return endOfDayColumnIndexes.contains(column.getIndex());
+  }
+
+  /** A {@link LeafChunk} omits the statistics of nested leaves. */
+  private static boolean admitsEndOfDay(ParquetColumn leaf, ColumnMetaData chunk) {
+    if (leaf.getType().kind() != TypeKind.TIME) {
+      return false;
+    }
+    Statistics statistics = Objects.requireNonNullElseGet(chunk.getStatistics(), Statistics::new);
+    byte[] bound = statistics.getMax_value();
+    Value decoded = bound == null ? Value.NULL : Bounds.decode(leaf.getFormat(), bound);
+    return decoded instanceof Value.LongValue(long maximum)
+        ? maximum >= Intervals.MICROSECONDS_PER_DAY
+        : statistics.getNull_count() != chunk.getNum_values();
   }
 
   /** Returns what the row groups' statistics prove about the whole of {@code column}. */

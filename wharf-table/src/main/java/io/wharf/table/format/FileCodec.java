@@ -42,7 +42,8 @@ public final class FileCodec {
           stored
               .getAdoptionBuilder()
               .addAllFieldIds(adoption.fieldIds())
-              .setNonIcebergTypes(adoption.hasNonIcebergTypes())
+              .setNonIcebergTypes(adoption.icebergVerification() == Adoption.Verification.FAILED)
+              .setIcebergTypes(adoption.icebergVerification() == Adoption.Verification.PASSED)
               .setVerification(Stored.Adoption.Verification.valueOf(adoption.verification().name()))
               .addAllWidenedColumnIndexes(adoption.widenedColumnIndexes());
       new TreeMap<>(adoption.constants())
@@ -97,7 +98,7 @@ public final class FileCodec {
     Adoption adoption = requireNonNull(file.adoption());
     return file.withVerification(
         adoption.verification(),
-        adoption.hasNonIcebergTypes(),
+        adoption.icebergVerification(),
         PackedStatistics.pack(
             convertAll(
                 file.statistics(),
@@ -127,7 +128,11 @@ public final class FileCodec {
               case PASSED -> Adoption.Verification.PASSED;
               case FAILED -> Adoption.Verification.FAILED;
             },
-            stored.getNonIcebergTypes())
+            stored.getNonIcebergTypes()
+                ? Adoption.Verification.FAILED
+                : stored.getIcebergTypes()
+                    ? Adoption.Verification.PASSED
+                    : Adoption.Verification.PENDING)
         .intern();
   }
 

@@ -285,7 +285,7 @@ class ForeignParquetTest extends ExternalFileTestBase {
         file =
             file.withVerification(
                 Adoption.Verification.PASSED,
-                false,
+                Adoption.Verification.PASSED,
                 List.of(ColumnStatistics.ofConstant(1, Value.of(1), file.rowCount())));
       }
       var stored =

@@ -201,3 +201,29 @@ EXECUTE p; -- rows: f
 -- Wharf-only case: the min and max of products keep six significant digits
 WITH RECURSIVE r (x, n) AS (SELECT 1::numeric, 1 UNION ALL SELECT x * 0.5, n + 1 FROM r WHERE n < 70) SELECT min(x) FROM r; -- error: 22003
 WITH RECURSIVE r (x, n) AS (SELECT 1::numeric, 1 UNION ALL SELECT x * 0.5, n + 1 FROM r WHERE n < 70) SELECT max(x) = 1, round(min(x), 4) FROM r; -- rows: t|0.0000
+
+-- Wharf-only case: a small product or power is refused if its rounding error is magnified
+CREATE TABLE t (id int, age numeric(6, 2), p numeric(6, 2), large numeric, share numeric(10, 4));
+INSERT INTO t VALUES (1, 34, 0.5, 1e15, NULL), (2, 35, 0.5, 1e15, NULL);
+SELECT round(exp(-age) / sum(exp(-age)) OVER (), 4) FROM t; -- error: 22003
+SELECT round(sum(id * exp(-age)) / sum(exp(-age)), 4) FROM t; -- error: 22003
+SELECT round(1 / power(p, age + 15)) FROM t; -- error: 22003
+SELECT round(1 / (exp(-age) + exp(-age))) FROM t; -- error: 22003
+SELECT round(ln(greatest(power(p, age + 15), 0)), 6) FROM t; -- error: 22003
+SELECT round(exp(-age) * 100000 * 100000 * 100000, 4) FROM t; -- error: 22003
+SELECT round(sum(exp(-age) * large), 4) FROM t; -- error: 22003
+SELECT round(weight * large, 4) FROM (SELECT exp(-age) AS weight, large FROM t) w; -- error: 22003
+SELECT count(*) FROM t WHERE exp(-age) * 1e15 > 1.71; -- error: 22003
+SELECT count(*) FROM t a JOIN t b ON exp(-a.age)::float8 * 1e15 > b.id; -- error: 22003
+UPDATE t SET share = power(p, age + 15) * 1e15; -- error: 22003
+CREATE VIEW decay AS WITH RECURSIVE r (x, n) AS (SELECT 1.0, 1 UNION ALL SELECT x * 0.9, n + 1 FROM r WHERE n < 400) TABLE r;
+SELECT round(ln(x), 6) FROM decay WHERE n = 400; -- error: 22003
+SELECT count(*) FROM decay WHERE x < 1e-17; -- error: 22003
+
+-- case: a small product or power may be scaled if its rounding error stays small
+CREATE TABLE t (id int, age numeric, amount numeric);
+INSERT INTO t VALUES (1, 1, 300), (2, 28, 5000);
+SELECT round(exp(-age) / sum(exp(-age)) OVER (), 4), round(amount * exp(-age), 2) FROM t ORDER BY id; -- rows: 1.0000|110.36 0.0000|0.00
+SELECT round(sum(amount * weight) / sum(weight), 2) FROM (SELECT amount, exp(-age) AS weight FROM t) w; -- rows: 300.00
+SELECT round(ln(1 + exp(-age)), 4), round(amount * 1e12 * power(10.0, -12)) FROM t ORDER BY id; -- rows: 0.3133|300 0.0000|5000
+SELECT abs(power(sqrt(2.0), 2) - 2) < 1e-14; -- rows: t

@@ -21,9 +21,9 @@ public final class CatalogLookups {
   /** The name of a table or view, which need not exist. */
   public record RelationName(String schemaName, String name) {}
 
-  /** The system tables on which pg_catalog and information_schema describe users' objects. */
+  /** The system tables on which pg_catalog and information_schema describe users' relations. */
   private static final Set<String> DEFINITION_TABLE_NAMES =
-      Set.of("schemas", "relations", "columns", "index_columns");
+      Set.of("relations", "columns", "index_columns");
 
   /** The statement's first snapshot, without the transaction's changes. */
   final Snapshot committed;
@@ -34,6 +34,7 @@ public final class CatalogLookups {
   private final Set<String> settingNames = ConcurrentHashMap.newKeySet();
   private volatile boolean requiresFreshSnapshot;
   private volatile boolean listsDefinitions;
+  private volatile boolean listsSchemas;
 
   /** The changes of the statement's transaction. */
   private final Supplier<List<Change>> uncommittedChanges;
@@ -51,9 +52,15 @@ public final class CatalogLookups {
         .toList();
   }
 
-  /** Returns the read of all definitions, if the statement queries the catalog's tables. */
+  /**
+   * Returns the read of all definitions, or of all schemas, if the statement queries the catalog's
+   * tables.
+   */
   public List<CatalogRead> listDefinitionReads() {
-    return listsDefinitions ? List.of(CatalogRead.Definitions.of(committed)) : List.of();
+    if (listsDefinitions) {
+      return List.of(CatalogRead.Definitions.of(committed));
+    }
+    return listsSchemas ? List.of(CatalogRead.SchemaNames.of(committed)) : List.of();
   }
 
   /** Returns the reads of the tombstones that decide which rows of past versions are visible. */
@@ -88,6 +95,8 @@ public final class CatalogLookups {
   void addBuiltinRelation(String schemaName, String name) {
     if (schemaName.equals("system") && DEFINITION_TABLE_NAMES.contains(name)) {
       listsDefinitions = true;
+    } else if (schemaName.equals("system") && name.equals("schemas")) {
+      listsSchemas = true;
     }
   }
 

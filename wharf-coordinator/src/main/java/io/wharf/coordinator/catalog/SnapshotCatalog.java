@@ -168,7 +168,6 @@ public final class SnapshotCatalog implements Catalog, Statistics {
   public @Nullable Relation findRelation(String schemaName, String name) {
     Map<String, Relation> builtins = services.systemTables().findRelations(schemaName);
     if (builtins != null) {
-      lookups.addBuiltinRelation(schemaName, name);
       return builtins.get(name);
     }
     lookups.addRelation(schemaName, name);
@@ -178,6 +177,11 @@ public final class SnapshotCatalog implements Catalog, Statistics {
     }
     ViewDefinition view = snapshot.findView(schemaName, name);
     return view == null ? null : new View(view);
+  }
+
+  @Override
+  public void recordListing(String schemaName, String name) {
+    lookups.addBuiltinRelation(schemaName, name);
   }
 
   @Override

@@ -35,6 +35,9 @@ public interface Catalog {
   /** Returns null if the schema or the relation does not exist. */
   @Nullable Relation findRelation(String schemaName, String name);
 
+  /** Records that the statement reads the relation, which may be one that lists definitions. */
+  default void recordListing(String schemaName, String name) {}
+
   /** Returns the catalog of the snapshot {@code sequence}, or throws if it is not retained. */
   Catalog getVersion(long sequence);
 

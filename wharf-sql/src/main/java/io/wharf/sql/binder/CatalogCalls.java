@@ -12,6 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Expands the functions of {@link BuiltinCatalog}, and the casts to {@code regclass} and its
@@ -41,7 +43,15 @@ final class CatalogCalls {
       parameters.add(new NamedValue(parameter.name(), state.getSharedOperands().share(value, 1)));
     }
     Scope scope = Scope.createRoot(state).createChild(Namespace.of(parameters, null), Clause.WHERE);
-    Expression body = state.getRelations().bindWithoutRecording(() -> scope.bind(function.body()));
+    RelationResolver relations = state.getRelations();
+    Supplier<Expression> binder =
+        () -> relations.bindWithoutRecording(() -> scope.bind(function.body()));
+    Expression body =
+        function.equals(BuiltinCatalog.findFunction("to_regclass", 1))
+                && arguments.getFirst() instanceof Expression.Constant(_, Value.BytesValue name)
+                && relations.lookUpRelationName(name.toString())
+            ? relations.bindWithoutListing(binder)
+            : binder.get();
     state.getSharedOperands().countRepeatedTree(body, 1);
     return body;
   }
@@ -92,7 +102,21 @@ final class CatalogCalls {
                   ? null
                   : state.getCatalogColumns().findTypeName(bound);
         };
+    if ("regclass".equals(typeName)
+        && findOperand(expression) instanceof Expr.Literal name
+        && state.getRelations().lookUpRelationName(name.text())) {
+      return state.getRelations().bindWithoutListing(() -> call("regclassout", bound, state));
+    }
     return typeName == null ? bound : call(typeName + "out", bound, state);
+  }
+
+  /** Returns null unless {@code expression} is a cast or a call with an argument. */
+  private static @Nullable Expr findOperand(Expr expression) {
+    return switch (expression) {
+      case Expr.Cast cast -> cast.operand();
+      case Expr.FunctionCall call when !call.arguments().isEmpty() -> call.arguments().getFirst();
+      default -> null;
+    };
   }
 
   private static Expression convertToOid(Expression operand, String typeName, BindState state) {

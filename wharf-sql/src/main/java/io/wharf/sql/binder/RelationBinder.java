@@ -201,9 +201,15 @@ final class RelationBinder {
           () ->
               QueryBinder.bind(Parser.parseQuery(view.queryText()), Scope.createRoot(state))
                   .project(state);
+      Supplier<BoundQuery> viewBinder =
+          () ->
+              relations.bindWithoutRecording(
+                  () -> relations.bindViewQuery(view.schemaName(), new ViewSources(view), binder));
+      // Drivers query pg_type within a user's transaction. It has only built-in types.
       BoundQuery query =
-          relations.bindWithoutRecording(
-              () -> relations.bindViewQuery(view.schemaName(), new ViewSources(view), binder));
+          view.schemaName().equals(RelationResolver.CATALOG_SCHEMA) && view.name().equals("pg_type")
+              ? relations.bindWithoutListing(viewBinder)
+              : viewBinder.get();
       if (view.schemaName().equals(RelationResolver.CATALOG_SCHEMA)) {
         state.getCatalogColumns().registerColumns(query.columns());
       }

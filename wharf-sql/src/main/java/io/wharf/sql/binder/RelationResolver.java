@@ -5,6 +5,7 @@ import io.wharf.error.WharfException;
 import io.wharf.schema.TableDefinition;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.collection.Lists;
+import io.wharf.sql.parser.Parser;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,6 +29,7 @@ final class RelationResolver {
   private final BindContext context;
   private final Set<Reference> references = new HashSet<>();
   private int viewDepth;
+  private boolean recordsListings = true;
 
   /** Null outside the query of a view. */
   private @Nullable String viewSchemaName;
@@ -46,6 +48,9 @@ final class RelationResolver {
       if (relation != null) {
         if (viewDepth == 0) {
           references.add(new Reference(name, schemaName));
+        }
+        if (recordsListings) {
+          catalog.recordListing(schemaName, name.name());
         }
         return new Match(schemaName, relation);
       }
@@ -87,6 +92,37 @@ final class RelationResolver {
     viewSources = outerSources;
     viewDepth--;
     return bound;
+  }
+
+  /**
+   * Binds a built-in definition whose result, although it reads the catalog's tables, depends only
+   * on built-in objects and on names that have been looked up.
+   */
+  <T> T bindWithoutListing(Supplier<T> binder) {
+    boolean outerRecordsListings = recordsListings;
+    recordsListings = false;
+    T bound = binder.get();
+    recordsListings = outerRecordsListings;
+    return bound;
+  }
+
+  /**
+   * Looks up the relation that {@code text} names, and those that could hide it in the search path,
+   * so that a change to them is a conflict. Returns false if {@code text} is no such name.
+   */
+  boolean lookUpRelationName(String text) {
+    List<String> schemaNames = listSearchedSchemas();
+    QualifiedName name;
+    try {
+      name = Parser.parseName(text);
+      schemaNames.addAll(getCandidateSchemas(name));
+    } catch (WharfException _) {
+      return false;
+    }
+    for (String schemaName : schemaNames) {
+      Catalog.Relation _ = context.getCatalog().findRelation(schemaName, name.name());
+    }
+    return true;
   }
 
   /** Binds the query of a view of {@code schemaName}. */

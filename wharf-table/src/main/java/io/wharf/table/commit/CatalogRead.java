@@ -121,6 +121,25 @@ public sealed interface CatalogRead {
     }
   }
 
+  /** All permanent schemas, which a query of {@code pg_namespace} lists. */
+  record SchemaNames(String digest) implements CatalogRead {
+    public static SchemaNames of(Snapshot snapshot) {
+      return new SchemaNames(
+          DigestBuilder.computeDigest(
+              snapshot.getSchemaNames().stream().sorted().toArray(String[]::new)));
+    }
+
+    @Override
+    public boolean holdsIn(Snapshot snapshot) {
+      return equals(of(snapshot));
+    }
+
+    @Override
+    public String describeViolation() {
+      return "the schemas that the transaction listed were changed";
+    }
+  }
+
   /** Whether a schema exists. */
   record Schema(String name, boolean exists) implements CatalogRead {
     @Override

@@ -51,6 +51,13 @@ class CatalogValidationTest extends InProcessClusterTest {
     "SERIALIZABLE, pg_namespace, CREATE SCHEMA other_schema, 40001",
     "SERIALIZABLE, pg_class, CREATE TEMP TABLE other (id integer), 00000",
     "SERIALIZABLE, pg_class, DELETE FROM t, 00000",
+    "SERIALIZABLE, pg_type, CREATE SCHEMA type_lookup_schema, 00000",
+    "SERIALIZABLE, pg_type JOIN pg_namespace n ON n.oid = typnamespace, DROP TABLE t, 00000",
+    "SERIALIZABLE, (SELECT 't'::regclass) r, CREATE TABLE other (id integer), 00000",
+    "SERIALIZABLE, (SELECT 't'::regclass::oid) r, DROP TABLE t, 40001",
+    "SERIALIZABLE, (SELECT to_regclass('other')) r, CREATE TABLE other (id integer), 40001",
+    "SERIALIZABLE, (SELECT to_regclass('oth' || 'er')) r, CREATE TABLE other (id integer), 40001",
+    "SERIALIZABLE, pg_class WHERE oid <> 't'::regclass, CREATE TABLE other (id integer), 40001",
     "SERIALIZABLE, pg_settings, CREATE TABLE other (id integer), 00000",
     "READ COMMITTED, pg_class, CREATE TABLE other (id integer), 00000"
   })

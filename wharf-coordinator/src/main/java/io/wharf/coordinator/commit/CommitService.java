@@ -56,6 +56,7 @@ public final class CommitService implements ManagedCache, AutoCloseable {
   private static final int MIN_SNAPSHOT_WEIGHT_BYTES = OLD_SNAPSHOT_BYTES / 8;
   private static final Duration HOUSEKEEPING_INTERVAL = Duration.ofSeconds(1);
   private static final Duration COLLECTION_INTERVAL = Duration.ofHours(1);
+  private static final Duration FIRST_COLLECTION_DELAY = Duration.ofMinutes(1);
   private static final Duration COLLECTION_RETRY_DELAY = Duration.ofMinutes(5);
 
   private final CommitLog log;
@@ -75,6 +76,9 @@ public final class CommitService implements ManagedCache, AutoCloseable {
   private final Checkpointer checkpointer;
   private Deadline nextCollection;
 
+  /** The first collection runs early, and only if the earlier committers have left it overdue. */
+  private boolean isFirstCollection = true;
+
   /** Null unless a listed coordinator has another store, when neither knows which one is right. */
   private volatile @Nullable String storeConflict;
 
@@ -93,7 +97,7 @@ public final class CommitService implements ManagedCache, AutoCloseable {
     summaries = new LogSummaries(log, LogSummaries.DEFAULT_SEGMENT_ENTRIES);
     collector = new GarbageCollector(log, summaries, router::commit);
     checkpointer = new Checkpointer(log);
-    nextCollection = Deadline.after(runtime.clock(), COLLECTION_INTERVAL);
+    nextCollection = Deadline.after(runtime.clock(), FIRST_COLLECTION_DELAY);
     oldSnapshots =
         Caffeine.newBuilder()
             .maximumWeight(OLD_SNAPSHOT_BYTES)
@@ -488,7 +492,11 @@ public final class CommitService implements ManagedCache, AutoCloseable {
       logClockCorrection();
       if (nextCollection.getRemainingNanos() <= 0) {
         nextCollection = Deadline.after(runtime.clock(), COLLECTION_RETRY_DELAY);
-        collector.collectExpired(GarbageCollector.DEFAULT_RETENTION);
+        if (!isFirstCollection
+            || collector.isOverdue(GarbageCollector.DEFAULT_RETENTION, COLLECTION_INTERVAL)) {
+          collector.collectExpired(GarbageCollector.DEFAULT_RETENTION);
+        }
+        isFirstCollection = false;
         nextCollection = Deadline.after(runtime.clock(), COLLECTION_INTERVAL);
       }
       summaries.writeIfDue();

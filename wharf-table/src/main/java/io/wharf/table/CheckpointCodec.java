@@ -30,6 +30,8 @@ import java.util.stream.StreamSupport;
 
 /** The stored form of a whole snapshot. */
 public final class CheckpointCodec {
+  private static final int FIRST_VERSION_WITH_FORMER_NAMES = 3;
+
   private CheckpointCodec() {}
 
   public static byte[] encode(Snapshot snapshot) {
@@ -96,7 +98,19 @@ public final class CheckpointCodec {
     return Envelope.CHECKPOINT.wrap(checkpoint.build());
   }
 
+  /**
+   * Returns whether the format of {@code bytes}, which {@link #decode} has accepted, predates them.
+   */
+  public static boolean lacksFormerNames(byte[] bytes) {
+    return Envelope.getVersion(bytes) < FIRST_VERSION_WITH_FORMER_NAMES;
+  }
+
   public static Snapshot decode(String objectName, byte[] bytes) {
+    return decode(objectName, bytes, FormerNames.EMPTY);
+  }
+
+  /** Takes {@code recoveredNames} as the former names of a checkpoint that lacks them. */
+  public static Snapshot decode(String objectName, byte[] bytes, FormerNames recoveredNames) {
     Stored.Checkpoint checkpoint =
         Envelope.CHECKPOINT.unwrap(objectName, bytes, Stored.Checkpoint.parser());
     SnapshotEditor editor =
@@ -143,6 +157,7 @@ public final class CheckpointCodec {
           editor.keyReassignments.plus(
               stored.getTableId(), new SequenceRanges(List.copyOf(stored.getBoundsList())));
     }
+    editor.formerNames = recoveredNames;
     for (Stored.Checkpoint.FormerName stored : checkpoint.getFormerNamesList()) {
       editor.formerNames =
           editor.formerNames.addName(

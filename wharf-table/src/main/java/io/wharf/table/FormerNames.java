@@ -10,13 +10,14 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PMap;
 import org.pcollections.TreePMap;
 
 /**
- * The names that tables have lost by a rename or a drop within the retained history. They link a
+ * The names that the tables of the retained history have lost by a rename or a drop. They link a
  * rebuilt table to its predecessor, which has another id. Immutable.
  *
  * @param namesByTable oldest first, so the last name of a dropped table ends at its drop
@@ -58,17 +59,10 @@ public record FormerNames(PMap<Long, List<Name>> namesByTable) {
         .toList();
   }
 
-  /**
-   * Returns the predecessors of {@code batch} that are dropped. A table that has outlived the
-   * retention of its former names counts no longer.
-   */
+  /** Returns the predecessors of {@code batch} that are dropped, and still have their names. */
   Set<Long> listDroppedPredecessors(ErasureBatch batch, Map<Long, TableState> tables) {
     return batch.predecessorIds().stream()
-        .filter(
-            id ->
-                !tables.containsKey(id)
-                    && getNames(id).stream()
-                        .anyMatch(name -> name.endSequence() <= batch.lastSequence()))
+        .filter(id -> !tables.containsKey(id) && namesByTable.containsKey(id))
         .collect(Collectors.toCollection(TreeSet::new));
   }
 
@@ -147,7 +141,11 @@ public record FormerNames(PMap<Long, List<Name>> namesByTable) {
             tableId, Stream.concat(getNames(tableId).stream(), Stream.of(name)).toList()));
   }
 
-  /** Removes the names that ended by {@code sequence}, unless an unfinished purge needs them. */
+  /**
+   * Removes the tables that were dropped by {@code sequence}, unless an unfinished purge needs
+   * them. Of a name that another table lost repeatedly by then, it keeps the first and the last
+   * loss.
+   */
   FormerNames removeExpired(
       long sequence, Map<Long, List<ErasureBatch>> erasures, Map<Long, TableState> tables) {
     Set<Long> keptIds = new TreeSet<>();
@@ -164,11 +162,25 @@ public record FormerNames(PMap<Long, List<Name>> namesByTable) {
     for (Map.Entry<Long, List<Name>> table : namesByTable.entrySet()) {
       if (table.getValue().getFirst().endSequence() <= sequence
           && !keptIds.contains(table.getKey())) {
-        List<Name> names =
-            table.getValue().stream().filter(name -> name.endSequence() > sequence).toList();
-        next = names.isEmpty() ? next.minus(table.getKey()) : next.plus(table.getKey(), names);
+        List<Name> names = table.getValue();
+        next =
+            !tables.containsKey(table.getKey()) && names.getLast().endSequence() <= sequence
+                ? next.minus(table.getKey())
+                : next.plus(table.getKey(), removeRepetitions(names, sequence));
       }
     }
     return new FormerNames(next);
+  }
+
+  private static List<Name> removeRepetitions(List<Name> names, long sequence) {
+    List<String> texts = names.stream().map(Name::name).toList();
+    return IntStream.range(0, names.size())
+        .filter(
+            index ->
+                names.get(index).endSequence() > sequence
+                    || texts.indexOf(texts.get(index)) == index
+                    || texts.lastIndexOf(texts.get(index)) == index)
+        .mapToObj(names::get)
+        .toList();
   }
 }

@@ -16,7 +16,9 @@ import io.wharf.table.model.ResidualCopy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 
 /**
  * Detaches snapshots from their cluster and store. It edits the checkpoint message, so whatever
@@ -81,8 +83,17 @@ final class PortableSnapshots {
 
   private static Snapshot build(Stored.Checkpoint.Builder checkpoint) {
     GcWatermark watermark = new GcWatermark(checkpoint.getSequence(), checkpoint.getSequence());
+    Set<Long> tableIds =
+        checkpoint.getTablesList().stream()
+            .map(table -> table.getDefinition().getId())
+            .collect(Collectors.toSet());
+    List<Stored.Checkpoint.FormerName> formerNames =
+        checkpoint.getFormerNamesList().stream()
+            .filter(name -> tableIds.contains(name.getTableId()))
+            .toList();
     checkpoint
         .clearFormerNames()
+        .addAllFormerNames(formerNames)
         .clearFences()
         .addFences(ChangeCodec.encodeWatermark(new Change.RaiseWatermark(null, watermark)));
     return CheckpointCodec.decode(OBJECT_NAME, Envelope.CHECKPOINT.wrap(checkpoint.build()));

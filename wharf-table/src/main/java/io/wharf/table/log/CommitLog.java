@@ -353,8 +353,7 @@ public final class CommitLog {
   /** Returns the last known sequence that was committed by {@code time}, or the oldest retained. */
   public long findSequenceAt(Instant time) throws IOException {
     Snapshot newest = latest;
-    return logStore.findSequenceAt(
-        time.toEpochMilli(), newest.getWarehouseWatermark().snapshotSequence(), newest);
+    return logStore.findVersionAt(time, newest.getWarehouseWatermark().snapshotSequence(), newest);
   }
 
   /** Returns {@code snapshot}, that of {@link #findSequenceAt}, or throws 72000. */

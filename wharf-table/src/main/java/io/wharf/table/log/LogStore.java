@@ -17,12 +17,14 @@ import io.wharf.table.format.IdempotencyCodec;
 import io.wharf.table.format.Stored;
 import io.wharf.table.format.ValueCodec;
 import io.wharf.table.model.Change;
+import io.wharf.table.model.ClockSteps;
 import io.wharf.table.model.CommitOutcome;
 import io.wharf.table.model.CommitRecord;
 import io.wharf.table.model.StatementSummary;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
@@ -44,6 +46,7 @@ import org.jspecify.annotations.Nullable;
 public final class LogStore {
   public static final String SLOT_PREFIX = "log/";
   public static final String CHECKPOINT_PREFIX = "checkpoints/";
+  private static final int MAX_RECOVERED_ENTRIES = 100_000;
   private static final int SEQUENCE_DIGITS = 20;
   private static final int PREFETCHED_MANIFESTS = 4;
 
@@ -237,7 +240,10 @@ public final class LogStore {
     }
   }
 
-  /** Returns the newest checkpoint at or before {@code sequence}, or else the state at entry 0. */
+  /**
+   * Returns the newest checkpoint at or before {@code sequence}, or else the state at entry 0. The
+   * newest of all, at {@link Long#MAX_VALUE}, also gets its former names.
+   */
   Snapshot loadCheckpoint(long sequence) throws IOException {
     Long newest = listCheckpoints().floor(sequence);
     if (newest == null) {
@@ -251,7 +257,34 @@ public final class LogStore {
     }
     Snapshot snapshot = CheckpointCodec.decode(name, bytes);
     requireWarehouse(name, snapshot.getWarehouseId(), genesis);
-    return snapshot;
+    return sequence == Long.MAX_VALUE && CheckpointCodec.lacksFormerNames(bytes)
+        ? recoverFormerNames(snapshot, name, bytes)
+        : snapshot;
+  }
+
+  /** A purge finds dropped tables by their former names, which earlier releases did not store. */
+  private Snapshot recoverFormerNames(Snapshot checkpoint, String name, byte[] bytes)
+      throws IOException {
+    long sequence = checkpoint.getSequence();
+    long start =
+        Math.max(
+            checkpoint.getWarehouseWatermark().snapshotSequence(),
+            sequence - MAX_RECOVERED_ENTRIES);
+    if (start >= sequence) {
+      return checkpoint;
+    }
+    try {
+      return CheckpointCodec.decode(
+          name, bytes, replay(loadCheckpoint(start), sequence, _ -> {}).getFormerNames());
+    } catch (NoSuchFileException | WharfException e) {
+      // The present state does not depend on the entries before its checkpoint.
+      if (e instanceof WharfException failure
+          && failure.getSqlState() != SqlState.DATA_CORRUPTED
+          && failure.getSqlState() != SqlState.SNAPSHOT_TOO_OLD) {
+        throw e;
+      }
+      return checkpoint;
+    }
   }
 
   public NavigableSet<Long> listCheckpoints() throws IOException {
@@ -277,13 +310,65 @@ public final class LogStore {
 
   /**
    * Returns the last sequence after {@code start}, up to {@code newest}, that was committed by
-   * {@code timestampMillis}, or {@code start} if there is none.
+   * {@code timestampMillis}, or {@code start} if there is none. After a step back of the clock, the
+   * result can be too low, which is safe for retention.
    */
   public long findSequenceAt(long timestampMillis, long start, Snapshot newest) throws IOException {
-    return findLast(
+    return findLastBy(
+        timestampMillis,
         newest.getClockSteps().findSearchStart(timestampMillis, start),
-        newest.getSequence(),
-        entry -> entry.getExpired() || entry.getTimestampMillis() <= timestampMillis);
+        newest.getSequence());
+  }
+
+  /**
+   * Like {@link #findSequenceAt}, but for time travel. If the clock stepped back over {@code time}
+   * and then forward again, the entries from before count. Throws 72000 if those have a step there
+   * too, because either clock may have been the wrong one.
+   */
+  long findVersionAt(Instant time, long start, Snapshot newest) throws IOException {
+    long millis = time.toEpochMilli();
+    long end = newest.getSequence();
+    boolean hasSkippedEntries = false;
+    for (ClockSteps.Step correction : newest.getClockSteps().listCorrections().reversed()) {
+      if (correction.sequence() <= start) {
+        break;
+      }
+      if (correction.toMillis() <= millis) {
+        long sequence = findLastBy(millis, correction.sequence(), end);
+        long commitMillis = readTimestamp(sequence);
+        long nextMillis =
+            sequence < newest.getSequence()
+                ? readTimestamp(sequence + 1)
+                : environment.clockMillis().getAsLong();
+        if (millis == commitMillis
+            || millis >= correction.fromMillis()
+            || !correction.isUndoneBy(commitMillis, nextMillis)) {
+          start = correction.sequence();
+          break;
+        }
+        hasSkippedEntries = true;
+      }
+      end = correction.sequence() - 1;
+    }
+    long sequence = findLastBy(millis, start, end);
+    if (hasSkippedEntries
+        && ClockSteps.isStep(readTimestamp(sequence), readTimestamp(sequence + 1))
+        && readTimestamp(sequence) < millis) {
+      throw WharfException.format(
+          SqlState.SNAPSHOT_TOO_OLD,
+          "the version at %s is ambiguous, because the clock was set back and forward across that time: use VERSION AS OF",
+          time);
+    }
+    return sequence;
+  }
+
+  private long findLastBy(long timestampMillis, long start, long end) throws IOException {
+    return findLast(
+        start, end, entry -> entry.getExpired() || entry.getTimestampMillis() <= timestampMillis);
+  }
+
+  private long readTimestamp(long sequence) throws IOException {
+    return parseEntry(sequence, readFilledSlot(sequence)).getTimestampMillis();
   }
 
   /** Replaces entries 1 to {@code sequence}, which must have a checkpoint, by stubs. */

@@ -9,8 +9,9 @@ import java.util.List;
  * The latest steps of over a day between the timestamps of consecutive log entries. A forward step
  * is an idle period or a wrong clock. A backward step is the correction of one. Immutable.
  *
- * <p>Invariant: a timestamp decreases only into the interval that a forward step skipped. So a
- * clock that was ahead can be corrected, but one that is set back ages no history.
+ * <p>Invariant: a timestamp decreases only into the interval that a forward step skipped, and by no
+ * more than that step. A clock that is set back into an idle period passes for a correction too, so
+ * readers check whether the clock has {@linkplain Step#isUndoneBy returned}.
  */
 public record ClockSteps(List<Step> steps) {
   public static final ClockSteps EMPTY = new ClockSteps(List.of());
@@ -27,6 +28,20 @@ public record ClockSteps(List<Step> steps) {
     boolean isForward() {
       return fromMillis < toMillis;
     }
+
+    /**
+     * Returns whether a later step between the two times returns to where this backward one began.
+     */
+    public boolean isUndoneBy(long startMillis, long endMillis) {
+      return endMillis - startMillis >= fromMillis - toMillis
+          && startMillis < fromMillis
+          && fromMillis <= endMillis;
+    }
+  }
+
+  /** Returns whether the times of two consecutive entries make a forward step. */
+  public static boolean isStep(long startMillis, long endMillis) {
+    return endMillis - startMillis > MIN_STEP_MILLIS;
   }
 
   /** The clock may have been ahead when the warehouse was created. */
@@ -41,7 +56,11 @@ public record ClockSteps(List<Step> steps) {
     boolean isCorrection =
         previousMillis - nowMillis > MIN_STEP_MILLIS
             && steps.stream()
-                .anyMatch(step -> step.fromMillis <= nowMillis && nowMillis < step.toMillis);
+                .anyMatch(
+                    step ->
+                        step.fromMillis <= nowMillis
+                            && nowMillis < step.toMillis
+                            && previousMillis - nowMillis <= step.toMillis - step.fromMillis);
     return isCorrection ? nowMillis : Math.max(previousMillis, nowMillis);
   }
 
@@ -53,7 +72,7 @@ public record ClockSteps(List<Step> steps) {
     }
     List<Step> next = new ArrayList<>();
     for (Step step : steps) {
-      if (step.toMillis <= timestampMillis) {
+      if (!step.isForward() || step.toMillis <= timestampMillis) {
         next.add(step);
       } else if (step.fromMillis < timestampMillis - MIN_STEP_MILLIS) {
         // The correction undoes only a part of this forward step.
@@ -70,18 +89,33 @@ public record ClockSteps(List<Step> steps) {
 
   /**
    * Returns the time that lies {@code age} before {@code nowMillis}, where {@code lastMillis} is
-   * the last entry's. A forward step may be a wrong clock, so each counts as a day.
+   * the last entry's. A forward step may be a wrong clock, so each counts as a day, or less if it
+   * undoes a correction.
    */
   public long subtractAge(long lastMillis, long nowMillis, Duration age) {
     long millis = nowMillis - age.toMillis();
-    for (Step step : addEntry(0, lastMillis, Math.max(lastMillis, nowMillis)).steps.reversed()) {
+    for (Step step :
+        addEntry(Long.MAX_VALUE, lastMillis, Math.max(lastMillis, nowMillis)).steps.reversed()) {
+      long countedMillis =
+          listCorrections().stream()
+              .filter(
+                  correction ->
+                      correction.sequence < step.sequence
+                          && correction.isUndoneBy(step.fromMillis, step.toMillis))
+              .mapToLong(correction -> step.toMillis - correction.fromMillis)
+              .reduce(MIN_STEP_MILLIS, Math::min);
       if (step.isForward()
           && step.toMillis <= nowMillis
-          && millis < step.toMillis - MIN_STEP_MILLIS) {
-        millis -= step.toMillis - step.fromMillis - MIN_STEP_MILLIS;
+          && millis < step.toMillis - countedMillis) {
+        millis -= step.toMillis - step.fromMillis - countedMillis;
       }
     }
     return millis;
+  }
+
+  /** Returns the backward steps, oldest first. */
+  public List<Step> listCorrections() {
+    return steps.stream().filter(step -> !step.isForward()).toList();
   }
 
   /**
@@ -89,8 +123,8 @@ public record ClockSteps(List<Step> steps) {
    * there on, the entries that were committed by {@code millis} precede all others.
    */
   public long findSearchStart(long millis, long minSequence) {
-    return steps.stream()
-        .filter(step -> !step.isForward() && step.toMillis <= millis)
+    return listCorrections().stream()
+        .filter(step -> step.toMillis <= millis)
         .mapToLong(Step::sequence)
         .reduce(minSequence, Math::max);
   }

@@ -118,6 +118,43 @@ class ClockCorrectionTest {
     assertThat(node.log.getLatest().getTimestampMillis()).isEqualTo(last.toEpochMilli());
   }
 
+  /** The wrong time lies in an idle period, so it looks like a correction. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void clockThatWasBehindChangesNoPastVersion(int errorCount) throws IOException {
+    Instant idleStart = deleteAfter(HOUR, 1);
+    Instant idleEnd = deleteAfter(Duration.ofDays(30), 2);
+    long sequence = node.log.getLatest().getSequence();
+    deleteAfter(Duration.ofMinutes(1), 3);
+    for (int index = 0; index < errorCount; index++) {
+      Duration error = Duration.ofDays(8 + index);
+      deleteAfter(error.negated(), 4 + 2 * index);
+      node.clockMillis.addAndGet(error.plusMinutes(1).toMillis());
+      assertThat(readRowsAt(idleEnd.plusSeconds(1))).isEqualTo(createRows(3, 100));
+      deleteAfter(Duration.ZERO, 5 + 2 * index);
+    }
+
+    assertThat(readRowsAt(idleEnd.plusSeconds(1))).isEqualTo(createRows(3, 100));
+    assertThat(readRowsAt(idleStart.plusSeconds(1))).isEqualTo(createRows(2, 100));
+    // The clock may also have been ahead, and the cluster stopped after the correction.
+    TestNode.assertThrows(SqlState.SNAPSHOT_TOO_OLD, () -> readRowsAt(idleEnd.minus(HOUR)));
+    node.collect(HOUR, false);
+    assertThat(node.log.getLatest().getWarehouseWatermark().snapshotSequence())
+        .isLessThan(sequence);
+  }
+
+  @Test
+  void stepBackIsNoCorrectionOfShorterIdlePeriod() {
+    Instant last = Instant.EPOCH;
+    for (int id = 1; id <= 10; id++) {
+      last = deleteAfter(Duration.ofHours(25), id);
+    }
+
+    deleteAfter(Duration.ofDays(-8), 11);
+
+    assertThat(node.log.getLatest().getTimestampMillis()).isEqualTo(last.toEpochMilli());
+  }
+
   @Test
   void clocksThatAlternateExpireNoIdempotencyKey() throws IOException {
     Transaction transaction = new Transaction(node.validator, false);

@@ -8,8 +8,12 @@ import io.wharf.table.CheckpointCodec;
 import io.wharf.table.Snapshot;
 import io.wharf.table.format.Envelope;
 import io.wharf.table.format.Stored;
+import io.wharf.table.log.LogStore;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Set;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -95,6 +99,39 @@ class PredecessorTablesTest extends InProcessClusterTest {
     execute(second, "ERASE u");
 
     assertThat(first.tryExecute("COMMIT")).isEqualTo("40001");
+  }
+
+  @Test
+  void eraseReachesPredecessorThatOutlivedHistoryOfSwap() {
+    execute(first, "CREATE s; RENAME t old; RENAME s t; VACUUM RETAIN '0 seconds'");
+    long version = getSnapshot().getSequence();
+
+    execute(first, "DROP old; ERASE t");
+
+    assertThat(second.tryExecute("RESTORE TABLE old TO VERSION AS OF " + version))
+        .isEqualTo("72000");
+  }
+
+  @Test
+  void recoversNamesThatCheckpointOfEarlierReleaseLacks() throws IOException {
+    execute(first, "DROP t; CREATE t; RENAME t u; ERASE u");
+    Stored.Checkpoint.Builder checkpoint = encodeCheckpoint().clearFormerNames();
+    checkpoint
+        .getErasuresBuilderList()
+        .forEach(
+            table -> table.getBatchesBuilderList().forEach(batch -> batch.clearPredecessors()));
+    ByteBuffer bytes = ByteBuffer.wrap(Envelope.CHECKPOINT.wrap(checkpoint.build()));
+    CRC32C checksum = new CRC32C();
+    int checksumOffset = bytes.limit() - Integer.BYTES;
+    checksum.update(bytes.putInt(Integer.BYTES, 2).array(), 0, checksumOffset);
+    bytes.putInt(checksumOffset, (int) checksum.getValue());
+    String name = LogStore.CHECKPOINT_PREFIX + LogStore.pad(checkpoint.getSequence());
+    cluster.store.put(name, List.of(bytes));
+
+    Snapshot opened = StoreAudit.openLog(cluster.store).getLatest();
+    cluster.store.delete(name);
+
+    assertThat(listPredecessors(opened)).containsExactly(firstTableId);
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.wharf.worker;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.CancellationScope;
+import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.morsel.MorselScheduler;
 import io.wharf.protocol.store.RelayStoreCall;
@@ -180,13 +181,17 @@ final class RelayingObjectStore extends ForwardingObjectStore {
             });
   }
 
-  /** Returns the first reply on any route. If all fail, throws the failure of the direct call. */
+  /**
+   * Returns the first reply on any route. If all fail, throws the failure of the direct call. That
+   * is 53100, which means that nothing was stored, only if every route ended with it.
+   */
   private StoreReply awaitReply(RelayStoreCall call) {
     long startNanos = System.nanoTime();
     CompletableFuture<StoreReply> direct = callDirectly(call);
     List<CompletableFuture<StoreReply>> routes = new ArrayList<>(List.of(direct));
     boolean isRelayed = false;
     boolean isRepeated = false;
+    boolean hasUnknownOutcome = false;
     try {
       while (true) {
         for (Iterator<CompletableFuture<StoreReply>> iterator = routes.iterator();
@@ -196,7 +201,10 @@ final class RelayingObjectStore extends ForwardingObjectStore {
             case SUCCESS -> {
               return route.resultNow();
             }
-            case FAILED, CANCELLED -> iterator.remove();
+            case FAILED, CANCELLED -> {
+              hasUnknownOutcome |= !hasFoundStoreFull(route);
+              iterator.remove();
+            }
             case RUNNING -> {}
           }
         }
@@ -206,6 +214,10 @@ final class RelayingObjectStore extends ForwardingObjectStore {
           peers.forEach(peer -> routes.add(callThrough(peer, call)));
         }
         if (routes.isEmpty()) {
+          if (hasUnknownOutcome && hasFoundStoreFull(direct)) {
+            throw new UncheckedIOException(
+                new IOException(direct.exceptionNow().getMessage(), direct.exceptionNow()));
+          }
           return direct.get();
         }
         if (!isRepeated
@@ -227,6 +239,11 @@ final class RelayingObjectStore extends ForwardingObjectStore {
           new InterruptedIOException(
               "interrupted during " + call.operation() + " of " + call.name()));
     }
+  }
+
+  private static boolean hasFoundStoreFull(CompletableFuture<StoreReply> route) {
+    return !route.isCancelled()
+        && WharfException.from(route.exceptionNow()).getSqlState() == SqlState.DISK_FULL;
   }
 
   private boolean isUnresponsive() {

@@ -48,6 +48,33 @@ class RelayingObjectStoreTest {
   }
 
   @Test
+  void fullStoreIsNoDefiniteFailureAfterRelayedPutWithUnknownOutcome() throws IOException {
+    try (ServerSocketChannel coordinator =
+            ServerSocketChannel.open()
+                .bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+        RpcNode rpc = new RpcNode(new NodeAddress("worker", 0), RpcNode.ANY_WAREHOUSE, "", null)) {
+      ObjectStore fullStore =
+          new ForwardingObjectStore(new MemoryObjectStore()) {
+            @Override
+            public boolean putIfAbsent(String name, byte[] content) throws IOException {
+              if (name.equals("relayed")) {
+                coordinator.accept().close();
+              }
+              throw new WharfException(SqlState.DISK_FULL, "the store is full");
+            }
+          };
+      NodeAddress address = new NodeAddress("127.0.0.1", coordinator.socket().getLocalPort());
+      ObjectStore relayingStore = new RelayingObjectStore(fullStore, rpc, List.of(address));
+
+      assertThat(catchThrowable(() -> relayingStore.putIfAbsent("direct", new byte[0])))
+          .isInstanceOfSatisfying(
+              WharfException.class, e -> assertThat(e.getSqlState()).isEqualTo(SqlState.DISK_FULL));
+      assertThat(catchThrowable(() -> relayingStore.putIfAbsent("relayed", new byte[0])))
+          .isInstanceOf(IOException.class);
+    }
+  }
+
+  @Test
   void doesNotRelayThrottledCall() throws IOException {
     ObjectStore throttledStore =
         new ForwardingObjectStore(new MemoryObjectStore()) {

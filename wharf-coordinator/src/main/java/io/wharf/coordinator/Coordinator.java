@@ -184,18 +184,16 @@ public final class Coordinator implements SessionService, AutoCloseable {
     return new Coordinator(configuration, node, previousListIsStopped, importer, admissionLimits);
   }
 
-  /** One worker is enough, since it holds the roster of the others. */
+  /** A reachable worker may be new, and so hold no roster of those with another list. */
   private void discoverWorkers() {
-    if (membership.getReachableMembers().isEmpty()) {
-      try {
-        membership.discoverWorkers(
-            LocalDirectoryId.listRegistered(node.store()).stream()
-                .map(LocalDirectoryId::address)
-                .distinct()
-                .toList());
-      } catch (IOException e) {
-        throw WharfException.from(e);
-      }
+    try {
+      membership.discoverWorkers(
+          LocalDirectoryId.listRegistered(node.store()).stream()
+              .map(LocalDirectoryId::address)
+              .distinct()
+              .toList());
+    } catch (IOException e) {
+      throw WharfException.from(e);
     }
   }
 

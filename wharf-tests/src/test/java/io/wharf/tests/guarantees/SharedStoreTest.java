@@ -153,6 +153,21 @@ class SharedStoreTest {
     }
   }
 
+  @Test
+  void workerWithAnotherListIsFoundBesideReachableWorkers() throws IOException {
+    NodeConfiguration configuration =
+        createConfiguration(createAddress(), List.of(createAddress()));
+
+    try (Worker _ = Worker.start(configuration, Node.open(configuration, cluster.store))) {
+      Concurrency.waitUntil(
+          "the coordinator reaches the added worker",
+          () ->
+              client.queryLong(
+                      "SELECT count(*) FROM system.nodes WHERE role = 'worker' AND reachable")
+                  == InProcessCluster.WORKER_COUNT + 1);
+    }
+  }
+
   private void assertStartIsRefused(
       NodeAddress address, List<NodeAddress> list, ObjectStore store) {
     NodeConfiguration configuration = createConfiguration(address, list);

@@ -43,6 +43,14 @@ import software.amazon.awssdk.services.s3.model.UploadPartRequest;
  */
 public final class S3ObjectStore implements ObjectStore {
   private static final int PART_BYTES = 16 * 1024 * 1024;
+
+  /**
+   * A PUT of this size sends {@code Expect: 100-continue}, or a server that refuses it early would
+   * reset the connection. A smaller one must not: MinIO blocks reads of the name until it has the
+   * body, which a paused process does not send.
+   */
+  private static final long MIN_EXPECT_BYTES = 64 << 10;
+
   private static final int MAX_CONNECTIONS = 256;
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(10);
@@ -90,6 +98,8 @@ public final class S3ObjectStore implements ObjectStore {
     S3ClientBuilder builder =
         S3Client.builder()
             .forcePathStyle(options.pathStyle())
+            .serviceConfiguration(
+                configuration -> configuration.expectContinueThresholdInBytes(MIN_EXPECT_BYTES))
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
             .overrideConfiguration(
@@ -102,9 +112,7 @@ public final class S3ObjectStore implements ObjectStore {
                 Apache5HttpClient.builder()
                     .maxConnections(MAX_CONNECTIONS)
                     .connectionTimeout(CONNECT_TIMEOUT)
-                    .socketTimeout(SOCKET_TIMEOUT)
-                    // Without it, a server that refuses a write early resets the connection.
-                    .expectContinueEnabled(true));
+                    .socketTimeout(SOCKET_TIMEOUT));
     if (options.endpoint() != null) {
       builder.endpointOverride(options.endpoint());
     }

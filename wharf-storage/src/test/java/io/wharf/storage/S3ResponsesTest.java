@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 /** Responses that MinIO does not give, from a scripted server. */
 class S3ResponsesTest {
   private final Queue<Integer> statusCodes = new ConcurrentLinkedQueue<>();
+  private final Queue<String> waitingPaths = new ConcurrentLinkedQueue<>();
   private HttpServer server;
   private ObjectStore store;
 
@@ -35,6 +36,9 @@ class S3ResponsesTest {
         "/",
         exchange -> {
           try (exchange) {
+            if (exchange.getRequestHeaders().containsKey("Expect")) {
+              waitingPaths.add(exchange.getRequestURI().getPath());
+            }
             exchange.getRequestBody().readAllBytes();
             exchange.sendResponseHeaders(Objects.requireNonNullElse(statusCodes.poll(), 200), -1);
           }
@@ -57,6 +61,14 @@ class S3ResponsesTest {
 
     assertThat(store.putIfAbsent("log/1", new byte[1])).isTrue();
     assertThat(store.putIfAbsent("log/2", new byte[1])).isFalse();
+  }
+
+  @Test
+  void onlyLargePutWaitsForTheServerBeforeItsBody() throws IOException {
+    store.putIfAbsent("log/1", new byte[4 << 10]);
+    store.putIfAbsent("log/2", new byte[256 << 10]);
+
+    assertThat(waitingPaths).containsExactly("/bucket/log/2");
   }
 
   @Test

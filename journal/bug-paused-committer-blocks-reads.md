@@ -1,0 +1,9 @@
+# A paused committer blocked the other coordinator's reads on MinIO
+
+- **Found by:** an independent model-run test of the core, in 1 of 4 pauses under load.
+- **Symptom:** no read or commit succeeded on the healthy coordinator until the pause ended.
+- **Cause:** every PUT had `Expect: 100-continue`, which puts a round trip between its headers and its body. MinIO locks the name of a conditional PUT before it reads
+  the body, and a GET of that log slot waits for the lock.
+- **Fix:** a PUT below 64 KiB sends its body at once. A larger one still waits, because a server that refuses it early would reset the connection.
+- **Limit:** a pause within the transmission of an entry still holds the lock until MinIO gives up. No client can prevent that.
+- **Test:** `S3ResponsesTest.onlyLargePutWaitsForTheServerBeforeItsBody`.

@@ -11,6 +11,7 @@ import io.wharf.table.PositionMap;
 import io.wharf.table.model.Change;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -18,6 +19,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -25,7 +27,12 @@ import org.roaringbitmap.RoaringBitmap;
  * bounded view throws {@link DeferredException} instead of reading the store or doing bulk work.
  */
 final class PositionLoader {
-  private static final long CACHE_BYTES = 256 << 20;
+  private static final long CACHE_BYTES =
+      Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 16);
+
+  /** Only a transaction that began before a rewrite needs its map. */
+  private static final Duration MAX_IDLE_TIME = Duration.ofMinutes(5);
+
   private static final int MAX_BOUNDED_POSITIONS = 20_000;
 
   /** Vectors of one object share a read, if at most this many other bytes lie between them. */
@@ -43,15 +50,11 @@ final class PositionLoader {
   PositionLoader(Environment environment) {
     this.environment = environment;
     vectors =
-        Caffeine.newBuilder()
-            .executor(Runnable::run)
-            .maximumWeight(CACHE_BYTES)
+        createCacheBuilder(environment)
             .weigher((DeletionVectorReference vector, RoaringBitmap _) -> 512 + vector.length())
             .build();
     maps =
-        Caffeine.newBuilder()
-            .executor(Runnable::run)
-            .maximumWeight(CACHE_BYTES)
+        createCacheBuilder(environment)
             .weigher(
                 (String _, LoadedMap loaded) ->
                     (int) Math.min(CACHE_BYTES / 2, 4096L + loaded.byteSize()))
@@ -64,6 +67,14 @@ final class PositionLoader {
     vectors = unbounded.vectors;
     maps = unbounded.maps;
     bounded = true;
+  }
+
+  private static Caffeine<Object, Object> createCacheBuilder(Environment environment) {
+    return Caffeine.newBuilder()
+        .executor(Runnable::run)
+        .maximumWeight(CACHE_BYTES)
+        .expireAfterAccess(MAX_IDLE_TIME)
+        .ticker(() -> TimeUnit.MILLISECONDS.toNanos(environment.clockMillis().getAsLong()));
   }
 
   PositionLoader createBoundedView() {

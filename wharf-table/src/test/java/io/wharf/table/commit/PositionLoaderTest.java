@@ -8,16 +8,34 @@ import io.wharf.storage.ObjectStore;
 import io.wharf.storage.file.DeletionVector;
 import io.wharf.storage.file.PuffinFiles;
 import io.wharf.table.Environment;
+import io.wharf.table.PositionMap;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.roaringbitmap.RoaringBitmap;
 
 class PositionLoaderTest {
+  @Test
+  void releasesUnusedMap() throws IOException {
+    ObjectStore store = new MemoryObjectStore();
+    store.putIfAbsent("map", PositionMap.ofOrder(List.of(), List.of()).serialize());
+    AtomicLong clockMillis = new AtomicLong();
+    PositionLoader loader =
+        new PositionLoader(new Environment(store, new Random(0), clockMillis::get, Runnable::run));
+    PositionMap map = loader.loadMap("map");
+
+    clockMillis.addAndGet(Duration.ofMinutes(4).toMillis());
+    assertThat(loader.loadMap("map")).isSameAs(map);
+    clockMillis.addAndGet(Duration.ofMinutes(6).toMillis());
+    assertThat(loader.loadMap("map")).isNotSameAs(map);
+  }
+
   @Test
   void readsTheVectorsOfOneObjectTogether() throws IOException {
     AtomicInteger readCount = new AtomicInteger();

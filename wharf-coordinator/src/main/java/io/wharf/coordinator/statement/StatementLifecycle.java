@@ -169,6 +169,9 @@ public final class StatementLifecycle {
     if (isQuery(bound.statement())) {
       transactions.endBatch();
     }
+    if (intent == null && transactions.hasWritten()) {
+      transactions.beginQuery(WriteIntents.listReadTableIds(bound.scope()));
+    }
     WriteResult firstResult = intent == null ? null : transactions.beginWrite(intent);
     List<Value> values = parameters.stream().map(Expression.Constant::value).toList();
     Results results =

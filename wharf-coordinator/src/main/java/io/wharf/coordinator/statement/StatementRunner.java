@@ -91,7 +91,10 @@ public final class StatementRunner {
           run(withArguments(scope, execute), execute.statement());
       case BoundStatement.Optimize optimize -> maintenance.runOptimize(scope, optimize);
       case BoundStatement.Vacuum vacuum -> maintenance.runVacuum(scope, vacuum);
-      case BoundStatement.NoOperation none -> Results.ofTag(none.commandTag());
+      case BoundStatement.NoOperation none -> {
+        scope.transactions().completeNoOperation(none.commandTag());
+        yield Results.ofTag(none.commandTag());
+      }
       case BoundStatement.Session _ ->
           throw new IllegalArgumentException("session commands are not bound");
       case BoundStatement.CreateTable create ->

@@ -71,14 +71,20 @@ final class WriteIntents {
         computeContextDigest(scope, executed),
         requireNonNull(targetIdsByExistence.get(true)),
         requireNonNull(targetIdsByExistence.get(false)),
-        scope.catalog().getLookups().listRelationNames().stream()
-            .map(name -> snapshot.findTable(name.schemaName(), name.name()))
-            .filter(Objects::nonNull)
-            .map(table -> table.getDefinition().id())
-            .collect(Collectors.toSet()),
+        listReadTableIds(scope),
         getEffect(executed, !targets.isEmpty() && durableTargets.isEmpty()),
         executed instanceof BoundStatement.CopyFrom copy && copy.location() == null,
         executed instanceof BoundStatement.Modify && !executed.resultColumns().isEmpty());
+  }
+
+  /** Returns the tables that the statement which was bound in {@code scope} may read. */
+  static Set<Long> listReadTableIds(BindScope scope) {
+    Snapshot snapshot = scope.getSnapshot();
+    return scope.catalog().getLookups().listRelationNames().stream()
+        .map(name -> snapshot.findTable(name.schemaName(), name.name()))
+        .filter(Objects::nonNull)
+        .map(table -> table.getDefinition().id())
+        .collect(Collectors.toSet());
   }
 
   private static WriteIntent.Effect getEffect(

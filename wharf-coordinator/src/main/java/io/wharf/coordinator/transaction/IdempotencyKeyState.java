@@ -5,6 +5,7 @@ import io.wharf.error.WharfException;
 import io.wharf.table.model.IdempotencyKey;
 import io.wharf.table.model.IdempotencyKeys;
 import java.util.Collections;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param keyName the qualified key of the durable writes so far, or empty if they had none
  * @param repeated the first use of the key if the write was skipped, and otherwise null
  * @param hasPermanentTarget whether a write, even one without an effect, was not temporary
- * @param exposesWrittenRows whether RETURNING or a temporary table has got rows of a durable write,
- *     which would be wrong if the commit discarded that write
+ * @param exposesWrittenRows whether a query, RETURNING or a temporary table has got rows of a
+ *     durable write, which would be wrong if the commit discarded that write
  */
 record IdempotencyKeyState(
     String keyName,
@@ -38,14 +39,12 @@ record IdempotencyKeyState(
       WriteIntent write, String currentKeyName, IdempotencyKeys committed, boolean hasSavepoint) {
     WriteDigest next = digest.addWrite(write);
     if (!write.isDurable()) {
-      boolean readsWrittenRows =
-          repeated == null && !Collections.disjoint(write.readTableIds(), digest.targetIds());
       return new IdempotencyKeyState(
           keyName,
           next,
           repeated,
           hasPermanentTarget || write.effect() == WriteIntent.Effect.NONE,
-          exposesWrittenRows || readsWrittenRows);
+          exposesWrittenRows || hasWrittenAny(write.readTableIds()));
     }
     String name = resolveKeyName(currentKeyName);
     if (!currentKeyName.isEmpty() && !currentKeyName.equals(name)) {
@@ -70,6 +69,26 @@ record IdempotencyKeyState(
         name, next, repeated, true, exposesWrittenRows || write.returnsRows());
   }
 
+  /**
+   * Returns the state after a query of {@code tableIds}, or throws 55000 if it would see the writes
+   * of a committed transaction twice.
+   */
+  IdempotencyKeyState addQuery(
+      Set<Long> tableIds, String currentKeyName, IdempotencyKeys committed) {
+    if (!hasWrittenAny(tableIds)) {
+      return this;
+    }
+    IdempotencyKeys.Entry earlier = committed.findEntry(resolveKeyName(currentKeyName));
+    if (earlier != null && digest.mayMatch(earlier.key())) {
+      throw earlier.key().createLostResultError(earlier.result());
+    }
+    return new IdempotencyKeyState(keyName, digest, repeated, hasPermanentTarget, true);
+  }
+
+  private boolean hasWrittenAny(Set<Long> tableIds) {
+    return repeated == null && !Collections.disjoint(tableIds, digest.targetIds());
+  }
+
   IdempotencyKeyState addClientRows(String rowsDigest) {
     return new IdempotencyKeyState(
         keyName,
@@ -79,10 +98,10 @@ record IdempotencyKeyState(
         exposesWrittenRows);
   }
 
-  /** Returns the key to commit with, or null if there is none or no write is durable. */
+  /** Returns the key to commit with, or null if there is none or all writes are temporary. */
   @Nullable IdempotencyKey findCommitKey(String currentKeyName) {
     String name = resolveKeyName(currentKeyName);
-    return name.isEmpty() || digest.durableCount() == 0
+    return name.isEmpty() || !hasPermanentTarget
         ? null
         : new IdempotencyKey(name, digest.toStoredForm(name), false);
   }

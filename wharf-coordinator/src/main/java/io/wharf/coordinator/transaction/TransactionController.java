@@ -279,6 +279,13 @@ public final class TransactionController {
         : null;
   }
 
+  /** Throws 55000 if a query of {@code tableIds} would see the writes of a retry twice. */
+  public void beginQuery(Set<Long> tableIds) {
+    keyState =
+        keyState.addQuery(
+            tableIds, getCurrentKeyName(), commits.getLastKnownSnapshot().getIdempotencyKeys());
+  }
+
   /** Records what the current statement read and changed. */
   public void recordChanges(List<ScanRead> reads, List<Change> changes) {
     getTransaction()
@@ -292,6 +299,13 @@ public final class TransactionController {
 
   public void completeWrite(WriteResult result) {
     lastWrite = result;
+  }
+
+  /** DDL with nothing to do commits the transaction's key, but yields to any other result. */
+  public void completeNoOperation(String commandTag) {
+    if (lastWrite == null) {
+      lastWrite = new WriteResult(commandTag, 0);
+    }
   }
 
   /**

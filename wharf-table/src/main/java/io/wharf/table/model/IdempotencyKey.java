@@ -53,7 +53,7 @@ public record IdempotencyKey(String name, String digest, boolean aborted) {
     return WharfException.format(
         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
         "the transaction with idempotency key \"%s\" is already committed at version %d with result \"%s\", and was not applied again:"
-            + " the rows that it gave to RETURNING or to a temporary table are not stored, so query the table instead",
+            + " the rows that it gave to a query, to RETURNING or to a temporary table are not stored, so query the table in another transaction",
         getUnqualifiedName(),
         result.sequence(),
         result.commandTag());

@@ -267,6 +267,53 @@ class IdempotencyTest extends InProcessClusterTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count(*) FROM t",
+        "SELECT count(*) FROM t_view",
+        "DECLARE report CURSOR WITH HOLD FOR SELECT id FROM t"
+      })
+  void retryCannotReadTheWritesThatItsCommitDiscards(String query) {
+    first.execute("CREATE VIEW t_view AS SELECT * FROM t");
+    first.execute("BEGIN", setKey(), INSERT, "INSERT INTO t VALUES (5, 0)", query, "COMMIT");
+
+    second.execute("BEGIN", setKey(), INSERT, "INSERT INTO t VALUES (5, 0)", "SELECT 1");
+    assertThat(second.tryExecute(query)).isEqualTo("55000");
+    second.execute("ROLLBACK");
+    assertDurableResult("SELECT count(*) FROM t", "5");
+  }
+
+  @Test
+  void overlappingRetryThatReadItsWritesIsNotAcknowledged() {
+    second.execute("BEGIN", setKey(), INSERT, "SELECT count(*) FROM t");
+    first.execute("BEGIN", setKey(), INSERT, "SELECT count(*) FROM t", "COMMIT");
+    assertThat(second.tryExecute("COMMIT")).isEqualTo("55000");
+
+    second.execute("BEGIN", setKey(), INSERT);
+    assertThat(second.query("SELECT count(*) FROM t")).as("after a skipped write").isEqualTo("4");
+    second.execute("COMMIT");
+  }
+
+  @Test
+  void definitionWithNothingToDoCommitsItsKey() {
+    String rename = addKey("ALTER TABLE IF EXISTS staging RENAME TO archived");
+    first.execute(rename, rename);
+    assertThat(second.query(resolveKey())).startsWith("t ").endsWith("ALTER TABLE 0");
+
+    first.execute("CREATE TABLE staging (id int)");
+    assertThat(first.tryExecute(rename)).isEqualTo("55000");
+    assertThat(first.query("SELECT count(*) FROM staging")).isEqualTo("0");
+  }
+
+  @Test
+  void retryWithNothingToDoRepeatsTheRunThatCreatedTheTable() throws SQLException {
+    String create = addKey("CREATE TABLE IF NOT EXISTS staging (id int)");
+    first.execute(create);
+
+    assertThat(collectNotices(create)).anyMatch(notice -> notice.contains("already committed"));
+  }
+
   private void insertBatch(int firstId, int rowCount) throws SQLException {
     try (PreparedStatement insert =
         first.getConnection().prepareStatement("INSERT INTO t VALUES (?, 0)")) {

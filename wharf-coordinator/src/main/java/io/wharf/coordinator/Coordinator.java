@@ -239,11 +239,6 @@ public final class Coordinator implements SessionService, AutoCloseable {
   }
 
   @Override
-  public void requireAvailable(Role role, Map<String, String> startupParameters) {
-    sessionFactory.requireAvailable(role, startupParameters);
-  }
-
-  @Override
   public void cancelStatement(int processId, int cancelSecret) {
     sessions.cancel(new SessionMessages.Key(processId, cancelSecret));
   }

@@ -40,10 +40,6 @@ final class RecordingSession implements AutoCloseable {
             + KeepAliveSocketFactory.class.getName()
             + "&connectTimeout=2&socketTimeout="
             + REPLY_TIMEOUT_MILLIS / 1000;
-    if (settings.containsKey("wharf.read_mode")) {
-      // A coordinator that is cut off admits only the sessions that start with last_known.
-      url += "&options=-c%20wharf.read_mode=" + settings.get("wharf.read_mode");
-    }
     session = new Session(new Session.Endpoints(List.of(url), settings), 0);
   }
 

@@ -9,11 +9,6 @@ public interface SessionService {
   /** Returns the role of a client that is about to log in, or null if there is none. */
   @Nullable Role findRole(String name);
 
-  /**
-   * Throws 57P03 if the session would fail its queries here, and should try another coordinator.
-   */
-  default void requireAvailable(Role role, Map<String, String> startupParameters) {}
-
   /** Opens the session of an authenticated client. */
   ClientSession openSession(
       String user, Map<String, String> startupParameters, ClientChannel channel);

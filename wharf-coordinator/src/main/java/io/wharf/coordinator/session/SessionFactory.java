@@ -7,7 +7,6 @@ import io.wharf.coordinator.catalog.CatalogSources;
 import io.wharf.coordinator.catalog.TemporarySchemas;
 import io.wharf.coordinator.client.ClientChannel;
 import io.wharf.coordinator.client.ClientSession;
-import io.wharf.coordinator.client.SessionService;
 import io.wharf.coordinator.commit.CommitService;
 import io.wharf.coordinator.monitoring.Monitoring;
 import io.wharf.coordinator.settings.Setting;
@@ -60,15 +59,6 @@ public final class SessionFactory {
     this.admissionQueue = admissionQueue;
     this.directory = directory;
     this.monitoring = monitoring;
-  }
-
-  /** See {@link SessionService#requireAvailable}. */
-  public void requireAvailable(Role role, Map<String, String> startupParameters) {
-    if (commits.isCutOff() && createSettings(role, startupParameters).readsFreshSnapshots()) {
-      throw new WharfException(
-          SqlState.CANNOT_CONNECT_NOW,
-          "this coordinator is cut off from the object store and from other coordinators: connect to another, or with the option \"-c wharf.read_mode=last_known\"");
-    }
   }
 
   /** Opens the session of an authenticated client. */

@@ -126,8 +126,6 @@ final class ClientConnection {
     Role role =
         authenticator.authenticate(
             user, verifier -> ScramAuthenticator.runExchange(verifier, queue::take, writer));
-    // After AuthenticationOk, libpq tries no other host.
-    sessions.requireAvailable(role, parameters);
     memory.setUser(user);
     decoder.markAuthenticated();
     startupTimeout.cancel(false);

@@ -139,11 +139,8 @@ final class PartitionableCluster implements AutoCloseable {
   /** Returns -1 if the query fails. */
   long queryCount(int coordinatorIndex, String readMode, String source) {
     try (Connection connection =
-            DriverManager.getConnection(
-                getUrl(coordinatorIndex)
-                    + "&socketTimeout=20&options=-c%20wharf.read_mode=last_known");
+            DriverManager.getConnection(getUrl(coordinatorIndex) + "&socketTimeout=20");
         Statement statement = connection.createStatement()) {
-      // A cut-off coordinator admits only last_known, so the query itself is what tests "fresh".
       statement.execute("SET wharf.read_mode = '" + readMode + "'");
       try (ResultSet resultSet = statement.executeQuery("SELECT count(*) FROM " + source)) {
         resultSet.next();

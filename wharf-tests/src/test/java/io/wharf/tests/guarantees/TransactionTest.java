@@ -220,34 +220,6 @@ class TransactionTest extends InProcessClusterTest {
     assertThat(first.tryExecute(INCREMENT)).isEqualTo("25006");
   }
 
-  @Test
-  void coordinatorWithoutPeerAndStoreAdmitsOnlyLastKnownSessions() {
-    cluster.killNode("coordinator-1");
-    cluster.connect(0).close();
-    disconnectFirstCoordinatorFromStore();
-    assertThat(first.tryExecute(ROWS)).isEqualTo("57P03");
-
-    Concurrency.waitUntil("a login is refused", () -> tryLogin().equals("57P03"));
-    try (SqlClient stale =
-        cluster.connect(0, "user=wharf&options=-c%20wharf.read_mode=last_known")) {
-      stale.execute("SET search_path = " + first.query("SHOW search_path"));
-      assertThat(stale.query(ROWS)).isEqualTo("1 0, 2 0, 3 0");
-    }
-    cluster.removeInterceptor();
-    assertThat(first.query(ROWS)).isEqualTo("1 0, 2 0, 3 0");
-    cluster.connect(0).close();
-  }
-
-  private String tryLogin() {
-    String url =
-        "jdbc:postgresql://127.0.0.1:%d/wharf?user=wharf".formatted(cluster.getClientPort(0));
-    try (Connection _ = DriverManager.getConnection(url)) {
-      return SqlClient.SUCCESS;
-    } catch (SQLException e) {
-      return e.getSQLState();
-    }
-  }
-
   /** P1: the proof of a Parse holds only for an Execute that had arrived by then. */
   @Test
   void executeThatArrivesAfterItsParseNeedsAProofOfItsOwn() throws SQLException {

@@ -92,6 +92,29 @@ CREATE VIEW v AS SELECT id, coalesce(code, wide) AS c FROM t;
 CREATE VIEW w AS SELECT id, c FROM v;
 SELECT c, id FROM w WHERE c IN ('ab', 'x'); -- rows: ab  |1
 
+-- case: NULLIF keeps the type of a date or a timestamp
+CREATE TABLE t (day date, at timestamp, instant timestamptz);
+INSERT INTO t VALUES ('2024-01-01', '2024-01-01 10:00', '2024-01-01 00:00+00');
+CREATE VIEW v AS SELECT nullif(day, at) AS a, nullif(day, instant) AS b, nullif(at, instant) AS c FROM t;
+SELECT *, a - DATE '2023-12-30' FROM v; -- rows: 2024-01-01|NULL|2024-01-01 10:00:00|2
+
+-- case: a literal of an IN list takes the date or time type of each column
+CREATE TABLE t (day date, at timestamptz);
+INSERT INTO t VALUES ('2024-01-01', '2024-01-05 00:00+00');
+SELECT '2024-01-01 10:00' IN (day, at), day NOT IN ('2024-01-01 10:00', at) FROM t; -- rows: t|f
+SET TIME ZONE 'Asia/Tokyo';
+PREPARE p AS SELECT '2024-01-01' IN (day, at), day IN ('2024-01-01', '2024-01-02', at) FROM t;
+CREATE VIEW v AS SELECT '2024-01-01' IN (day, at) AS a, '2024-01-05 09:00' IN (day, at) AS b FROM t;
+SET TIME ZONE 'America/New_York';
+EXECUTE p; -- rows: t|t
+TABLE v; -- rows: t|t
+
+-- case: a cast to bpchar or its array keeps trailing spaces, which comparisons ignore
+SELECT ARRAY['a ']::bpchar[], ARRAY['a'::char(2), 'b']::bpchar[], concat('a '::bpchar, '.'), ARRAY['a ']::bpchar[]::text[]; -- rows: {"a "}|{"a ",b}|a .|{a}
+CREATE VIEW v AS SELECT '{"a ",b}'::bpchar[] AS codes UNION ALL SELECT ARRAY['a', 'b ']::bpchar[];
+SELECT DISTINCT codes = '{a,b}', codes[1] = 'a', length(codes[2]), array_position(codes, 'b'), codes @> '{a}', 'a' = ANY (codes) FROM v; -- rows: t|t|1|2|t|t
+SELECT count(DISTINCT codes), count(DISTINCT code) FROM v, unnest(codes) code; -- rows: 1|2
+
 -- case: NULLIF keeps the scale of an integer, and "char" has one character
 SELECT nullif(1, 2.5)::text; -- rows: 1
 SELECT 'abc'::"char", 'abc'::"char" = 'a', 65::"char"; -- rows: a|t|A

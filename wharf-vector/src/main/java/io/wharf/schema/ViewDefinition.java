@@ -11,13 +11,19 @@ import org.jspecify.annotations.Nullable;
  * @param columnNames the names that replace those of the query's first columns
  * @param sources one for each FROM entry of {@code queryText} that reads a relation; null for a
  *     built-in view, and for a stored one that has yet to be migrated
+ * @param dialectVersion the rules by which {@code queryText} is bound. In version 0, NULLIF returns
+ *     the wider of two date and time types, an IN list converts its literals to the widest, and a
+ *     cast to {@code bpchar[]} gives {@code varchar[]}.
  */
 public record ViewDefinition(
     String schemaName,
     String name,
     List<String> columnNames,
     String queryText,
-    @Nullable List<Source> sources) {
+    @Nullable List<Source> sources,
+    int dialectVersion) {
+  public static final int CURRENT_DIALECT_VERSION = 1;
+
   public boolean isTemporary() {
     return TableDefinition.isTemporarySchema(schemaName);
   }

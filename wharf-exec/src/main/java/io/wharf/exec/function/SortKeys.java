@@ -127,7 +127,12 @@ final class SortKeys {
         appendSigned(DateTimes.getTime(interval.low()[0]), Long.BYTES, key);
       }
       default -> {
-        key.append(data, start, end);
+        key.append(
+            data,
+            start,
+            type.equals(Type.MIXED_CHARACTER)
+                ? TextCodec.fitLength(Type.character(0), data, start, end)
+                : end);
         key.appendByte(0);
       }
     }

@@ -64,6 +64,25 @@ final class ArrayBinder {
         typeName);
   }
 
+  /** Binds a cast to {@code bpchar[]}, whose elements keep trailing spaces but compare without. */
+  static Expression bindCharacterArrayCast(Expr.Cast cast, Scope scope) {
+    boolean isInitialDialect = scope.state().getRelations().isInInitialDialect();
+    Expression array =
+        cast.operand() instanceof Expr.ArrayConstructor constructor
+            ? ArrayCalls.construct(
+                Lists.mapAll(
+                    scope.bindAll(constructor.elements()),
+                    element ->
+                        isInitialDialect
+                            ? Coercions.coerce(element, Type.VARCHAR, CastContext.EXPLICIT)
+                            : BlankPadding.padToLength(
+                                TypeResolver.castTo(element, cast.type().getElementType()))))
+            : scope.bind(cast.operand());
+    return isInitialDialect
+        ? TypeResolver.castTo(array, cast.type())
+        : Coercions.coerce(array, BlankPadding.MIXED_ARRAY, CastContext.EXPLICIT);
+  }
+
   /**
    * Returns whether {@code elements} are strings, or floats of one type and integers that it holds
    * exactly. The cast of their whole array lets each numeric keep its own scale.

@@ -62,7 +62,13 @@ public final class BuiltinCatalog {
         relations.put(
             name,
             new Catalog.View(
-                new ViewDefinition(schemaName, name, view.columnNames(), view.queryText(), null)));
+                new ViewDefinition(
+                    schemaName,
+                    name,
+                    view.columnNames(),
+                    view.queryText(),
+                    null,
+                    ViewDefinition.CURRENT_DIALECT_VERSION)));
       } else {
         Definition.CreateTable table = (Definition.CreateTable) statement;
         relations.put(

@@ -118,7 +118,7 @@ final class CallBinder {
     }
     if (name.equals("nullif") && argumentCount == 2) {
       return bindNullIf(
-          state.getSharedOperands().share(arguments.getFirst(), 2), arguments.getLast());
+          state.getSharedOperands().share(arguments.getFirst(), 2), arguments.getLast(), state);
     }
     if (name.equals("date") && argumentCount == 1) {
       return Coercions.coerce(arguments.getFirst(), Type.DATE, CastContext.EXPLICIT);
@@ -145,12 +145,18 @@ final class CallBinder {
     return sessionValue != null ? sessionValue : FunctionCatalog.resolveFunction(name, arguments);
   }
 
-  /** The result has the type that the comparison promotes {@code value} to. */
-  private static Expression bindNullIf(Expression value, Expression other) {
+  /**
+   * The result has the type that the comparison promotes {@code value} to. PostgreSQL compares
+   * floats, and dates and timestamps, without a promotion.
+   */
+  private static Expression bindNullIf(Expression value, Expression other, BindState state) {
     List<Expression> operands = Coercions.promoteComparisonOperands("=", List.of(value, other));
     Expression promoted = operands.getFirst();
     Expression result =
-        promoted.type().kind() == value.type().kind() || value.type().equals(Type.REAL)
+        promoted.type().kind() == value.type().kind()
+                || value.type().equals(Type.REAL)
+                || (Coercions.isDateTime(value.type())
+                    && !state.getRelations().isInInitialDialect())
             ? value
             : promoted;
     if (other.type().equals(Type.TEXT)) {

@@ -60,6 +60,11 @@ final class CatalogCalls {
     if (isReferenceType(cast.type())) {
       return convertToOid(scope.bind(cast.operand()), cast.type().name(), scope.state());
     }
+    if (cast.type().array()
+        && cast.type().name().equals("bpchar")
+        && cast.type().modifiers().isEmpty()) {
+      return ArrayBinder.bindCharacterArrayCast(cast, scope);
+    }
     if (cast.operand() instanceof Expr.ArrayConstructor constructor && cast.type().array()) {
       return ArrayBinder.bindTypedConstructor(constructor, cast.type(), scope);
     }

@@ -16,6 +16,7 @@ import io.wharf.sql.resolution.BlankPadding;
 import io.wharf.sql.resolution.Coercions;
 import io.wharf.sql.resolution.FunctionCatalog;
 import io.wharf.type.Type;
+import io.wharf.type.Value;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -191,17 +192,18 @@ final class ComparisonBinder {
   /**
    * As in PostgreSQL, two or more elements without a column take their common type with the
    * operand, and each other element is compared by itself. One type for the whole list gives the
-   * same result, except with floats and char(n).
+   * same result, except with floats, char(n), and a literal beside several date and time types.
    */
   private Expression testListMembership(Expression operand, List<Expression> elements) {
     List<Expression> operands = Lists.concatenate(List.of(operand), elements);
-    if (operands.stream()
-        .map(Expression::type)
-        .noneMatch(
-            type ->
-                type.equals(Type.REAL)
-                    || BlankPadding.toStoredType(type).isBlankPadded()
-                    || (type.equals(Type.DOUBLE) && !type.equals(operand.type())))) {
+    if (!hasAmbiguousDateTimeLiteral(operands)
+        && operands.stream()
+            .map(Expression::type)
+            .noneMatch(
+                type ->
+                    type.equals(Type.REAL)
+                        || BlankPadding.toStoredType(type).isBlankPadded()
+                        || (type.equals(Type.DOUBLE) && !type.equals(operand.type())))) {
       return testMembership(operand, elements);
     }
     // Reports operands that cannot be compared.
@@ -225,6 +227,25 @@ final class ComparisonBinder {
       tests.addFirst(testMembership(shared, constants));
     }
     return combineDisjuncts(tests);
+  }
+
+  /** The list of an undecided parameter keeps one type, which the parameter takes. */
+  private boolean hasAmbiguousDateTimeLiteral(List<Expression> operands) {
+    return !scope.state().getRelations().isInInitialDialect()
+        && operands.stream()
+            .anyMatch(
+                operand ->
+                    operand instanceof Expression.Constant(Type type, Value.BytesValue _)
+                        && type.equals(Type.UNKNOWN))
+        && !(operands.getFirst() instanceof Expression.Parameter(_, Type type)
+            && type.equals(Type.UNKNOWN))
+        && operands.stream()
+                .map(Expression::type)
+                .filter(Coercions::isDateTime)
+                .map(Type::kind)
+                .distinct()
+                .count()
+            > 1;
   }
 
   private static Expression testMembership(Expression operand, List<Expression> elements) {

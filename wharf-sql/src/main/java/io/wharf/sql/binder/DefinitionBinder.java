@@ -196,11 +196,30 @@ final class DefinitionBinder {
     return new BoundQuery(query.plan(), columns);
   }
 
+  /**
+   * A replacement keeps an earlier dialect version if its columns keep their types only in that.
+   */
   private BoundStatement bindCreateView(Definition.CreateView create) {
     String schemaName = relations.resolveCreationSchema(create.name(), create.temporary());
+    try {
+      return bindCreateView(create, schemaName, ViewDefinition.CURRENT_DIALECT_VERSION);
+    } catch (WharfException e) {
+      if (e.getSqlState() == SqlState.INVALID_TABLE_DEFINITION
+          && catalog.findRelation(schemaName, create.name().name())
+              instanceof Catalog.View(ViewDefinition replaced)
+          && replaced.dialectVersion() < ViewDefinition.CURRENT_DIALECT_VERSION) {
+        return bindCreateView(create, schemaName, replaced.dialectVersion());
+      }
+      throw e;
+    }
+  }
+
+  private BoundStatement bindCreateView(
+      Definition.CreateView create, String schemaName, int dialectVersion) {
     String name = create.name().name();
     ViewDefinition written =
-        new ViewDefinition(schemaName, name, create.columnNames(), create.queryText(), null);
+        new ViewDefinition(
+            schemaName, name, create.columnNames(), create.queryText(), null, dialectVersion);
     BoundQuery query =
         relations.bindViewQuery(
             schemaName,
@@ -363,7 +382,12 @@ final class DefinitionBinder {
     return new BoundStatement.RenameView(
         view,
         new ViewDefinition(
-            view.schemaName(), newName, view.columnNames(), view.queryText(), view.sources()),
+            view.schemaName(),
+            newName,
+            view.columnNames(),
+            view.queryText(),
+            view.sources(),
+            view.dialectVersion()),
         commandTag);
   }
 

@@ -142,6 +142,11 @@ final class RelationResolver {
     return viewDepth == 0;
   }
 
+  /** Returns whether the text being bound is that of a view of dialect version 0. */
+  boolean isInInitialDialect() {
+    return viewSources != null && viewSources.getDialectVersion() == 0;
+  }
+
   /**
    * Returns {@code relation}, the FROM entry at {@code position}, as the text being bound sees it.
    */

@@ -27,7 +27,12 @@ public final class StoredDefinitions {
   private static ViewDefinition recordSources(ViewDefinition view, BindContext context) {
     ViewSources sources = bindQuery(view, createState(context));
     return new ViewDefinition(
-        view.schemaName(), view.name(), view.columnNames(), view.queryText(), sources.getSources());
+        view.schemaName(),
+        view.name(),
+        view.columnNames(),
+        view.queryText(),
+        sources.getSources(),
+        view.dialectVersion());
   }
 
   /** Returns the form to store of {@code view}, which has the query as it was written. */
@@ -46,7 +51,8 @@ public final class StoredDefinitions {
             view.name(),
             view.columnNames(),
             text.rewrite(view.queryText(), view.isTemporary()),
-            null),
+            null,
+            view.dialectVersion()),
         context);
   }
 

@@ -77,8 +77,7 @@ final class TypeResolver {
           : Coercions.coerce(
               number, number.type().withVariant(Type.Variant.DERIVED), CastContext.EXPLICIT);
     }
-    if (type.equals(Type.character(0))
-        && BlankPadding.toStoredType(operand.type()).isBlankPadded()) {
+    if (type.equals(Type.character(0))) {
       return Coercions.coerce(operand, Type.MIXED_CHARACTER, CastContext.EXPLICIT);
     }
     if (typeName.name().equals("char") && !type.isArray()) {
@@ -92,7 +91,10 @@ final class TypeResolver {
           type,
           CastContext.EXPLICIT);
     }
-    if (type.isArray() && type.kind() == operand.type().kind() && typeName.modifiers().isEmpty()) {
+    if (type.isArray()
+        && type.kind() == operand.type().kind()
+        && typeName.modifiers().isEmpty()
+        && !operand.type().equals(BlankPadding.MIXED_ARRAY)) {
       // An array of numerics keeps the scale of its elements.
       return operand;
     }

@@ -23,8 +23,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class ViewSources {
   private final Map<Integer, ViewDefinition.Source> sourcesByOffset = new TreeMap<>();
+  private final int dialectVersion;
 
   ViewSources(ViewDefinition view) {
+    dialectVersion = view.dialectVersion();
     if (view.sources() != null) {
       view.sources().forEach(source -> sourcesByOffset.put(source.offset(), source));
     }
@@ -103,6 +105,10 @@ final class ViewSources {
       }
     }
     return names;
+  }
+
+  int getDialectVersion() {
+    return dialectVersion;
   }
 
   List<ViewDefinition.Source> getSources() {

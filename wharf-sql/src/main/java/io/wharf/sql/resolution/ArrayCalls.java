@@ -166,7 +166,8 @@ public final class ArrayCalls {
    * constant.
    */
   public static Expression resolveEqualsAny(Expression operand, Expression array) {
-    Expression typedArray = resolveQuantifiedArray(operand, array);
+    Expression typedArray =
+        BlankPadding.removeElementPadding(resolveQuantifiedArray(operand, array));
     Type elementType = typedArray.type().getElementType();
     Expression compared =
         Coercions.promoteComparisonOperands(

@@ -11,11 +11,24 @@ import java.util.List;
  * until they are compared or converted.
  */
 public final class BlankPadding {
+  /** The type of a cast to {@code bpchar[]}. Other arrays hold {@code char(n)} without padding. */
+  public static final Type MIXED_ARRAY = Type.MIXED_CHARACTER.getListType();
+
   private BlankPadding() {}
 
   /** Returns the type that a table or a view records for a column of {@code type}. */
   public static Type toStoredType(Type type) {
+    if (type.equals(MIXED_ARRAY)) {
+      return Type.VARCHAR.getArrayType();
+    }
     return type.equals(Type.MIXED_CHARACTER) ? Type.character(0) : type;
+  }
+
+  /** Removes the trailing spaces in a {@link #MIXED_ARRAY}, and returns any other unchanged. */
+  static Expression removeElementPadding(Expression array) {
+    return array.type().equals(MIXED_ARRAY)
+        ? new Expression.Cast(array, Type.character(0).getListType(), false)
+        : array;
   }
 
   /** Removes the trailing spaces of a value of mixed lengths, and returns any other unchanged. */
@@ -26,7 +39,7 @@ public final class BlankPadding {
   }
 
   /** Returns a {@code char(n)} as text of n characters, and any other value unchanged. */
-  static Expression padToLength(Expression value) {
+  public static Expression padToLength(Expression value) {
     Type type = value.type();
     if (type.equals(Type.MIXED_CHARACTER)) {
       return new Expression.Cast(value, Type.TEXT, false);

@@ -113,6 +113,9 @@ public final class Coercions {
     if (source.equals(Type.MIXED_CHARACTER)) {
       return coerce(BlankPadding.removePadding(expression), target, context);
     }
+    if (source.equals(BlankPadding.MIXED_ARRAY) && target.isArray()) {
+      return coerce(BlankPadding.removeElementPadding(expression), target, context);
+    }
     if (target.equals(Type.MIXED_CHARACTER) && source.isBlankPadded()) {
       return new Cast(BlankPadding.padToLength(expression), target, explicit);
     }
@@ -233,7 +236,8 @@ public final class Coercions {
 
     for (Expression expression : expressions) {
       boolean adoptsType =
-          (common.equals(Type.OID_ARRAY) && expression.type().equals(Type.UNKNOWN))
+          common.equals(BlankPadding.MIXED_ARRAY)
+              || (common.equals(Type.OID_ARRAY) && expression.type().equals(Type.UNKNOWN))
               || (common.isBlankPadded() && expression instanceof Constant(_, Value.NullValue _));
       if (!expression.type().equals(common) && !adoptsType) {
         if (common.kind() == TypeKind.DECIMAL) {
@@ -320,6 +324,10 @@ public final class Coercions {
               && common.kind() != TypeKind.UNKNOWN
               && type.kind() != TypeKind.UNKNOWN;
       common = mixed && merged.kind() == TypeKind.REAL ? Type.DOUBLE : merged;
+    }
+    if (operands.stream().anyMatch(operand -> operand.type().equals(BlankPadding.MIXED_ARRAY))) {
+      return Lists.mapAll(
+          operands, operand -> coerce(operand, BlankPadding.MIXED_ARRAY, CastContext.IMPLICIT));
     }
     // Trailing spaces are insignificant beside char(n), unless an operand is text.
     if (common.kind() == TypeKind.VARCHAR

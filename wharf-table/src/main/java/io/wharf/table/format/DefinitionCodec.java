@@ -86,6 +86,7 @@ public final class DefinitionCodec {
         .setName(view.name())
         .addAllColumnNames(view.columnNames())
         .setQueryText(view.queryText())
+        .setDialectVersion(view.dialectVersion())
         .setSourcesRecorded(view.sources() != null)
         .addAllSources(
             view.sources() == null
@@ -120,7 +121,8 @@ public final class DefinitionCodec {
                         convertAll(source.getColumnTypesList(), ValueCodec::decodeType),
                         source.getTableId(),
                         List.copyOf(source.getFieldIdsList())))
-            : null);
+            : null,
+        view.getDialectVersion());
   }
 
   public static Stored.Reservation encodeReservation(Reservation reservation) {

@@ -1,0 +1,54 @@
+package io.wharf.tests.guarantees;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.schema.ViewDefinition;
+import io.wharf.table.Snapshot;
+import io.wharf.table.commit.CommitRequest;
+import io.wharf.table.model.Change;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** A view keeps the rules of the release that stored it. */
+class ViewDialectTest extends InProcessClusterTest {
+  private static final String QUERY =
+      "SELECT nullif(day, at) AS day, '2024-01-01 10:00' IN (day, at) AS is_listed, ('{a}'::bpchar[])[1] AS code FROM t";
+
+  @Test
+  void viewOfInitialDialectKeepsItsColumns() {
+    first.execute(
+        "CREATE TABLE t AS SELECT DATE '2024-01-01' AS day, TIMESTAMP '2024-01-02' AS at",
+        "CREATE VIEW stored AS " + QUERY,
+        "CREATE VIEW recreated AS " + QUERY);
+    Snapshot snapshot = cluster.getCommits().getFreshSnapshot();
+    ViewDefinition view = requireNonNull(snapshot.findView(getSchemaName(), "stored"));
+    ViewDefinition initial =
+        new ViewDefinition(
+            view.schemaName(),
+            view.name(),
+            view.columnNames(),
+            view.queryText(),
+            view.sources(),
+            0);
+    cluster
+        .getCommits()
+        .commit(
+            CommitRequest.of(
+                snapshot.getSequence(),
+                "CREATE VIEW",
+                new Change.ReplaceView(view.name(), initial)),
+            Duration.ZERO);
+
+    second.execute(
+        "CREATE VIEW dependent AS TABLE stored",
+        "CREATE OR REPLACE VIEW stored AS " + QUERY,
+        "ALTER VIEW stored RENAME TO renamed",
+        "ALTER VIEW renamed RENAME TO stored");
+
+    String columns = "SELECT day::text, is_listed::text, (code = 'a ')::text FROM ";
+    assertDurableResult(columns + "dependent", "2024-01-01 00:00:00 false false");
+    assertDurableResult(columns + "recreated", "2024-01-01 true true");
+    assertThat(first.query("SELECT day::text FROM (" + QUERY + ") q")).isEqualTo("2024-01-01");
+  }
+}

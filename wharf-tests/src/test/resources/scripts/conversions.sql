@@ -250,3 +250,12 @@ SELECT round(exp(-age) / sum(exp(-age)) OVER (), 4), round(amount * exp(-age), 2
 SELECT round(sum(amount * weight) / sum(weight), 2) FROM (SELECT amount, exp(-age) AS weight FROM t) w; -- rows: 300.00
 SELECT round(ln(1 + exp(-age)), 4), round(amount * 1e12 * power(10.0, -12)) FROM t ORDER BY id; -- rows: 0.3133|300 0.0000|5000
 SELECT abs(power(sqrt(2.0), 2) - 2) < 1e-14; -- rows: t
+
+-- case: NULLIF beside text, and the max of varchar, are text
+CREATE TABLE t (a char(3), v varchar(6));
+INSERT INTO t VALUES ('a', 'a ');
+SELECT nullif(a, 'z'::text) = v, nullif(coalesce(a, 'b'), 'z'::text) = v, a = (SELECT max(v) FROM t), a = min(v) OVER () FROM t; -- rows: f|f|f|f
+
+-- case: a short year comes first in the order YMD, and a number before hours counts days
+SET DateStyle = 'ISO, YMD';
+SELECT '24-Jan-15'::date, '24/01/15'::date, '15 Jan 2024'::date, '1 12 hours'::interval::text; -- rows: 2024-01-15|2024-01-15|2024-01-15|1 day 12:00:00

@@ -11,9 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param columnNames the names that replace those of the query's first columns
  * @param sources one for each FROM entry of {@code queryText} that reads a relation; null for a
  *     built-in view, and for a stored one that has yet to be migrated
- * @param dialectVersion the rules by which {@code queryText} is bound. In version 0, NULLIF returns
- *     the wider of two date and time types, an IN list converts its literals to the widest, and a
- *     cast to {@code bpchar[]} gives {@code varchar[]}.
+ * @param dialectVersion the rules by which {@code queryText} is bound, which docs/format.md lists
  */
 public record ViewDefinition(
     String schemaName,

@@ -7,7 +7,9 @@ public enum DateOrder {
   /** Accepts 31/01/2026 and 01/31/2026, and refuses 01/02/2026. */
   UNSPECIFIED,
   MDY,
-  DMY;
+  DMY,
+  /** Reads a two-digit year first, and a date that ends in a longer year as UNSPECIFIED does. */
+  YMD;
 
   private static final Pattern SHORT_FIRST_FIELD =
       Pattern.compile("(?:^|[{,])\\D*+\\d{1,2}[-/.,\\s]");

@@ -268,7 +268,9 @@ final class DateTimeParser {
       throw createSyntaxError(kind, text);
     }
     fields.removeAll(words);
-    boolean yearFirst = fields.getFirst().length() > 2;
+    boolean yearFirst =
+        fields.getFirst().length() > 2
+            || (dateOrder == DateOrder.YMD && fields.getLast().length() <= 2);
     String yearText = yearFirst ? fields.removeFirst() : fields.removeLast();
     int month;
     int day;
@@ -293,7 +295,7 @@ final class DateTimeParser {
   }
 
   private boolean isMonthFirst(int left, int right, boolean twoDigitYear, String text) {
-    if (dateOrder != DateOrder.UNSPECIFIED) {
+    if (dateOrder == DateOrder.MDY || dateOrder == DateOrder.DMY) {
       return dateOrder == DateOrder.MDY;
     }
     // With a two-digit year, 13/01/26 could also start with the year.

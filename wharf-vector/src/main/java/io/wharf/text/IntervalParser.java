@@ -99,11 +99,14 @@ final class IntervalParser {
         addField(token.group("sign") + token.group("years"), TimeUnitName.YEAR);
         addField(token.group("sign") + token.group("months"), TimeUnitName.MONTH);
       } else if (token.group("number") != null) {
-        // A number without a unit counts days before a clock time, and else seconds.
+        // A number without a unit counts days before a clock time or hours, and else seconds.
         TimeUnitName unit =
             !token.group("unit").isEmpty()
                 ? TimeUnitName.find(token.group("unit"))
-                : lowerCase.indexOf(':', token.end()) >= 0 ? TimeUnitName.DAY : TimeUnitName.SECOND;
+                : lowerCase.indexOf(':', token.end()) >= 0
+                        || startsWithHours(lowerCase.substring(token.end()))
+                    ? TimeUnitName.DAY
+                    : TimeUnitName.SECOND;
         if (unit == null) {
           throw createSyntaxError();
         }
@@ -112,6 +115,13 @@ final class IntervalParser {
       token.region(token.end(), token.regionEnd());
     }
     return false;
+  }
+
+  private static boolean startsWithHours(String remainder) {
+    Matcher token = TOKEN.matcher(remainder);
+    return token.lookingAt()
+        && token.group("unit") != null
+        && TimeUnitName.find(token.group("unit")) == TimeUnitName.HOUR;
   }
 
   private void addClock(String sign, List<String> parts) {

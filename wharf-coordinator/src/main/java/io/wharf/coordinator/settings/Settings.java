@@ -39,7 +39,9 @@ public final class Settings {
     this.valuesByName = valuesByName;
     this.timeZone = Setting.parseTimeZone(get(Setting.TIME_ZONE));
     this.dateOrder =
-        get(Setting.DATE_STYLE).endsWith("DMY") ? DateOrder.DMY : DateOrder.UNSPECIFIED;
+        get(Setting.DATE_STYLE).endsWith("DMY")
+            ? DateOrder.DMY
+            : get(Setting.DATE_STYLE).endsWith("YMD") ? DateOrder.YMD : DateOrder.UNSPECIFIED;
     this.searchPath = List.copyOf(SearchPaths.parseNames(get(Setting.SEARCH_PATH)));
     this.statementTimeout = Setting.parseDuration(get(Setting.STATEMENT_TIMEOUT));
     this.lockTimeout = Setting.parseDuration(get(Setting.LOCK_TIMEOUT));

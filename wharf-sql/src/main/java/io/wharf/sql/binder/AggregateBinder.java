@@ -10,8 +10,10 @@ import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Variable;
 import io.wharf.sql.resolution.BlankPadding;
+import io.wharf.sql.resolution.CastContext;
 import io.wharf.sql.resolution.ComparisonKeys;
 import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
 import java.util.List;
 import java.util.function.Function;
 
@@ -60,6 +62,16 @@ final class AggregateBinder {
                 function == AggregateFunction.COUNT && argument instanceof Expr.Row row
                     ? DerivedCalls.bindRowKey(row, scope)
                     : scope.bind(argument));
+    if ((function == AggregateFunction.MIN || function == AggregateFunction.MAX)
+        && !scope.state().getRelations().isInInitialDialect()) {
+      // PostgreSQL has these for text and char(n), but not for varchar.
+      arguments.replaceAll(
+          argument ->
+              argument.type().kind() == TypeKind.VARCHAR
+                      && !BlankPadding.toStoredType(argument.type()).isBlankPadded()
+                  ? scope.state().coerce(argument, Type.TEXT, CastContext.IMPLICIT)
+                  : argument);
+    }
     if (function == AggregateFunction.APPROX_PERCENTILE && !arguments.isEmpty()) {
       checkDirectArguments(arguments.subList(1, arguments.size()), scope);
     }

@@ -161,6 +161,9 @@ final class CallBinder {
             : promoted;
     if (other.type().equals(Type.TEXT)) {
       result = BlankPadding.removePadding(result);
+      if (!state.getRelations().isInInitialDialect()) {
+        result = Coercions.coerce(result, Type.TEXT, CastContext.IMPLICIT);
+      }
     }
     if (value.type().isInteger() && result.type().kind() == TypeKind.DECIMAL) {
       result = Coercions.coerceToNumeric(value, CastContext.IMPLICIT);

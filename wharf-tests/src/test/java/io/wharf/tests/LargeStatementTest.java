@@ -241,6 +241,27 @@ final class LargeStatementTest {
   }
 
   @Test
+  void skipsHugeJoinBesideEmptyInput() {
+    execute(
+        "CREATE TABLE pairs AS SELECT id, id % 2 AS few, CASE WHEN id % 3 = 0 THEN id ELSE 0 END AS skewed FROM generate_series(1, 600000) id");
+    for (String key : List.of("few", "skewed")) {
+      String source =
+          "(SELECT a.id %% 1000 AS id, max(a.id # b.id) AS m FROM pairs a JOIN pairs b USING (%s) GROUP BY 1) p"
+              .formatted(key);
+      for (String template :
+          List.of(
+              "SELECT max(m) FROM big t, %s WHERE %s",
+              "DELETE FROM big t USING %s WHERE %s",
+              "UPDATE big t SET d = m FROM %s WHERE %s",
+              "MERGE INTO big t USING %s ON %s WHEN MATCHED THEN DELETE")) {
+        execute(
+            "SET statement_timeout = '60s'; "
+                + template.formatted(source, "t.id = p.id AND t.s LIKE '%absent%'"));
+      }
+    }
+  }
+
+  @Test
   void runsMoreStagesThanMayRunAtOnce() {
     String branches =
         LongStream.rangeClosed(1, 100)

@@ -7,12 +7,17 @@ import io.wharf.protocol.task.StatementContext;
 import io.wharf.protocol.task.TaskOutput;
 import io.wharf.rpc.Clock;
 import io.wharf.rpc.Transport;
+import io.wharf.sql.distribution.SkippableInput;
 import io.wharf.sql.explain.PlanPrinter;
 import io.wharf.sql.plan.Fragment;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
+import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -30,6 +35,8 @@ public final class Execution implements AutoCloseable {
   /** Timeouts are checked at intervals of this fraction of the execution's age. */
   private static final int CHECK_INTERVAL_RATIO = 16;
 
+  private static final long MIN_SLOW_JOIN_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private final List<Stage> stages;
   private final Map<Integer, MergedKeySet> knownKeySets;
   private final KeySetMerger keySetMerger;
@@ -40,6 +47,14 @@ public final class Execution implements AutoCloseable {
   private final Transport transport;
   private final Runnable endAction;
   private final BlockingQueue<TaskEvent> events = new LinkedBlockingQueue<>();
+  private final Set<Integer> skippedFragmentIds = new HashSet<>();
+
+  /**
+   * The key sets that must not narrow a read set or be reused: those of a skipped input, which were
+   * not computed, and those of the empty scan, since any row of it would have changed the plan.
+   */
+  private final Set<Integer> hiddenFilterIds = new HashSet<>();
+
   private final long startNanos;
   private long nextCheckNanos;
 
@@ -113,6 +128,9 @@ public final class Execution implements AutoCloseable {
    * Returns the key set that the scans of this execution were given as {@code filterId}, if any.
    */
   public Optional<MergedKeySet> findKeySet(int filterId) {
+    if (hiddenFilterIds.contains(filterId)) {
+      return Optional.empty();
+    }
     return stages.stream()
         .filter(stage -> stage.findDynamicFilterSource(filterId).isPresent())
         .findFirst()
@@ -120,11 +138,14 @@ public final class Execution implements AutoCloseable {
         .orElseGet(() -> Optional.of(requireNonNull(knownKeySets.get(filterId))));
   }
 
-  /** Summarizes the bytes that each task wrote to an exchange; of none if any is unfinished. */
+  /**
+   * Summarizes the bytes that each task wrote to an exchange; of none if any is unfinished or
+   * skipped.
+   */
   public LongSummaryStatistics summarizeExchangeBytes(int exchangeId) {
     return stages.stream()
         .flatMap(stage -> Stream.ofNullable(stage.exchangeProducers.get(exchangeId)))
-        .filter(Stage::isComplete)
+        .filter(stage -> stage.isComplete() && !skippedFragmentIds.contains(stage.fragment.id()))
         .flatMap(producer -> producer.tasks.stream())
         .map(task -> task.getOutput(exchangeId).byteOffsets())
         .mapToLong(offsets -> offsets[offsets.length - 1])
@@ -134,7 +155,9 @@ public final class Execution implements AutoCloseable {
   /** Describes the accepted attempts of {@code fragment}, for EXPLAIN ANALYZE. */
   public PlanPrinter.RuntimeStatistics describeRun(Fragment fragment) {
     return stages.stream()
-        .filter(stage -> stage.fragment.id() == fragment.id())
+        .filter(
+            stage ->
+                stage.fragment.id() == fragment.id() && !skippedFragmentIds.contains(fragment.id()))
         .findFirst()
         .map(StageReport::describe)
         .orElse(PlanPrinter.RuntimeStatistics.NONE);
@@ -147,28 +170,74 @@ public final class Execution implements AutoCloseable {
     endAction.run();
   }
 
+  /** Closes an execution whose statement goes on. */
+  void abandon() {
+    close();
+    progress.publishEnd();
+  }
+
   /** Returns once every final stage is complete. */
   void run() {
-    while (!stateMachine.advance()) {
-      for (TaskEvent event = clock.poll(events, nextCheckNanos - clock.getNanos());
-          event != null;
-          event = events.poll()) {
-        stateMachine.handleEvent(event);
-      }
-      cancellation.throwIfRequested();
-      long nowNanos = clock.getNanos();
-      if (nowNanos - nextCheckNanos >= 0) {
-        nextCheckNanos =
-            nowNanos
-                + Math.clamp(
-                    (nowNanos - startNanos) / CHECK_INTERVAL_RATIO,
-                    MIN_CHECK_INTERVAL_NANOS,
-                    MAX_CHECK_INTERVAL_NANOS);
-        stateMachine.checkTimeouts();
-        progress.publishIfDue();
+    while (!advance(/* mayWait= */ true)) {}
+  }
+
+  /** Starts tasks and handles their events, or returns true if every final stage is complete. */
+  boolean advance(boolean mayWait) {
+    if (stateMachine.advance()) {
+      progress.publishEnd();
+      return true;
+    }
+    for (TaskEvent event =
+            mayWait ? clock.poll(events, nextCheckNanos - clock.getNanos()) : events.poll();
+        event != null;
+        event = events.poll()) {
+      stateMachine.handleEvent(event);
+    }
+    cancellation.throwIfRequested();
+    long nowNanos = clock.getNanos();
+    if (nowNanos - nextCheckNanos >= 0) {
+      nextCheckNanos =
+          nowNanos
+              + Math.clamp(
+                  (nowNanos - startNanos) / CHECK_INTERVAL_RATIO,
+                  MIN_CHECK_INTERVAL_NANOS,
+                  MAX_CHECK_INTERVAL_NANOS);
+      stateMachine.checkTimeouts();
+      progress.publishIfDue();
+    }
+    return false;
+  }
+
+  /** Returns the running joins that have taken longer than repeating all earlier work would. */
+  List<Integer> listSlowJoinFragmentIds() {
+    long nowNanos = clock.getNanos();
+    if (nowNanos - startNanos < MIN_SLOW_JOIN_NANOS) {
+      return List.of();
+    }
+    long minNanos = Math.max(MIN_SLOW_JOIN_NANOS, (nowNanos - startNanos) / 2);
+    return stages.stream()
+        .filter(
+            stage ->
+                stage.isRunning()
+                    && nowNanos - stage.startNanos >= minNanos
+                    && PlanNodes.containsMatch(
+                        stage.fragment.root(), PlanNode.Join.class::isInstance))
+        .map(stage -> stage.fragment.id())
+        .toList();
+  }
+
+  /** Records that the fragments of this execution are {@code original} without {@code input}. */
+  void recordSkippedInput(SkippableInput input, List<Fragment> original) {
+    input.requiredScan().dynamicFilters().forEach(filter -> hiddenFilterIds.add(filter.filterId()));
+    for (Fragment fragment : original) {
+      if (input.skipsFragment(fragment.id())
+          && fragment.destination() instanceof Fragment.ToExchanges destination) {
+        skippedFragmentIds.add(fragment.id());
+        destination
+            .dynamicFilterSources()
+            .forEach(source -> hiddenFilterIds.add(source.filterId()));
       }
     }
-    progress.publishEnd();
   }
 
   private List<Task.Result> listFinalResults() {

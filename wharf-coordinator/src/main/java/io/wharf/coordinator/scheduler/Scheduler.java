@@ -13,6 +13,7 @@ import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.NodeUnreachableException;
 import io.wharf.rpc.Request;
 import io.wharf.rpc.Transport;
+import io.wharf.sql.distribution.SkippableInput;
 import io.wharf.sql.plan.EvaluationContext;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.storage.ObjectStore;
@@ -21,6 +22,7 @@ import io.wharf.table.commit.FileMetadataLimit;
 import io.wharf.table.log.LogPosition;
 import io.wharf.worker.LocalInputs;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -140,6 +142,54 @@ public final class Scheduler implements AutoCloseable {
     return execute(fragments, inputs, context, admission.createTicket(true), cancellation);
   }
 
+  /**
+   * Like {@link #execute}, but starts again without a slow input of a join whose other input turns
+   * out to be empty. The result's key sets may then be missing, which widens the read set.
+   *
+   * @param plan all fragments of the statement, of which {@code fragments} may be a part
+   * @param contexts creates a new context at each call
+   */
+  public Execution executeSkippingJoins(
+      List<Fragment> plan,
+      List<Fragment> fragments,
+      PlanInputs inputs,
+      Supplier<StatementContext> contexts,
+      Cancellation cancellation) {
+    List<SkippableInput> skippedInputs = new ArrayList<>();
+    List<Fragment> remainingPlan = plan;
+    List<Fragment> remaining = fragments;
+    while (true) {
+      ScanAdmission.Ticket ticket = admission.createTicket(true);
+      Execution execution =
+          createExecution(remaining, inputs, contexts.get(), ticket, cancellation);
+      skippedInputs.forEach(input -> execution.recordSkippedInput(input, plan));
+      SkippableInput skipped = null;
+      try (ticket;
+          ScanAdmission.Ticket probeTicket = admission.createTicket(false);
+          EmptyInputMonitor monitor =
+              new EmptyInputMonitor(
+                  remainingPlan,
+                  probe ->
+                      createExecution(
+                          List.of(probe), inputs, contexts.get(), probeTicket, cancellation),
+                  cancellation)) {
+        while (skipped == null) {
+          if (execution.advance(/* mayWait= */ true)) {
+            return execution;
+          }
+          skipped = monitor.findSkippableInput(execution);
+        }
+      } catch (RuntimeException | Error e) {
+        execution.close();
+        throw e;
+      }
+      execution.abandon();
+      skippedInputs.add(skipped);
+      remainingPlan = skipped.pruneFragments(remainingPlan);
+      remaining = skipped.pruneFragments(remaining);
+    }
+  }
+
   /** Runs a plan that commits wait for, and that therefore never waits for admission. */
   public Execution executeImmediately(
       List<Fragment> fragments,
@@ -155,8 +205,7 @@ public final class Scheduler implements AutoCloseable {
       StatementContext context,
       ScanAdmission.Ticket ticket,
       Cancellation cancellation) {
-    Execution execution = new Execution(this, fragments, inputs, context, ticket, cancellation);
-    liveStatementIds.add(context.statementId());
+    Execution execution = createExecution(fragments, inputs, context, ticket, cancellation);
     try (ticket) {
       execution.run();
       return execution;
@@ -164,6 +213,17 @@ public final class Scheduler implements AutoCloseable {
       execution.close();
       throw e;
     }
+  }
+
+  private Execution createExecution(
+      List<Fragment> fragments,
+      PlanInputs inputs,
+      StatementContext context,
+      ScanAdmission.Ticket ticket,
+      Cancellation cancellation) {
+    Execution execution = new Execution(this, fragments, inputs, context, ticket, cancellation);
+    liveStatementIds.add(context.statementId());
+    return execution;
   }
 
   /**

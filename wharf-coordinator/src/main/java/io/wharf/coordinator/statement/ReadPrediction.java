@@ -42,7 +42,8 @@ final class ReadPrediction {
     this.executor = executor;
     catalog = scope.catalog();
     try (Execution execution =
-        executor.execute(scope, selectKeyFragments(plan), executor.createInputs(scope))) {
+        executor.executePart(
+            scope, plan.fragments(), selectKeyFragments(plan), executor.createInputs(scope))) {
       reads = executor.describeReads(scope, plan, execution);
       for (Fragment fragment : plan.fragments()) {
         if (fragment.destination() instanceof Fragment.ToExchanges destination

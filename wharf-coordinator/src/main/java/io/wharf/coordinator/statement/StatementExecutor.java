@@ -45,6 +45,19 @@ public final class StatementExecutor {
   }
 
   Execution execute(StatementScope scope, List<Fragment> fragments, PlanInputs inputs) {
+    return executePart(scope, fragments, fragments, inputs);
+  }
+
+  /**
+   * Runs {@code fragments}, which are those of {@code plan} with the same ids, or parts of them.
+   */
+  Execution executePart(
+      StatementScope scope, List<Fragment> plan, List<Fragment> fragments, PlanInputs inputs) {
+    return scheduler.executeSkippingJoins(
+        plan, fragments, inputs, () -> createUserContext(scope, fragments), scope.cancellation());
+  }
+
+  private StatementContext createUserContext(StatementScope scope, List<Fragment> fragments) {
     StatementContext context =
         (scope.profilesOperators() ? createContext(scope).withProfiling() : createContext(scope))
             .withUser(
@@ -52,10 +65,9 @@ public final class StatementExecutor {
                 RoleLimits.findMemoryQuota(scope.session().user().getRole()),
                 Setting.parseSizeLimit(
                     scope.transactions().getSettings().get(Setting.TEMP_FILE_LIMIT)));
-    if (fragments.stream().anyMatch(Fragment::writesTable)) {
-      context = context.withModification();
-    }
-    return scheduler.execute(fragments, inputs, context, scope.cancellation());
+    return fragments.stream().anyMatch(Fragment::writesTable)
+        ? context.withModification()
+        : context;
   }
 
   /** Returns the inputs of a plan that reads only tables and system tables. */

@@ -1,0 +1,57 @@
+package io.wharf.sql.distribution;
+
+import io.wharf.sql.optimizer.RowLimit;
+import io.wharf.sql.plan.Fragment;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNode.Scan;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * An input of a join that cannot change the join's result if {@code requiredScan}, in the other
+ * input, has no rows even without its dynamic filters.
+ *
+ * @param emptiedIds the fragments that send the input's rows to the join's fragment
+ * @param removedIds the fragments that only those depend on
+ */
+public record SkippableInput(Scan requiredScan, Set<Integer> emptiedIds, Set<Integer> removedIds) {
+  /** Returns a fragment that counts no row if and only if the input may be skipped. */
+  public Fragment createProbe() {
+    Scan scan =
+        new Scan(
+            requiredScan.scanId(),
+            requiredScan.tableId(),
+            requiredScan.tableName(),
+            requiredScan.version(),
+            requiredScan.columns(),
+            requiredScan.filter(),
+            /* dynamicFilters= */ List.of(),
+            /* replicated= */ false,
+            /* outputs= */ List.of());
+    return new Fragment(
+        0,
+        RowLimit.keepFirstRows(scan, List.of(), 1),
+        Fragment.Distribution.SOURCE,
+        Fragment.ToExchanges.ROW_COUNT);
+  }
+
+  public boolean skipsFragment(int fragmentId) {
+    return emptiedIds.contains(fragmentId) || removedIds.contains(fragmentId);
+  }
+
+  /** Returns {@code fragments} without the work of this input. */
+  public List<Fragment> pruneFragments(List<Fragment> fragments) {
+    return fragments.stream()
+        .filter(fragment -> !removedIds.contains(fragment.id()))
+        .map(
+            fragment ->
+                emptiedIds.contains(fragment.id())
+                    ? new Fragment(
+                        fragment.id(),
+                        new PlanNode.Values(List.of(), fragment.root().outputs()),
+                        Fragment.Distribution.SINGLE,
+                        fragment.destination())
+                    : fragment)
+        .toList();
+  }
+}

@@ -184,7 +184,22 @@ public final class ExternalFiles implements AutoCloseable {
 
   /** As in shells, {@code **} followed by '/' also matches no directory at all. */
   private static PathMatcher compileGlob(String glob) {
-    return FileSystems.getDefault().getPathMatcher("glob:" + glob.replace("**/", "{**/,}"));
+    PathMatcher matcher =
+        FileSystems.getDefault()
+            .getPathMatcher("glob:" + replaceLineTerminators(glob).replace("**/", "{**/,}"));
+    return path -> {
+      String text = replaceLineTerminators(path.toString());
+      return matcher.matches(text.equals(path.toString()) ? path : Path.of(text));
+    };
+  }
+
+  /** The JDK's {@code **} matches no line terminator, so each becomes another control character. */
+  private static String replaceLineTerminators(String text) {
+    return text.replace('\n', '\1')
+        .replace('\r', '\2')
+        .replace('\u0085', '\3')
+        .replace('\u2028', '\4')
+        .replace('\u2029', '\5');
   }
 
   /**

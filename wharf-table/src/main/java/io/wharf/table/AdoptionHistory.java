@@ -31,6 +31,18 @@ public final class AdoptionHistory {
   }
 
   /**
+   * Returns the changes after which {@link TableState#mayHaveCopied} holds for {@code locations}.
+   */
+  public static List<Change> planCopyMarkers(long tableId, Set<String> locations) {
+    return planDigests(
+        tableId,
+        locations.stream()
+            .map(FileIndex::digestLocation)
+            .map(AdoptionHistory::toCopyMarker)
+            .toList());
+  }
+
+  /**
    * Returns the changes for {@code target}, which takes over the rows that table {@code sourceId}
    * has in {@code snapshot}. It must not adopt their files again, and its purges must wait for the
    * originals.

@@ -11,6 +11,9 @@ public final class FieldNames {
   /** Followed by a name that RENAME COLUMN replaced; the property's value is the field id. */
   public static final String FORMER_NAME_PREFIX = "former_name.";
 
+  /** Followed by a former name; the value lists the fields that had it after its present holder. */
+  public static final String LATER_HOLDERS_PREFIX = "later_holders.";
+
   private final TableDefinition table;
   private final Map<String, Field> fieldsByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
   private final Map<String, Field> fieldsByFormerName =
@@ -36,22 +39,31 @@ public final class FieldNames {
   }
 
   /**
-   * Returns {@code successor} with the former names of this table's columns, for its columns of the
-   * same present names. Its schema version stays, so that its open writers can commit.
+   * Returns {@code successor} with the former names of this table's columns, for its columns that
+   * have or had their present names. It has unknown former names if it may have renamed one in the
+   * copy. Its schema version stays, so that its open writers can commit.
    */
   public TableDefinition copyFormerNames(TableDefinition successor) {
+    FieldNames successorNames = new FieldNames(successor);
     Map<String, String> properties = new HashMap<>(successor.properties());
     fieldsByFormerName.forEach(
         (formerName, field) -> {
-          Field match = successor.findField(field.name());
+          Field match = successorNames.findField(field.name());
           if (match != null) {
             properties.putIfAbsent(FORMER_NAME_PREFIX + formerName, String.valueOf(match.id()));
           }
         });
-    if (hasUnknownFormerNames()) {
+    if (hasUnknownFormerNames()
+        || table.properties().keySet().stream()
+            .anyMatch(key -> key.startsWith(LATER_HOLDERS_PREFIX))
+        || (lacksColumnOf(successor) && successorNames.lacksColumnOf(table))) {
       properties.putIfAbsent(TableProperty.UNKNOWN_FORMER_NAMES.name(), "true");
     }
     return replaceProperties(successor, properties);
+  }
+
+  private boolean lacksColumnOf(TableDefinition other) {
+    return other.fields().stream().anyMatch(field -> findField(field.name()) == null);
   }
 
   /** Returns whether {@code next} differs from {@code previous} only by additional former names. */

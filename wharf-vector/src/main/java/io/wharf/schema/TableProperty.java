@@ -26,7 +26,7 @@ public record TableProperty<T>(String name, String defaultText, Function<String,
   public static final TableProperty<String> COPIED_FILES =
       new TableProperty<>("copied_files", "refuse", TableProperty::parseFileAction);
 
-  /** Whether an earlier release may have renamed a column, which recorded no former name. */
+  /** Whether a column may have had a name that {@link FieldNames} does not resolve. */
   public static final TableProperty<Boolean> UNKNOWN_FORMER_NAMES =
       new TableProperty<>("unknown_former_names", "false", TableProperty::parseBoolean);
 

@@ -29,6 +29,7 @@ import io.wharf.table.TableState;
 import io.wharf.table.commit.FileMetadataLimit;
 import io.wharf.table.gc.PublicationLease;
 import io.wharf.table.model.Change;
+import io.wharf.table.model.ResidualCopy;
 import io.wharf.text.DateOrder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -73,10 +74,11 @@ public final class AdoptionService {
 
   /**
    * Adopts the files that match {@code pattern} and that {@code table} has never adopted. Their
-   * directories name instants in {@code zone}.
+   * directories name instants in {@code zone}. {@code originals} are the table's residual copies.
    */
   public AdoptionPlan planAddFiles(
       TableState table,
+      Set<ResidualCopy> originals,
       String pattern,
       ZoneId zone,
       long startSequence,
@@ -90,6 +92,7 @@ public final class AdoptionService {
     LinkHistory links = new LinkHistory(table, externalFiles);
     files.forEach(
         file -> links.requireSamePartition(file, ExternalFiles.resolveLinks(file.location())));
+    Set<String> linkTargets = links.findUnrecordedTargets(files, originals);
     files = files.stream().filter(file -> !table.hasAdopted(file.location())).toList();
     FieldNames names = new FieldNames(table.getDefinition());
     Map<String, String> storedPaths = resolveLiveFiles(table, files);
@@ -98,7 +101,10 @@ public final class AdoptionService {
     for (ExternalFile file : files) {
       String realPath = ExternalFiles.resolveLinks(file.location());
       if (!table.hasAdopted(realPath) && !storedPaths.containsKey(realPath)) {
-        if (isSkippedAsCopy(table, file, realPath)) {
+        if ((linkTargets.contains(realPath)
+                || table.mayHaveCopied(file.location())
+                || table.mayHaveCopied(realPath))
+            && isSkippedAsCopy(table, file)) {
           aliases.add(realPath);
           aliases.addAll(links.listContentAliases(file, realPath));
           continue;
@@ -123,24 +129,19 @@ public final class AdoptionService {
         }
       }
     }
-    return planAdoption(
-        AdoptionHistory.planAliases(table.getDefinition().id(), aliases),
-        table.getDefinition(),
-        sources,
-        startSequence,
-        cancellation);
+    long tableId = table.getDefinition().id();
+    List<Change> changes = new ArrayList<>(AdoptionHistory.planAliases(tableId, aliases));
+    changes.addAll(AdoptionHistory.planCopyMarkers(tableId, linkTargets));
+    return planAdoption(changes, table.getDefinition(), sources, startSequence, cancellation);
   }
 
-  /** Fails if the table may have rows of {@code file}, unless its option says what to do. */
-  private static boolean isSkippedAsCopy(TableState table, ExternalFile file, String realPath) {
-    if (!table.mayHaveCopied(file.location()) && !table.mayHaveCopied(realPath)) {
-      return false;
-    }
+  /** The table may have rows of {@code file}, so this fails unless its option says what to do. */
+  private static boolean isSkippedAsCopy(TableState table, ExternalFile file) {
     String action = table.getDefinition().getProperty(TableProperty.COPIED_FILES);
     if (action.equals("refuse")) {
       throw WharfException.format(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "table \"%s\" may have rows of \"%s\", which the table that it replaces adopted: run ALTER TABLE ... SET (copied_files = 'skip') to skip such files, or SET (copied_files = 'add') to add all their rows",
+          "table \"%s\" may have rows of \"%s\", from a table that it replaces or through a symbolic link: run ALTER TABLE ... SET (copied_files = 'skip') to skip such files, or SET (copied_files = 'add') to add all their rows",
           table.getDefinition().name(),
           file.location());
     }

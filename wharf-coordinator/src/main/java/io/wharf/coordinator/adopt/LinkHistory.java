@@ -6,12 +6,17 @@ import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.ExternalFiles.ExternalFile;
 import io.wharf.storage.HiveLayout;
 import io.wharf.table.TableState;
+import io.wharf.table.model.ResidualCopy;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What a table records about the symbolic links that ADD FILES followed, as aliases among its
@@ -24,6 +29,34 @@ record LinkHistory(TableState table, ExternalFiles externalFiles) {
   /** A link may move, so it is recorded only together with its target. */
   static String formatLink(ExternalFile file, String realPath) {
     return file.location() + " -> " + realPath;
+  }
+
+  /**
+   * Returns the unrecorded real paths of the adopted locations among {@code files}, and among the
+   * {@code originals} that share a name with a new file. Earlier releases recorded only a link,
+   * which may have moved since, so the table may or may not have the rows of its present target.
+   */
+  Set<String> findUnrecordedTargets(List<ExternalFile> files, Set<ResidualCopy> originals) {
+    Set<String> newNames =
+        files.stream()
+            .map(ExternalFile::location)
+            .filter(location -> !table.hasAdopted(location))
+            .map(LinkHistory::getFileName)
+            .collect(Collectors.toSet());
+    return Stream.concat(
+            files.stream().map(ExternalFile::location),
+            originals.stream()
+                .filter(copy -> copy.kind() == ResidualCopy.Kind.ADOPTED_FILE)
+                .map(ResidualCopy::location)
+                .filter(location -> newNames.contains(getFileName(location))))
+        .filter(table::hasAdopted)
+        .map(ExternalFiles::resolveLinks)
+        .filter(realPath -> !table.hasAdopted(realPath) && !table.mayHaveCopied(realPath))
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private static String getFileName(String location) {
+    return location.substring(location.lastIndexOf('/') + 1);
   }
 
   /** Returns the aliases that {@link #requireNewContent} tests. */

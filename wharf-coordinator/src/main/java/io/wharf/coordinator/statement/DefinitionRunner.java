@@ -35,6 +35,7 @@ public final class DefinitionRunner {
         snapshot ->
             adoptions.planAddFiles(
                 InheritedAdoptions.recordFirstAdoption(scope, add.table().id()),
+                snapshot.getResidualCopies().getSequences(add.table().id()).keySet(),
                 add.pattern(),
                 scope.session().getSettings().timeZone,
                 snapshot.getSequence(),

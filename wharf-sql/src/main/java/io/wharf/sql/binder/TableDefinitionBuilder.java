@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import static io.wharf.schema.FieldNames.LATER_HOLDERS_PREFIX;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.SqlState;
@@ -36,9 +37,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds the next definition of a table, and keeps it valid after every change. */
 final class TableDefinitionBuilder {
-  /** Followed by a former name; the value lists the fields that had it after its present holder. */
-  private static final String LATER_HOLDERS_PREFIX = "later_holders.";
-
   /** Without {@code _row_id}, so that a table can store the result of {@code table_changes}. */
   private static final Set<String> SYSTEM_COLUMN_NAMES =
       Stream.of(Field.LAST_UPDATED_SEQUENCE, Field.FILE_ID, Field.POSITION)
@@ -120,10 +118,15 @@ final class TableDefinitionBuilder {
   }
 
   void dropColumn(String columnName) {
-    // Files with this name now mean the dropped column, not one that had the name earlier.
-    properties.remove(FieldNames.FORMER_NAME_PREFIX + columnName);
-    properties.remove(LATER_HOLDERS_PREFIX + columnName);
     Field field = resolveField(columnName);
+    // Files with this name now mean the dropped column, or one that had the name earlier.
+    String holderId = properties.remove(FieldNames.FORMER_NAME_PREFIX + columnName);
+    properties.remove(LATER_HOLDERS_PREFIX + columnName);
+    if (fields.stream()
+        .anyMatch(
+            holder -> !holder.equals(field) && String.valueOf(holder.id()).equals(holderId))) {
+      properties.put(TableProperty.UNKNOWN_FORMER_NAMES.name(), "true");
+    }
     if (TableKeys.getUniqueKey(build()).contains(field)
         || field.equals(TableKeys.findEraseKey(build()))
         || sortFieldIds.contains(field.id())

@@ -72,6 +72,7 @@ class AdoptedColumnsTest extends ExternalFileTestBase {
         "CREATE TABLE u AS TABLE t; BEGIN; DROP TABLE t; ALTER TABLE u RENAME TO t; COMMIT",
         "ALTER TABLE t RENAME TO u; CREATE TABLE t AS SELECT 0 AS added, * FROM u; DROP TABLE u",
         "ALTER TABLE t RENAME TO u; CREATE TABLE t (LIKE u); INSERT INTO t TABLE u; DROP TABLE u",
+        "CREATE TABLE u AS TABLE t; ALTER TABLE u RENAME gross TO total; DROP TABLE t; ALTER TABLE u RENAME TO t; ALTER TABLE t RENAME total TO gross",
         "ALTER TABLE t ADD cost integer; ALTER TABLE t RENAME cost TO net"
       })
   void keepsFirstMeaningOfFormerName(String script) throws IOException {
@@ -82,6 +83,24 @@ class AdoptedColumnsTest extends ExternalFileTestBase {
 
     client.execute(formatAddFiles(""));
     assertThat(client.query("SELECT gross FROM t ORDER BY id")).isEqualTo("10, 20");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE t RENAME cost TO gross; ALTER TABLE t ADD cost integer; ALTER TABLE t DROP cost",
+        "CREATE TABLE u AS SELECT id, cost AS gross FROM t; DROP TABLE t; ALTER TABLE u RENAME TO t",
+        "ALTER TABLE t RENAME cost TO net; ALTER TABLE t ADD cost integer; ALTER TABLE t RENAME cost TO gross; CREATE TABLE u AS TABLE t; DROP TABLE t; ALTER TABLE u RENAME TO t; ALTER TABLE t DROP net"
+      })
+  void refusesNameThatMayMeanMissingColumn(String script) throws IOException {
+    writeFile("old.parquet", "SELECT 2 AS id, 20 AS cost");
+    writeFile("new.parquet", "SELECT 3 AS id, 0 AS cost, 30 AS gross");
+    client.execute("CREATE TABLE t AS SELECT 1 AS id, 10 AS cost");
+    client.execute(script.split(";", -1));
+
+    assertThat(client.tryExecute(formatAddFiles("old.parquet"))).isEqualTo("42702");
+    client.execute(formatAddFiles("new.parquet"));
+    assertThat(client.query("SELECT gross FROM t WHERE id > 1")).isEqualTo("30");
   }
 
   @Test

@@ -125,6 +125,32 @@ class AdoptedLocationsTest extends ExternalFileTestBase {
     assertThat(client.queryLong("SELECT count(*) FROM t")).isEqualTo(3);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesTargetOfLinkInPathOfCompactedFile(boolean repeatsLinkFirst) throws IOException {
+    client.execute(formatAddFiles("day1/"), "DELETE FROM t WHERE id = 1", "OPTIMIZE t");
+    Path moved = Files.move(directory.resolve("day1"), directory.resolve("moved"));
+    Path link = Files.createSymbolicLink(directory.resolve("day1"), moved);
+    if (repeatsLinkFirst) {
+      client.execute(formatAddFiles("day1/"));
+      Files.delete(link);
+    }
+
+    assertThat(client.tryExecute(formatAddFiles("moved/"))).isEqualTo("55000");
+    client.execute("ALTER TABLE t SET (copied_files = 'skip')", formatAddFiles("moved/"));
+    assertThat(client.query("SELECT id FROM t ORDER BY id")).isEqualTo("2, 3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\n", "\r"})
+  void loadsFileWhosePathHasLineTerminator(String terminator) throws IOException {
+    Files.move(original, original.resolveSibling("a" + terminator + ".parquet"));
+    writeFile("b.parquet", "SELECT 4 AS id");
+
+    client.execute(formatAddFiles(""));
+    assertThat(client.query("SELECT id FROM t ORDER BY id")).isEqualTo("1, 2, 3, 4");
+  }
+
   @Test
   void refusesLinkIntoStore() throws IOException {
     Path stored = writeFile(storeDirectory + "/data/1/a.parquet", "SELECT 1 AS id");

@@ -126,7 +126,7 @@ public final class HeapSizes {
   }
 
   /** Only a table change can be in a manifest; an entry's stored size accounts for the others. */
-  private static long estimateChange(Change change) {
+  public static long estimateChange(Change change) {
     return CHANGE_BYTES
         + (change instanceof Change.TableChange table ? estimateTableChange(table) : 0);
   }

@@ -10,6 +10,7 @@ import io.wharf.rpc.Clock;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.NodeUnreachableException;
 import io.wharf.rpc.Transport;
+import io.wharf.table.HeapSizes;
 import io.wharf.table.Snapshot;
 import io.wharf.table.commit.CommitRequest;
 import io.wharf.table.log.CommitLog;
@@ -20,6 +21,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,9 @@ final class CommitRouter {
   static final Duration RESOLUTION_TIMEOUT = Duration.ofSeconds(10);
   private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /** A submission is copied several times, here and on every other coordinator. */
+  private static final long MIN_LARGE_SUBMISSION_BYTES = Runtime.getRuntime().maxMemory() / 256;
+
   private final CommitLog log;
   private final Transport transport;
   private final Clock clock;
@@ -50,6 +55,7 @@ final class CommitRouter {
   /** The last lease holder that responded but could not commit, with the sequence at that time. */
   private record Stall(String holder, long sequence) {}
 
+  private final Semaphore largeSubmissions = new Semaphore(1, true);
   private final AtomicInteger activeCommitCount = new AtomicInteger();
   private volatile Stall lastStall = new Stall("", -1);
 
@@ -91,7 +97,8 @@ final class CommitRouter {
     CommitOutcome.Aborted abortRequest = null;
     long backoffNanos = 0;
     while (true) {
-      switch (submit(request, resolutionDeadline != null, abortRequest, cancellationCheck)) {
+      switch (submitWithMemory(
+          request, resolutionDeadline != null, abortRequest, cancellationCheck)) {
         case CommitOutcome.Committed committed -> {
           return committed;
         }
@@ -168,6 +175,35 @@ final class CommitRouter {
         "outcome of statement %s is unknown: %s",
         request.summary().id(),
         reason);
+  }
+
+  /**
+   * Submits one request with many new files at a time. This cannot deadlock, because a submission
+   * that meets a reservation returns before it waits.
+   */
+  private CommitOutcome submitWithMemory(
+      CommitRequest request,
+      boolean resubmitted,
+      CommitOutcome.@Nullable Aborted abortRequest,
+      Runnable cancellationCheck) {
+    long addedBytes =
+        request.changes().stream()
+            .mapToLong(
+                change ->
+                    change instanceof Change.WriteRows write
+                        ? HeapSizes.estimateDescriptors(write.addedFiles())
+                        : 0)
+            .sum();
+    if (addedBytes < MIN_LARGE_SUBMISSION_BYTES) {
+      return submit(request, resubmitted, abortRequest, cancellationCheck);
+    }
+    // Once a copy may have committed, only the log may report a cancellation.
+    Completions.acquirePermits(largeSubmissions, 1, resubmitted ? () -> {} : cancellationCheck);
+    try {
+      return submit(request, resubmitted, abortRequest, cancellationCheck);
+    } finally {
+      largeSubmissions.release();
+    }
   }
 
   private CommitOutcome submit(

@@ -253,6 +253,7 @@ public final class ModificationRunner {
       List<ScanRead> implicitReads,
       @Nullable CapturedRows captured) {
     LogicalStatement.Modification modification = kind.modification();
+    scope.session().objects().getStatementMemory().addBytes(WrittenRows.measureFiles(execution));
     WrittenRows rows = WrittenRows.collect(execution);
     List<ScanRead> reads = new ArrayList<>(executor.describeReads(scope, plan, execution));
     reads.replaceAll(

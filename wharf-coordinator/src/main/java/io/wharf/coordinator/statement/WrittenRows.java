@@ -25,6 +25,14 @@ record WrittenRows(
     Map<Long, DeletionVector> positionDeletes,
     Map<Long, DeletionVector> unchangedPositions,
     long rowCount) {
+  /** Returns the bytes of the file descriptors that {@link #collect} would copy. */
+  static long measureFiles(Execution execution) {
+    return execution.getOutputs(TaskOutput.class).stream()
+        .flatMap(output -> output.encodedFiles().stream())
+        .mapToLong(file -> file.length)
+        .sum();
+  }
+
   /**
    * Collects the outputs, and checks that the files and position deletes account for exactly the
    * rows that reached the writers.

@@ -90,6 +90,11 @@ public final class HeapSizes {
         + (long) TABLE_STATISTICS_BYTES * table.columnStatistics.size();
   }
 
+  /** Returns the sum of {@link #estimateFileMetadata(TableState)} for all tables. */
+  public static long estimateFileMetadata(Snapshot snapshot) {
+    return snapshot.getTables().stream().mapToLong(HeapSizes::estimateFileMetadata).sum();
+  }
+
   /** Returns the bytes of the descriptor of a file of {@code table} that is yet to be written. */
   public static long estimateNewDescriptor(TableDefinition table) {
     return DESCRIPTOR_BYTES

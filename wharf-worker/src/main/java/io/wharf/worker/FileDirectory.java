@@ -35,6 +35,9 @@ final class FileDirectory implements ManagedCache {
   /** The descriptors of fewer files cost less than a second round trip. */
   private static final int MIN_FILES_PER_POSITION_FETCH = 64;
 
+  /** A descriptor can take 100 KB, so even a fetch of few files counts as large. */
+  private static final int MAX_UNSHARED_FETCH_FILE_COUNT = 16;
+
   private static final int VERSIONS_PER_FILE = 8;
   private static final int BYTES_PER_RECENT_VERSION = 2048;
 
@@ -86,7 +89,7 @@ final class FileDirectory implements ManagedCache {
     fillFromRecent(list, files);
     deriveVersions(list, files);
     int[] missing = fillFromCache(list, IntStream.range(0, files.length), files);
-    if (missing.length <= FILES_PER_FETCH) {
+    if (missing.length <= MAX_UNSHARED_FETCH_FILE_COUNT) {
       fetchFiles(updateKnownFiles(list, missing, positionFetcher, files), fetcher, files);
       return Arrays.asList(files);
     }

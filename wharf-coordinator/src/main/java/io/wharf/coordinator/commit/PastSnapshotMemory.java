@@ -58,9 +58,7 @@ final class PastSnapshotMemory {
       return live;
     }
     long expectedBytes =
-        Math.max(
-            largestSnapshotBytes,
-            latest.get().getTables().stream().mapToLong(HeapSizes::estimateFileMetadata).sum());
+        Math.max(largestSnapshotBytes, HeapSizes.estimateFileMetadata(latest.get()));
     int permitCount =
         Math.clamp(COPIES_PER_LOAD * expectedBytes / BYTES_PER_PERMIT, 1, loadPermitCount);
     Completions.acquirePermits(loadPermits, permitCount, CancellationScope::throwIfCanceled);

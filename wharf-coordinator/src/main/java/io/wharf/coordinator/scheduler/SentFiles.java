@@ -23,6 +23,9 @@ final class SentFiles {
    */
   private static final int MAX_HINTED_LIST_SIZE = 1024;
 
+  /** For the same reason, a list of wide files carries only this many bytes of committed ones. */
+  private static final int MAX_HINTED_BYTES = 1 << 20;
+
   /**
    * Files leave tables without notice, so the hints are dropped together when they grow past this.
    */
@@ -42,6 +45,7 @@ final class SentFiles {
     long[] versionTags = new long[files.size()];
     Map<Integer, FileDescriptor> newFiles = new HashMap<>();
     Map<Long, DeletionVector> newDeletionVectors = new HashMap<>();
+    long descriptorBytes = 0;
     // Short loops let the cache misses of many files overlap.
     Arrays.setAll(fileIds, i -> files.get(i).file().id());
     Arrays.setAll(versionTags, i -> FileList.computeVersionTag(files.get(i)));
@@ -52,7 +56,11 @@ final class SentFiles {
       }
       Long knownTag = version.committed() ? versionTagsByFileId.get(fileIds[i]) : null;
       if (knownTag == null) {
-        newFiles.put(i, FileDescriptor.of(version));
+        if (!version.committed() || descriptorBytes < MAX_HINTED_BYTES) {
+          FileDescriptor descriptor = FileDescriptor.of(version);
+          descriptorBytes += descriptor.encodedFile().length;
+          newFiles.put(i, descriptor);
+        }
       } else if (knownTag != versionTags[i]) {
         long indexBits = (long) i << 32;
         if (!recentDeletions.visitAddedPositions(

@@ -64,7 +64,9 @@ public enum Envelope {
     return ByteBuffer.wrap(bytes).getInt(Integer.BYTES);
   }
 
-  /** The result shares {@code bytes} if it is a checkpoint, whose copy would be large. */
+  /**
+   * The result shares {@code bytes} if it is a checkpoint or a manifest, whose copy would be large.
+   */
   public <T> T unwrap(String objectName, byte[] bytes, Parser<T> parser) {
     ByteBuffer buffer = ByteBuffer.wrap(bytes);
     int bodyLength = bytes.length - HEADER_BYTES - CHECKSUM_BYTES;
@@ -89,7 +91,7 @@ public enum Envelope {
     try {
       CodedInputStream input =
           UnsafeByteOperations.unsafeWrap(bytes, HEADER_BYTES, bodyLength).newCodedInput();
-      input.enableAliasing(this == CHECKPOINT);
+      input.enableAliasing(this == CHECKPOINT || this == MANIFEST);
       T message = parser.parseFrom(input);
       input.checkLastTagWas(0);
       return message;

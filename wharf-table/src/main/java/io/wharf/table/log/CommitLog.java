@@ -7,8 +7,10 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.storage.file.DataFile;
 import io.wharf.table.Environment;
+import io.wharf.table.HeapSizes;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
+import io.wharf.table.format.Stored;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.CommitRecord;
 import java.io.IOException;
@@ -20,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +38,7 @@ public final class CommitLog {
       Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 8);
 
   private static final int APPEND_ATTEMPTS = 3;
+  private static final int MIN_LARGE_SNAPSHOT_BYTES = 1 << 20;
   private static final long LISTING_RETENTION_MILLIS = 2000;
 
   /** After this many single entries, a reader checks whether it is a whole group behind. */
@@ -46,6 +50,8 @@ public final class CommitLog {
   private final Environment environment;
   private final LogStore logStore;
   private final List<Consumer<AppliedEntry>> listeners = new CopyOnWriteArrayList<>();
+
+  private final ReentrantLock largeReplayLock = new ReentrantLock();
 
   @GuardedBy("this")
   private final LogHistory history;
@@ -158,8 +164,37 @@ public final class CommitLog {
     tryReplayEntry(sequence, bytes);
   }
 
-  /** Returns false if the entry was collected, so that a checkpoint was loaded instead. */
+  /**
+   * Returns false if the entry was collected, so that a checkpoint was loaded instead. While a
+   * large entry is applied, more and more probes reach it, and they must not each load a copy.
+   */
   private boolean tryReplayEntry(long sequence, byte[] bytes) throws IOException {
+    if (sequence != latest.getSequence() + 1) {
+      return true;
+    }
+    if (!needsLargeObject(LogStore.parseEntry(sequence, bytes))) {
+      return replayIfNext(sequence, bytes);
+    }
+    largeReplayLock.lock();
+    try {
+      return replayIfNext(sequence, bytes);
+    } finally {
+      largeReplayLock.unlock();
+    }
+  }
+
+  /**
+   * Returns whether the replay of {@code entry} loads a manifest or, probably, a large checkpoint.
+   */
+  private boolean needsLargeObject(Stored.Entry entry) {
+    return (entry.getExpired()
+            && HeapSizes.estimateFileMetadata(latest) >= MIN_LARGE_SNAPSHOT_BYTES)
+        || entry.getStatementsList().stream()
+            .flatMap(statement -> statement.getChangesList().stream())
+            .anyMatch(Stored.Change::hasManifestName);
+  }
+
+  private boolean replayIfNext(long sequence, byte[] bytes) throws IOException {
     Snapshot previous = latest;
     if (sequence != previous.getSequence() + 1) {
       return true;

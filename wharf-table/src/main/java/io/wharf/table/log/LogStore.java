@@ -9,6 +9,7 @@ import io.wharf.error.WharfException;
 import io.wharf.storage.ObjectStore;
 import io.wharf.table.CheckpointCodec;
 import io.wharf.table.Environment;
+import io.wharf.table.HeapSizes;
 import io.wharf.table.Snapshot;
 import io.wharf.table.SnapshotEditor;
 import io.wharf.table.format.ChangeCodec;
@@ -49,13 +50,24 @@ public final class LogStore {
   private static final int MAX_RECOVERED_ENTRIES = 100_000;
   private static final int SEQUENCE_DIGITS = 20;
   private static final int PREFETCHED_MANIFESTS = 4;
+  private static final int PREFETCHED_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 16, 1, Integer.MAX_VALUE);
 
   private final Environment environment;
   private final ObjectStore store;
   private final Snapshot genesis;
   private final long baseSequence;
   private final Cache<String, Change> manifests =
-      Caffeine.newBuilder().maximumSize(PREFETCHED_MANIFESTS).executor(Runnable::run).build();
+      Caffeine.newBuilder()
+          .maximumWeight(PREFETCHED_BYTES)
+          .<String, Change>weigher(
+              (_, change) ->
+                  Math.clamp(
+                      HeapSizes.estimateChange(change),
+                      PREFETCHED_BYTES / PREFETCHED_MANIFESTS,
+                      PREFETCHED_BYTES))
+          .executor(Runnable::run)
+          .build();
 
   /** Opens the log, and creates a warehouse with the schema "public" if there is none. */
   LogStore(Environment environment) throws IOException {

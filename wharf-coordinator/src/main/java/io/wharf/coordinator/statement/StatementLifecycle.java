@@ -176,7 +176,7 @@ public final class StatementLifecycle {
     List<Value> values = parameters.stream().map(Expression.Constant::value).toList();
     Results results =
         firstResult != null
-            ? Results.ofWrite(firstResult)
+            ? StatementRunner.describeRepeatedWrite(bound.statement(), firstResult)
             : runValidated(bound, values, intent != null);
     WriteResult write = results.getWrite();
     if (write != null) {

@@ -120,6 +120,16 @@ class IdempotencyIdentityTest extends InProcessClusterTest {
     assertDurableResult(ROWS, "1 0, 2 0");
   }
 
+  @Test
+  void repeatedExplainAnalyzeReturnsRows() {
+    String explain = "EXPLAIN ANALYZE " + INSERT;
+    first.execute(addKey(explain));
+    second.execute("BEGIN", "SET LOCAL wharf.idempotency_key = '%s'".formatted(getSchemaName()));
+    assertThat(second.query(explain)).startsWith("Not executed").endsWith("INSERT 0 1");
+    second.execute("COMMIT");
+    assertDurableResult(ROWS, "1 0, 2 0");
+  }
+
   private String addKey(String sql) {
     return "SET LOCAL wharf.idempotency_key = '%s'; %s".formatted(getSchemaName(), sql);
   }

@@ -259,3 +259,11 @@ SELECT nullif(a, 'z'::text) = v, nullif(coalesce(a, 'b'), 'z'::text) = v, a = (S
 -- case: a short year comes first in the order YMD, and a number before hours counts days
 SET DateStyle = 'ISO, YMD';
 SELECT '24-Jan-15'::date, '24/01/15'::date, '15 Jan 2024'::date, '1 12 hours'::interval::text; -- rows: 2024-01-15|2024-01-15|2024-01-15|1 day 12:00:00
+
+-- Wharf-only case: ERASE refuses a char(n) value for a varchar key
+CREATE TABLE t (name varchar(6)) WITH (erase_key = 'name');
+INSERT INTO t VALUES ('a'), ('a ');
+ERASE FROM t WHERE name = 'a'::char(3); -- error: 42804
+ERASE FROM t WHERE name IN (SELECT 'a'::char(3)); -- error: 42804
+ERASE FROM t WHERE name IN (SELECT name FROM t WHERE name = 'a'::char(3));
+SELECT count(*) FROM t; -- rows: 0

@@ -13,6 +13,7 @@ import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.Variable;
+import io.wharf.sql.resolution.BlankPadding;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
@@ -138,6 +139,17 @@ final class EraseBinder {
       throw WharfException.format(
           SqlState.DATATYPE_MISMATCH,
           "erase key \"%s\" is of type %s but expression is of type %s",
+          field.name(),
+          field.type(),
+          type);
+    }
+    // Such a value equals the key with any number of trailing spaces, which no tombstone can cover.
+    if (field.type().kind() == TypeKind.VARCHAR
+        && !field.type().isBlankPadded()
+        && BlankPadding.toStoredType(type).isBlankPadded()) {
+      throw WharfException.format(
+          SqlState.DATATYPE_MISMATCH,
+          "erase key \"%s\" is of type %s, whose trailing spaces a value of type %s ignores: cast the value to text to erase exactly that key",
           field.name(),
           field.type(),
           type);

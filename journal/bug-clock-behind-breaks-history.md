@@ -9,6 +9,8 @@
 **Fix.** Time travel ignores a correction if the clock has stepped forward again by as much, and refuses (72000) a time for which both readings have a gap. That step
 ages no history, and [no other](bug-clock-ahead-expires-history.md) by more than a day. A correction can no longer exceed the step that it undoes, so the daily entries of an idle committer admit none of weeks.
 
+**Failed attempt.** The first version missed the shortcut for a time after the last entry, which the wrong clock may have dated.
+
 **Rejected, not built.** Deleting corrections brings back [the stopped retention](bug-clock-jump.md). Delaying them makes `AS OF now()` miss commits meanwhile.
 
 **Left.** The log of a clock that was behind equals that of one that was ahead, if the cluster then stops for at least as long as the error. In that case, a time
@@ -16,4 +18,4 @@ within the stop that the wrong clock had also shown selects the version that it 
 
 **Cost.** Three more reads of entries for each correction that time travel passes.
 
-**Test.** `ClockCorrectionTest.clockThatWasBehindChangesNoPastVersion` and `stepBackIsNoCorrectionOfShorterIdlePeriod`.
+**Test.** `ClockCorrectionTest.clockThatWasBehindChangesNoPastVersion` and `stepBackIsNoCorrectionOfShorterIdlePeriod`, and `ClockSetBackTest`.

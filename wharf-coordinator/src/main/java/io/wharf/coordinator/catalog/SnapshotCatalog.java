@@ -203,11 +203,19 @@ public final class SnapshotCatalog implements Catalog, Statistics {
   @Override
   public long getSequenceAt(long epochMicroseconds) {
     long epochMillis = Math.floorDiv(epochMicroseconds, 1000);
+    Snapshot committed = lookups.committed;
+    long lastMillis = committed.getTimestampMillis();
+    Instant time = Instant.ofEpochMilli(epochMillis);
     // Later entries can still get such a timestamp, so only the statement's snapshot is stable.
     Snapshot past =
-        epochMillis >= lookups.committed.getTimestampMillis()
+        epochMillis >= lastMillis
             ? lookups.selectNewestVersion()
-            : services.commits().getSnapshot(Instant.ofEpochMilli(epochMillis));
+            : services.commits().getSnapshot(time);
+    if (epochMillis >= lastMillis
+        && committed.getClockSteps().hasUndoneCorrection(lastMillis, System.currentTimeMillis())) {
+      Snapshot earlier = services.commits().getSnapshot(time);
+      past = earlier.getSequence() < past.getSequence() ? earlier : past;
+    }
     pastSnapshots.put(past.getSequence(), past);
     return past.getSequence();
   }

@@ -113,6 +113,13 @@ public record ClockSteps(List<Step> steps) {
     return millis;
   }
 
+  /**
+   * Returns whether the clock has undone a correction since the last entry, at {@code lastMillis}.
+   */
+  public boolean hasUndoneCorrection(long lastMillis, long nowMillis) {
+    return listCorrections().stream().anyMatch(step -> step.isUndoneBy(lastMillis, nowMillis));
+  }
+
   /** Returns the backward steps, oldest first. */
   public List<Step> listCorrections() {
     return steps.stream().filter(step -> !step.isForward()).toList();

@@ -1,0 +1,50 @@
+package io.wharf.tests.guarantees;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.table.Snapshot;
+import io.wharf.table.format.Envelope;
+import io.wharf.table.format.Stored;
+import io.wharf.table.log.CommitLog;
+import io.wharf.table.log.EntryBuilder;
+import io.wharf.table.log.LogStore;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class ClockSetBackTest extends InProcessClusterTest {
+  @Test
+  void timeTravelIgnoresWrongTimeOfLastEntry() throws IOException {
+    createTable(3);
+    long insertMillis = cluster.getCommits().getFreshSnapshot().getTimestampMillis();
+    Concurrency.waitUntil(
+        "the clock has advanced", () -> System.currentTimeMillis() > insertMillis);
+    first.execute("DELETE FROM t");
+
+    logEntryBehindByDays(8);
+
+    assertThat(
+            first.query(
+                "SELECT count(*) FROM t FOR TIMESTAMP AS OF '%s'"
+                    .formatted(Instant.ofEpochMilli(insertMillis))))
+        .isEqualTo("3");
+  }
+
+  private void logEntryBehindByDays(int dayCount) throws IOException {
+    CommitLog log = StoreAudit.openLog(cluster.store);
+    Snapshot previous = log.getLatest();
+    String name = LogStore.getSlotName(previous.getSequence() + 1);
+    byte[] bytes = new EntryBuilder(log, previous, previous.getCommitter()).build().bytes();
+    Stored.Entry entry =
+        Envelope.ENTRY.unwrap(name, bytes, Stored.Entry.parser()).toBuilder()
+            .setTimestampMillis(
+                previous.getTimestampMillis() - Duration.ofDays(dayCount).toMillis())
+            .build();
+    CompletableFuture<Void> applied = new CompletableFuture<>();
+    cluster.getCommits().addListener(_ -> applied.complete(null));
+    assertThat(cluster.store.putIfAbsent(name, Envelope.ENTRY.wrap(entry))).isTrue();
+    applied.join();
+  }
+}

@@ -12,6 +12,9 @@ and starts again. The allowance stays across the queue, so an admitted statement
 
 **Failed attempt:** [a charge that did not wait](bug-statement-memory.md). It refused ordinary bursts, and added up over the views of a catalog query.
 
+**Regression,** found by an independent model-run test of this fix: describing a view that no statement can expand gave 53200, which failed every user's catalog query of columns (`long_view_breaks_catalog.py`).
+Such a view now has no columns there, like any view that no longer binds.
+
 **Cost.** A statement with over 8 KiB of views is bound partly twice. It fails with 53200 if the memory is full and no such statement ends for 30 s.
 
 **Tests:** `long_view_crashes_coordinator.py`; `catalog_omits_long_views.py` guards against the failed attempt.

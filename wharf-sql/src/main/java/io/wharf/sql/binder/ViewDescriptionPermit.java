@@ -18,12 +18,16 @@ final class ViewDescriptionPermit implements AutoCloseable {
 
   private boolean isAcquired;
 
-  /** Waits until views of {@code textLength} characters together may be bound, or throws 53200. */
+  /**
+   * Waits until views of {@code textLength} characters together may be bound. Throws 54001 if no
+   * statement could expand them either, so that they count as a broken view and fail no catalog
+   * query.
+   */
   void requireTextLength(int textLength) {
     if (textLength > MAX_TEXT_LENGTH) {
       throw WharfException.format(
-          SqlState.OUT_OF_MEMORY,
-          "out of memory: the view expands to %d characters or more, and the coordinator's heap allows %d",
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "the view expands to %d characters or more, and the coordinator's heap allows %d",
           textLength,
           MAX_TEXT_LENGTH);
     }

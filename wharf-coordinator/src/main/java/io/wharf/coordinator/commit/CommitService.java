@@ -28,6 +28,7 @@ import io.wharf.table.log.CommitLog;
 import io.wharf.table.log.LogPosition;
 import io.wharf.table.log.LogRedactor;
 import io.wharf.table.log.LogSummaries;
+import io.wharf.table.log.MaintenanceObjects;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.CommitOutcome;
 import io.wharf.table.model.CommitRecord;
@@ -136,6 +137,11 @@ public final class CommitService implements ManagedCache, AutoCloseable {
     // A copy of a store lists the coordinators of the original, which must get no commit from here.
     storeCheck.accept(
         parseCoordinators(log).stream().filter(peer -> !coordinators.contains(peer)).toList());
+    try {
+      MaintenanceObjects.deleteBeyondTail(log);
+    } catch (IOException e) {
+      throw WharfException.from(e);
+    }
     CommitService service =
         start(
             log,

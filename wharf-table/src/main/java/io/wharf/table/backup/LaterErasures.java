@@ -19,6 +19,7 @@ import io.wharf.table.SnapshotEditor;
 import io.wharf.table.TableState;
 import io.wharf.table.log.CommitLog;
 import io.wharf.table.log.Corruption;
+import io.wharf.table.log.LogAudit;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.SequenceRanges;
 import io.wharf.table.model.StatementSummary;
@@ -74,6 +75,13 @@ final class LaterErasures {
         };
     newer = sourceLog == null ? StoreContent.readBackupSnapshot(source) : sourceLog.getLatest();
     requireDescendant(newer, saved);
+    Corruption lostTail =
+        sourceLog == null ? null : LogAudit.findLostTail(source, newer.getSequence());
+    if (lostTail != null) {
+      unprovenCauses.add(
+          "every table may lack erasures, because the log of --erasures-from ends at version %d and has lost \"%s\""
+              .formatted(newer.getSequence(), lostTail.objectName()));
+    }
   }
 
   /**

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** Checks each of the log's objects by itself, so that one corrupt object hides no other. */
 public final class LogAudit {
@@ -42,7 +43,11 @@ public final class LogAudit {
     for (ObjectStore.ObjectInfo checkpoint : audit.store.list(LogStore.CHECKPOINT_PREFIX)) {
       audit.checkCheckpoint(checkpoint.name());
     }
-    audit.checkTail(Math.max(baseSequence, listed.isEmpty() ? 0 : listed.getLast()));
+    Corruption lostTail =
+        findLostTail(audit.store, Math.max(baseSequence, listed.isEmpty() ? 0 : listed.getLast()));
+    if (lostTail != null) {
+      audit.corruptions.add(lostTail);
+    }
     return List.copyOf(audit.corruptions);
   }
 
@@ -55,20 +60,26 @@ public final class LogAudit {
         .toList();
   }
 
-  /** A table object's name has a sequence that was committed before the object was written. */
-  private void checkTail(long listedSequence) throws IOException {
+  /**
+   * Returns null unless an object proves that a missing entry after {@code tailSequence} existed. A
+   * table object's name has a sequence that was committed before the object was written.
+   */
+  public static @Nullable Corruption findLostTail(ObjectStore store, long tailSequence)
+      throws IOException {
+    long summarizedSequence =
+        LogSummaries.listLastSequences(store).values().stream().reduce(tailSequence, Math::max);
     long sequence =
         store.list(ObjectNames.DATA_PREFIX).stream()
             .map(object -> ObjectNames.parse(object.name()))
             .filter(Objects::nonNull)
             .mapToLong(ObjectNames.ParsedName::startSequence)
-            .reduce(listedSequence, Math::max);
-    if (sequence > listedSequence && store.get(LogStore.getSlotName(sequence)) == null) {
-      corruptions.add(
-          new Corruption(
-              LogStore.getSlotName(sequence),
-              "missing, although a table object was written at that version"));
-    }
+            .reduce(summarizedSequence, Math::max);
+    return sequence > tailSequence && store.get(LogStore.getSlotName(sequence)) == null
+        ? new Corruption(
+            LogStore.getSlotName(sequence),
+            "missing, although %s was written at that version"
+                .formatted(sequence > summarizedSequence ? "a table object" : "a summary"))
+        : null;
   }
 
   /** Returns the entry's {@code base_sequence}, or -1 if the slot is corrupt. */

@@ -47,7 +47,7 @@ import org.jspecify.annotations.Nullable;
  * It replaces only the content that it has read, so a stale redactor never restores a value.
  */
 public final class LogRedactor {
-  private static final String PROGRESS_NAME = "gc/redaction";
+  static final String PROGRESS_NAME = "gc/redaction";
   private static final int ENTRIES_PER_PROGRESS_WRITE = 256;
 
   private final CommitLog log;
@@ -113,18 +113,19 @@ public final class LogRedactor {
 
   /** Redacts the log up to the watermarks of all tables with erasures. */
   public static void redact(CommitLog log, LogSummaries summaries) throws IOException {
-    RedactionProgress progress =
-        MaintenanceObjects.findIntact(
-            log.getEnvironment().store(),
-            PROGRESS_NAME,
-            Envelope.REDACTION_PROGRESS,
-            RedactionProgress.parser());
+    RedactionProgress progress = readProgress(log.getEnvironment().store());
     LogRedactor redactor = new LogRedactor(log, summaries);
     redactor.expireEntries();
     redactor.redactObjects(
         progress != null && progress.getCoversAdoptions()
             ? progress
             : RedactionProgress.getDefaultInstance());
+  }
+
+  /** Returns null before the first redaction. */
+  static @Nullable RedactionProgress readProgress(ObjectStore store) throws IOException {
+    return MaintenanceObjects.findIntact(
+        store, PROGRESS_NAME, Envelope.REDACTION_PROGRESS, RedactionProgress.parser());
   }
 
   /** Redacts the locations of the deleted originals that {@code removals} are about to log. */

@@ -22,6 +22,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -91,7 +92,8 @@ public final class LogSummaries {
       Consumer<LogSummary> visitor)
       throws IOException {
     NavigableMap<Long, Segment> stored = new TreeMap<>();
-    listSegments().forEach(segment -> stored.put(segment.firstSequence(), segment));
+    listSegments(environment.store())
+        .forEach(segment -> stored.put(segment.firstSequence(), segment));
     for (long first = start + 1; first <= end; ) {
       Map.Entry<Long, Segment> floor = stored.floorEntry(first);
       if (floor != null
@@ -114,12 +116,20 @@ public final class LogSummaries {
   /** Deletes the summaries of segments that end by {@code sequence}. */
   public void deleteUpTo(long sequence) throws IOException {
     environment.runInParallel(
-        listSegments().stream().filter(segment -> segment.lastSequence() <= sequence).toList(),
+        listSegments(environment.store()).stream()
+            .filter(segment -> segment.lastSequence() <= sequence)
+            .toList(),
         segment -> environment.store().delete(segment.getObjectName()));
   }
 
-  private List<Segment> listSegments() throws IOException {
-    return environment.store().list(PREFIX).stream()
+  /** Returns the last sequence of each stored summary, by the name of its object. */
+  static Map<String, Long> listLastSequences(ObjectStore store) throws IOException {
+    return listSegments(store).stream()
+        .collect(Collectors.toMap(Segment::getObjectName, Segment::lastSequence, Math::max));
+  }
+
+  private static List<Segment> listSegments(ObjectStore store) throws IOException {
+    return store.list(PREFIX).stream()
         .map(ObjectStore.ObjectInfo::name)
         .map(NAME_PATTERN::matcher)
         .filter(Matcher::matches)

@@ -8,6 +8,7 @@ import io.wharf.storage.MemoryObjectStore;
 import io.wharf.storage.ObjectStore;
 import io.wharf.table.backup.Backup;
 import io.wharf.table.backup.Restore;
+import io.wharf.table.log.LogStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
@@ -90,6 +91,25 @@ class LaterErasuresTest {
   void refusesErasuresOfDroppedSuccessor() {
     client.execute((REBUILD + ERASE + "DROP TABLE t").split(";"));
     assertRefusal();
+  }
+
+  @Test
+  void refusesSourceThatLostItsLastEntries() throws IOException {
+    client.execute(ERASE);
+    long keptSequence = cluster.getCommits().getFreshSnapshot().getSequence();
+    client.execute("ERASE FROM t WHERE customer = 7", "INSERT INTO t VALUES (6, 60)");
+    cluster.close();
+    for (ObjectStore.ObjectInfo slot :
+        cluster.store.listAfter("log/", LogStore.getSlotName(keptSequence))) {
+      cluster.store.delete(slot.name());
+    }
+    ObjectStore source = cluster.store;
+    cluster = new InProcessCluster(directory.resolve("unused"));
+
+    assertThatThrownBy(() -> Restore.run(backup, restored, source, false))
+        .hasFieldOrPropertyWithValue("sqlState", SqlState.FEATURE_NOT_SUPPORTED)
+        .hasMessageContaining("has lost");
+    Restore.run(backup, restored, source, true);
   }
 
   private void assertRefusal() {

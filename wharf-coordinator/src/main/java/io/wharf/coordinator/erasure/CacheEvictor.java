@@ -9,6 +9,7 @@ import io.wharf.protocol.cache.LocalDirectoryId;
 import io.wharf.protocol.cache.RetainCachedFiles;
 import io.wharf.rpc.Membership;
 import io.wharf.rpc.NodeAddress;
+import io.wharf.rpc.NodeUnreachableException;
 import io.wharf.rpc.Request;
 import io.wharf.rpc.RpcNode;
 import io.wharf.table.ObjectReferences;
@@ -23,7 +24,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -33,6 +33,7 @@ import org.slf4j.LoggerFactory;
 /** Removes purged rows from the nodes' memory and disks. Thread-safe. */
 final class CacheEvictor {
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration RESTART_TIMEOUT = Duration.ofSeconds(30);
   private static final int MAX_ATTEMPT_COUNT = 3;
   private static final Executor RETRY_EXECUTOR =
       CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS);
@@ -152,13 +153,33 @@ final class CacheEvictor {
 
   /** The requests are idempotent, so a node that is paused or restarting can be asked again. */
   private <R> CompletableFuture<R> callWithRetries(NodeAddress node, Request<R> request) {
-    Supplier<CompletableFuture<R>> attempt =
-        () -> rpc.call(node, request).orTimeout(REPLY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-    CompletableFuture<R> reply = attempt.get();
-    for (int attemptCount = 1; attemptCount < MAX_ATTEMPT_COUNT; attemptCount++) {
-      reply = reply.exceptionallyComposeAsync(_ -> attempt.get(), RETRY_EXECUTOR);
-    }
-    return reply;
+    return callWithRetries(
+        node, request, MAX_ATTEMPT_COUNT, System.nanoTime() + RESTART_TIMEOUT.toNanos());
+  }
+
+  /** Until {@code deadlineNanos}, an attempt on a restarting node does not count. */
+  private <R> CompletableFuture<R> callWithRetries(
+      NodeAddress node, Request<R> request, int attemptCount, long deadlineNanos) {
+    return rpc.call(node, request)
+        .orTimeout(REPLY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .exceptionallyComposeAsync(
+            failure -> {
+              boolean isRestarting = mayBeRestarting(node, WharfException.from(failure));
+              return (isRestarting ? System.nanoTime() - deadlineNanos < 0 : attemptCount > 1)
+                  ? callWithRetries(
+                      node, request, attemptCount - (isRestarting ? 0 : 1), deadlineNanos)
+                  : CompletableFuture.failedFuture(failure);
+            },
+            RETRY_EXECUTOR);
+  }
+
+  /** A worker drains before a planned restart. Any unreachable coordinator may be restarting. */
+  private boolean mayBeRestarting(NodeAddress node, WharfException failure) {
+    return failure.getSqlState() == SqlState.CANNOT_CONNECT_NOW
+        || (failure instanceof NodeUnreachableException
+            && membership.getStatuses().stream()
+                .map(Membership.MemberStatus::member)
+                .noneMatch(worker -> worker.address().equals(node) && !worker.draining()));
   }
 
   private static <R> Set<R> awaitReplies(List<CompletableFuture<R>> replies) {

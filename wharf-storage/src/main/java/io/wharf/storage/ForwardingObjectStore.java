@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Passes every call to another store. {@link #getRange} calls {@link #readRange}. */
@@ -67,8 +68,9 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   }
 
   @Override
-  public void deleteNoncurrentVersions(String prefix) throws IOException {
-    delegate.deleteNoncurrentVersions(prefix);
+  public void deleteNoncurrentVersions(String prefix, Predicate<String> nameFilter)
+      throws IOException {
+    delegate.deleteNoncurrentVersions(prefix, nameFilter);
   }
 
   @Override

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,7 +82,15 @@ public interface ObjectStore extends AutoCloseable {
    * Permanently deletes the content that a versioned store keeps of replaced and deleted objects
    * whose names start with {@code prefix}.
    */
-  default void deleteNoncurrentVersions(String prefix) throws IOException {}
+  default void deleteNoncurrentVersions(String prefix) throws IOException {
+    deleteNoncurrentVersions(prefix, _ -> true);
+  }
+
+  /**
+   * Like {@link #deleteNoncurrentVersions(String)}, for the names that match {@code nameFilter}.
+   */
+  default void deleteNoncurrentVersions(String prefix, Predicate<String> nameFilter)
+      throws IOException {}
 
   /** Returns whether the service has throttled a request in the last few seconds. Never blocks. */
   default boolean isThrottled() {

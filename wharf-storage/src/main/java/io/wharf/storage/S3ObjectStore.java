@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -343,9 +344,14 @@ public final class S3ObjectStore implements ObjectStore {
   }
 
   @Override
-  public void deleteNoncurrentVersions(String prefix) throws IOException {
+  public void deleteNoncurrentVersions(String prefix, Predicate<String> nameFilter)
+      throws IOException {
     try {
-      S3Versions.deleteNoncurrent(client, bucket, keyPrefix + prefix);
+      S3Versions.deleteNoncurrent(
+          client,
+          bucket,
+          keyPrefix + prefix,
+          key -> nameFilter.test(key.substring(keyPrefix.length())));
     } catch (SdkException e) {
       throw createFailure("delete noncurrent versions under", prefix, e);
     }

@@ -1,7 +1,9 @@
 package io.wharf.storage;
 
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.ObjectVersion;
 import software.amazon.awssdk.services.s3.model.S3Exception;
@@ -14,11 +16,14 @@ final class S3Versions {
   private S3Versions() {}
 
   /** Keeps the delete markers, which have no content, so no deleted object can reappear. */
-  static void deleteNoncurrent(S3Client client, String bucket, String keyPrefix) {
+  static void deleteNoncurrent(
+      S3Client client, String bucket, String keyPrefix, Predicate<String> keyFilter) {
     // A page continues from the last version of the one before, so the listing ends first.
     var _ =
-        listVersions(client, bucket, keyPrefix).stream()
-            .filter(version -> !version.isLatest())
+        streamVersions(client, bucket, keyPrefix)
+            .filter(version -> !version.isLatest() && keyFilter.test(version.key()))
+            .toList()
+            .stream()
             .gather(
                 Gatherers.mapConcurrent(
                     CONCURRENT_DELETES,
@@ -34,13 +39,17 @@ final class S3Versions {
 
   /** Returns an empty list if the bucket has never had versioning. */
   static List<ObjectVersion> listVersions(S3Client client, String bucket, String keyPrefix) {
+    return streamVersions(client, bucket, keyPrefix).toList();
+  }
+
+  private static Stream<ObjectVersion> streamVersions(
+      S3Client client, String bucket, String keyPrefix) {
     return hasVersions(client, bucket)
         ? client
             .listObjectVersionsPaginator(request -> request.bucket(bucket).prefix(keyPrefix))
             .versions()
             .stream()
-            .toList()
-        : List.of();
+        : Stream.empty();
   }
 
   /** A bucket whose versioning is suspended still has its earlier versions. */

@@ -125,18 +125,20 @@ class S3ObjectStoreTest extends ObjectStoreContract {
                   .bucket("versioned")
                   .versioningConfiguration(versioning -> versioning.status("Enabled")));
       try (ObjectStore versioned = ObjectStores.open(URI.create("s3://versioned/w"), options)) {
-        for (String name : List.of("a/deleted", "a/replaced", "b/replaced")) {
+        for (String name : List.of("a/deleted", "a/replaced", "b/replaced", "b/selected")) {
           versioned.put(name, List.of(ByteBuffer.allocate(1)));
           versioned.put(name, List.of(ByteBuffer.allocate(2)));
         }
         versioned.delete("a/deleted");
 
         versioned.deleteNoncurrentVersions("a/");
+        versioned.deleteNoncurrentVersions("b/", "b/selected"::equals);
       }
 
       assertThat(client.listObjectVersions(request -> request.bucket("versioned")).versions())
           .map(version -> version.key() + " " + version.size())
-          .containsExactlyInAnyOrder("w/a/replaced 2", "w/b/replaced 1", "w/b/replaced 2");
+          .containsExactlyInAnyOrder(
+              "w/a/replaced 2", "w/b/replaced 1", "w/b/replaced 2", "w/b/selected 2");
     }
   }
 

@@ -68,12 +68,16 @@ final class PurgeAuditor {
     keySets.values().forEach(name -> sweptIds.add(name.tableId()));
     boolean _ = sweepTables(sweptIds, false);
     UntrackedCopies.deleteAll(store, snapshot, tableIds);
-    try {
-      for (String name : keySets.keySet()) {
-        store.deleteNoncurrentVersions(name);
-      }
-    } catch (IOException e) {
-      throw WharfException.from(e);
+  }
+
+  /**
+   * Does nothing before the first purge, until which the store needs no permissions on versions.
+   */
+  void deleteExpiredVersions() {
+    Snapshot snapshot = commits.getLastKnownSnapshot();
+    if (snapshot.getErasures().values().stream()
+        .anyMatch(batches -> ErasureBatch.getLastPurgeSequence(batches) > 0)) {
+      UntrackedCopies.deleteExpiredVersions(store, snapshot);
     }
   }
 

@@ -172,6 +172,8 @@ public final class Purger {
           watermarked.getErasures(id).stream()
               .filter(batch -> batch.state() == State.REWRITTEN)
               .takeWhile(batch -> PurgedHistory.hasExpired(watermarked, id, batch))
+              .takeWhile(
+                  batch -> tableId.isEmpty() || !isDeferred(watermarked, id, batch, nowMillis))
               .toList();
       if (!batches.isEmpty()) {
         steps.add(
@@ -197,8 +199,29 @@ public final class Purger {
           expireKeySets(ranges.stream().mapToLong(PurgeRange::lastSequence).max().orElseThrow()));
       commit(steps.toArray(Change[]::new));
       ranges.forEach(range -> deleteExpiredRowTombstones(range.tableId()));
+    } else if (tableId.isEmpty() && retention.isZero()) {
+      auditor.deleteExpiredVersions();
     }
     return report;
+  }
+
+  /**
+   * Any login can purge or drop a temporary table, and the completion fails the statements of other
+   * users that began before it. So it waits, except in a superuser's VACUUM of all tables.
+   */
+  private static boolean isDeferred(
+      Snapshot snapshot, long tableId, ErasureBatch batch, long nowMillis) {
+    TableState state = snapshot.findTable(tableId);
+    TableDefinition table = state == null ? null : state.getDefinition();
+    // The drop of a temporary table leaves no former name.
+    boolean isTemporary =
+        table == null
+            ? snapshot.getFormerNames().getNames(tableId).isEmpty()
+            : TableDefinition.isTemporarySchema(table.schemaName());
+    return isTemporary
+        && nowMillis
+            < Math.min(batch.stateMillis(), batch.getLatestExpiryMillis(table))
+                + COLLECTION_DELAY.toMillis();
   }
 
   /**
@@ -315,6 +338,7 @@ public final class Purger {
               }
               long oldestSequence = snapshot.getWatermark(tableId).snapshotSequence();
               if (batches.stream()
+                  .filter(batch -> !isDeferred(snapshot, tableId, batch, nowMillis))
                   .anyMatch(
                       batch ->
                           batch.isRemovable(oldestSequence)

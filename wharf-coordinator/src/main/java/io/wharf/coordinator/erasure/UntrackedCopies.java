@@ -12,6 +12,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Deletes the copies of a table's rows that no log entry names, which garbage collection leaves.
@@ -21,11 +23,10 @@ final class UntrackedCopies {
 
   /**
    * Deletes other engines' files under the tables' locations, unfinished writes, and the versions
-   * that a versioned bucket keeps of deleted and redacted objects.
+   * that a versioned bucket keeps of their objects and of those of {@link #deleteExpiredVersions}.
    */
   static void deleteAll(ObjectStore store, Snapshot snapshot, Set<Long> tableIds) {
-    List<String> prefixes =
-        new ArrayList<>(List.of(LogStore.SLOT_PREFIX, LogStore.CHECKPOINT_PREFIX));
+    List<String> prefixes = new ArrayList<>();
     try {
       for (long tableId : tableIds) {
         for (String prefix :
@@ -40,13 +41,55 @@ final class UntrackedCopies {
       for (String prefix : prefixes) {
         store.deleteNoncurrentVersions(prefix);
       }
+      deleteExpiredVersions(store, snapshot);
     } catch (IOException e) {
-      throw new WharfException(
-          SqlState.IO_ERROR,
-          "the purge is incomplete, because the store may keep copies of erased rows: "
-              + e.getMessage(),
-          e);
+      throw createError(e);
     }
+  }
+
+  /**
+   * Deletes the versions that a versioned bucket keeps of key sets, of the log, and of the tables
+   * that no retained snapshot holds. Nothing links a purge to a predecessor or a key set that an
+   * earlier collection has deleted. The other tables keep their versions.
+   */
+  static void deleteExpiredVersions(ObjectStore store, Snapshot snapshot) {
+    Set<String> retainedIds =
+        Stream.concat(
+                snapshot.getTables().stream().map(table -> table.getDefinition().id()),
+                snapshot.getFormerNames().namesByTable().keySet().stream()
+                    .filter(tableId -> !snapshot.isExpiredTable(tableId)))
+            .map(String::valueOf)
+            .collect(Collectors.toSet());
+    try {
+      for (String prefix :
+          List.of(
+              ObjectNames.DATA_PREFIX,
+              PublicationLease.TABLE_PREFIX,
+              PublicationLease.LOCATION_PREFIX)) {
+        store.deleteNoncurrentVersions(
+            prefix,
+            name ->
+                isKeySet(name)
+                    || !retainedIds.contains(name.substring(prefix.length()).split("/", 2)[0]));
+      }
+      store.deleteNoncurrentVersions(LogStore.SLOT_PREFIX);
+      store.deleteNoncurrentVersions(LogStore.CHECKPOINT_PREFIX);
+    } catch (IOException e) {
+      throw createError(e);
+    }
+  }
+
+  private static boolean isKeySet(String objectName) {
+    ObjectNames.ParsedName name = ObjectNames.parse(objectName);
+    return name != null && name.kind() == ObjectNames.Kind.KEYS;
+  }
+
+  private static WharfException createError(IOException cause) {
+    return new WharfException(
+        SqlState.IO_ERROR,
+        "the purge is incomplete, because the store may keep copies of erased rows: "
+            + cause.getMessage(),
+        cause);
   }
 
   private static void deleteForeignObjects(ObjectStore store, String prefix) throws IOException {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public record PublicationLease(long tableId, long sequence, long expiryMillis, UUID seriesId) {
   public static final String LOCATION_PREFIX = "iceberg/locations/";
   static final String LEASE_PREFIX = "iceberg/leases/";
-  static final String TABLE_PREFIX = "iceberg/tables/";
+  public static final String TABLE_PREFIX = "iceberg/tables/";
   private static final Pattern NAME_PATTERN =
       Pattern.compile(LEASE_PREFIX + "(\\d{1,19})_(\\d{1,19})_(\\d{1,19})_([0-9a-f-]{36})");
 

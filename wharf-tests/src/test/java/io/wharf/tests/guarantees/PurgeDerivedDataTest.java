@@ -7,9 +7,13 @@ import io.wharf.memory.ManagedCache;
 import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
 import io.wharf.table.log.LogStore;
+import io.wharf.table.model.ErasureBatch;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -50,6 +54,61 @@ class PurgeDerivedDataTest {
     assertThat(listKeySets()).isEmpty();
     assertThat(client.query("SELECT count(*) FROM other FOR VERSION AS OF " + version))
         .isEqualTo("100000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"OPTIMIZE x PURGE; VACUUM x", "DROP TABLE x"})
+  void purgeOfTemporaryTableWaitsForStatementsOfOtherUsers(String ending) throws IOException {
+    client.execute(
+        "CREATE USER reader",
+        "CREATE TABLE t AS SELECT n::bigint * n * 1000003 AS id FROM generate_series(1, 20000) n",
+        "CREATE TABLE other AS SELECT n::bigint * 1000003 AS id FROM generate_series(1, 100000) n");
+    SqlClient writer = cluster.connect(0);
+    writer.execute("BEGIN", "MERGE INTO other USING t ON other.id = t.id WHEN MATCHED THEN DELETE");
+    List<String> keySets = listKeySets();
+    assertThat(keySets).isNotEmpty();
+    Concurrency.waitUntil(
+        "the idle writer's reservation has ended",
+        () -> cluster.getCommits().getFreshSnapshot().getReservations().isEmpty());
+    SqlClient reader = cluster.connect(0, "user=reader");
+
+    reader.execute(
+        "CREATE TEMP TABLE x (k int) WITH (erase_key = 'k')", "ERASE FROM x WHERE k = 1");
+    reader.execute(ending.split("; "));
+    cluster.getPurger().purgeIfDue(System.currentTimeMillis());
+
+    assertThat(
+            client.query("SELECT count(*) FROM system.queries WHERE query = 'CREATE USER reader'"))
+        .isEqualTo("1");
+    assertThat(listKeySets()).isEqualTo(keySets);
+    writer.execute("COMMIT");
+    Concurrency.waitUntil(
+        "the batch is purged two hours later",
+        () -> {
+          cluster
+              .getPurger()
+              .purgeIfDue(System.currentTimeMillis() + Duration.ofHours(2).toMillis());
+          return cluster.getCommits().getFreshSnapshot().getErasures().values().stream()
+              .allMatch(batches -> batches.getLast().state() == ErasureBatch.State.PURGED);
+        });
+  }
+
+  /** Three attempts at intervals of 500 ms end before the restart. */
+  @ParameterizedTest
+  @ValueSource(strings = {"coordinator-1", "worker-0"})
+  void purgeWaitsForRestartOfNode(String nodeName) throws IOException {
+    client.execute(
+        "CREATE TABLE t WITH (erase_key = 'id') AS SELECT generate_series(1, 2) AS id",
+        "ERASE FROM t WHERE id = 1",
+        "OPTIMIZE t PURGE");
+    cluster.drainNode(nodeName, Duration.ZERO, Duration.ofSeconds(10));
+
+    CompletableFuture<String> vacuum = client.startExecution("VACUUM t");
+    vacuum.copy().completeOnTimeout("running", 4, TimeUnit.SECONDS).join();
+    cluster.restartNodes();
+
+    assertThat(vacuum.join()).isEqualTo(SqlClient.SUCCESS);
+    assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("purged");
   }
 
   private List<String> listKeySets() throws IOException {

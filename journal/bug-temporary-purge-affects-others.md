@@ -1,0 +1,17 @@
+# The purge of a temporary table failed other users' transactions
+
+**Found by** an independent model-run test of the operator's tools.
+
+**Symptom.** A login without privileges purged an empty temporary table. Another user's idle transaction with a large MERGE failed with 72000, and
+`system.queries` lost its rows. Dropping the table after an ERASE had the same effect within seconds.
+
+**Cause.** A purge's completion deletes all key sets from before its rewrite, and empties the caches. Every login owns its temporary tables.
+
+**Fix.** A temporary table's batch completes an hour after its rewrite or drop, as other automatic purges do, or in a superuser's VACUUM of all tables.
+
+**Failed or rejected attempts.** Refusing `OPTIMIZE ... PURGE` misses the drop at the end of a session. Skipping those steps would report `purged` while a key set or a cache holds the rows.
+
+**Cost.** `VACUUM x` leaves the batch of a temporary table `rewritten`. The later completion still empties the caches and `system.queries`, and can fail a
+transaction that is over an hour old.
+
+**Test.** `PurgeDerivedDataTest.purgeOfTemporaryTableWaitsForStatementsOfOtherUsers`.

@@ -1,0 +1,105 @@
+package io.wharf.tests.guarantees;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.storage.ForwardingObjectStore;
+import io.wharf.storage.MemoryObjectStore;
+import io.wharf.storage.ObjectNames;
+import io.wharf.storage.ObjectStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A versioned store keeps what a collection deletes, also before the ERASE. */
+class VersionedStorePurgeTest {
+  private static final String COLLECT_ALL = "VACUUM RETAIN '0 seconds'";
+
+  private final Set<String> noncurrentNames = ConcurrentHashMap.newKeySet();
+  private InProcessCluster cluster;
+  private SqlClient client;
+
+  @BeforeEach
+  void startCluster(@TempDir Path directory) throws IOException {
+    ObjectStore store =
+        new ForwardingObjectStore(new MemoryObjectStore()) {
+          @Override
+          public void delete(String name) throws IOException {
+            super.delete(name);
+            if (name.startsWith(ObjectNames.DATA_PREFIX)) {
+              noncurrentNames.add(name);
+            }
+          }
+
+          @Override
+          public void deleteNoncurrentVersions(String prefix, Predicate<String> nameFilter) {
+            noncurrentNames.removeIf(name -> name.startsWith(prefix) && nameFilter.test(name));
+          }
+        };
+    cluster = new InProcessCluster(directory, store);
+    client = cluster.connect(0);
+    client.execute(
+        "CREATE TABLE t WITH (erase_key = 'id') AS SELECT n::bigint * n * 1000003 AS id FROM generate_series(1, 20000) n");
+  }
+
+  @AfterEach
+  void stopCluster() throws IOException {
+    cluster.reset();
+    cluster.close();
+  }
+
+  @Test
+  void purgeDeletesVersionsOfExpiredPredecessor() {
+    client.execute(
+        "CREATE TABLE rebuilt (LIKE t INCLUDING ALL)",
+        "INSERT INTO rebuilt TABLE t",
+        "BEGIN; ERASE FROM rebuilt LIKE t; DROP TABLE t; ALTER TABLE rebuilt RENAME TO t; COMMIT",
+        COLLECT_ALL);
+    assertThat(noncurrentNames).isNotEmpty();
+
+    purgeCustomer();
+
+    assertThat(noncurrentNames).isEmpty();
+  }
+
+  @Test
+  void purgeDeletesVersionsOfCollectedKeySetsAndKeepsOthersOfLiveTable() {
+    client.execute(
+        "CREATE TABLE other AS SELECT n::bigint * 1000003 AS id FROM generate_series(1, 100000) n",
+        "MERGE INTO other USING t ON other.id = t.id WHEN MATCHED THEN DELETE",
+        "TRUNCATE other",
+        COLLECT_ALL);
+    assertThat(noncurrentNames).anyMatch(name -> name.endsWith(".keys"));
+    List<String> expected =
+        noncurrentNames.stream().filter(name -> name.endsWith(".parquet")).toList();
+
+    purgeCustomer();
+
+    assertThat(noncurrentNames).noneMatch(name -> name.endsWith(".keys")).containsAll(expected);
+  }
+
+  @Test
+  void collectionWithoutRetentionDeletesVersionsOfTableDroppedAfterPurge() throws IOException {
+    client.execute("CREATE TABLE staging AS TABLE t");
+    List<String> originalNames =
+        cluster.store.list(ObjectNames.DATA_PREFIX).stream()
+            .map(ObjectStore.ObjectInfo::name)
+            .toList();
+    purgeCustomer();
+
+    client.execute("DROP TABLE staging", COLLECT_ALL);
+
+    assertThat(noncurrentNames).doesNotContainAnyElementsOf(originalNames);
+  }
+
+  private void purgeCustomer() {
+    client.execute("ERASE FROM t WHERE id = 1000003", "OPTIMIZE t PURGE", "VACUUM t");
+    assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("purged");
+  }
+}

@@ -231,11 +231,6 @@ public final class CommitService implements ManagedCache, AutoCloseable {
     return readBarrier.getFreshSnapshot();
   }
 
-  /** See {@link ReadBarrier#isCutOff}. */
-  public boolean isCutOff() {
-    return readBarrier.isCutOff();
-  }
-
   public LogPosition getLogPosition() {
     return log.getPosition();
   }

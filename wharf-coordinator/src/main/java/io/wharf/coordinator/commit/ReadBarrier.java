@@ -31,7 +31,6 @@ final class ReadBarrier {
   private static final int MAX_UNANSWERED_TICKS_WITHOUT_PEERS = 18;
 
   private static final long BARRIER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(10_000);
-  private static final long CUT_OFF_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1000);
   private static final int NO_PENDING_PROBE = -1;
 
   private final CommitLog log;
@@ -64,20 +63,6 @@ final class ReadBarrier {
           snapshot.getSequence());
     }
     return snapshot;
-  }
-
-  /**
-   * Returns whether this node has peers and no source of freshness: it has missed the store and a
-   * peer for a second, and now no probe succeeds here or on the other peers. A healthy node answers
-   * at once, however slow its barriers are.
-   */
-  boolean isCutOff() {
-    return !isStoreResponsive()
-        && !follower.getPeers(log.getLatest()).stream().allMatch(follower::isResponsive)
-        && !awaitConfirmation(
-            new ArrayList<>(List.of(probeStore())),
-            trackProbe(peerProbes.requestRound()),
-            CUT_OFF_TIMEOUT_NANOS);
   }
 
   /** Probes the store from this node. A success also ends the use of the peers' reports. */

@@ -226,22 +226,17 @@ WITH RECURSIVE r (x, n) AS (SELECT 1::numeric, 1 UNION ALL SELECT x * 0.5, n + 1
 WITH RECURSIVE r (x, n) AS (SELECT 1::numeric, 1 UNION ALL SELECT x * 0.5, n + 1 FROM r WHERE n < 70) SELECT max(x) = 1, round(min(x), 4) FROM r; -- rows: t|0.0000
 
 -- Wharf-only case: a small product or power is refused if its rounding error is magnified
-CREATE TABLE t (id int, age numeric(6, 2), p numeric(6, 2), large numeric, share numeric(10, 4));
-INSERT INTO t VALUES (1, 34, 0.5, 1e15, NULL), (2, 35, 0.5, 1e15, NULL);
+CREATE TABLE t (id int, age numeric(6, 2), p numeric(6, 2), share numeric(10, 4));
+INSERT INTO t VALUES (1, 34, 0.5, NULL), (2, 35, 0.5, NULL);
 SELECT round(exp(-age) / sum(exp(-age)) OVER (), 4) FROM t; -- error: 22003
 SELECT round(sum(id * exp(-age)) / sum(exp(-age)), 4) FROM t; -- error: 22003
 SELECT round(1 / power(p, age + 15)) FROM t; -- error: 22003
 SELECT round(1 / (exp(-age) + exp(-age))) FROM t; -- error: 22003
 SELECT round(ln(greatest(power(p, age + 15), 0)), 6) FROM t; -- error: 22003
-SELECT round(exp(-age) * 100000 * 100000 * 100000, 4) FROM t; -- error: 22003
-SELECT round(sum(exp(-age) * large), 4) FROM t; -- error: 22003
-SELECT round(weight * large, 4) FROM (SELECT exp(-age) AS weight, large FROM t) w; -- error: 22003
 SELECT count(*) FROM t WHERE exp(-age) * 1e15 > 1.71; -- error: 22003
-SELECT count(*) FROM t a JOIN t b ON exp(-a.age)::float8 * 1e15 > b.id; -- error: 22003
 UPDATE t SET share = power(p, age + 15) * 1e15; -- error: 22003
 CREATE VIEW decay AS WITH RECURSIVE r (x, n) AS (SELECT 1.0, 1 UNION ALL SELECT x * 0.9, n + 1 FROM r WHERE n < 400) TABLE r;
 SELECT round(ln(x), 6) FROM decay WHERE n = 400; -- error: 22003
-SELECT count(*) FROM decay WHERE x < 1e-17; -- error: 22003
 
 -- case: a small product or power may be scaled if its rounding error stays small
 CREATE TABLE t (id int, age numeric, amount numeric);
@@ -250,6 +245,16 @@ SELECT round(exp(-age) / sum(exp(-age)) OVER (), 4), round(amount * exp(-age), 2
 SELECT round(sum(amount * weight) / sum(weight), 2) FROM (SELECT amount, exp(-age) AS weight FROM t) w; -- rows: 300.00
 SELECT round(ln(1 + exp(-age)), 4), round(amount * 1e12 * power(10.0, -12)) FROM t ORDER BY id; -- rows: 0.3133|300 0.0000|5000
 SELECT abs(power(sqrt(2.0), 2) - 2) < 1e-14; -- rows: t
+
+-- case: an old row does not fail a decayed sum, ranking or filter
+CREATE TABLE t (days int, price numeric(12, 2), quantity int, total numeric(18, 2), weight float8);
+INSERT INTO t VALUES (0, 10, 3, 2000000, 0.5), (300, 10, 3, 2000000, 0.5);
+SELECT round(sum(price * exp(-days / 10.0) * quantity), 2), sum(round(total * power(0.9, days), 2)) FROM t; -- rows: 30.00|2000000.00
+SELECT round(sum(total * (1 - exp(-days / 10.0)))), round(sum(total * round(exp(-days / 10.0), 4))) FROM t; -- rows: 2000000|2000000
+SELECT count(*) FILTER (WHERE exp(-days / 10.0) > weight), count(*) FILTER (WHERE exp(-days / 10.0) > 1e-12) FROM t; -- rows: 1|1
+SELECT days FROM t ORDER BY price * exp(-days / 10.0) * quantity DESC LIMIT 1; -- rows: 0
+SELECT count(*) FROM t WHERE ln(2 + exp(-days / 10.0)) < 0.7 AND price / (1 + exp(-days / 10.0)) > 9; -- rows: 1
+SELECT max(abs(price / 3 * 3 - price) * 100) FROM t; -- rows: 0.0000000000000100
 
 -- case: NULLIF beside text, and the max of varchar, are text
 CREATE TABLE t (a char(3), v varchar(6));

@@ -18,10 +18,8 @@ import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.Variable;
 import io.wharf.sql.plan.WindowCall;
 import io.wharf.type.Decimals;
-import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
-import io.wharf.type.Value;
 import java.math.BigDecimal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -30,36 +28,32 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /**
  * Requires {@link Decimals#MIN_SIGNIFICANT_DIGITS} digits of the products and powers that a
- * statement returns or stores, of their factors, and of those whose rounding error an operation
- * magnifies, as a division, a logarithm or a large factor does. Those that it only adds, compares,
- * rounds or aggregates need one digit; an aggregate of powers is checked instead of its terms.
+ * statement returns or stores, of their factors, and of those whose rounding error a division, a
+ * logarithm or an extreme constant factor magnifies. The others need one digit; an aggregate of
+ * powers is checked instead of its terms.
  */
 final class ResultDigitChecks {
-  /** Which products and powers of an expression need the digits. */
-  private enum Strictness {
-    /** Only those whose error is magnified within the expression. */
-    TERM,
-    /** Its value and its factors, in every row that computes them. */
-    RESULT,
-    /** Also its terms, but only in the rows that evaluate the expression. */
-    BRANCH
-  }
+  /** The largest factor that keeps the rounding error of a term of scale 16 below 0.000001. */
+  private static final BigDecimal MAX_TERM_FACTOR = BigDecimal.TEN.pow(10);
 
-  /** The largest factor by which a term with few digits may be multiplied. */
-  private static final BigDecimal MAX_TERM_FACTOR =
-      BigDecimal.TEN.pow(Decimals.MIN_SIGNIFICANT_DIGITS);
+  private static final Set<ScalarFunction> SUM_FUNCTIONS =
+      Set.of(
+          ScalarFunction.ADD,
+          ScalarFunction.SUBTRACT,
+          ScalarFunction.GREATEST,
+          ScalarFunction.LEAST);
 
   /** The expressions that a variable takes its values from. */
   private final Map<Variable, List<Expression>> sourcesByVariable = new HashMap<>();
 
   private final Map<Variable, Variable> argumentsByAggregate = new HashMap<>();
   private final Set<Variable> extremeVariables = new HashSet<>();
-  private final List<Expression> expressions = new ArrayList<>();
+  private final List<Expression> inexactExpressions = new ArrayList<>();
   private final Set<Integer> visitedCteIds = new HashSet<>();
   private final Map<Integer, PlanNode> rewrittenCtePlans = new HashMap<>();
   private final Set<Variable> resultVariables = new HashSet<>();
@@ -88,18 +82,18 @@ final class ResultDigitChecks {
             root.outputs(),
             output ->
                 checks.isPowerAggregate(output)
-                    ? new Assignment(context.duplicate(output), checkMagnitude(output))
+                    ? new Assignment(context.duplicate(output), checkMagnitude(output, output))
                     : new Assignment(output, output)));
   }
 
   private PlanNode addChecks(PlanNode root, List<Variable> outputs) {
     outputs.forEach(this::markResult);
-    for (Expression expression : expressions) {
-      needsChecks |= !check(expression, Strictness.TERM).equals(expression);
+    for (Expression expression : inexactExpressions) {
+      needsChecks |= !checkTerm(expression).equals(expression);
     }
     while (!pendingVariables.isEmpty()) {
       for (Expression source : getSources(pendingVariables.pop())) {
-        needsChecks |= !check(source, Strictness.RESULT).equals(source);
+        needsChecks |= !checkResult(source).equals(source);
       }
     }
     return needsChecks ? rewriteNode(root) : root;
@@ -107,8 +101,8 @@ final class ResultDigitChecks {
 
   private void collectSources(PlanNode node) {
     PlanNodes.getExpressions(node).stream()
-        .filter(ResultDigitChecks::hasInexactValue)
-        .forEach(expressions::add);
+        .filter(value -> Expressions.containsMatch(value, child -> child.type().isInexact()))
+        .forEach(inexactExpressions::add);
     if (node instanceof PlanNode.Project project) {
       project.assignments().forEach(item -> addSource(item.variable(), item.expression()));
     } else if (node instanceof PlanNode.Values values) {
@@ -198,7 +192,7 @@ final class ResultDigitChecks {
     if (node instanceof PlanNode.Values(var rows, var outputs)) {
       return new PlanNode.Values(Lists.mapAll(rows, row -> checkRow(outputs, row)), outputs);
     }
-    return PlanNodes.mapExpressions(node, expression -> check(expression, Strictness.TERM));
+    return PlanNodes.mapExpressions(node, this::checkTerm);
   }
 
   private List<Expression> checkRow(List<Variable> outputs, List<Expression> row) {
@@ -208,223 +202,113 @@ final class ResultDigitChecks {
   }
 
   private Expression checkSource(Variable variable, Expression source) {
-    return check(
-        source,
-        resultVariables.contains(variable) && !source.equals(variable)
-            ? Strictness.RESULT
-            : Strictness.TERM);
+    return resultVariables.contains(variable) && !source.equals(variable)
+        ? checkResult(source)
+        : checkTerm(source);
   }
 
-  private static boolean hasInexactValue(Expression expression) {
-    return Expressions.containsMatch(expression, node -> node.type().isInexact());
+  /** Returns {@code value} with checks only for the operands whose error is magnified within it. */
+  private Expression checkTerm(Expression value) {
+    return value instanceof Call call
+        ? checkArguments(call, this::checkTerm)
+        : Expressions.mapChildren(value, this::checkTerm);
   }
 
-  /** Returns {@code value} with its checks, and marks the variables whose digits it depends on. */
-  private Expression check(Expression value, Strictness strictness) {
-    return switch (value) {
-      case Variable variable -> checkVariable(variable, strictness);
-      case Call call -> checkCall(call, strictness);
-      case Cast cast -> checkCast(cast, strictness);
-      case Case(var branches, var otherwise, var type) ->
-          new Case(
-              Lists.mapAll(
-                  branches,
-                  branch ->
-                      new When(
-                          check(branch.condition(), relax(strictness)),
-                          check(branch.result(), strictness))),
-              check(otherwise, strictness),
-              type);
-      case Expression.Coalesce _ -> checkChildren(value, strictness);
-      case Expression.Comparison(_, var left, var right)
-          when isTinyConstant(left, right.type()) || isTinyConstant(right, left.type()) ->
-          checkChildren(value, tighten(strictness));
-      case Expression.Subquery subquery
-          when subquery.kind() == Expression.SubqueryKind.SCALAR
-              && strictness != Strictness.TERM -> {
-        subquery.plan().outputs().forEach(this::markResult);
-        yield value;
-      }
-      default -> checkChildren(value, relax(strictness));
+  /** Applies {@code defaultCheck} to the arguments whose error {@code call} does not magnify. */
+  private Call checkArguments(Call call, UnaryOperator<Expression> defaultCheck) {
+    List<Expression> checked = new ArrayList<>();
+    for (Expression argument : call.arguments()) {
+      checked.add(
+          argument.type().isInexact() && magnifiesArgument(call, checked.size())
+              ? checkMagnified(argument)
+              : defaultCheck.apply(argument));
+    }
+    return new Call(call.function(), checked, call.type());
+  }
+
+  private static boolean magnifiesArgument(Call call, int index) {
+    return switch (call.function()) {
+      case LN, LOG, LOG10 -> true;
+      case DIVIDE -> index == 1;
+      case MULTIPLY -> isExtremeConstant(call.arguments().get(1 - index));
+      default -> false;
     };
   }
 
-  private Expression checkChildren(Expression value, Strictness strictness) {
-    return Expressions.mapChildren(value, child -> check(child, strictness));
+  private static boolean isExtremeConstant(Expression value) {
+    if (value instanceof Cast cast) {
+      return isExtremeConstant(cast.operand());
+    }
+    return value instanceof Expression.Constant(Type type, var number)
+        && !number.isNull()
+        && (type.isInteger() || type.kind() == TypeKind.DECIMAL)
+        && Decimals.toBigDecimal(type, number).abs().compareTo(MAX_TERM_FACTOR) > 0;
   }
 
-  private static Strictness tighten(Strictness strictness) {
-    return strictness == Strictness.TERM ? Strictness.RESULT : strictness;
+  /** A sum with powers is checked instead of its terms, which may be tiny beside a large one. */
+  private Expression checkMagnified(Expression value) {
+    boolean isPowerSum =
+        isSum(value)
+            && Expressions.containsMatch(value, node -> node instanceof Call call && isPower(call))
+            && !ExpressionAnalysis.containsSubquery(value);
+    return isPowerSum ? checkMagnitude(value, checkResult(value)) : checkResult(value);
   }
 
-  /** A branch stays strict, so that it holds no further branches and the size stays polynomial. */
-  private static Strictness relax(Strictness strictness) {
-    return strictness == Strictness.RESULT ? Strictness.TERM : strictness;
-  }
-
-  private Expression checkVariable(Variable variable, Strictness strictness) {
-    if (strictness == Strictness.RESULT) {
+  /** Returns {@code value} with its checks, and marks the variables whose digits it depends on. */
+  private Expression checkResult(Expression value) {
+    if (value instanceof Variable variable) {
       markResult(variable);
+      return isPowerAggregate(variable) ? checkMagnitude(variable, variable) : value;
     }
-    boolean needsMagnitude =
-        (strictness != Strictness.TERM && isPowerAggregate(variable))
-            || (strictness == Strictness.BRANCH && hasPowerFactor(variable, true, new HashSet<>()));
-    return needsMagnitude ? checkMagnitude(variable) : variable;
+    if (value instanceof Call call) {
+      return checkCall(call);
+    }
+    if (value instanceof Cast(Expression operand, Type type, boolean explicit)) {
+      boolean rounds =
+          (type.isInteger() || type.kind() == TypeKind.DECIMAL)
+              && type.scale() < operand.type().scale();
+      if (rounds && type.variant() == Type.Variant.DECLARED) {
+        return checkTerm(value);
+      }
+      return rounds && type.variant() == Type.Variant.INEXACT
+          ? new Cast(new Cast(checkResult(operand), toResultType(type), explicit), type, false)
+          : new Cast(checkResult(operand), type, explicit);
+    }
+    if (value instanceof Case(var branches, var otherwise, var type)) {
+      return new Case(
+          Lists.mapAll(
+              branches,
+              branch -> new When(checkTerm(branch.condition()), checkResult(branch.result()))),
+          checkResult(otherwise),
+          type);
+    }
+    if (value instanceof Expression.Subquery subquery
+        && subquery.kind() == Expression.SubqueryKind.SCALAR) {
+      subquery.plan().outputs().forEach(this::markResult);
+    }
+    return value instanceof Expression.Coalesce
+        ? Expressions.mapChildren(value, this::checkResult)
+        : checkTerm(value);
   }
 
-  private Expression checkCast(Cast cast, Strictness strictness) {
-    Type type = cast.type();
-    Type sourceType = cast.operand().type();
-    boolean rounds =
-        (type.isInteger() || type.kind() == TypeKind.DECIMAL) && type.scale() < sourceType.scale();
-    if (rounds && type.variant() == Type.Variant.DECLARED) {
-      return checkChildren(cast, relax(strictness));
-    }
-    if (sourceType.isInexact() && type.getPhysicalType() == PhysicalType.DOUBLE) {
-      // What a float is multiplied by is not traced.
-      return checkChildren(cast, tighten(strictness));
-    }
-    return rounds && type.variant() == Type.Variant.INEXACT && strictness != Strictness.TERM
-        ? new Cast(
-            new Cast(check(cast.operand(), strictness), toResultType(type), cast.explicit()),
-            type,
-            false)
-        : checkChildren(cast, strictness);
-  }
-
-  private Expression checkCall(Call call, Strictness strictness) {
-    Expression checked =
+  private Expression checkCall(Call call) {
+    Call checked =
         switch (call.function()) {
-          case ROUND, TRUNC, CEIL, FLOOR, SIGN, EXP -> checkChildren(call, relax(strictness));
-          case ADD, SUBTRACT, GREATEST, LEAST -> checkSum(call, strictness);
-          case LN, LOG, LOG10, SQRT -> checkChildren(call, tighten(strictness));
-          case POWER ->
-              checkChildren(
-                  call,
-                  findNumber(call.arguments().getLast())
-                          .filter(exponent -> exponent.compareTo(BigDecimal.ONE) >= 0)
-                          .isPresent()
-                      ? strictness
-                      : tighten(strictness));
-          case MULTIPLY, DIVIDE ->
-              strictness == Strictness.TERM ? checkFactors(call) : checkChildren(call, strictness);
-          default -> checkChildren(call, strictness);
+          case ADD, SUBTRACT, ROUND, TRUNC, CEIL, FLOOR, SIGN, GREATEST, LEAST, EXP ->
+              checkArguments(call, this::checkTerm);
+          default -> checkArguments(call, this::checkResult);
         };
-    return strictness != Strictness.TERM
-            && call.type().isInexact()
-            && (call.function() == ScalarFunction.MULTIPLY || isPower(call))
+    return call.type().isInexact() && (call.function() == ScalarFunction.MULTIPLY || isPower(call))
         ? new Cast(
-            new Call(call.function(), Expressions.getChildren(checked), toResultType(call.type())),
+            new Call(call.function(), checked.arguments(), toResultType(call.type())),
             call.type(),
             false)
         : checked;
   }
 
-  /** A result that is small needs the digits of its terms, which large terms that cancel have. */
-  private Expression checkSum(Call sum, Strictness strictness) {
-    if (!sum.type().isInexact() || strictness == Strictness.TERM) {
-      return checkChildren(sum, relax(strictness));
-    }
-    if (strictness == Strictness.BRANCH || !isRepeatable(sum)) {
-      return checkChildren(sum, strictness);
-    }
-    return choose(
-        compareMagnitude(sum, ComparisonOperator.LESS, getMinimum(sum.type())),
-        checkChildren(sum, Strictness.BRANCH),
-        checkChildren(sum, Strictness.TERM));
-  }
-
-  private Expression checkFactors(Call call) {
-    Expression left = call.arguments().getFirst();
-    Expression right = call.arguments().getLast();
-    return new Call(
-        call.function(),
-        call.function() == ScalarFunction.DIVIDE
-            ? List.of(checkScaledTerm(left, right, true), check(right, Strictness.RESULT))
-            : List.of(checkScaledTerm(left, right, false), checkScaledTerm(right, left, false)),
-        call.type());
-  }
-
-  /** Checks {@code term} in the rows in which {@code factor}, or a division by it, magnifies it. */
-  private Expression checkScaledTerm(Expression term, Expression factor, boolean divides) {
-    if (!term.type().isInexact()) {
-      return check(term, Strictness.TERM);
-    }
-    if (!isRepeatable(term) || !isRepeatable(factor) || factor.type().kind() != TypeKind.DECIMAL) {
-      return check(term, Strictness.RESULT);
-    }
-    // The error of a product or a quotient may have been magnified already.
-    BigDecimal limit = isScaled(term, new HashSet<>()) ? BigDecimal.ONE : MAX_TERM_FACTOR;
-    BigDecimal bound = divides ? BigDecimal.ONE.divide(limit) : limit;
-    Optional<BigDecimal> number = findNumber(factor);
-    if (number.isPresent()) {
-      int order = number.get().abs().compareTo(bound);
-      return check(term, (divides ? order < 0 : order > 0) ? Strictness.RESULT : Strictness.TERM);
-    }
-    return choose(
-        compareMagnitude(
-            factor, divides ? ComparisonOperator.LESS : ComparisonOperator.GREATER, bound),
-        check(term, Strictness.BRANCH),
-        check(term, Strictness.TERM));
-  }
-
-  private boolean isScaled(Expression value, Set<Variable> visitedVariables) {
-    if (!value.type().isInexact() || (value instanceof Call call && isPower(call))) {
-      return false;
-    }
-    return (value instanceof Call call
-            && (call.function() == ScalarFunction.MULTIPLY
-                || call.function() == ScalarFunction.DIVIDE))
-        || listOrigins(value, visitedVariables).stream()
-            .anyMatch(origin -> isScaled(origin, visitedVariables));
-  }
-
-  private List<Expression> listOrigins(Expression value, Set<Variable> visitedVariables) {
-    return value instanceof Variable variable && visitedVariables.add(variable)
-        ? getSources(variable)
-        : Expressions.getChildren(value);
-  }
-
-  private static boolean isRepeatable(Expression value) {
-    return !Expressions.containsMatch(
-        value,
-        node ->
-            node instanceof Expression.Subquery
-                || (node instanceof Call call && call.function().isVolatile()));
-  }
-
-  private static Expression choose(Expression condition, Expression strict, Expression otherwise) {
-    return strict.equals(otherwise)
-        ? otherwise
-        : new Case(List.of(new When(condition, strict)), otherwise, otherwise.type());
-  }
-
-  /** Returns the number if {@code value} is an exact constant, or a cast of one. */
-  private static Optional<BigDecimal> findNumber(Expression value) {
-    if (value instanceof Cast cast && cast.type().kind() == TypeKind.DECIMAL) {
-      return findNumber(cast.operand());
-    }
-    return value instanceof Expression.Constant(Type type, var number)
-            && !number.isNull()
-            && (type.isInteger() || type.kind() == TypeKind.DECIMAL)
-        ? Optional.of(Decimals.toBigDecimal(type, number))
-        : Optional.empty();
-  }
-
-  /** Returns whether {@code value} is within the rounding error of a term of the usual scale. */
-  private static boolean isTinyConstant(Expression value, Type otherType) {
-    return otherType.isInexact()
-        && findNumber(value)
-            .filter(
-                number ->
-                    number.signum() != 0
-                        && number.abs().compareTo(getMinimum(Decimals.DEFAULT_TYPE)) < 0)
-            .isPresent();
-  }
-
   /**
-   * Includes the min and max of any product. Other aggregates are not checked, since terms of both
-   * signs may leave a tiny remainder.
+   * Includes the min and max of a product without a sum. Other aggregates are not checked, since
+   * terms of both signs may leave a tiny remainder.
    */
   private boolean isPowerAggregate(Variable variable) {
     Variable argument = argumentsByAggregate.get(variable);
@@ -439,15 +323,24 @@ final class ResultDigitChecks {
     }
     if (acceptsProduct
         && value instanceof Call call
-        && call.function() == ScalarFunction.MULTIPLY) {
+        && call.function() == ScalarFunction.MULTIPLY
+        && !Expressions.containsMatch(call, ResultDigitChecks::isSum)) {
       return true;
     }
     if (value instanceof Call call
         && (isPower(call) || call.function() != ScalarFunction.MULTIPLY)) {
       return isPower(call);
     }
-    return listOrigins(value, visitedVariables).stream()
+    List<Expression> factors =
+        value instanceof Variable variable && visitedVariables.add(variable)
+            ? getSources(variable)
+            : Expressions.getChildren(value);
+    return factors.stream()
         .anyMatch(factor -> hasPowerFactor(factor, acceptsProduct, visitedVariables));
+  }
+
+  private static boolean isSum(Expression value) {
+    return value instanceof Call call && SUM_FUNCTIONS.contains(call.function());
   }
 
   private static boolean isPower(Call call) {
@@ -461,31 +354,29 @@ final class ResultDigitChecks {
     return type.withVariant(Type.Variant.INEXACT_RESULT);
   }
 
-  /** Returns an expression that fails if {@code total} is too small for its scale and not zero. */
-  private static Expression checkMagnitude(Variable total) {
+  /** Returns {@code result}, but fails if {@code total} is too small for its scale and not zero. */
+  private static Expression checkMagnitude(Expression total, Expression result) {
     Type type = total.type();
+    BigDecimal minimum = BigDecimal.valueOf(1, type.scale() - Decimals.MIN_SIGNIFICANT_DIGITS + 1);
     Expression underflows =
         new Expression.And(
             List.of(
-                compareMagnitude(total, ComparisonOperator.NOT_EQUAL, BigDecimal.ZERO),
-                compareMagnitude(total, ComparisonOperator.LESS, getMinimum(type))));
+                compare(total, ComparisonOperator.NOT_EQUAL, BigDecimal.ZERO),
+                compare(
+                    new Call(ScalarFunction.ABS, List.of(total), type),
+                    ComparisonOperator.LESS,
+                    minimum)));
     WharfException error = Decimals.createUnderflowError(type);
     Expression failure =
         new Expression.Fail(error.getSqlState(), String.valueOf(error.getMessage()), type);
-    return new Case(List.of(new When(underflows, failure)), total, type);
+    return new Case(List.of(new When(underflows, failure)), result, type);
   }
 
-  /** Returns the smallest value of {@code type} that has enough digits. */
-  private static BigDecimal getMinimum(Type type) {
-    return BigDecimal.valueOf(1, type.scale() - Decimals.MIN_SIGNIFICANT_DIGITS + 1);
-  }
-
-  /** Compares as floats, because the type of {@code value} may not hold {@code bound}. */
-  private static Expression compareMagnitude(
+  private static Expression compare(
       Expression value, ComparisonOperator operator, BigDecimal bound) {
     return new Expression.Comparison(
         operator,
-        new Call(ScalarFunction.ABS, List.of(new Cast(value, Type.DOUBLE, false)), Type.DOUBLE),
-        new Expression.Constant(Type.DOUBLE, new Value.DoubleValue(bound.doubleValue())));
+        value,
+        new Expression.Constant(value.type(), Decimals.toValue(value.type(), bound)));
   }
 }

@@ -272,3 +272,12 @@ ERASE FROM t WHERE name = 'a'::char(3); -- error: 42804
 ERASE FROM t WHERE name IN (SELECT 'a'::char(3)); -- error: 42804
 ERASE FROM t WHERE name IN (SELECT name FROM t WHERE name = 'a'::char(3));
 SELECT count(*) FROM t; -- rows: 0
+
+-- Wharf-only case: ERASE of a text with trailing spaces keeps the char(n) key, as DELETE does
+CREATE TABLE t (code char(3)) WITH (erase_key = 'code');
+INSERT INTO t VALUES ('a'), ('b'), ('c'), ('d');
+DELETE FROM t WHERE code = 'a '::text;
+ERASE FROM t WHERE code = 'a '::text;
+ERASE FROM t WHERE code IN (SELECT unnest(ARRAY['a ', 'b']));
+ERASE FROM t WHERE code IN ('c ', 'd '::varchar);
+SELECT code::text FROM t; -- rows: a

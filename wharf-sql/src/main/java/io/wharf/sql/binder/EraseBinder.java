@@ -14,6 +14,7 @@ import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.Variable;
 import io.wharf.sql.resolution.BlankPadding;
+import io.wharf.sql.resolution.FunctionCatalog;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
@@ -155,7 +156,9 @@ final class EraseBinder {
           type);
     }
     return TargetColumns.convertValue(
-        key,
+        field.type().isBlankPadded() && type.equals(Type.TEXT)
+            ? excludePaddedText(key, state)
+            : key,
         new Field(
             field.id(),
             field.name(),
@@ -166,6 +169,16 @@ final class EraseBinder {
             List.of(),
             List.of()),
         state);
+  }
+
+  /** Returns NULL for a text with trailing spaces, which equals no {@code char(n)} value. */
+  private static Expression excludePaddedText(Expression text, BindState state) {
+    Expression shared = state.getSharedOperands().share(text, 3);
+    Expression isUnpadded =
+        FunctionCatalog.resolveOperator(
+            "=", List.of(FunctionCatalog.resolveFunction("rtrim", List.of(shared)), shared));
+    return PlanBuilders.createCase(
+        List.of(new Expression.When(isUnpadded, shared)), PlanBuilders.createNull(Type.TEXT));
   }
 
   /**

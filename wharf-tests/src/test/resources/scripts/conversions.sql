@@ -281,3 +281,7 @@ ERASE FROM t WHERE code = 'a '::text;
 ERASE FROM t WHERE code IN (SELECT unnest(ARRAY['a ', 'b']));
 ERASE FROM t WHERE code IN ('c ', 'd '::varchar);
 SELECT code::text FROM t; -- rows: a
+
+-- case: a name in a string lowers only its ASCII letters
+CREATE TABLE Ärzte (id int);
+SELECT to_regclass('ÄRZTE') IS NULL, to_regclass('ärzte') IS NULL, parse_ident('ÄB.c'); -- rows: f|t|{Äb,c}

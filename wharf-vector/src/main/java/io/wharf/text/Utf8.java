@@ -104,4 +104,15 @@ public final class Utf8 {
     HeapGuard.requireSpace((long) STRING_BYTES_PER_BYTE * (end - start));
     return new String(data, start, end - start, UTF_8);
   }
+
+  /** Lowers only the ASCII letters, as PostgreSQL does in an unquoted identifier. */
+  public static String foldIdentifier(String identifier) {
+    char[] characters = identifier.toCharArray();
+    for (int index = 0; index < characters.length; index++) {
+      if (characters[index] >= 'A' && characters[index] <= 'Z') {
+        characters[index] = Character.toLowerCase(characters[index]);
+      }
+    }
+    return new String(characters);
+  }
 }

@@ -9,7 +9,6 @@ import io.wharf.text.TextBuffer;
 import io.wharf.text.Utf8;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -126,7 +125,7 @@ final class ArrayFunctions {
       String quoted = matcher.group(1);
       parts.add(
           quoted == null
-              ? matcher.group(2).trim().toLowerCase(Locale.ROOT)
+              ? Utf8.foldIdentifier(matcher.group(2).trim())
               : quoted.replace("\"\"", "\""));
       end = matcher.end();
     }

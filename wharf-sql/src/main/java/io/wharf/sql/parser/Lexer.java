@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.parser.Token.Kind;
+import io.wharf.text.Utf8;
 import java.io.ByteArrayOutputStream;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -112,12 +113,7 @@ final class Lexer {
     while (isIdentifierPart(getCharacter(index)) || getCharacter(index) == '$') {
       index++;
     }
-    char[] word = new char[index - start];
-    for (int offset = 0; offset < word.length; offset++) {
-      char character = text.charAt(start + offset);
-      word[offset] = character >= 'A' && character <= 'Z' ? (char) (character | 0x20) : character;
-    }
-    return createToken(Kind.WORD, new String(word), start);
+    return createToken(Kind.WORD, Utf8.foldIdentifier(text.substring(start, index)), start);
   }
 
   private String readNumber() {

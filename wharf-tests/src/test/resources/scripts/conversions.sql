@@ -285,3 +285,12 @@ SELECT code::text FROM t; -- rows: a
 -- case: a name in a string lowers only its ASCII letters
 CREATE TABLE Ärzte (id int);
 SELECT to_regclass('ÄRZTE') IS NULL, to_regclass('ärzte') IS NULL, parse_ident('ÄB.c'); -- rows: f|t|{Äb,c}
+
+-- case: a filter compares with ANY or ALL elements of a subquery's cast array
+CREATE TABLE t (id int, numbers int[]);
+INSERT INTO t VALUES (1, ARRAY[2, 3]), (2, NULL), (3, ARRAY[9]);
+SELECT id FROM t WHERE id < ALL ((SELECT numbers FROM t ORDER BY id LIMIT 1)::bigint[]); -- rows: 1
+SELECT id FROM t WHERE id > ANY (nullif((SELECT numbers FROM t ORDER BY id LIMIT 1), ARRAY[0])); -- rows: 3
+SELECT count(*) FROM t WHERE id < ALL ((SELECT numbers FROM t ORDER BY id LIMIT 1 OFFSET 1)::bigint[]); -- rows: 0
+SELECT id FROM t o WHERE 3 < ALL ((SELECT numbers FROM t WHERE id >= o.id ORDER BY id LIMIT 1)::bigint[]); -- rows: 3
+SELECT count(*) FROM t a LEFT JOIN t b ON a.id < ALL ((SELECT numbers FROM t ORDER BY id LIMIT 1)::bigint[]); -- rows: 5

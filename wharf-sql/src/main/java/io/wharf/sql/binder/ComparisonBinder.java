@@ -154,10 +154,15 @@ final class ComparisonBinder {
             plan,
             quantified.all() ? new Not(test) : test,
             Type.BOOLEAN);
+    // The subquery defines the shared operands of array, so no expression outside it may use them.
+    Expression outerArray =
+        sharedOperands.isUsedBy(array)
+            ? ArrayCalls.resolveQuantifiedArray(operand, scope.bind(quantified.array()))
+            : array;
     return PlanBuilders.createCase(
         List.of(
             new Expression.When(
-                new Expression.IsNull(array), PlanBuilders.createNull(Type.BOOLEAN))),
+                new Expression.IsNull(outerArray), PlanBuilders.createNull(Type.BOOLEAN))),
         quantified.all() ? new Not(any) : any);
   }
 

@@ -28,7 +28,7 @@ final class DecoderMemory {
   private static final long PARALLEL_LIMIT_BYTES = HEAP_BYTES / 4;
 
   /** What must be free for an overdraft, so that it fails before {@link HeapGuard} fails others. */
-  private static final long HEADROOM_BYTES = HEAP_BYTES / 8;
+  private static final long HEADROOM_BYTES = HEAP_BYTES / 16;
 
   private static final long MAX_FETCHED_BYTES = HEAP_BYTES / 4 * 3;
   private static final long MIN_RESERVED_BYTES = 4 << 20;

@@ -5,5 +5,7 @@
 - **Cause:** every PUT had `Expect: 100-continue`, which puts a round trip between its headers and its body. MinIO locks the name of a conditional PUT before it reads
   the body, and a GET of that log slot waits for the lock.
 - **Fix:** a PUT below 64 KiB sends its body at once. A larger one still waits, because a server that refuses it early would reset the connection.
+- **Failed attempt:** that change alone. MinIO silently closes the connection after a 412, and racing writers then used up their retries on closed connections of the pool.
+  Such a connection is now aborted.
 - **Limit:** a pause within the transmission of an entry still holds the lock until MinIO gives up. No client can prevent that.
-- **Test:** `S3ResponsesTest.onlyLargePutWaitsForTheServerBeforeItsBody`.
+- **Tests:** `S3ResponsesTest.onlyLargePutWaitsForTheServerBeforeItsBody` and `doesNotReuseTheConnectionOfRefusedPut`.

@@ -1,12 +1,15 @@
 package io.wharf.storage;
 
+import java.io.InputStream;
 import java.net.HttpURLConnection;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.SdkResponse;
 import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.interceptor.Context;
 import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
 import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
+import software.amazon.awssdk.http.Abortable;
 import software.amazon.awssdk.http.SdkHttpResponse;
 import software.amazon.awssdk.services.s3.model.CompleteMultipartUploadResponse;
 import software.amazon.awssdk.services.s3.model.CreateMultipartUploadResponse;
@@ -21,6 +24,21 @@ import software.amazon.awssdk.services.s3.model.UploadPartResponse;
  * without fields.
  */
 final class S3ResponseValidator implements ExecutionInterceptor {
+  /**
+   * MinIO closes the connection after 412 without saying so. In the pool, it would fail the next
+   * request, so it is aborted. No caller needs the body of that status.
+   */
+  @Override
+  public Optional<InputStream> modifyHttpResponseContent(
+      Context.ModifyHttpResponse context, ExecutionAttributes attributes) {
+    if (context.httpResponse().statusCode() == HttpURLConnection.HTTP_PRECON_FAILED
+        && context.responseBody().orElse(null) instanceof Abortable body) {
+      body.abort();
+      return Optional.of(InputStream.nullInputStream());
+    }
+    return context.responseBody();
+  }
+
   /** With a length or chunks, the HTTP client detects a truncated body. */
   @Override
   public void beforeUnmarshalling(

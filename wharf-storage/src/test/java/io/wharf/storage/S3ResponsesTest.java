@@ -13,17 +13,22 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Responses that MinIO does not give, from a scripted server. */
 class S3ResponsesTest {
+  private static final byte[] ERROR_BODY = "<Error></Error>".getBytes(StandardCharsets.UTF_8);
+
+  private final List<Integer> clientPorts = new CopyOnWriteArrayList<>();
   private final Queue<Integer> statusCodes = new ConcurrentLinkedQueue<>();
   private final Queue<String> waitingPaths = new ConcurrentLinkedQueue<>();
   private HttpServer server;
@@ -40,7 +45,12 @@ class S3ResponsesTest {
               waitingPaths.add(exchange.getRequestURI().getPath());
             }
             exchange.getRequestBody().readAllBytes();
-            exchange.sendResponseHeaders(Objects.requireNonNullElse(statusCodes.poll(), 200), -1);
+            clientPorts.add(exchange.getRemoteAddress().getPort());
+            int statusCode = Objects.requireNonNullElse(statusCodes.poll(), 200);
+            exchange.sendResponseHeaders(statusCode, statusCode == 412 ? ERROR_BODY.length : -1);
+            if (statusCode == 412) {
+              exchange.getResponseBody().write(ERROR_BODY);
+            }
           }
         });
     server.start();
@@ -69,6 +79,18 @@ class S3ResponsesTest {
     store.putIfAbsent("log/2", new byte[256 << 10]);
 
     assertThat(waitingPaths).containsExactly("/bucket/log/2");
+  }
+
+  @Test
+  void doesNotReuseTheConnectionOfRefusedPut() throws IOException {
+    statusCodes.addAll(List.of(200, 412, 200));
+
+    assertThat(store.putIfAbsent("log/1", new byte[1])).isTrue();
+    assertThat(store.putIfAbsent("log/1", new byte[1])).isFalse();
+    assertThat(store.putIfAbsent("log/2", new byte[1])).isTrue();
+
+    assertThat(clientPorts).hasSize(3);
+    assertThat(clientPorts.get(1)).isEqualTo(clientPorts.get(0)).isNotEqualTo(clientPorts.get(2));
   }
 
   @Test

@@ -40,7 +40,7 @@ to reject, or lost a part of its load. **Corrected** means that the test demande
 
 ## After the second release
 
-These are all changed or removed lines of tests and checkers from 05041ce6 to cd0866d2, and two later changes.
+These are all changed or removed lines of tests and checkers from 05041ce6 to cd0866d2, and later changes to fault tests.
 
 | Test and change | Verdict |
 |---|---|
@@ -53,6 +53,10 @@ These are all changed or removed lines of tests and checkers from 05041ce6 to cd
 | `PgBouncerTest`: psycopg 3 reads the FATAL error (a2f878e7) | Corrected: the message, the refused next write and the other client's rows are still required. A user of psycopg2 behind PgBouncer sees only a closed connection |
 | `ChangeEncodingTest`: three changes are removed | Corrected: nothing writes them, and `ReleasedStoreTest` replays a store that has announcements |
 | `GuidesTest`: also beside other writers, with a key for each run | Stricter |
+| `HistoryTest`: the isolated coordinator's query needs no worker. `ClusterUnderLoadTest`: a commit after each kill | Stricter |
+| `MixedWorkload`: the full ingest rate. `LargeStatementGenerator`: recursions. `PlantedHistoryTest`: a sixth column | Stricter, stricter, and as strict |
+| Six reproductions that stop at the refusal of a separate SET are now `key_outside_transaction.py` and `parameter_differences.py` | As strict under the new rule. Both fail on 05041ce6, the first already at the missing refusal |
+| `ChangeEncodingTest`: a definition has one more field | As strict |
 | `ForeignParquetTest`, `InProcessCluster`, `FakeSession`, `IdempotencyKeyStateTest`, `ValidationTest`, `Simulation` | Only fixtures and constructors changed |
 
 ## The idle check

@@ -35,6 +35,7 @@ public final class CatalogLookups {
   private volatile boolean requiresFreshSnapshot;
   private volatile boolean listsDefinitions;
   private volatile boolean listsSchemas;
+  private volatile boolean countsRows;
 
   /** The changes of the statement's transaction. */
   private final Supplier<List<Change>> uncommittedChanges;
@@ -75,6 +76,11 @@ public final class CatalogLookups {
     return requiresFreshSnapshot;
   }
 
+  /** Returns whether the statement queries a system table that has every table's row count. */
+  public boolean countsRows() {
+    return countsRows;
+  }
+
   public List<RelationName> listRelationNames() {
     return List.copyOf(relationNames);
   }
@@ -97,6 +103,8 @@ public final class CatalogLookups {
       listsDefinitions = true;
     } else if (schemaName.equals("system") && name.equals("schemas")) {
       listsSchemas = true;
+    } else if (schemaName.equals("system") && (name.equals("tables") || name.equals("files"))) {
+      countsRows = true;
     }
   }
 

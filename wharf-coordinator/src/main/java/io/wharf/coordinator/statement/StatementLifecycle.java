@@ -169,7 +169,7 @@ public final class StatementLifecycle {
     if (isQuery(bound.statement())) {
       transactions.endBatch();
     }
-    if (intent == null && transactions.hasWritten()) {
+    if (intent == null && transactions.hasWritten() && !isOnlyPlanned(bound.statement())) {
       transactions.beginQuery(WriteIntents.listReadTableIds(bound.scope()));
     }
     WriteResult firstResult = intent == null ? null : transactions.beginWrite(intent);
@@ -254,6 +254,11 @@ public final class StatementLifecycle {
         && (bound.statement() instanceof BoundStatement.SignalSessions
             || bound.statement() instanceof BoundStatement.ChangeAccess
             || bound.readsOnlySystemTables());
+  }
+
+  private static boolean isOnlyPlanned(BoundStatement statement) {
+    return statement instanceof BoundStatement.Prepare
+        || (statement instanceof BoundStatement.Explain explain && !explain.analyze());
   }
 
   private static boolean isQuery(BoundStatement statement) {

@@ -80,9 +80,12 @@ final class WriteIntents {
   /** Returns the tables that the statement which was bound in {@code scope} may read. */
   static Set<Long> listReadTableIds(BindScope scope) {
     Snapshot snapshot = scope.getSnapshot();
-    return scope.catalog().getLookups().listRelationNames().stream()
-        .map(name -> snapshot.findTable(name.schemaName(), name.name()))
-        .filter(Objects::nonNull)
+    CatalogLookups lookups = scope.catalog().getLookups();
+    return (lookups.countsRows()
+            ? snapshot.getTables().stream()
+            : lookups.listRelationNames().stream()
+                .map(name -> snapshot.findTable(name.schemaName(), name.name()))
+                .filter(Objects::nonNull))
         .map(table -> table.getDefinition().id())
         .collect(Collectors.toSet());
   }

@@ -272,6 +272,7 @@ class IdempotencyTest extends InProcessClusterTest {
       strings = {
         "SELECT count(*) FROM t",
         "SELECT count(*) FROM t_view",
+        "SELECT sum(live_row_count) FROM system.tables",
         "DECLARE report CURSOR WITH HOLD FOR SELECT id FROM t"
       })
   void retryCannotReadTheWritesThatItsCommitDiscards(String query) {
@@ -279,6 +280,7 @@ class IdempotencyTest extends InProcessClusterTest {
     first.execute("BEGIN", setKey(), INSERT, "INSERT INTO t VALUES (5, 0)", query, "COMMIT");
 
     second.execute("BEGIN", setKey(), INSERT, "INSERT INTO t VALUES (5, 0)", "SELECT 1");
+    second.execute("EXPLAIN SELECT * FROM t", "PREPARE planned AS SELECT * FROM t");
     assertThat(second.tryExecute(query)).isEqualTo("55000");
     second.execute("ROLLBACK");
     assertDurableResult("SELECT count(*) FROM t", "5");

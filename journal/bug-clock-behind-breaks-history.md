@@ -9,7 +9,7 @@
 **Fix.** Time travel ignores a correction if the clock has stepped forward again by as much, and refuses (72000) a time for which both readings have a gap. That step
 ages no history, and [no other](bug-clock-ahead-expires-history.md) by more than a day. A correction can no longer exceed the step that it undoes, so the daily entries of an idle committer admit none of weeks.
 
-**Failed attempt.** The first version missed the shortcut for a time after the last entry, which the wrong clock may have dated.
+**Failed attempt.** The first version missed the shortcut for a time after the last entry, which the wrong clock may have dated. Matching one step to each correction [failed for two steps](bug-clock-moves-in-two-steps.md), and was replaced.
 
 **Rejected, not built.** Deleting corrections brings back [the stopped retention](bug-clock-jump.md). Delaying them makes `AS OF now()` miss commits meanwhile.
 

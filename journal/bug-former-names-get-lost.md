@@ -8,7 +8,7 @@
 
 **Fix.** A table's names last until its drop has expired. A node that starts from an earlier release's checkpoint replays the retained log before it, and takes the names from there.
 
-**Failed or rejected attempts.** None.
+**Failed attempt.** At first the recovered names were [only in memory](bug-upgrade-loses-former-names.md).
 
 **Cost.** Until its first new checkpoint, each start of an upgraded warehouse replays up to about 100,000 entries (not measured). Names that were lost before those, or behind a damaged entry, stay unknown.
 A table that takes a vacant name can now inherit adopted locations from a live table that lost it more than 7 days ago.

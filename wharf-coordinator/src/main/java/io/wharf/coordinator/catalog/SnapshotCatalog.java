@@ -211,8 +211,7 @@ public final class SnapshotCatalog implements Catalog, Statistics {
         epochMillis >= lastMillis
             ? lookups.selectNewestVersion()
             : services.commits().getSnapshot(time);
-    if (epochMillis >= lastMillis
-        && committed.getClockSteps().hasUndoneCorrection(lastMillis, System.currentTimeMillis())) {
+    if (epochMillis >= lastMillis && committed.getClockSteps().hasCorrectionFromAfter(lastMillis)) {
       Snapshot earlier = services.commits().getSnapshot(time);
       past = earlier.getSequence() < past.getSequence() ? earlier : past;
     }

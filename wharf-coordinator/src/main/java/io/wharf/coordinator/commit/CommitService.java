@@ -30,6 +30,7 @@ import io.wharf.table.log.LogRedactor;
 import io.wharf.table.log.LogSummaries;
 import io.wharf.table.log.MaintenanceObjects;
 import io.wharf.table.model.Change;
+import io.wharf.table.model.ClockSteps;
 import io.wharf.table.model.CommitOutcome;
 import io.wharf.table.model.CommitRecord;
 import io.wharf.table.model.Reservation;
@@ -510,7 +511,11 @@ public final class CommitService implements ManagedCache, AutoCloseable {
   private void logClockCorrection() {
     Snapshot known = log.getLatest();
     long nowMillis = log.getEnvironment().clockMillis().getAsLong();
-    if (known.chooseNextTimestamp(nowMillis) < known.getTimestampMillis()) {
+    long lastMillis = known.getTimestampMillis();
+    // A step that may undo a correction is logged too, to bound the period of the wrong clock.
+    if (known.chooseNextTimestamp(nowMillis) < lastMillis
+        || (ClockSteps.isStep(lastMillis, nowMillis)
+            && known.getClockSteps().hasCorrectionFromAfter(lastMillis))) {
       router.commit(CommitRequest.of(known.getSequence(), "CORRECT CLOCK"));
     }
   }

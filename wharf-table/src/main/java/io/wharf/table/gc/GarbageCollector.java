@@ -189,6 +189,9 @@ public final class GarbageCollector {
         watermarked = log.getLatest();
       }
     }
+    if (!dryRun) {
+      logStore.saveRecoveredNames(watermarked);
+    }
     return watermarked;
   }
 

@@ -94,6 +94,7 @@ public final class LogRedactor {
     this.summaries = summaries;
     horizonSequences = listHorizons(watermarked);
     logStore = log.getLogStore();
+    logStore.saveRecoveredNames(watermarked);
     environment = log.getEnvironment();
     warehouseHorizon = watermarked.getWarehouseWatermark().snapshotSequence();
     for (Map.Entry<Long, Long> horizon : horizonSequences.entrySet()) {

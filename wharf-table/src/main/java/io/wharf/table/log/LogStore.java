@@ -1,6 +1,7 @@
 package io.wharf.table.log;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -68,6 +69,9 @@ public final class LogStore {
                       PREFETCHED_BYTES))
           .executor(Runnable::run)
           .build();
+
+  /** Whether this node has recovered former names that it has not written to a checkpoint. */
+  private volatile boolean hasUnsavedNames;
 
   /** Opens the log, and creates a warehouse with the schema "public" if there is none. */
   LogStore(Environment environment) throws IOException {
@@ -269,9 +273,13 @@ public final class LogStore {
     }
     Snapshot snapshot = CheckpointCodec.decode(name, bytes);
     requireWarehouse(name, snapshot.getWarehouseId(), genesis);
-    return sequence == Long.MAX_VALUE && CheckpointCodec.lacksFormerNames(bytes)
-        ? recoverFormerNames(snapshot, name, bytes)
-        : snapshot;
+    if (sequence != Long.MAX_VALUE || !CheckpointCodec.lacksFormerNames(bytes)) {
+      return snapshot;
+    }
+    hasUnsavedNames = true;
+    Snapshot recovered = recoverFormerNames(snapshot, name, bytes);
+    // Another node may have saved the names, and expired their entries during the replay.
+    return listCheckpoints().higher(newest) == null ? recovered : loadCheckpoint(sequence);
   }
 
   /** A purge finds dropped tables by their former names, which earlier releases did not store. */
@@ -282,12 +290,16 @@ public final class LogStore {
         Math.max(
             checkpoint.getWarehouseWatermark().snapshotSequence(),
             sequence - MAX_RECOVERED_ENTRIES);
-    if (start >= sequence) {
-      return checkpoint;
-    }
     try {
-      return CheckpointCodec.decode(
-          name, bytes, replay(loadCheckpoint(start), sequence, _ -> {}).getFormerNames());
+      // The earlier release may have expired more entries after it wrote the checkpoint.
+      long lastStub = findLast(start, sequence, Stored.Entry::getExpired);
+      if (lastStub > start) {
+        start = requireNonNullElse(listCheckpoints().ceiling(lastStub), sequence);
+      }
+      return start >= sequence
+          ? checkpoint
+          : CheckpointCodec.decode(
+              name, bytes, replay(loadCheckpoint(start), sequence, _ -> {}).getFormerNames());
     } catch (NoSuchFileException | WharfException e) {
       // The present state does not depend on the entries before its checkpoint.
       if (e instanceof WharfException failure
@@ -296,6 +308,17 @@ public final class LogStore {
         throw e;
       }
       return checkpoint;
+    }
+  }
+
+  /**
+   * Writes a checkpoint of {@code tail} if its former names are only in memory. A caller does so
+   * before it expires an entry, or writes a checkpoint that derives from an earlier release's.
+   */
+  public void saveRecoveredNames(Snapshot tail) throws IOException {
+    if (hasUnsavedNames) {
+      writeCheckpoint(tail);
+      hasUnsavedNames = false;
     }
   }
 
@@ -333,45 +356,70 @@ public final class LogStore {
   }
 
   /**
-   * Like {@link #findSequenceAt}, but for time travel. If the clock stepped back over {@code time}
-   * and then forward again, the entries from before count. Throws 72000 if those have a step there
-   * too, because either clock may have been the wrong one.
+   * A version that was the newest when the clock passed a given time.
+   *
+   * @param isExact false if the clock may have skipped that time in a step
+   * @param isAhead whether a correction that the clock has not reached again follows the version
+   */
+  private record Candidate(long sequence, long commitMillis, boolean isExact, boolean isAhead) {}
+
+  /**
+   * Like {@link #findSequenceAt}, but for time travel. Corrections split the log into ranges of
+   * ascending timestamps, and each range that passes {@code time} has a candidate. The result is
+   * the only exact one, or the only one if none is exact, and never one that is ahead. Otherwise it
+   * throws 72000, because the log does not show which clock was wrong.
    */
   long findVersionAt(Instant time, long start, Snapshot newest) throws IOException {
-    long millis = time.toEpochMilli();
-    long end = newest.getSequence();
-    boolean hasSkippedEntries = false;
-    for (ClockSteps.Step correction : newest.getClockSteps().listCorrections().reversed()) {
-      if (correction.sequence() <= start) {
-        break;
-      }
-      if (correction.toMillis() <= millis) {
-        long sequence = findLastBy(millis, correction.sequence(), end);
-        long commitMillis = readTimestamp(sequence);
-        long nextMillis =
-            sequence < newest.getSequence()
-                ? readTimestamp(sequence + 1)
-                : environment.clockMillis().getAsLong();
-        if (millis == commitMillis
-            || millis >= correction.fromMillis()
-            || !correction.isUndoneBy(commitMillis, nextMillis)) {
-          start = correction.sequence();
-          break;
-        }
-        hasSkippedEntries = true;
-      }
-      end = correction.sequence() - 1;
-    }
-    long sequence = findLastBy(millis, start, end);
-    if (hasSkippedEntries
-        && ClockSteps.isStep(readTimestamp(sequence), readTimestamp(sequence + 1))
-        && readTimestamp(sequence) < millis) {
+    List<Candidate> candidates = listCandidates(time.toEpochMilli(), start, newest);
+    boolean hasExact = candidates.stream().anyMatch(Candidate::isExact);
+    candidates.removeIf(candidate -> candidate.isAhead() || candidate.isExact() != hasExact);
+    if (candidates.size() != 1) {
       throw WharfException.format(
           SqlState.SNAPSHOT_TOO_OLD,
-          "the version at %s is ambiguous, because the clock was set back and forward across that time: use VERSION AS OF",
+          "the version at %s is ambiguous, because the clock was set back and has passed that time again: use VERSION AS OF",
           time);
     }
-    return sequence;
+    return candidates.getFirst().sequence();
+  }
+
+  /** Returns the candidates for {@code millis}, newest first. */
+  private List<Candidate> listCandidates(long millis, long start, Snapshot newest)
+      throws IOException {
+    long nowMillis = Math.max(environment.clockMillis().getAsLong(), newest.getTimestampMillis());
+    List<ClockSteps.Step> corrections = newest.getClockSteps().listCorrections();
+    corrections = corrections.stream().filter(step -> step.sequence() > start).toList();
+    List<Candidate> candidates = new ArrayList<>();
+    if (corrections.isEmpty()) {
+      candidates.add(
+          new Candidate(findLastBy(millis, start, newest.getSequence()), 0, true, false));
+      return candidates;
+    }
+    for (int index = corrections.size(); index >= 0; index--) {
+      ClockSteps.Step opening = index > 0 ? corrections.get(index - 1) : null;
+      ClockSteps.Step closing = index < corrections.size() ? corrections.get(index) : null;
+      long end = closing == null ? newest.getSequence() : closing.sequence() - 1;
+      if (closing != null && closing.fromMillis() <= millis) {
+        Candidate later = candidates.isEmpty() ? null : candidates.getLast();
+        // If a step has undone the correction, the commits between both have no known time.
+        if (later != null
+            && later.commitMillis() < closing.fromMillis()
+            && later.sequence() < newest.getSequence()) {
+          candidates.add(new Candidate(end, closing.fromMillis(), false, false));
+        }
+      } else if (opening == null || opening.toMillis() <= millis) {
+        long sequence = findLastBy(millis, opening == null ? start : opening.sequence(), end);
+        long commitMillis = readTimestamp(sequence);
+        long nextMillis = sequence < newest.getSequence() ? readTimestamp(sequence + 1) : nowMillis;
+        candidates.add(
+            new Candidate(
+                sequence,
+                commitMillis,
+                commitMillis == millis
+                    || (commitMillis < millis && !ClockSteps.isStep(commitMillis, nextMillis)),
+                closing != null && nowMillis < closing.fromMillis() && !candidates.isEmpty()));
+      }
+    }
+    return candidates;
   }
 
   private long findLastBy(long timestampMillis, long start, long end) throws IOException {

@@ -11,7 +11,7 @@ import java.util.List;
  *
  * <p>Invariant: a timestamp decreases only into the interval that a forward step skipped, and by no
  * more than that step. A clock that is set back into an idle period passes for a correction too, so
- * readers check whether the clock has {@linkplain Step#isUndoneBy returned}.
+ * no reader relies on which of the two clocks was wrong.
  */
 public record ClockSteps(List<Step> steps) {
   public static final ClockSteps EMPTY = new ClockSteps(List.of());
@@ -32,7 +32,7 @@ public record ClockSteps(List<Step> steps) {
     /**
      * Returns whether a later step between the two times returns to where this backward one began.
      */
-    public boolean isUndoneBy(long startMillis, long endMillis) {
+    boolean isUndoneBy(long startMillis, long endMillis) {
       return endMillis - startMillis >= fromMillis - toMillis
           && startMillis < fromMillis
           && fromMillis <= endMillis;
@@ -113,11 +113,9 @@ public record ClockSteps(List<Step> steps) {
     return millis;
   }
 
-  /**
-   * Returns whether the clock has undone a correction since the last entry, at {@code lastMillis}.
-   */
-  public boolean hasUndoneCorrection(long lastMillis, long nowMillis) {
-    return listCorrections().stream().anyMatch(step -> step.isUndoneBy(lastMillis, nowMillis));
+  /** Returns whether a correction has set the clock back from a time after {@code millis}. */
+  public boolean hasCorrectionFromAfter(long millis) {
+    return listCorrections().stream().anyMatch(step -> step.fromMillis > millis);
   }
 
   /** Returns the backward steps, oldest first. */

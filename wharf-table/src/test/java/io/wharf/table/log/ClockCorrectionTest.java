@@ -144,6 +144,51 @@ class ClockCorrectionTest {
   }
 
   @Test
+  void clockThatIsSetBackTwiceChangesNoPastVersion() throws IOException {
+    Instant time = deleteAfter(Duration.ofDays(30), 1).plusSeconds(1);
+    deleteAfter(HOUR, 2);
+    deleteAfter(Duration.ofDays(-5), 3);
+    deleteAfter(Duration.ofDays(-5), 4);
+    deleteAfter(Duration.ofDays(10).plusMinutes(1), 5);
+
+    assertThat(readRowsAt(time)).isEqualTo(createRows(2, 100));
+  }
+
+  @Test
+  void refusesTimeThatClockHasShownTwice() throws IOException {
+    Instant earlier = deleteAfter(Duration.ofDays(30), 1);
+    Instant repeated = deleteAfter(Duration.ofHours(5), 2).plusSeconds(1);
+    deleteAfter(Duration.ofMinutes(1), 3);
+    deleteAfter(Duration.ofDays(-8), 4);
+    deleteAfter(Duration.ofDays(8).minus(HOUR), 5);
+    Instant last = deleteAfter(HOUR.plusMinutes(1), 6);
+
+    TestNode.assertThrows(SqlState.SNAPSHOT_TOO_OLD, () -> readRowsAt(repeated));
+    assertThat(readRowsAt(earlier.plusSeconds(1))).isEqualTo(createRows(2, 100));
+    assertThat(readRowsAt(last)).isEqualTo(createRows(7, 100));
+  }
+
+  @Test
+  void refusesTimeThatMayPrecedeCommitsOfClockThatWasBehind() {
+    Instant time = deleteAfter(Duration.ofDays(30), 1).plusSeconds(1);
+    deleteAfter(HOUR.minusDays(8), 2);
+    deleteAfter(HOUR.plusDays(8), 3);
+
+    TestNode.assertThrows(SqlState.SNAPSHOT_TOO_OLD, () -> readRowsAt(time));
+  }
+
+  @Test
+  void idlePeriodAfterCorrectionIsNotAmbiguous() throws IOException {
+    deleteAfter(YEAR, 1);
+    Instant correction = deleteAfter(HOUR.minus(YEAR), 2);
+    deleteAfter(Duration.ofDays(3), 3);
+    Instant now = Instant.ofEpochMilli(node.clockMillis.addAndGet(Duration.ofDays(3).toMillis()));
+
+    assertThat(readRowsAt(correction.plus(HOUR))).isEqualTo(createRows(3, 100));
+    assertThat(readRowsAt(now)).isEqualTo(createRows(4, 100));
+  }
+
+  @Test
   void stepBackIsNoCorrectionOfShorterIdlePeriod() {
     Instant last = Instant.EPOCH;
     for (int id = 1; id <= 10; id++) {

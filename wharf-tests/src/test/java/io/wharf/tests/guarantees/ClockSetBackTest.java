@@ -32,6 +32,18 @@ class ClockSetBackTest extends InProcessClusterTest {
         .isEqualTo("3");
   }
 
+  @Test
+  void committerLogsReturnOfClock() throws IOException {
+    createTable(3);
+    long millis = cluster.getCommits().getFreshSnapshot().getTimestampMillis();
+
+    logEntryBehindByDays(8);
+
+    Concurrency.waitUntil(
+        "an entry has the right time",
+        () -> cluster.getCommits().getFreshSnapshot().getTimestampMillis() >= millis);
+  }
+
   private void logEntryBehindByDays(int dayCount) throws IOException {
     CommitLog log = StoreAudit.openLog(cluster.store);
     Snapshot previous = log.getLatest();

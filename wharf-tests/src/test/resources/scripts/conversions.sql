@@ -294,3 +294,19 @@ SELECT id FROM t WHERE id > ANY (nullif((SELECT numbers FROM t ORDER BY id LIMIT
 SELECT count(*) FROM t WHERE id < ALL ((SELECT numbers FROM t ORDER BY id LIMIT 1 OFFSET 1)::bigint[]); -- rows: 0
 SELECT id FROM t o WHERE 3 < ALL ((SELECT numbers FROM t WHERE id >= o.id ORDER BY id LIMIT 1)::bigint[]); -- rows: 3
 SELECT count(*) FROM t a LEFT JOIN t b ON a.id < ALL ((SELECT numbers FROM t ORDER BY id LIMIT 1)::bigint[]); -- rows: 5
+
+-- case: a literal is compared as text with a literal of an IN list that has columns
+CREATE TABLE t (day date, id int);
+INSERT INTO t VALUES ('2024-01-01', 5), ('2024-03-10', 1);
+SELECT '2024-03-10 02:30' IN ('2024-03-10', day), '01' IN ('1', id), '01' NOT IN ('1', '2', id) FROM t ORDER BY day; -- rows: f|f|t t|t|f
+SELECT '01' IN ('1', 2), '01' IN ('1', '2'), 'a' IN ('a', NULL), 'a' IN ('b', NULL), '01' IN ('1', 2, id) FROM t WHERE id = 5; -- rows: t|f|t|NULL|t
+
+-- case: OVERLAPS reads a literal beside dates as an instant
+CREATE TABLE t (first_day date, last_day date);
+INSERT INTO t VALUES ('2024-03-10', '2024-03-11');
+SELECT (first_day, last_day) OVERLAPS ('2024-03-09', '2024-03-10 08:00'), (first_day, last_day) OVERLAPS ('2024-03-09', '2024-03-10') FROM t; -- rows: t|f
+SELECT (first_day, last_day) OVERLAPS ('2024-03-10 24:00', '2024-03-12'), (first_day, last_day) OVERLAPS ('2024-03-11 01:00+05', '2024-03-12') FROM t; -- rows: f|t
+
+-- case: the last number of an interval takes the unit of its qualifier
+SELECT (INTERVAL '2 hours 1' MINUTE)::text, (INTERVAL '1 day 2' HOUR)::text, (INTERVAL '1 year 2' MONTH)::text; -- rows: 02:01:00|1 day 02:00:00|1 year 2 mons
+SELECT (INTERVAL '1 day 2:30' HOUR)::text, (INTERVAL '1 hour 2.5' SECOND)::text, (INTERVAL '1, 2 hours')::text; -- rows: 1 day 02:00:00|01:00:02.5|1 day 02:00:00

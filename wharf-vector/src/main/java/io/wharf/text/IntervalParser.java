@@ -118,7 +118,7 @@ final class IntervalParser {
   }
 
   private static boolean startsWithHours(String remainder) {
-    Matcher token = TOKEN.matcher(remainder);
+    Matcher token = TOKEN.matcher(remainder.replaceFirst("^[\\s,@]+", ""));
     return token.lookingAt()
         && token.group("unit") != null
         && TimeUnitName.find(token.group("unit")) == TimeUnitName.HOUR;

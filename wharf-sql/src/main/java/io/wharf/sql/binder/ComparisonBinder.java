@@ -16,7 +16,6 @@ import io.wharf.sql.resolution.BlankPadding;
 import io.wharf.sql.resolution.Coercions;
 import io.wharf.sql.resolution.FunctionCatalog;
 import io.wharf.type.Type;
-import io.wharf.type.Value;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -197,11 +196,12 @@ final class ComparisonBinder {
   /**
    * As in PostgreSQL, two or more elements without a column take their common type with the
    * operand, and each other element is compared by itself. One type for the whole list gives the
-   * same result, except with floats, char(n), and a literal beside several date and time types.
+   * same result, except with floats, char(n), a literal beside several date and time types, and a
+   * literal operand with a literal element.
    */
   private Expression testListMembership(Expression operand, List<Expression> elements) {
     List<Expression> operands = Lists.concatenate(List.of(operand), elements);
-    if (!hasAmbiguousDateTimeLiteral(operands)
+    if (!hasAmbiguousLiteral(operands)
         && operands.stream()
             .map(Expression::type)
             .noneMatch(
@@ -235,15 +235,17 @@ final class ComparisonBinder {
   }
 
   /** The list of an undecided parameter keeps one type, which the parameter takes. */
-  private boolean hasAmbiguousDateTimeLiteral(List<Expression> operands) {
-    return !scope.state().getRelations().isInInitialDialect()
-        && operands.stream()
-            .anyMatch(
-                operand ->
-                    operand instanceof Expression.Constant(Type type, Value.BytesValue _)
-                        && type.equals(Type.UNKNOWN))
-        && !(operands.getFirst() instanceof Expression.Parameter(_, Type type)
-            && type.equals(Type.UNKNOWN))
+  private boolean hasAmbiguousLiteral(List<Expression> operands) {
+    if (scope.state().getRelations().isInInitialDialect() || isUndecided(operands.getFirst())) {
+      return false;
+    }
+    long literalCount = operands.stream().filter(Coercions::isUntypedLiteral).count();
+    if (literalCount > 1
+        && Coercions.isUntypedLiteral(operands.getFirst())
+        && operands.stream().noneMatch(ComparisonBinder::isUndecided)) {
+      return true;
+    }
+    return literalCount > 0
         && operands.stream()
                 .map(Expression::type)
                 .filter(Coercions::isDateTime)
@@ -251,6 +253,10 @@ final class ComparisonBinder {
                 .distinct()
                 .count()
             > 1;
+  }
+
+  private static boolean isUndecided(Expression operand) {
+    return operand instanceof Expression.Parameter && operand.type().equals(Type.UNKNOWN);
   }
 
   private static Expression testMembership(Expression operand, List<Expression> elements) {

@@ -112,6 +112,16 @@ final class DerivedCalls {
             FunctionCatalog.resolveOperator("+", List.of(bounds.get(end - 1), bounds.get(end))));
       }
     }
+    if (!scope.state().getRelations().isInInitialDialect()
+        && bounds.stream().anyMatch(bound -> bound.type().kind() == TypeKind.DATE)
+        && bounds.stream().noneMatch(bound -> bound.type().kind() == TypeKind.TIMESTAMP)) {
+      // PostgreSQL has no OVERLAPS of dates, so a literal keeps its time of day and its offset.
+      bounds.replaceAll(
+          bound ->
+              Coercions.isUntypedLiteral(bound)
+                  ? Coercions.coerce(bound, Type.TIMESTAMPTZ, CastContext.IMPLICIT)
+                  : bound);
+    }
     bounds = Coercions.coerceToCommonType("OVERLAPS", bounds);
     List<Expression> first = List.copyOf(bounds.subList(0, 2));
     List<Expression> second = List.copyOf(bounds.subList(2, 4));

@@ -10,6 +10,8 @@ final class TypeParser {
   private static final List<String> INTERVAL_FIELDS =
       List.of("year", "month", "day", "hour", "minute", "second");
   private static final Pattern PLAIN_NUMBER = Pattern.compile("\\s*[-+]?[0-9]+(\\.[0-9]*)?\\s*");
+  private static final Pattern LAST_NUMBER_WITHOUT_UNIT =
+      Pattern.compile("[a-zA-Z][\\s,]++[+-]?[\\d.]++\\s*+$");
   private static final int MAX_REAL_BITS = 24;
 
   private final TokenStream tokens;
@@ -118,7 +120,13 @@ final class TypeParser {
       }
     }
     boolean plainNumber = PLAIN_NUMBER.matcher(text).matches();
-    Expr interval = createCast(plainNumber ? text + " " + lastField : text, type, position);
+    Expr interval =
+        createCast(
+            plainNumber || LAST_NUMBER_WITHOUT_UNIT.matcher(text).find()
+                ? text + " " + lastField
+                : text,
+            type,
+            position);
     if (lastField.equals("second") || (plainNumber && !text.contains("."))) {
       return interval;
     }

@@ -171,6 +171,12 @@ public final class Coercions {
         || type.getChildren().stream().anyMatch(child -> isDateTime(child.type()));
   }
 
+  /** Returns whether {@code expression} is a string literal that has no type yet. */
+  public static boolean isUntypedLiteral(Expression expression) {
+    return expression instanceof Constant(Type type, Value.BytesValue _)
+        && type.equals(Type.UNKNOWN);
+  }
+
   /** Returns whether {@code text} is now, today, tomorrow or yesterday. */
   public static boolean isRelativeDate(String text) {
     return RELATIVE_DATES.contains(text.strip().toLowerCase(Locale.ROOT));

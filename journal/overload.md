@@ -54,3 +54,5 @@ On an idle machine with 8 cores, `bench writers` committed 403 writes/s with 50 
 
 The loads differ too much to rank the limits. 32 was chosen so that 50 writers on two coordinators do not queue. Writers that wait for a reservation do not count, since they
 would otherwise block the writers of other rows for a whole MERGE.
+
+A 30-minute run of 626e7024 failed the idle check: the canceled tasks had ended after 1.2 s, and a maintenance task ran until 2.4 s. [The review](fault-test-review.md#the-idle-check) explains why.

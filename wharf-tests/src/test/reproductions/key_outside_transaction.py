@@ -7,14 +7,21 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 
 import psycopg
-from _wire import fetch_rows, get_sqlstate
-from harness import Cluster, expect_equal, run_case
+from _wire import WireClient, encode_query, fetch_rows, get_sqlstate
+from harness import Cluster, Violation, expect_equal, run_case
 
 
-def require_refusal(connection, statements):
-    """Sends all statements, as `psql -f` does. The first sets a key, and no later one may run."""
-    expect_equal([get_sqlstate(connection, statement) for statement in statements],
-                 ["55000"] + ["08006"] * (len(statements) - 1), f"SQLSTATEs of {statements}")
+def require_refusal(port, statements):
+    """Sends all statements, as `psql -f` does. The first sets a key, and no later one may run.
+
+    Some versions of psycopg drop the SQLSTATE of an error that the end of the connection follows.
+    """
+    client = WireClient(port)
+    expect_equal(client.exchange_messages(encode_query(statements[0]), "EZ")[-1], ("E", "55000"), f"result of {statements[0]}")
+    for statement in statements[1:]:
+        with suppress(EOFError, ConnectionError):
+            raise Violation(f"{statement}: expected a closed connection, got {client.exchange_messages(encode_query(statement))}")
+    client.close()
 
 
 def build_transaction(key, *writes):
@@ -28,8 +35,8 @@ def run_statements(connection, statements):
 def check_failed_savepoint(cluster):
     connection = cluster.connect()
     connection.execute("CREATE TABLE loads (id int NOT NULL); CREATE TABLE job_log (message text)")
-    require_refusal(cluster.connect(), ["SET wharf.idempotency_key = 'load'", "INSERT INTO job_log VALUES ('failed')"])
-    require_refusal(cluster.connect(), ["SET LOCAL wharf.idempotency_key = 'load'", "INSERT INTO job_log VALUES ('failed')"])
+    require_refusal(cluster.port, ["SET wharf.idempotency_key = 'load'", "INSERT INTO job_log VALUES ('failed')"])
+    require_refusal(cluster.port, ["SET LOCAL wharf.idempotency_key = 'load'", "INSERT INTO job_log VALUES ('failed')"])
     with suppress(psycopg.errors.NotNullViolation), connection.transaction():
         connection.execute("SET wharf.idempotency_key = 'load'")
         with connection.transaction():
@@ -43,7 +50,7 @@ def check_keyless_writes_beside_retries(cluster):
     counter = cluster.connect(0)
     counter.execute("CREATE TABLE counters AS SELECT 0 AS total")
     for _ in range(2):
-        require_refusal(cluster.connect(1), ["SET wharf.idempotency_key = 'nightly'", "DELETE FROM counters"])
+        require_refusal(cluster.port + 1, ["SET wharf.idempotency_key = 'nightly'", "DELETE FROM counters"])
         with cluster.connect(1) as job:
             expect_equal(run_statements(job, build_transaction("nightly", "DELETE FROM missing")), [None, None, "42P01", None], "failed job")
         lost_job = cluster.connect(1)
@@ -59,7 +66,7 @@ def check_resend_around_equal_write(cluster):
 
     resender = cluster.connect()
     resender.execute("CREATE TABLE shipments (id int); CREATE TABLE totals AS SELECT 0 AS shipment_count")
-    require_refusal(cluster.connect(), ["SET wharf.idempotency_key = 'job-1'", *list_writes(1)])
+    require_refusal(cluster.port, ["SET wharf.idempotency_key = 'job-1'", *list_writes(1)])
     first_job = build_transaction("job-1", *list_writes(1))
     sqlstates = (run_statements(cluster.connect(), first_job) + run_statements(resender, first_job[:3])
                  + run_statements(cluster.connect(), build_transaction("job-2", *list_writes(2))) + run_statements(resender, first_job[3:]))
@@ -71,7 +78,7 @@ def check_resend_during_first_run(cluster):
     writes = ["INSERT INTO payments VALUES (1, 100)", "UPDATE balances SET amount = amount + 100"]
     first, second = cluster.connect(1), cluster.connect(0)
     second.execute("CREATE TABLE payments (id int, amount int); CREATE TABLE balances AS SELECT 0 AS amount")
-    require_refusal(cluster.connect(1), ["SET wharf.idempotency_key = 'payment'", *writes])
+    require_refusal(cluster.port + 1, ["SET wharf.idempotency_key = 'payment'", *writes])
     statements = build_transaction("payment", *writes)
     expect_equal(set(run_statements(first, statements[:3])), {None}, "SQLSTATEs before the pause")
     with ThreadPoolExecutor() as executor:

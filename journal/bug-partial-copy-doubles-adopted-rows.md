@@ -19,5 +19,4 @@ when its history expires, and rows that reach a swapped-back table only through 
 **Test.** `refusesFilesOfPartialCopyUntilOptionDecides`, `refusesFilesOfPartialCopyIntoTableThatIsSwappedBack` and
 `partsOfCopyCommitConcurrentlyAndPurgeWaitsForOriginal` in `AdoptedLocationsTest`.
 
-**Open.** `indirect_copy_doubles_adopted_rows.py` is expected to fail. A table that takes the name by a rename inherits nothing if it is swapped back, or was created after the DROP,
-and got the rows through a third table. Its files do not show whether it was refilled or only compacted, and marking every such table would refuse the undo of a rebuild.
+**Superseded.** Marking at the first ADD FILES [proved too late](bug-late-copy-markers.md), and missed copies through a third table.

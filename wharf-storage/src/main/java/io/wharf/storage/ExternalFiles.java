@@ -29,7 +29,7 @@ import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
 
 /** Finds and reads files outside the warehouse. One instance serves a node. Thread-safe. */
 public final class ExternalFiles implements AutoCloseable {
-  static final Pattern S3_LOCATION = Pattern.compile("s3://([^/]+)/(.*)");
+  static final Pattern S3_LOCATION = Pattern.compile("s3://([^/]+)/(.*)", Pattern.DOTALL);
   private static final Pattern GLOB_CHARACTER = Pattern.compile("[*?\\[{\\\\]");
   private static final String FILE_SCHEME = "file://";
 

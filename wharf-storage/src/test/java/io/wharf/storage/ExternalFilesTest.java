@@ -46,6 +46,11 @@ class ExternalFilesTest {
   }
 
   @Test
+  void parsesS3LocationWithLineTerminator() {
+    assertThat("s3://lake/input/b\n.parquet").matches(ExternalFiles.S3_LOCATION);
+  }
+
+  @Test
   void prefersAFileWhoseNameLooksLikeAGlob() throws IOException {
     assertThat(readMatches("export [1].csv")).containsExactly("export [1].csv");
   }

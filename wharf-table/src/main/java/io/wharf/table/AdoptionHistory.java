@@ -6,6 +6,7 @@ import io.wharf.storage.file.FileVersion;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.ResidualCopy;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -23,7 +24,20 @@ public final class AdoptionHistory {
 
   private static final int VERSION_SHIFT = 12;
 
+  /** The high half of a source marker, a UUID of version 9 whose low half is a table id. */
+  static final long SOURCE_MARKER_BITS = 9L << VERSION_SHIFT;
+
   private AdoptionHistory() {}
+
+  /** Returns the changes that add {@code sourceIds} to {@link TableState#listSourceTableIds}. */
+  public static List<Change> planSourceMarkers(long tableId, Collection<Long> sourceIds) {
+    return planDigests(
+        tableId, sourceIds.stream().map(id -> new UUID(SOURCE_MARKER_BITS, id)).toList());
+  }
+
+  private static boolean isSourceMarker(UUID digest) {
+    return digest.getMostSignificantBits() == SOURCE_MARKER_BITS;
+  }
 
   /** Returns the changes after which ADD FILES skips {@code locations}. */
   public static List<Change> planAliases(long tableId, List<String> locations) {
@@ -75,7 +89,9 @@ public final class AdoptionHistory {
     Set<UUID> markers = new TreeSet<>();
     source.files.visitAdoptedLocations(
         digest -> {
-          if (!targetFiles.hasDigest(digest) && !targetFiles.hasDigest(toCopyMarker(digest))) {
+          if (!isSourceMarker(digest)
+              && !targetFiles.hasDigest(digest)
+              && !targetFiles.hasDigest(toCopyMarker(digest))) {
             markers.add(toCopyMarker(digest));
           }
         });
@@ -107,18 +123,27 @@ public final class AdoptionHistory {
             new Change.AddResidualCopies(targetId, snapshot.getSequence(), List.copyOf(originals)));
   }
 
-  /** Returns whether {@code other} and one of {@code changes} give a table the same location. */
+  /**
+   * Returns whether one of {@code changes} gives a table a location that {@code other} gave it or
+   * marked. Markers do not conflict, so the parts of a table may be copied concurrently.
+   */
   public static boolean sharesLocation(Change other, List<Change> changes) {
     Set<TableLocation> locations = streamLocations(other).collect(Collectors.toSet());
     return !locations.isEmpty()
-        && changes.stream().flatMap(AdoptionHistory::streamLocations).anyMatch(locations::contains);
+        && changes.stream()
+            .flatMap(AdoptionHistory::streamLocations)
+            .filter(own -> own.digest().version() != COPY_MARKER_VERSION)
+            .anyMatch(
+                own ->
+                    locations.contains(own)
+                        || locations.contains(
+                            new TableLocation(own.tableId(), toCopyMarker(own.digest()))));
   }
 
   private static Stream<TableLocation> streamLocations(Change change) {
     if (change instanceof Change.AddAdoptedLocations(long tableId, List<UUID> digests)) {
-      // The parts of a table may be copied concurrently.
       return digests.stream()
-          .filter(digest -> digest.version() != COPY_MARKER_VERSION)
+          .filter(digest -> !isSourceMarker(digest))
           .map(digest -> new TableLocation(tableId, digest));
     }
     return change instanceof Change.WriteRows write

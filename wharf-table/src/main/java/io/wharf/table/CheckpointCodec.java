@@ -94,7 +94,8 @@ public final class CheckpointCodec {
                             .setSchemaName(name.schemaName())
                             .setName(name.name())
                             .setEndSequence(name.endSequence())
-                            .setOwnerName(name.ownerName())));
+                            .setOwnerName(name.ownerName())
+                            .setHadAdoptedLocations(name.hadAdoptedLocations())));
     return Envelope.CHECKPOINT.wrap(checkpoint.build());
   }
 
@@ -166,7 +167,8 @@ public final class CheckpointCodec {
                   stored.getSchemaName(),
                   stored.getName(),
                   stored.getEndSequence(),
-                  stored.getOwnerName()));
+                  stored.getOwnerName(),
+                  stored.getHadAdoptedLocations()));
     }
     for (Stored.Checkpoint.Erasures stored : checkpoint.getErasuresList()) {
       editor.erasures =

@@ -145,8 +145,9 @@ final class FileIndex {
         digest.getMostSignificantBits(), digest.getLeastSignificantBits());
   }
 
-  boolean hasAdoptedLocations() {
-    return adoptedLocations.getSize() > 0;
+  /** Returns the low halves of the digests whose high half is {@code highBits}. */
+  List<Long> listDigestValues(long highBits) {
+    return adoptedLocations.listValues(highBits);
   }
 
   void visitAdoptedLocations(Consumer<UUID> visitor) {

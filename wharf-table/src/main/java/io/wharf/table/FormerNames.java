@@ -3,9 +3,11 @@ package io.wharf.table;
 import io.wharf.schema.TableDefinition;
 import io.wharf.table.model.ErasureBatch;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongFunction;
@@ -29,8 +31,15 @@ public record FormerNames(PMap<Long, List<Name>> namesByTable) {
    * A name that the entry {@code endSequence} took from its table.
    *
    * @param ownerName the table's owner at that entry, or empty if unknown
+   * @param hadAdoptedLocations whether the entry dropped the table, and {@link
+   *     TableState#hasAdoptedLocations} held
    */
-  public record Name(String schemaName, String name, long endSequence, String ownerName) {
+  public record Name(
+      String schemaName,
+      String name,
+      long endSequence,
+      String ownerName,
+      boolean hadAdoptedLocations) {
     public boolean matches(String otherSchemaName, String otherName) {
       return schemaName.equals(otherSchemaName) && name.equals(otherName);
     }
@@ -44,6 +53,22 @@ public record FormerNames(PMap<Long, List<Name>> namesByTable) {
   public boolean hadNameAfter(long tableId, String schemaName, String name, long sequence) {
     return getNames(tableId).stream()
         .anyMatch(former -> former.matches(schemaName, name) && former.endSequence() > sequence);
+  }
+
+  /** Returns the last entry that took the name of {@code holder} from the table, or 0. */
+  public long findEndSequence(long tableId, TableDefinition holder) {
+    return getNames(tableId).stream()
+        .filter(former -> former.matches(holder.schemaName(), holder.name()))
+        .mapToLong(Name::endSequence)
+        .reduce(0, Math::max);
+  }
+
+  /** Returns the last table that was dropped with adopted locations under {@code holder}'s name. */
+  public Optional<Long> findDroppedAdopter(TableDefinition holder) {
+    return namesByTable.keySet().stream()
+        .filter(id -> getNames(id).getLast().hadAdoptedLocations())
+        .filter(id -> getNames(id).getLast().matches(holder.schemaName(), holder.name()))
+        .max(Comparator.comparingLong(id -> getNames(id).getLast().endSequence()));
   }
 
   /** Returns the ids of the tables that lost the name last, which are several only in one entry. */
@@ -125,10 +150,17 @@ public record FormerNames(PMap<Long, List<Name>> namesByTable) {
     return predecessorIds;
   }
 
-  /** Records the name of {@code previous} unless {@code next}, which is null for a drop, has it. */
+  /** Records the name of {@code table} unless {@code next}, which is null for a drop, has it. */
   FormerNames recordChange(
-      TableDefinition previous, @Nullable TableDefinition next, long sequence, String ownerName) {
-    Name name = new Name(previous.schemaName(), previous.name(), sequence, ownerName);
+      TableState table, @Nullable TableDefinition next, long sequence, String ownerName) {
+    TableDefinition previous = table.definition;
+    Name name =
+        new Name(
+            previous.schemaName(),
+            previous.name(),
+            sequence,
+            ownerName,
+            next == null && table.hasAdoptedLocations());
     return TableDefinition.isTemporarySchema(previous.schemaName())
             || (next != null && name.matches(next.schemaName(), next.name()))
         ? this

@@ -335,7 +335,7 @@ public final class SnapshotEditor {
     TableState table = getTable(tableId);
     TableDefinition definition = table.definition;
     namespace = namespace.removeTable(definition);
-    formerNames = formerNames.recordChange(definition, null, sequence, getOwnerName(tableId));
+    formerNames = formerNames.recordChange(table, null, sequence, getOwnerName(tableId));
     tables = tables.minus(tableId);
     keyReassignments = keyReassignments.minus(tableId);
     access = access.removeObject(Securable.ofTable(tableId));
@@ -406,7 +406,8 @@ public final class SnapshotEditor {
             table.definition.schemaName(),
             table.definition.name(),
             Long.MAX_VALUE,
-            getOwnerName(tableId));
+            getOwnerName(tableId),
+            false);
   }
 
   private String getOwnerName(long tableId) {
@@ -472,8 +473,7 @@ public final class SnapshotEditor {
     }
     namespace = namespace.removeTable(table.definition).addTable(definition);
     formerNames =
-        formerNames.recordChange(
-            table.definition, definition, sequence, getOwnerName(definition.id()));
+        formerNames.recordChange(table, definition, sequence, getOwnerName(definition.id()));
     putTable(table.withDefinition(definition));
     addTombstoneTables(definition);
     if (TableKeys.findEraseKey(table.definition) == null

@@ -102,8 +102,17 @@ public final class TableState {
     return files.hasDigest(AdoptionHistory.toCopyMarker(FileIndex.digestLocation(location)));
   }
 
+  /** Returns whether the table has an adopted location or a copy marker. */
   public boolean hasAdoptedLocations() {
-    return files.hasAdoptedLocations();
+    return files.getAdoptedLocationCount() > listSourceTableIds().size();
+  }
+
+  /**
+   * Returns the tables with adopted locations from which rows have reached this one since its last
+   * TRUNCATE, directly or through other tables.
+   */
+  public List<Long> listSourceTableIds() {
+    return files.listDigestValues(AdoptionHistory.SOURCE_MARKER_BITS);
   }
 
   public List<FileVersion> getFiles() {

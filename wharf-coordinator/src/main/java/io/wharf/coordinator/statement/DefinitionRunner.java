@@ -1,5 +1,7 @@
 package io.wharf.coordinator.statement;
 
+import static java.util.Objects.requireNonNull;
+
 import io.wharf.coordinator.adopt.AdoptionService;
 import io.wharf.coordinator.transaction.WriteResult;
 import io.wharf.schema.TableDefinition;
@@ -34,7 +36,7 @@ public final class DefinitionRunner {
         "ALTER TABLE",
         snapshot ->
             adoptions.planAddFiles(
-                InheritedAdoptions.recordFirstAdoption(scope, add.table().id()),
+                requireNonNull(snapshot.findTable(add.table().id())),
                 snapshot.getResidualCopies().getSequences(add.table().id()).keySet(),
                 add.pattern(),
                 scope.session().getSettings().timeZone,

@@ -15,11 +15,22 @@ import io.wharf.table.TableState;
 import io.wharf.table.commit.Transaction;
 import io.wharf.table.model.Change;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Passes a table's {@link AdoptionHistory} to the table that restores or replaces it. */
+/**
+ * Passes a table's {@link AdoptionHistory} to the table that restores or replaces it.
+ *
+ * <p>Invariant: {@link TableState#listSourceTableIds} follows the rows through every copy, and the
+ * commit that gives a table both the rows and the name of such a source gives it that source's
+ * locations or their copy markers. So ADD FILES reads no history, and other copies log only ids.
+ */
 final class InheritedAdoptions {
   private InheritedAdoptions() {}
 
@@ -39,7 +50,9 @@ final class InheritedAdoptions {
             .getTransaction()
             .getBase()
             .findTable(renamed.schemaName(), renamed.name());
-    long rowCount = requireNonNull(current.findTable(renamed.id())).getLiveRowCount();
+    TableState target = requireNonNull(current.findTable(renamed.id()));
+    long rowCount = target.getLiveRowCount();
+    Set<Long> sourceIds = new TreeSet<>(rowCount == 0 ? List.of() : target.listSourceTableIds());
     boolean regainsName =
         current
             .getFormerNames()
@@ -58,9 +71,13 @@ final class InheritedAdoptions {
           && (!regainsName
               || requireNonNull(source.findTable(replacedId)).getLiveRowCount() == rowCount)) {
         recordInheritance(scope, replacedId, source, renamed.id());
-        replacedTables.add(requireNonNull(source.findTable(replacedId)).getDefinition());
+        TableState replaced = requireNonNull(source.findTable(replacedId));
+        replacedTables.add(replaced.getDefinition());
+        sourceIds.remove(replacedId);
+        replaced.listSourceTableIds().forEach(sourceIds::remove);
       }
     }
+    recordCopyMarkers(scope, sourceIds, renamed);
     return planFormerNames(replacedTables, renamed);
   }
 
@@ -82,42 +99,91 @@ final class InheritedAdoptions {
    * rows as it has. Any other copy from that table, or from one that has taken the target's former
    * name, may be partial.
    */
-  static void recordCopy(
-      StatementScope scope, LogicalStatement.Modification insertion, long writtenRowCount) {
+  static void recordCopy(StatementScope scope, ModificationKind kind, long writtenRowCount) {
+    LogicalStatement.Modification insertion = kind.modification();
     Snapshot current = scope.catalog().getSnapshot();
     FormerNames names = current.getFormerNames();
-    if (names.namesByTable().isEmpty()) {
-      return;
-    }
     TableState targetState = current.findTable(insertion.table().id());
     TableDefinition target = targetState == null ? insertion.table() : targetState.getDefinition();
+    Transaction transaction = scope.transactions().getTransaction();
     List<TableDefinition> replacedTables = new ArrayList<>();
-    for (long sourceId : streamCopiedTableIds(insertion.root()).distinct().toList()) {
+    Set<Long> sourceIds = new TreeSet<>();
+    Set<Long> inheritedIds = new HashSet<>();
+    List<Long> copiedIds = streamCopiedTableIds(insertion.root()).distinct().toList();
+    for (long sourceId : copiedIds) {
       TableState sourceState = current.findTable(sourceId);
+      if (sourceState == null && !(kind instanceof ModificationKind.Restore)) {
+        sourceIds.add(sourceId);
+      }
       if (sourceId == target.id() || sourceState == null) {
         continue;
       }
+      if (sourceState.hasAdoptedLocations()) {
+        sourceIds.add(sourceId);
+      }
+      sourceIds.addAll(sourceState.listSourceTableIds());
       TableDefinition source = sourceState.getDefinition();
       boolean hadTargetName = names.hadNameAfter(sourceId, target.schemaName(), target.name(), 0);
       if (hadTargetName && sourceState.getLiveRowCount() == writtenRowCount) {
         recordInheritance(scope, sourceId, current, target.id());
+        inheritedIds.add(sourceId);
+        inheritedIds.addAll(sourceState.listSourceTableIds());
         replacedTables.add(source);
-      } else if (hadTargetName
-          || names.hadNameAfter(target.id(), source.schemaName(), source.name(), 0)) {
+      } else if (hadTargetName) {
+        replacedTables.add(source);
+      } else if (names.hadNameAfter(target.id(), source.schemaName(), source.name(), 0)) {
+        transaction.record(
+            List.of(),
+            AdoptionHistory.planPartialInheritance(current, sourceId, target.id(), targetState));
+        replacedTables.add(source);
+      }
+    }
+    sourceIds.removeIf(
+        id -> id == target.id() || (current.findTable(id) == null && names.getNames(id).isEmpty()));
+    Set<Long> knownIds =
+        targetState == null ? Set.of() : Set.copyOf(targetState.listSourceTableIds());
+    transaction.record(
+        List.of(),
+        AdoptionHistory.planSourceMarkers(
+            target.id(), sourceIds.stream().filter(id -> !knownIds.contains(id)).toList()));
+
+    // Only a live source can have adopted more files since an earlier copy.
+    sourceIds.removeIf(
+        id ->
+            inheritedIds.contains(id) || (knownIds.contains(id) && current.findTable(id) == null));
+    if (copiedIds.isEmpty() && (targetState == null || targetState.getNextRowId() == 0)) {
+      // The first rows of a recreated table may be an export of the dropped one.
+      names.findDroppedAdopter(target).ifPresent(sourceIds::add);
+    }
+    recordCopyMarkers(scope, sourceIds, target);
+    transaction.record(List.of(), planFormerNames(replacedTables, target));
+  }
+
+  /** Marks the locations of the tables among {@code sourceIds} that had {@code target}'s name. */
+  private static void recordCopyMarkers(
+      StatementScope scope, Collection<Long> sourceIds, TableDefinition target) {
+    Snapshot current = scope.catalog().getSnapshot();
+    FormerNames names = current.getFormerNames();
+    List<Long> holderIds =
+        sourceIds.stream()
+            .filter(id -> id != target.id() && names.findEndSequence(id, target) > 0)
+            .sorted(Comparator.comparingLong(id -> -names.findEndSequence(id, target)))
+            .toList();
+    // A later holder of the name has the markers of its own sources.
+    Set<Long> coveredIds = new HashSet<>();
+    for (long holderId : holderIds) {
+      Snapshot source = coveredIds.contains(holderId) ? null : findLastSnapshot(scope, holderId);
+      if (source != null) {
+        coveredIds.addAll(requireNonNull(source.findTable(holderId)).listSourceTableIds());
         scope
             .transactions()
             .getTransaction()
             .record(
                 List.of(),
                 AdoptionHistory.planPartialInheritance(
-                    current, sourceId, target.id(), targetState));
-        replacedTables.add(source);
+                    source, holderId, target.id(), current.findTable(target.id())));
       }
     }
-    scope
-        .transactions()
-        .getTransaction()
-        .record(List.of(), planFormerNames(replacedTables, target));
   }
 
   /** An aggregate without keys copies no row. */
@@ -128,37 +194,6 @@ final class InheritedAdoptions {
     return node instanceof PlanNode.Aggregate aggregate && aggregate.keys().isEmpty()
         ? Stream.empty()
         : PlanNodes.getChildren(node).stream().flatMap(InheritedAdoptions::streamCopiedTableIds);
-  }
-
-  /**
-   * A table that was created under the name of a dropped one, and has rows before its first ADD
-   * FILES, may have them from that one through a staging table or an export.
-   *
-   * @return the state of table {@code tableId} with the recorded changes
-   */
-  static TableState recordFirstAdoption(StatementScope scope, long tableId) {
-    Snapshot current = scope.catalog().getSnapshot();
-    FormerNames names = current.getFormerNames();
-    TableState target = requireNonNull(current.findTable(tableId));
-    if (target.hasAdoptedLocations()
-        || target.getLiveRowCount() == 0
-        || !names.getNames(tableId).isEmpty()) {
-      return target;
-    }
-    TableDefinition table = target.getDefinition();
-    List<Change> changes = new ArrayList<>();
-    for (long holderId : names.listLastHolders(table.schemaName(), table.name())) {
-      Snapshot source =
-          names.getNames(holderId).getLast().matches(table.schemaName(), table.name())
-                  && current.findTable(holderId) == null
-              ? findLastSnapshot(scope, holderId)
-              : null;
-      if (source != null) {
-        changes.addAll(AdoptionHistory.planPartialInheritance(source, holderId, tableId, target));
-      }
-    }
-    scope.transactions().getTransaction().record(List.of(), changes);
-    return requireNonNull(current.overlay(changes).findTable(tableId));
   }
 
   /** Returns the transaction's last state that has the table, or null if that has expired. */

@@ -323,7 +323,7 @@ public final class ModificationRunner {
     scope.transactions().recordChanges(reads, changes);
     if (!rows.files().isEmpty()) {
       InheritedAdoptions.recordCopy(
-          scope, modification, rows.files().stream().mapToLong(DataFile::rowCount).sum());
+          scope, kind, rows.files().stream().mapToLong(DataFile::rowCount).sum());
     }
     if (kind.commandName().equals(BoundStatement.ModifyKind.MERGE.name())) {
       scope.transactions().getTransaction().recordMerge();

@@ -2,6 +2,7 @@ package io.wharf.tests.guarantees;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wharf.table.TableState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +16,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AdoptedLocationsTest extends ExternalFileTestBase {
   private static final String COPY_TABLE =
       "CREATE TABLE u (LIKE t INCLUDING ALL); INSERT INTO u TABLE t; BEGIN;";
+  private static final String STAGED_COPY =
+      "CREATE TABLE s AS TABLE t; DROP TABLE t; CREATE TABLE t WITH (erase_key = 'id') AS TABLE s; DROP TABLE s;";
   private static final String LAST_ERASURE_STATE =
       "SELECT state FROM system.erasures ORDER BY last_sequence DESC LIMIT 1";
 
@@ -243,6 +246,71 @@ class AdoptedLocationsTest extends ExternalFileTestBase {
     client.execute("ERASE FROM t WHERE id = 2", "OPTIMIZE t PURGE", "VACUUM RETAIN '0 seconds'");
     assertThat(client.query(LAST_ERASURE_STATE)).isEqualTo("residual");
     assertThat(client.tryExecute(formatAddFiles(""))).isEqualTo("55000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        STAGED_COPY,
+        STAGED_COPY + STAGED_COPY,
+        STAGED_COPY + COPY_TABLE + "DROP TABLE t; ALTER TABLE u RENAME TO t; COMMIT",
+        "CREATE TABLE s AS TABLE t; DROP TABLE t; CREATE TABLE t (id text); DROP TABLE t; CREATE TABLE t WITH (erase_key = 'id') AS TABLE s; DROP TABLE s",
+        "ALTER TABLE t RENAME TO v; CREATE TABLE s AS TABLE v; DROP TABLE v; CREATE TABLE t WITH (erase_key = 'id') AS TABLE s; DROP TABLE s",
+        "CREATE TABLE s AS TABLE t; DROP TABLE t; CREATE TABLE u WITH (erase_key = 'id') AS TABLE s; DROP TABLE s; ALTER TABLE u RENAME TO t",
+        "DROP TABLE t; CREATE TABLE t (id integer) WITH (erase_key = 'id'); COPY t FROM '%s' (FORMAT parquet)",
+        "DROP TABLE t; CREATE TABLE t (id text); DROP TABLE t; CREATE TABLE t (id integer) WITH (erase_key = 'id'); INSERT INTO t VALUES (2), (3)"
+      })
+  void indirectCopyKeepsMarkersAfterHistoryExpires(String script) throws IOException {
+    Path export = writeFile("export.parquet", "SELECT unnest([2, 3]) AS id");
+    client.execute(formatAddFiles("day1/"), "DELETE FROM t WHERE id = 1");
+    client.execute(script.formatted(export).split(";"));
+    client.execute("VACUUM RETAIN '0 seconds'");
+
+    assertThat(client.tryExecute(formatAddFiles("day1/"))).isEqualTo("55000");
+    client.execute("ERASE FROM t WHERE id = 2", "OPTIMIZE t PURGE", "VACUUM RETAIN '0 seconds'");
+    assertThat(client.query(LAST_ERASURE_STATE)).isEqualTo("residual");
+    assertThat(client.query("SELECT id FROM t")).isEqualTo("3");
+  }
+
+  @Test
+  void truncateRemovesMarkersOfStagedCopy() {
+    client.execute(formatAddFiles(""));
+    client.execute(STAGED_COPY.split(";"));
+    client.execute("ALTER TABLE t SET (copied_files = 'skip')", formatAddFiles(""));
+
+    client.execute("TRUNCATE t", "INSERT INTO t VALUES (4)", formatAddFiles(""));
+
+    assertThat(client.query("SELECT id FROM t ORDER BY id")).isEqualTo("1, 2, 3, 4");
+  }
+
+  @Test
+  void copyUnderOtherNameLogsOneIdAndAdoptsTheSameFiles() {
+    client.execute(formatAddFiles(""), "CREATE TABLE u AS SELECT -id AS id FROM t");
+    TableState copy = cluster.getCommits().getFreshSnapshot().findTable("public", "u");
+    assertThat(copy.listSourceTableIds()).hasSize(1);
+    assertThat(copy.hasAdoptedLocations()).isFalse();
+
+    client.execute("ALTER TABLE u ADD FILES '%s'".formatted(original));
+    assertThat(client.queryLong("SELECT count(*) FROM u")).isEqualTo(6);
+    client.execute("DROP TABLE u");
+  }
+
+  @Test
+  void adoptionConflictsWithPartialCopy() {
+    client.execute(
+        formatAddFiles(""),
+        "ALTER TABLE t RENAME TO v",
+        "CREATE TABLE t (LIKE v)",
+        "BEGIN",
+        formatAddFiles(""));
+    try (SqlClient other = cluster.connect(1)) {
+      other.execute("INSERT INTO t SELECT * FROM v WHERE id = 3");
+    }
+
+    String state = client.tryExecute("COMMIT");
+    client.execute("DROP TABLE v");
+    assertThat(state).isEqualTo("40001");
+    assertThat(client.query("SELECT id FROM t")).isEqualTo("3");
   }
 
   @Test

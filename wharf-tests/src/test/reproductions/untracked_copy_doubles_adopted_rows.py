@@ -8,7 +8,7 @@ from harness import Cluster, expect_equal, run_case
 RECREATE = "ALTER TABLE t RENAME TO o; CREATE TABLE t (LIKE o);"
 SCRIPTS = {
     "expired": "CREATE TABLE s AS TABLE t; DROP TABLE t; VACUUM RETAIN '0 seconds'; CREATE TABLE t AS TABLE s",
-    "exported": RECREATE + "COPY o TO '{export}'; COPY t FROM '{export}' (FORMAT parquet)",
+    "exported": RECREATE + "COPY o TO '{export}' (FORMAT parquet); COPY t FROM '{export}' (FORMAT parquet)",
     "aggregated": RECREATE + "INSERT INTO t SELECT unnest(ids) FROM (SELECT array_agg(id) AS ids FROM o) AS a",
     "moved": "OPTIMIZE t",
 }

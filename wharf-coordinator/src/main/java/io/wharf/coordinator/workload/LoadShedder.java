@@ -41,7 +41,10 @@ public final class LoadShedder {
   private static final Duration OBSERVATION_INTERVAL = Duration.ofSeconds(3);
   private static final double MIN_GROWTH_RATIO = 1.25;
 
-  /** A backlog of this size need not grow, because it may have exhausted the client's pool. */
+  /**
+   * Fewer unfinished queries may come from closed-loop clients, and start no overload. This many
+   * overdue ones need not grow, because they may have exhausted the client's pool.
+   */
   private static final int LARGE_BACKLOG_SIZE = 80;
 
   private static final double MIN_LARGE_GROWTH_RATIO = 0.9;
@@ -198,6 +201,7 @@ public final class LoadShedder {
         nowNanos - runningPermits.getLast().startNanos < MIN_OVERDUE_LATENCY.toNanos();
     if (previous != null
         && hasRecentArrival
+        && runningPermits.size() >= LARGE_BACKLOG_SIZE
         && runningPermits.size() >= minRatio * previous.queryCount()) {
       startThrottling(overdue, nowNanos);
     }

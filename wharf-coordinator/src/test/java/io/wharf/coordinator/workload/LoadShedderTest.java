@@ -113,6 +113,18 @@ class LoadShedderTest {
     assertThat(outcomes).noneMatch(Outcome::isRefused);
   }
 
+  @Test
+  void growingClosedLoopIsNotRefused() {
+    costsMillis = () -> 100;
+    runOpenLoop(60, 1);
+    while (nowMillis < 120_000) {
+      fillConnections((int) Math.min(79, (nowMillis - 60_000) / 250));
+      advanceMillisecond();
+    }
+
+    assertThat(outcomes).noneMatch(Outcome::isRefused);
+  }
+
   private void assertNormalFromSecond(int second, long maxLatencyMillis) {
     assertThat(unfinishedQueries).hasSizeLessThan(10);
     assertThat(outcomes)

@@ -49,10 +49,12 @@ public final class Execution implements AutoCloseable {
   private final BlockingQueue<TaskEvent> events = new LinkedBlockingQueue<>();
   private final Set<Integer> skippedFragmentIds = new HashSet<>();
 
-  /**
-   * The key sets that must not narrow a read set or be reused: those of a skipped input, which were
-   * not computed, and those of the empty scan, since any row of it would have changed the plan.
-   */
+  private final Set<Integer> skippedScanIds = new HashSet<>();
+
+  /** The scans whose emptiness permitted a skip. */
+  private final Set<Integer> emptyScanIds = new HashSet<>();
+
+  /** The key sets of skipped inputs, which were not computed. */
   private final Set<Integer> hiddenFilterIds = new HashSet<>();
 
   private final long startNanos;
@@ -136,6 +138,16 @@ public final class Execution implements AutoCloseable {
         .findFirst()
         .map(stage -> stage.findKeySet(filterId, keySetMerger))
         .orElseGet(() -> Optional.of(requireNonNull(knownKeySets.get(filterId))));
+  }
+
+  /** Returns whether an input was skipped because the scan has no row, even without key sets. */
+  public boolean dependsOnEmptyScan(int scanId) {
+    return emptyScanIds.contains(scanId);
+  }
+
+  /** Returns whether no row of the scan can change the result while the empty scans stay empty. */
+  public boolean skipsScan(int scanId) {
+    return skippedScanIds.contains(scanId) && !dependsOnEmptyScan(scanId);
   }
 
   /**
@@ -228,16 +240,11 @@ public final class Execution implements AutoCloseable {
 
   /** Records that the fragments of this execution are {@code original} without {@code input}. */
   void recordSkippedInput(SkippableInput input, List<Fragment> original) {
-    input.requiredScan().dynamicFilters().forEach(filter -> hiddenFilterIds.add(filter.filterId()));
-    for (Fragment fragment : original) {
-      if (input.skipsFragment(fragment.id())
-          && fragment.destination() instanceof Fragment.ToExchanges destination) {
-        skippedFragmentIds.add(fragment.id());
-        destination
-            .dynamicFilterSources()
-            .forEach(source -> hiddenFilterIds.add(source.filterId()));
-      }
-    }
+    emptyScanIds.add(input.requiredScan().scanId());
+    skippedScanIds.addAll(input.listSkippedScanIds(original));
+    hiddenFilterIds.addAll(input.listSkippedFilterIds(original));
+    skippedFragmentIds.addAll(input.emptiedIds());
+    skippedFragmentIds.addAll(input.removedIds());
   }
 
   private List<Task.Result> listFinalResults() {

@@ -144,7 +144,8 @@ public final class Scheduler implements AutoCloseable {
 
   /**
    * Like {@link #execute}, but starts again without a slow input of a join whose other input turns
-   * out to be empty. The result's key sets may then be missing, which widens the read set.
+   * out to be empty. That changes the read set: see {@link Execution#skipsScan} and {@link
+   * Execution#dependsOnEmptyScan}.
    *
    * @param plan all fragments of the statement, of which {@code fragments} may be a part
    * @param contexts creates a new context at each call

@@ -83,7 +83,7 @@ final class ReadPrediction {
       reduced.add(
           replaceOutput(fragment, fragment.root(), destination.exchanges(), unknownSources));
     }
-    return executor.execute(scope, reduced, inputs.withKnownKeySets(knownKeySets));
+    return executor.executePart(scope, reduced, reduced, inputs.withKnownKeySets(knownKeySets));
   }
 
   private static boolean dependsOnlyOnFiles(PlanNode root) {

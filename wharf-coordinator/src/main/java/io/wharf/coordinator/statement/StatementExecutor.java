@@ -45,13 +45,23 @@ public final class StatementExecutor {
   }
 
   Execution execute(StatementScope scope, List<Fragment> fragments, PlanInputs inputs) {
-    return executePart(scope, fragments, fragments, inputs);
+    return executeSkippingJoins(scope, fragments, fragments, inputs);
   }
 
   /**
-   * Runs {@code fragments}, which are those of {@code plan} with the same ids, or parts of them.
+   * Runs {@code fragments}, which are those of {@code plan} with the same ids, or parts of them,
+   * for a statement that reserves its read set. A skip depends on timing and changes the read set,
+   * so a retry skips nothing: its reservation must cover what is validated.
    */
   Execution executePart(
+      StatementScope scope, List<Fragment> plan, List<Fragment> fragments, PlanInputs inputs) {
+    return scope.transactions().isRetryingAfterConflict()
+        ? scheduler.execute(
+            fragments, inputs, createUserContext(scope, fragments), scope.cancellation())
+        : executeSkippingJoins(scope, plan, fragments, inputs);
+  }
+
+  private Execution executeSkippingJoins(
       StatementScope scope, List<Fragment> plan, List<Fragment> fragments, PlanInputs inputs) {
     return scheduler.executeSkippingJoins(
         plan, fragments, inputs, () -> createUserContext(scope, fragments), scope.cancellation());

@@ -71,8 +71,11 @@ public final class ReadPredicates implements PredicateEvaluator {
       StatementContext context,
       @Nullable Execution execution) {
     PlanNode.Scan scan = removeSystemConjuncts(read.scan());
+    if (execution != null && execution.skipsScan(scan.scanId())) {
+      return ScanRead.ofNoRows(table);
+    }
     List<PlanNode.DynamicFilter> dynamicFilters =
-        execution == null
+        execution == null || execution.dependsOnEmptyScan(scan.scanId())
             ? List.of()
             : scan.dynamicFilters().stream()
                 .filter(filter -> execution.findKeySet(filter.filterId()).isPresent())

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,17 +20,29 @@ final class SkippedJoinInputTest {
       "(SELECT a.id, max(b.id # c.id # d.id) AS m FROM few a JOIN few b USING (k) JOIN few c USING (k) JOIN few d USING (k) GROUP BY 1) s";
 
   private static InProcessCluster cluster;
-  private static SqlClient client;
+  private SqlClient client;
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws IOException {
     cluster = new InProcessCluster(directory, 64 << 20);
+    try (SqlClient owner = cluster.connect(0)) {
+      owner.execute(
+          "CREATE TABLE few AS SELECT id, id % 2 AS k FROM generate_series(1, 1000) id",
+          "CREATE TABLE target AS SELECT id, md5(id::text) AS note FROM generate_series(1, 100) id",
+          "CREATE TABLE audit (id integer)");
+    }
+  }
+
+  /** A session treats its next write after a 40001 as a retry. */
+  @BeforeEach
+  void connectClient() {
     client = cluster.connect(0);
-    client.execute(
-        "SET statement_timeout = '60s'",
-        "CREATE TABLE few AS SELECT id, id % 2 AS k FROM generate_series(1, 1000) id",
-        "CREATE TABLE target AS SELECT id, md5(id::text) AS note FROM generate_series(1, 100) id",
-        "CREATE TABLE audit (id integer)");
+    client.execute("SET statement_timeout = '60s'");
+  }
+
+  @AfterEach
+  void closeClient() {
+    client.close();
   }
 
   @AfterAll
@@ -55,6 +69,41 @@ final class SkippedJoinInputTest {
     assertThat(state).isEqualTo(expectedState);
   }
 
+  @Test
+  void doesNotConflictWithRowsOfTheSkippedInput() {
+    String statement =
+        "DELETE FROM target t USING "
+            + HUGE_SOURCE
+            + " WHERE t.id = s.id AND t.note LIKE '%absent%'";
+    assertThat(commitAfterInsert(statement, "few", "(5000, 5000)")).isEqualTo("00000");
+  }
+
+  /** The key set of the skipped input would have narrowed the scan of the target. */
+  @ParameterizedTest
+  @CsvSource({"audit, (5000), 00000", "target, '(5000, ''absent'')', 40001"})
+  void conflictsOnlyWithEmptyScanOfAnotherTable(String table, String row, String expectedState) {
+    client.execute(
+        "DELETE FROM audit", "INSERT INTO audit SELECT id FROM generate_series(1, 1000) id");
+    String statement =
+        "UPDATE audit u SET id = m FROM "
+            + HUGE_SOURCE
+            + " WHERE u.id = s.id AND u.id + s.m IN (SELECT id FROM target WHERE note LIKE '%absent%')";
+    assertThat(commitAfterInsert(statement, table, row)).isEqualTo(expectedState);
+  }
+
+  /** Only a skip makes a row conflict whose key is not in the source. */
+  @Test
+  void retryDoesNotSkip() {
+    String template =
+        "DELETE FROM target t USING %s WHERE t.id = s.id AND t.note LIKE '%%absent%%'";
+    String slowSource =
+        "(SELECT a.id % 1000 AS id FROM few a JOIN few b USING (k) WHERE a.id = 1 AND b.id = 1 GROUP BY 1 HAVING max(pg_sleep(4 * a.id * b.id)) = '') s";
+    assertThat(commitAfterInsert(template.formatted(HUGE_SOURCE), "target", "(5000, 'absent')"))
+        .isEqualTo("40001");
+    assertThat(commitAfterInsert(template.formatted(slowSource), "target", "(5000, 'absent')"))
+        .isEqualTo("00000");
+  }
+
   /** The rollup cache must not take the skipped aggregation for a small one, and compute it. */
   @Test
   void skipsInputOfRepeatedQuery() {
@@ -78,5 +127,20 @@ final class SkippedJoinInputTest {
                   WHERE a.id = 1 AND b.id = 1 GROUP BY 1) s
                 WHERE t.id = s.id AND s.m = '' AND t.note = md5('1')"""))
         .isEqualTo(1);
+  }
+
+  /**
+   * Returns the SQLSTATE of committing {@code statement} after another session has inserted {@code
+   * row}, whose id is 5000. Deletes that row afterwards.
+   */
+  private String commitAfterInsert(String statement, String table, String row) {
+    try (SqlClient other = cluster.connect(1)) {
+      client.execute("BEGIN", statement, "INSERT INTO audit VALUES (1)");
+      other.execute(
+          "SET statement_timeout = '60s'", "INSERT INTO %s VALUES %s".formatted(table, row));
+      String state = client.tryExecute("COMMIT");
+      other.execute("DELETE FROM %s WHERE id = 5000".formatted(table));
+      return state;
+    }
   }
 }

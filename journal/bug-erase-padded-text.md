@@ -3,7 +3,7 @@
 - **Found by:** a model's reading of `EraseBinder`, confirmed on a cluster.
 - **Symptom:** on a `char(3)` key, `= 'a '::text` erased `'a'`, although the condition holds for no row.
 - **Cause:** the conversion to the key's type removed the trailing spaces, whereas a comparison with `text` keeps them.
-- **Fix:** a `text` with trailing spaces names no `char(n)` key. A literal or a `varchar` still does, as in a comparison.
-- **Failed attempts:** none.
-- **Cost:** none.
-- **Test:** `conversions.sql`, "ERASE of a text with trailing spaces keeps the char(n) key, as DELETE does".
+- **Fix:** a `text` with trailing spaces fails with 22023. A literal or a `varchar` still names the key, as in a comparison.
+- **Failed attempt:** ignoring such a text. An independent model-run test showed that an IN list of several compares without the spaces, so ERASE then silently kept customers that the condition selects.
+- **Cost:** such a statement needs `rtrim`.
+- **Test:** `conversions.sql`, "ERASE refuses a text with trailing spaces for a char(n) key".

@@ -273,12 +273,14 @@ ERASE FROM t WHERE name IN (SELECT 'a'::char(3)); -- error: 42804
 ERASE FROM t WHERE name IN (SELECT name FROM t WHERE name = 'a'::char(3));
 SELECT count(*) FROM t; -- rows: 0
 
--- Wharf-only case: ERASE of a text with trailing spaces keeps the char(n) key, as DELETE does
+-- Wharf-only case: ERASE refuses a text with trailing spaces for a char(n) key
 CREATE TABLE t (code char(3)) WITH (erase_key = 'code');
 INSERT INTO t VALUES ('a'), ('b'), ('c'), ('d');
 DELETE FROM t WHERE code = 'a '::text;
-ERASE FROM t WHERE code = 'a '::text;
-ERASE FROM t WHERE code IN (SELECT unnest(ARRAY['a ', 'b']));
+ERASE FROM t WHERE code = 'a '::text; -- error: 22023
+ERASE FROM t WHERE code IN ('a '::text, 'b '::text); -- error: 22023
+ERASE FROM t WHERE code IN (SELECT unnest(ARRAY['a ', 'b'])); -- error: 22023
+ERASE FROM t WHERE code IN (SELECT rtrim(unnest) FROM unnest(ARRAY['b ', NULL]));
 ERASE FROM t WHERE code IN ('c ', 'd '::varchar);
 SELECT code::text FROM t; -- rows: a
 
@@ -308,5 +310,7 @@ SELECT (first_day, last_day) OVERLAPS ('2024-03-09', '2024-03-10 08:00'), (first
 SELECT (first_day, last_day) OVERLAPS ('2024-03-10 24:00', '2024-03-12'), (first_day, last_day) OVERLAPS ('2024-03-11 01:00+05', '2024-03-12') FROM t; -- rows: f|t
 
 -- case: the last number of an interval takes the unit of its qualifier
+SELECT (INTERVAL '1h30' MINUTE)::text, (INTERVAL '- 2' DAY)::text, (INTERVAL '1-2 3' DAY)::text; -- rows: 01:30:00|-2 days|1 year 2 mons 3 days
+SELECT (INTERVAL '1-2' YEAR TO MONTH)::text, (INTERVAL '1 2' DAY TO HOUR)::text, (INTERVAL 'P1Y2M3DT4H5M6S' MINUTE)::text; -- rows: 1 year 2 mons|1 day 02:00:00|1 year 2 mons 3 days 04:05:00
 SELECT (INTERVAL '2 hours 1' MINUTE)::text, (INTERVAL '1 day 2' HOUR)::text, (INTERVAL '1 year 2' MONTH)::text; -- rows: 02:01:00|1 day 02:00:00|1 year 2 mons
 SELECT (INTERVAL '1 day 2:30' HOUR)::text, (INTERVAL '1 hour 2.5' SECOND)::text, (INTERVAL '1, 2 hours')::text; -- rows: 1 day 02:00:00|01:00:02.5|1 day 02:00:00

@@ -157,7 +157,7 @@ final class EraseBinder {
     }
     return TargetColumns.convertValue(
         field.type().isBlankPadded() && type.equals(Type.TEXT)
-            ? excludePaddedText(key, state)
+            ? refusePaddedText(key, field, state)
             : key,
         new Field(
             field.id(),
@@ -171,14 +171,22 @@ final class EraseBinder {
         state);
   }
 
-  /** Returns NULL for a text with trailing spaces, which equals no {@code char(n)} value. */
-  private static Expression excludePaddedText(Expression text, BindState state) {
+  /**
+   * A text with trailing spaces equals a {@code char(n)} value in an IN list of several, but not
+   * alone. Either guess could keep a customer or erase another, so it fails.
+   */
+  private static Expression refusePaddedText(Expression text, Field field, BindState state) {
     Expression shared = state.getSharedOperands().share(text, 3);
-    Expression isUnpadded =
+    Expression isPadded =
         FunctionCatalog.resolveOperator(
-            "=", List.of(FunctionCatalog.resolveFunction("rtrim", List.of(shared)), shared));
-    return PlanBuilders.createCase(
-        List.of(new Expression.When(isUnpadded, shared)), PlanBuilders.createNull(Type.TEXT));
+            "<>", List.of(FunctionCatalog.resolveFunction("rtrim", List.of(shared)), shared));
+    Expression failure =
+        new Expression.Fail(
+            SqlState.INVALID_PARAMETER_VALUE,
+            "erase key \"%s\" is of type %s, and a value of type text has trailing spaces: apply rtrim to it"
+                .formatted(field.name(), field.type()),
+            Type.TEXT);
+    return PlanBuilders.createCase(List.of(new Expression.When(isPadded, failure)), shared);
   }
 
   /**

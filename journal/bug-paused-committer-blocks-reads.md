@@ -7,5 +7,5 @@
 - **Fix:** a PUT below 64 KiB sends its body at once. A larger one still waits, because a server that refuses it early would reset the connection.
 - **Failed attempt:** that change alone. MinIO silently closes the connection after a 412, and racing writers then used up their retries on closed connections of the pool.
   Such a connection is now aborted.
-- **Limit:** a pause within the transmission of an entry still holds the lock until MinIO gives up. No client can prevent that.
+- **Limit:** a pause within the transmission of an entry still holds the lock until MinIO gives up. A second test saw no stall in 150 pauses with entries of up to 4 KB, but one within 8 pauses at 200 KB and within 119 at 30 KB.
 - **Tests:** `S3ResponsesTest.onlyLargePutWaitsForTheServerBeforeItsBody` and `doesNotReuseTheConnectionOfRefusedPut`.

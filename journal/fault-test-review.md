@@ -56,7 +56,8 @@ These are all changed or removed lines of tests and checkers from 05041ce6 to cd
 | `HistoryTest`: the isolated coordinator's query needs no worker. `ClusterUnderLoadTest`: a commit after each kill | Stricter |
 | `MixedWorkload`: the full ingest rate. `LargeStatementGenerator`: recursions. `PlantedHistoryTest`: a sixth column | Stricter, stricter, and as strict |
 | Six reproductions that stop at the refusal of a separate SET are now `key_outside_transaction.py` and `parameter_differences.py` | As strict under the new rule. Both fail on 05041ce6, the first already at the missing refusal |
-| `ChangeEncodingTest`: a definition has one more field | As strict |
+| `ChangeEncodingTest`: a definition has one more field. `IncrementalMaintenanceTest`: a commit on each day of its gap | As strict |
+| `conversions.sql`: five refusals of tiny terms became cases of `magnified_term_loses_digits.py` | **Narrower, as is the fix,** whose wider rule refused ordinary queries. Accepted as a known issue |
 | `ForeignParquetTest`, `InProcessCluster`, `FakeSession`, `IdempotencyKeyStateTest`, `ValidationTest`, `Simulation` | Only fixtures and constructors changed |
 
 ## The idle check

@@ -1,6 +1,6 @@
 # The one-hour soak
 
-**No soak has shown flat latency yet.** This is the only run.
+**No soak has shown flat latency yet.**
 
 ## Method
 
@@ -28,4 +28,8 @@ No statement failed, no node exited, and none of 331,107 answers was wrong.
   CPU time from the machine (23% of these vCPUs at the end), the workers' caches had just filled, and a coordinator's heap was two thirds full.
 - The store grew to 14 GB for a table of about 1 GB, since history is kept for 7 days.
 
-The next run needs idle machines, default heaps, and a class histogram of the committer at its end.
+## A second run, with a heap dump
+
+The same command and heaps ran at commit c2cd8b89, on six cores of an overloaded machine. Latency again rose from the 17th minute, and the committer began to fail its own
+tasks for lack of memory, so the run was stopped after 27 minutes and no answer was checked. Of the 665 MiB that were live, position maps took 114, the log's history 113, the rollup cache about 130,
+the column cache 87 and idempotency keys 33. Only [the position maps](bug-position-maps-fill-heap.md) had a limit that ignored the heap's size, besides the log's history, which now follows it too.

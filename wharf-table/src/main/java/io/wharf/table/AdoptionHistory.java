@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.wharf.storage.file.FileVersion;
 import io.wharf.table.model.Change;
+import io.wharf.table.model.LocationAliases;
 import io.wharf.table.model.ResidualCopy;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -117,6 +118,8 @@ public final class AdoptionHistory {
         .filter(copy -> copy.kind() == ResidualCopy.Kind.ADOPTED_FILE)
         .forEach(originals::add);
     listLiveOriginals(targetFiles).forEach(originals::remove);
+    // A purge may have redacted the source's locations, and an alias names no file to wait for.
+    originals.removeIf(copy -> LocationAliases.isAlias(copy.location()));
     return originals.isEmpty()
         ? List.of()
         : List.of(

@@ -7,12 +7,14 @@ import io.wharf.storage.ObjectStore;
 import io.wharf.table.Snapshot;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.ErasureBatch;
+import io.wharf.table.model.LocationAliases;
 import io.wharf.table.model.ResidualCopy;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -145,7 +147,8 @@ final class ResidualCopyTracker {
     try {
       for (String location :
           externalFiles.listAbsentLocations(
-              listLocations(snapshot, range, ResidualCopy.Kind.ADOPTED_FILE))) {
+              resolveAliases(
+                  snapshot, listLocations(snapshot, range, ResidualCopy.Kind.ADOPTED_FILE)))) {
         deleted.add(new ResidualCopy(ResidualCopy.Kind.ADOPTED_FILE, location));
       }
     } catch (IOException | UncheckedIOException | WharfException e) {
@@ -155,6 +158,22 @@ final class ResidualCopyTracker {
           e.toString());
     }
     return new Change.RemoveResidualCopies(range.tableId(), range.lastSequence(), deleted);
+  }
+
+  /** An alias is always absent, so it is replaced by its location if any table lists that. */
+  private static List<String> resolveAliases(Snapshot snapshot, List<String> locations) {
+    Set<String> resolved = new TreeSet<>(locations);
+    if (locations.stream().anyMatch(LocationAliases::isAlias)) {
+      for (Map<ResidualCopy, Long> copies :
+          snapshot.getResidualCopies().sequencesByTable().values()) {
+        for (ResidualCopy copy : copies.keySet()) {
+          if (resolved.remove(copy.toRedacted().location())) {
+            resolved.add(copy.location());
+          }
+        }
+      }
+    }
+    return List.copyOf(resolved);
   }
 
   private Set<LocalDirectoryId> listRegisteredDirectories() {

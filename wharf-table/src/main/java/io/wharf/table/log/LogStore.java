@@ -359,21 +359,27 @@ public final class LogStore {
    * A version that was the newest when the clock passed a given time.
    *
    * @param isExact false if the clock may have skipped that time in a step
-   * @param isAhead whether a correction that the clock has not reached again follows the version
+   * @param isAhead whether a correction across that time follows the version, and the clock has not
+   *     reached its start again
+   * @param isOffset whether a correction can account for the step that skipped that time
    */
-  private record Candidate(long sequence, long commitMillis, boolean isExact, boolean isAhead) {}
+  private record Candidate(
+      long sequence, long commitMillis, boolean isExact, boolean isAhead, boolean isOffset) {}
 
   /**
    * Like {@link #findSequenceAt}, but for time travel. Corrections split the log into ranges of
    * ascending timestamps, and each range that passes {@code time} has a candidate. The result is
-   * the only exact one, or the only one if none is exact, and never one that is ahead. Otherwise it
-   * throws 72000, because the log does not show which clock was wrong.
+   * the only exact one, or the only one if none is exact, and never one that is ahead. An exact one
+   * overrides only those that are offset. Otherwise it throws 72000, because the log does not show
+   * which clock was wrong.
    */
   long findVersionAt(Instant time, long start, Snapshot newest) throws IOException {
     List<Candidate> candidates = listCandidates(time.toEpochMilli(), start, newest);
     boolean hasExact = candidates.stream().anyMatch(Candidate::isExact);
-    candidates.removeIf(candidate -> candidate.isAhead() || candidate.isExact() != hasExact);
-    if (candidates.size() != 1) {
+    candidates.removeIf(candidate -> candidate.isAhead() || (hasExact && candidate.isOffset()));
+    if (candidates.size() != 1
+        || candidates.getFirst().isExact() != hasExact
+        || newest.getClockSteps().precedesReturnOfClock(time.toEpochMilli(), start)) {
       throw WharfException.format(
           SqlState.SNAPSHOT_TOO_OLD,
           "the version at %s is ambiguous, because the clock was set back and has passed that time again: use VERSION AS OF",
@@ -391,7 +397,7 @@ public final class LogStore {
     List<Candidate> candidates = new ArrayList<>();
     if (corrections.isEmpty()) {
       candidates.add(
-          new Candidate(findLastBy(millis, start, newest.getSequence()), 0, true, false));
+          new Candidate(findLastBy(millis, start, newest.getSequence()), 0, true, false, false));
       return candidates;
     }
     for (int index = corrections.size(); index >= 0; index--) {
@@ -404,19 +410,31 @@ public final class LogStore {
         if (later != null
             && later.commitMillis() < closing.fromMillis()
             && later.sequence() < newest.getSequence()) {
-          candidates.add(new Candidate(end, closing.fromMillis(), false, false));
+          candidates.add(new Candidate(end, closing.fromMillis(), false, false, true));
         }
       } else if (opening == null || opening.toMillis() <= millis) {
         long sequence = findLastBy(millis, opening == null ? start : opening.sequence(), end);
         long commitMillis = readTimestamp(sequence);
         long nextMillis = sequence < newest.getSequence() ? readTimestamp(sequence + 1) : nowMillis;
+        boolean isExact =
+            commitMillis == millis
+                || (commitMillis < millis && !ClockSteps.isStep(commitMillis, nextMillis));
+        // The step that precedes the oldest retained version has no known length.
+        boolean isOffset =
+            commitMillis > millis
+                || newest
+                    .getClockSteps()
+                    .offsetsCorrectionAcross(millis, nextMillis - commitMillis);
         candidates.add(
             new Candidate(
                 sequence,
                 commitMillis,
-                commitMillis == millis
-                    || (commitMillis < millis && !ClockSteps.isStep(commitMillis, nextMillis)),
-                closing != null && nowMillis < closing.fromMillis() && !candidates.isEmpty()));
+                isExact,
+                closing != null
+                    && closing.toMillis() <= millis
+                    && nowMillis < closing.fromMillis()
+                    && !candidates.isEmpty(),
+                !isExact && isOffset));
       }
     }
     return candidates;

@@ -37,6 +37,11 @@ public record ClockSteps(List<Step> steps) {
           && startMillis < fromMillis
           && fromMillis <= endMillis;
     }
+
+    /** Returns whether this backward step exceeds {@code forwardMillis} by at most a day. */
+    boolean isOffsetBy(long forwardMillis) {
+      return fromMillis - toMillis <= forwardMillis + MIN_STEP_MILLIS;
+    }
   }
 
   /** Returns whether the times of two consecutive entries make a forward step. */
@@ -116,6 +121,36 @@ public record ClockSteps(List<Step> steps) {
   /** Returns whether a correction has set the clock back from a time after {@code millis}. */
   public boolean hasCorrectionFromAfter(long millis) {
     return listCorrections().stream().anyMatch(step -> step.fromMillis > millis);
+  }
+
+  /** Returns whether a step of {@code forwardMillis} offsets a correction across {@code millis}. */
+  public boolean offsetsCorrectionAcross(long millis, long forwardMillis) {
+    return listCorrections().stream()
+        .anyMatch(
+            step ->
+                step.toMillis <= millis
+                    && millis < step.fromMillis
+                    && step.isOffsetBy(forwardMillis));
+  }
+
+  /**
+   * Returns whether the clock may have been behind at the entry {@code sequence}, and have returned
+   * to a time after {@code millis}.
+   */
+  public boolean precedesReturnOfClock(long millis, long sequence) {
+    for (Step correction : listCorrections()) {
+      for (Step step : steps) {
+        if (correction.sequence <= sequence
+            && sequence < step.sequence
+            && step.isForward()
+            && step.fromMillis < correction.fromMillis
+            && correction.isOffsetBy(step.toMillis - step.fromMillis)
+            && millis < step.toMillis) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** Returns the backward steps, oldest first. */

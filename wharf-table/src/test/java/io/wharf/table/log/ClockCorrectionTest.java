@@ -178,6 +178,49 @@ class ClockCorrectionTest {
   }
 
   @Test
+  void refusesTimeWithinStopThatIsShorterThanEarlierError() throws IOException {
+    Instant time = deleteAfter(Duration.ofDays(30), 1).plusSeconds(1);
+    deleteAfter(HOUR, 2);
+    Instant beforeStop = deleteAfter(Duration.ofDays(-30), 3);
+    for (int id = 4; id <= 32; id++) {
+      deleteAfter(Duration.ofDays(1), id);
+    }
+    deleteAfter(Duration.ofDays(2), 33);
+
+    TestNode.assertThrows(SqlState.SNAPSHOT_TOO_OLD, () -> readRowsAt(time));
+    assertThat(readRowsAt(beforeStop.plus(HOUR))).isEqualTo(createRows(4, 100));
+  }
+
+  @Test
+  void refusesExpiredTimeIfClockOfOldestVersionWasBehind() throws IOException {
+    Instant expired = deleteAfter(Duration.ofDays(30), 1);
+    deleteAfter(HOUR, 2);
+    Instant wrong = deleteAfter(Duration.ofDays(-8), 3);
+    long sequence = node.log.getLatest().getSequence();
+    Instant returned = deleteAfter(Duration.ofDays(8).plus(HOUR), 4);
+    deleteAfter(HOUR, 5);
+    node.collect(Duration.ofMinutes(90), false);
+    assertThat(node.log.getLatest().getWarehouseWatermark().snapshotSequence()).isEqualTo(sequence);
+
+    TestNode.assertThrows(SqlState.SNAPSHOT_TOO_OLD, () -> readRowsAt(expired));
+    TestNode.assertThrows(SqlState.SNAPSHOT_TOO_OLD, () -> readRowsAt(wrong));
+    assertThat(readRowsAt(returned)).isEqualTo(createRows(5, 100));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 10})
+  void refusesTimeWithinStopThatPrecedesTwoErrors(int stopDays) {
+    deleteAfter(Duration.ofDays(30), 1);
+    Instant time = deleteAfter(Duration.ofDays(stopDays), 2).minus(HOUR);
+    deleteAfter(YEAR, 3);
+    deleteAfter(HOUR.minus(YEAR), 4);
+    deleteAfter(Duration.ofDays(-8), 5);
+    deleteAfter(HOUR.plusDays(8), 6);
+
+    TestNode.assertThrows(SqlState.SNAPSHOT_TOO_OLD, () -> readRowsAt(time));
+  }
+
+  @Test
   void idlePeriodAfterCorrectionIsNotAmbiguous() throws IOException {
     deleteAfter(YEAR, 1);
     Instant correction = deleteAfter(HOUR.minus(YEAR), 2);

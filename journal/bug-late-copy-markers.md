@@ -12,10 +12,14 @@ records the markers and residual copies. So does the first write of a recreated 
 
 **Failed or rejected attempts.** Copying the markers themselves would log 16 bytes and a path for each adopted file in every CREATE TABLE AS, and delay the purges of every derived table.
 Loading the dropped table's last version at each first COPY worked, but made every DROP, CREATE and COPY replay the log. A former name now says whether its table had locations.
+Counting markers as such locations passed them from each recreated table to the next for ever, as a second independent test found.
 
 **Cost.** 16 bytes for each source of a table, and a checkpoint field. If a table with adopted files is dropped, recreated and filled by COPY or VALUES, its purges wait for the old originals.
 
-**Test.** `indirectCopyKeepsMarkersAfterHistoryExpires` and `truncateRemovesMarkersOfStagedCopy` in `AdoptedLocationsTest`, and `indirect_copy_doubles_adopted_rows.py`.
+**Test.** `indirectCopyKeepsMarkersAfterHistoryExpires`, `recreatedTableInheritsNoMarkersOnceTheAdoptingTableHasExpired` and `truncateRemovesMarkersOfStagedCopy` in `AdoptedLocationsTest`, and `indirect_copy_doubles_adopted_rows.py`.
 
 **Open.** `untracked_copy_doubles_adopted_rows.py` is expected to fail. An id is useless once its table's history has expired. An export carries no id, and marking every successor of a renamed table would
 delay the purges of rotated tables. An aggregate without keys counts as no copy, so that `max(id)` causes no refusal. A moved directory has new locations.
+That second test found more cases, of which no fix has been tried: an export that is reloaded through a staging table, two former holders of a name that are merged, a source that is truncated before its drop,
+a copy that overlaps a TRUNCATE or rename of its target, and a copy by an earlier release. Following rows is thus incomplete. A rule by name alone would be simpler: keep the locations of all former
+holders of a name, and refuse them for a table that has rows from anywhere else.

@@ -1,4 +1,7 @@
-"""ADD FILES doubles rows whose source has expired, that bypassed the tracking of copies, or whose directory has moved."""
+"""ADD FILES doubles rows whose source has expired, that bypassed the tracking of copies, or whose directory has moved.
+
+A statement with the prefix "2:" runs on a second connection.
+"""
 import psycopg
 import pyarrow
 import pyarrow.parquet
@@ -11,19 +14,24 @@ SCRIPTS = {
     "exported": RECREATE + "COPY o TO '{export}' (FORMAT parquet); COPY t FROM '{export}' (FORMAT parquet)",
     "aggregated": RECREATE + "INSERT INTO t SELECT unnest(ids) FROM (SELECT array_agg(id) AS ids FROM o) AS a",
     "moved": "OPTIMIZE t",
+    "staged": "COPY t TO '{export}' (FORMAT parquet); DROP TABLE t; CREATE TABLE t (id bigint); CREATE TABLE s (id bigint);"
+              "COPY s FROM '{export}' (FORMAT parquet); INSERT INTO t TABLE s",
+    "merged": RECREATE + "INSERT INTO t VALUES (0); ALTER TABLE t RENAME TO b; INSERT INTO b TABLE o; DELETE FROM b WHERE id = 0; CREATE TABLE t AS TABLE b",
+    "truncated": "CREATE TABLE s AS TABLE t; TRUNCATE t; DROP TABLE t; CREATE TABLE t AS TABLE s",
+    "raced": "CREATE TABLE s AS TABLE t; BEGIN; INSERT INTO s TABLE t; 2:TRUNCATE raced.s; COMMIT; DROP TABLE t; CREATE TABLE t AS TABLE s",
 }
 
 
 def check_untracked_copies() -> None:
-    with Cluster(coordinators=1, workers=1, heap="512m") as cluster, cluster.connect() as connection:
+    with Cluster(coordinators=1, workers=1, heap="512m") as cluster, cluster.connect() as connection, cluster.connect() as other:
         doubled_cases = []
         for case, script in SCRIPTS.items():
             directory = cluster.directory / case
             directory.mkdir()
             pyarrow.parquet.write_table(pyarrow.table({"id": [1, 2, 3]}), directory / "a.parquet")
             for statement in [f"CREATE SCHEMA {case}", f"SET search_path = {case}", "CREATE TABLE t (id bigint)", f"ALTER TABLE t ADD FILES '{directory}/'",
-                              *script.format(export=cluster.directory / "export.parquet").split(";")]:
-                connection.execute(statement)
+                              *script.format(export=cluster.directory / f"{case}.parquet").split(";")]:
+                (other if statement.startswith(" 2:") else connection).execute(statement.removeprefix(" 2:"))
             if case == "moved":
                 directory = directory.rename(cluster.directory / "destination")
             try:

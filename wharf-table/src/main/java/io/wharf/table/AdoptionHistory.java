@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,18 @@ public final class AdoptionHistory {
   public static List<Change> planSourceMarkers(long tableId, Collection<Long> sourceIds) {
     return planDigests(
         tableId, sourceIds.stream().map(id -> new UUID(SOURCE_MARKER_BITS, id)).toList());
+  }
+
+  /** Markers do not count, or each recreated table would pass them to the next for ever. */
+  static boolean hasAdoptedFile(TableState table) {
+    AtomicBoolean hasLocation = new AtomicBoolean();
+    table.files.visitAdoptedLocations(
+        digest -> {
+          if (!isSourceMarker(digest) && digest.version() != COPY_MARKER_VERSION) {
+            hasLocation.set(true);
+          }
+        });
+    return hasLocation.get();
   }
 
   private static boolean isSourceMarker(UUID digest) {

@@ -32,7 +32,7 @@ public record FormerNames(PMap<Long, List<Name>> namesByTable) {
    *
    * @param ownerName the table's owner at that entry, or empty if unknown
    * @param hadAdoptedLocations whether the entry dropped the table, and {@link
-   *     TableState#hasAdoptedLocations} held
+   *     AdoptionHistory#hasAdoptedFile} held
    */
   public record Name(
       String schemaName,
@@ -160,7 +160,7 @@ public record FormerNames(PMap<Long, List<Name>> namesByTable) {
             previous.name(),
             sequence,
             ownerName,
-            next == null && table.hasAdoptedLocations());
+            next == null && AdoptionHistory.hasAdoptedFile(table));
     return TableDefinition.isTemporarySchema(previous.schemaName())
             || (next != null && name.matches(next.schemaName(), next.name()))
         ? this

@@ -273,6 +273,21 @@ class AdoptedLocationsTest extends ExternalFileTestBase {
   }
 
   @Test
+  void recreatedTableInheritsNoMarkersOnceTheAdoptingTableHasExpired() {
+    client.execute(formatAddFiles(""));
+    for (int generation = 0; generation < 2; generation++) {
+      client.execute(
+          "DROP TABLE t",
+          "CREATE TABLE t (id integer)",
+          "INSERT INTO t VALUES (4)",
+          "VACUUM RETAIN '0 seconds'");
+    }
+
+    client.execute(formatAddFiles(""));
+    assertThat(client.query("SELECT id FROM t ORDER BY id")).isEqualTo("1, 2, 3, 4");
+  }
+
+  @Test
   void truncateRemovesMarkersOfStagedCopy() {
     client.execute(formatAddFiles(""));
     client.execute(STAGED_COPY.split(";"));

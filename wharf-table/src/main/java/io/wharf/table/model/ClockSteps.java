@@ -10,8 +10,8 @@ import java.util.List;
  * is an idle period or a wrong clock. A backward step is the correction of one. Immutable.
  *
  * <p>Invariant: a timestamp decreases only into the interval that a forward step skipped, and by no
- * more than that step. A clock that is set back into an idle period passes for a correction too, so
- * no reader relies on which of the two clocks was wrong.
+ * more than that step and the later long ones. A clock that is set back into an idle period passes
+ * for a correction too, so no reader relies on which of the two clocks was wrong.
  */
 public record ClockSteps(List<Step> steps) {
   public static final ClockSteps EMPTY = new ClockSteps(List.of());
@@ -61,12 +61,23 @@ public record ClockSteps(List<Step> steps) {
     boolean isCorrection =
         previousMillis - nowMillis > MIN_STEP_MILLIS
             && steps.stream()
-                .anyMatch(
-                    step ->
-                        step.fromMillis <= nowMillis
-                            && nowMillis < step.toMillis
-                            && previousMillis - nowMillis <= step.toMillis - step.fromMillis);
+                .anyMatch(step -> step.fromMillis <= nowMillis && nowMillis < step.toMillis)
+            && previousMillis - nowMillis <= sumStepsAfter(nowMillis);
     return isCorrection ? nowMillis : Math.max(previousMillis, nowMillis);
+  }
+
+  /**
+   * Returns the length of the forward step across {@code millis}, and of the later ones of over two
+   * days. An idle committer's daily entries make shorter steps.
+   */
+  private long sumStepsAfter(long millis) {
+    return steps.stream()
+        .filter(step -> step.isForward() && millis < step.toMillis)
+        .filter(
+            step ->
+                step.fromMillis <= millis || step.toMillis - step.fromMillis > 2 * MIN_STEP_MILLIS)
+        .mapToLong(step -> step.toMillis - step.fromMillis)
+        .sum();
   }
 
   /** Returns the steps after the entry {@code sequence}. */

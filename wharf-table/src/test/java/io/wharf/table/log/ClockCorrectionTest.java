@@ -232,6 +232,18 @@ class ClockCorrectionTest {
   }
 
   @Test
+  void clockThatWentAheadInTwoStepsIsCorrected() throws IOException {
+    deleteAfter(HOUR, 1);
+    deleteAfter(Duration.ofDays(30), 2);
+    deleteAfter(Duration.ofDays(30), 3);
+
+    Instant correction = deleteAfter(HOUR.minusDays(60), 4);
+
+    assertThat(node.log.getLatest().getTimestampMillis()).isEqualTo(node.clockMillis.get());
+    assertThat(readRowsAt(correction)).isEqualTo(createRows(5, 100));
+  }
+
+  @Test
   void stepBackIsNoCorrectionOfShorterIdlePeriod() {
     Instant last = Instant.EPOCH;
     for (int id = 1; id <= 10; id++) {

@@ -13,6 +13,7 @@ records the markers and residual copies. So does the first write of a recreated 
 **Failed or rejected attempts.** Copying the markers themselves would log 16 bytes and a path for each adopted file in every CREATE TABLE AS, and delay the purges of every derived table.
 Loading the dropped table's last version at each first COPY worked, but made every DROP, CREATE and COPY replay the log. A former name now says whether its table had locations.
 Counting markers as such locations passed them from each recreated table to the next for ever, as a second independent test found.
+Ignoring all markers lost those of tracked copies, as a third found, so only guessed ones are ignored. Two exports in a row therefore double rows once the adopting table has expired.
 
 **Cost.** 16 bytes for each source of a table, and a checkpoint field. If a table with adopted files is dropped, recreated and filled by COPY or VALUES, its purges wait for the old originals.
 

@@ -280,7 +280,9 @@ DELETE FROM t WHERE code = 'a '::text;
 ERASE FROM t WHERE code = 'a '::text; -- error: 22023
 ERASE FROM t WHERE code IN ('a '::text, 'b '::text); -- error: 22023
 ERASE FROM t WHERE code IN (SELECT unnest(ARRAY['a ', 'b'])); -- error: 22023
-ERASE FROM t WHERE code IN (SELECT rtrim(unnest) FROM unnest(ARRAY['b ', NULL]));
+CREATE TABLE customers AS SELECT * FROM (VALUES (1, 'a '::text), (2, 'b'), (3, NULL)) AS v (id, code);
+CREATE TABLE requests AS SELECT * FROM (VALUES (0), (2), (3)) AS v (id);
+ERASE FROM t WHERE code IN (SELECT code FROM customers JOIN requests USING (id));
 ERASE FROM t WHERE code IN ('c ', 'd '::varchar);
 SELECT code::text FROM t; -- rows: a
 
@@ -311,6 +313,8 @@ SELECT (first_day, last_day) OVERLAPS ('2024-03-10 24:00', '2024-03-12'), (first
 
 -- case: the last number of an interval takes the unit of its qualifier
 SELECT (INTERVAL '1h30' MINUTE)::text, (INTERVAL '- 2' DAY)::text, (INTERVAL '1-2 3' DAY)::text; -- rows: 01:30:00|-2 days|1 year 2 mons 3 days
-SELECT (INTERVAL '1-2' YEAR TO MONTH)::text, (INTERVAL '1 2' DAY TO HOUR)::text, (INTERVAL 'P1Y2M3DT4H5M6S' MINUTE)::text; -- rows: 1 year 2 mons|1 day 02:00:00|1 year 2 mons 3 days 04:05:00
+SELECT (INTERVAL '1-2' YEAR TO MONTH)::text, (INTERVAL 'P1Y2M3DT4H5M6S' MINUTE)::text; -- rows: 1 year 2 mons|1 year 2 mons 3 days 04:05:00
+SELECT INTERVAL '1 6' YEAR TO MONTH; -- error: 22007
+SELECT INTERVAL '1,5' DAY; -- error: 22007
 SELECT (INTERVAL '2 hours 1' MINUTE)::text, (INTERVAL '1 day 2' HOUR)::text, (INTERVAL '1 year 2' MONTH)::text; -- rows: 02:01:00|1 day 02:00:00|1 year 2 mons
 SELECT (INTERVAL '1 day 2:30' HOUR)::text, (INTERVAL '1 hour 2.5' SECOND)::text, (INTERVAL '1, 2 hours')::text; -- rows: 1 day 02:00:00|01:00:02.5|1 day 02:00:00

@@ -37,8 +37,14 @@ public final class AdoptionHistory {
         tableId, sourceIds.stream().map(id -> new UUID(SOURCE_MARKER_BITS, id)).toList());
   }
 
-  /** Markers do not count, or each recreated table would pass them to the next for ever. */
+  /**
+   * Markers count only if a copy brought them. Each recreated table would pass guessed ones to the
+   * next for ever.
+   */
   static boolean hasAdoptedFile(TableState table) {
+    if (!table.listSourceTableIds().isEmpty()) {
+      return table.hasAdoptedLocations();
+    }
     AtomicBoolean hasLocation = new AtomicBoolean();
     table.files.visitAdoptedLocations(
         digest -> {

@@ -60,13 +60,19 @@ final class EraseBinder {
             field,
             Scope.createRoot(state).createChild(Namespace.EMPTY, Clause.VALUES));
     Projection projection = new Projection(source.plan(), state);
+    Expression value = source.columns().getFirst().value();
+    // A filter may move below a join, where a text that the subquery omits must not be refused.
+    boolean isText = value.type().equals(Type.TEXT);
     Variable key =
-        projection.append(
-            field.name(), convertKey(source.columns().getFirst().value(), field, state));
-    PlanNode keys =
-        PlanBuilders.removeDuplicates(
-            new PlanNode.Filter(
-                projection.build(), new Expression.Not(new Expression.IsNull(key))));
+        projection.append(field.name(), isText ? value : convertKey(value, field, state));
+    PlanNode presentKeys =
+        new PlanNode.Filter(projection.build(), new Expression.Not(new Expression.IsNull(key)));
+    if (isText) {
+      Projection conversion = new Projection(presentKeys, state);
+      Variable _ = conversion.append(field.name(), convertKey(key, field, state));
+      presentKeys = conversion.build();
+    }
+    PlanNode keys = PlanBuilders.removeDuplicates(presentKeys);
     return new BoundStatement.Erase(
         table,
         new LogicalStatement.Query(keys, List.of(field.name()), state.getNextVariableId()),

@@ -11,7 +11,8 @@ final class TypeParser {
       List.of("year", "month", "day", "hour", "minute", "second");
   private static final Pattern PLAIN_NUMBER = Pattern.compile("\\s*[-+]?[0-9]+(\\.[0-9]*)?\\s*");
   private static final Pattern LAST_NUMBER_WITHOUT_UNIT =
-      Pattern.compile("^(?!\\s*+P).*[a-zA-Z\\s,][+-]?[\\d.]++\\s*+$");
+      Pattern.compile(
+          "^(?!\\s*+P)(?:.*[a-zA-Z][\\s,]*+|\\s*+[+-]?(?:\\d++-\\d++)?\\s++)[+-]?[\\d.]++\\s*+$");
   private static final int MAX_REAL_BITS = 24;
 
   private final TokenStream tokens;

@@ -258,6 +258,8 @@ class AdoptedLocationsTest extends ExternalFileTestBase {
         "ALTER TABLE t RENAME TO v; CREATE TABLE s AS TABLE v; DROP TABLE v; CREATE TABLE t WITH (erase_key = 'id') AS TABLE s; DROP TABLE s",
         "CREATE TABLE s AS TABLE t; DROP TABLE t; CREATE TABLE u WITH (erase_key = 'id') AS TABLE s; DROP TABLE s; ALTER TABLE u RENAME TO t",
         "DROP TABLE t; CREATE TABLE t (id integer) WITH (erase_key = 'id'); COPY t FROM '%s' (FORMAT parquet)",
+        STAGED_COPY
+            + "VACUUM RETAIN '0 seconds'; DROP TABLE t; CREATE TABLE t (id integer) WITH (erase_key = 'id'); COPY t FROM '%s' (FORMAT parquet)",
         "DROP TABLE t; CREATE TABLE t (id text); DROP TABLE t; CREATE TABLE t (id integer) WITH (erase_key = 'id'); INSERT INTO t VALUES (2), (3)"
       })
   void indirectCopyKeepsMarkersAfterHistoryExpires(String script) throws IOException {

@@ -83,4 +83,6 @@ These are all the runs of `LongHistoryTest` and of the changed `bench overload` 
 | Overload, 1,800 s, at d7c65077, on 8 cores at a raised priority | 55 to 80 | Passed |
 | Overload, 600 s | 75 to 290 | Idle after 1.0 s, and no read failed. **Failed:** one INSERT got 53100 when the shared disk was full |
 
+`mixed` at `standard` scale also passed, at 02374c69: none of 14,559 answers was wrong, and no statement failed.
+
 Load is the likely cause of the P7 reports, but only a long run on an idle machine can show that.

@@ -19,8 +19,4 @@ Ignoring all markers lost those of tracked copies, as a third found, so only gue
 
 **Test.** `indirectCopyKeepsMarkersAfterHistoryExpires`, `recreatedTableInheritsNoMarkersOnceTheAdoptingTableHasExpired` and `truncateRemovesMarkersOfStagedCopy` in `AdoptedLocationsTest`, and `indirect_copy_doubles_adopted_rows.py`.
 
-**Open.** `untracked_copy_doubles_adopted_rows.py` is expected to fail. An id is useless once its table's history has expired. An export carries no id, and marking every successor of a renamed table would
-delay the purges of rotated tables. An aggregate without keys counts as no copy, so that `max(id)` causes no refusal. A moved directory has new locations.
-That second test found more cases, of which no fix has been tried: an export that is reloaded through a staging table, two former holders of a name that are merged, a source that is truncated before its drop,
-a copy that overlaps a TRUNCATE or rename of its target, and a copy by an earlier release. Following rows is thus incomplete. A rule by name alone would be simpler: keep the locations of all former
-holders of a name, and refuse them for a table that has rows from anywhere else.
+**Follow-up.** That second test found more copies that the ids miss. [A rule by name](bug-untracked-copies-double-rows.md) covers most of them, and lists the open ones.

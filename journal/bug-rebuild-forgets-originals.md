@@ -1,9 +1,19 @@
-# A rebuilt table is `purged` beside its adopted original
+# A rebuilt table was `purged` beside its adopted original
 
-**Open.** No fix has been tried.
+**Found by** an independent model-run test of the fixes to copy markers and residual copies.
 
-- **Found by:** an independent model-run test of the fixes to copy markers and residual copies.
-- **Symptom:** a table's rows return to its name through a staging table, and its next batch is `purged` although the adopted file exists.
-- **Cause:** the residual copies are read from the predecessor's last version. A purge of the recreated table has redacted their locations there, or a TRUNCATE before the DROP has removed them.
-  A copy from a past version takes its sources from the present one.
-- **Test:** `rebuild_forgets_originals.py` is expected to fail.
+**Symptom.** A table's rows returned to its name through a staging table, and its next batch was `purged` although the adopted file existed.
+
+**Cause.** The residual copies are read from the predecessor's last version. A purge of the recreated table had redacted their locations there. They were passed on only with new markers,
+and a TRUNCATE before the DROP left no location to mark. A copy from a past version took its sources from the present one.
+
+**Fix.** Residual copies are passed on with or without markers, and yield markers themselves. A scan of a past version contributes that version's sources. The first ERASE on a table that has
+had no rows takes the residual copies of the last dropped holder of its name from which a live table has rows, so the purge keeps their locations.
+
+**Failed or rejected attempts.** Doing that at the ERASE of any table was rejected: the purges of a table that is dropped, recreated and given new files would wait for the old ones.
+
+**Cost.** Such an empty table's batch stays `residual` until the predecessor's originals are deleted. After a partial rebuild, ADD FILES also refuses the files that the predecessor lost by a TRUNCATE.
+
+**Test.** `AdoptedLocationsTest.unusualRebuildKeepsMarkersAndOriginals` and `rebuild_forgets_originals.py`.
+
+**Open.** A batch is still `purged` after [the copies that go unnoticed](bug-untracked-copies-double-rows.md), if the recreated table had rows before its first purge, and if it loaded an export while the renamed predecessor existed.

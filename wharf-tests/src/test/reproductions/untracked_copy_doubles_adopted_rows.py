@@ -9,6 +9,7 @@ import pyarrow.parquet
 from harness import Cluster, expect_equal, run_case
 
 RECREATE = "ALTER TABLE t RENAME TO o; CREATE TABLE t (LIKE o);"
+RELOAD = "COPY t TO '{export}' (FORMAT parquet); DROP TABLE t; CREATE TABLE t (id bigint); COPY t FROM '{export}' (FORMAT parquet)"
 SCRIPTS = {
     "expired": "CREATE TABLE s AS TABLE t; DROP TABLE t; VACUUM RETAIN '0 seconds'; CREATE TABLE t AS TABLE s",
     "exported": RECREATE + "COPY o TO '{export}' (FORMAT parquet); COPY t FROM '{export}' (FORMAT parquet)",
@@ -19,6 +20,11 @@ SCRIPTS = {
     "merged": RECREATE + "INSERT INTO t VALUES (0); ALTER TABLE t RENAME TO b; INSERT INTO b TABLE o; DELETE FROM b WHERE id = 0; CREATE TABLE t AS TABLE b",
     "truncated": "CREATE TABLE s AS TABLE t; TRUNCATE t; DROP TABLE t; CREATE TABLE t AS TABLE s",
     "raced": "CREATE TABLE s AS TABLE t; BEGIN; INSERT INTO s TABLE t; 2:TRUNCATE raced.s; COMMIT; DROP TABLE t; CREATE TABLE t AS TABLE s",
+    "reexported": RELOAD + "; VACUUM RETAIN '0 seconds';" + RELOAD.replace("{export}", "{export}.parquet"),
+    "renamed": "COPY t TO '{export}' (FORMAT parquet); DROP TABLE t; CREATE TABLE s (id bigint); COPY s FROM '{export}' (FORMAT parquet); ALTER TABLE s RENAME TO t",
+    "reloaded": RELOAD + "; TRUNCATE t; COPY t FROM '{export}' (FORMAT parquet)",
+    "atomic": "DROP TABLE t; VACUUM RETAIN '0 seconds'; CREATE TABLE t (id bigint); BEGIN; ALTER TABLE t ADD FILES '{directory}/';"
+              "CREATE TABLE s AS TABLE t; DROP TABLE t; COMMIT; CREATE TABLE t AS TABLE s",
 }
 
 
@@ -30,7 +36,7 @@ def check_untracked_copies() -> None:
             directory.mkdir()
             pyarrow.parquet.write_table(pyarrow.table({"id": [1, 2, 3]}), directory / "a.parquet")
             for statement in [f"CREATE SCHEMA {case}", f"SET search_path = {case}", "CREATE TABLE t (id bigint)", f"ALTER TABLE t ADD FILES '{directory}/'",
-                              *script.format(export=cluster.directory / f"{case}.parquet").split(";")]:
+                              *script.format(directory=directory, export=cluster.directory / f"{case}.parquet").split(";")]:
                 (other if statement.startswith(" 2:") else connection).execute(statement.removeprefix(" 2:"))
             if case == "moved":
                 directory = directory.rename(cluster.directory / "destination")

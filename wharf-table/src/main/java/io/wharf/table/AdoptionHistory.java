@@ -8,11 +8,13 @@ import io.wharf.table.model.LocationAliases;
 import io.wharf.table.model.ResidualCopy;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,9 @@ public final class AdoptionHistory {
   /** The high half of a source marker, a UUID of version 9 whose low half is a table id. */
   static final long SOURCE_MARKER_BITS = 9L << VERSION_SHIFT;
 
+  /** The source id, which no table has, of a table with markers from {@link #planGuess}. */
+  private static final long UNKNOWN_SOURCE_ID = 0;
+
   private AdoptionHistory() {}
 
   /** Returns the changes that add {@code sourceIds} to {@link TableState#listSourceTableIds}. */
@@ -41,8 +46,13 @@ public final class AdoptionHistory {
    * Markers count only if a copy brought them. Each recreated table would pass guessed ones to the
    * next for ever.
    */
+  private static boolean hasTrackedMarkers(TableState table) {
+    List<Long> sourceIds = table.listSourceTableIds();
+    return !sourceIds.isEmpty() && !sourceIds.contains(UNKNOWN_SOURCE_ID);
+  }
+
   static boolean hasAdoptedFile(TableState table) {
-    if (!table.listSourceTableIds().isEmpty()) {
+    if (hasTrackedMarkers(table)) {
       return table.hasAdoptedLocations();
     }
     AtomicBoolean hasLocation = new AtomicBoolean();
@@ -93,33 +103,90 @@ public final class AdoptionHistory {
     targetFiles.visitAdoptedLocations(digests::remove);
     List<Change> changes = new ArrayList<>(planDigests(targetId, List.copyOf(digests)));
     if (sourceId != targetId) {
-      changes.addAll(planResidualCopies(snapshot, source, targetId, targetFiles));
+      changes.addAll(
+          planResidualCopies(snapshot, listOriginals(snapshot, source), targetId, targetFiles));
     }
     return changes;
   }
 
   /**
-   * Like {@link #planInheritance}, for a target that may have only some of the rows. It gets copy
-   * markers instead of the locations: see {@link TableState#mayHaveCopied}.
+   * Like {@link #planInheritance}, for a table of {@code current} that may have only some of the
+   * rows. It gets copy markers instead of the locations: see {@link TableState#mayHaveCopied}.
    */
   public static List<Change> planPartialInheritance(
-      Snapshot snapshot, long sourceId, long targetId, @Nullable TableState target) {
+      Snapshot snapshot, long sourceId, Snapshot current, long targetId) {
     TableState source = requireNonNull(snapshot.findTable(sourceId));
-    FileIndex targetFiles = target == null ? FileIndex.EMPTY : target.files;
-    Set<UUID> markers = new TreeSet<>();
-    source.files.visitAdoptedLocations(
-        digest -> {
-          if (!isSourceMarker(digest)
-              && !targetFiles.hasDigest(digest)
-              && !targetFiles.hasDigest(toCopyMarker(digest))) {
-            markers.add(toCopyMarker(digest));
-          }
-        });
-    List<Change> changes = new ArrayList<>(planDigests(targetId, List.copyOf(markers)));
-    if (!markers.isEmpty()) {
-      changes.addAll(planResidualCopies(snapshot, source, targetId, targetFiles));
+    List<UUID> digests = new ArrayList<>();
+    source.files.visitAdoptedLocations(digests::add);
+    // The copy may precede a TRUNCATE of the source, after which only its originals are known.
+    listOriginals(snapshot, source)
+        .forEach(copy -> digests.add(FileIndex.digestLocation(copy.location())));
+    List<Change> changes = new ArrayList<>(planMissingMarkers(digests, current, targetId));
+    changes.addAll(planOriginals(snapshot, sourceId, current, targetId, _ -> true));
+    return changes;
+  }
+
+  /**
+   * Like {@link #planPartialInheritance}, for a table that is only known to have the source's
+   * former name. It gets nothing that the source got by a guess, so rotated tables accumulate no
+   * markers, and no originals while the source exists and may need them.
+   */
+  public static List<Change> planGuess(
+      Snapshot snapshot, long sourceId, Snapshot current, long targetId) {
+    TableState source = requireNonNull(snapshot.findTable(sourceId));
+    boolean includesMarkers = hasTrackedMarkers(source);
+    Set<UUID> digests = new HashSet<>();
+    source.files.visitAdoptedLocations(digests::add);
+    digests.removeIf(digest -> digest.version() == COPY_MARKER_VERSION && !includesMarkers);
+    List<Change> changes = new ArrayList<>(planMissingMarkers(digests, current, targetId));
+    changes.addAll(planSourceMarkers(targetId, List.of(UNKNOWN_SOURCE_ID)));
+    if (current.findTable(sourceId) == null) {
+      changes.addAll(
+          planOriginals(
+              snapshot,
+              sourceId,
+              current,
+              targetId,
+              digest -> digests.contains(digest) || digests.contains(toCopyMarker(digest))));
     }
     return changes;
+  }
+
+  private static List<Change> planMissingMarkers(
+      Collection<UUID> digests, Snapshot current, long targetId) {
+    FileIndex targetFiles = getFiles(current, targetId);
+    return planDigests(
+        targetId,
+        digests.stream()
+            .filter(digest -> !isSourceMarker(digest) && !targetFiles.hasDigest(digest))
+            .map(AdoptionHistory::toCopyMarker)
+            .filter(marker -> !targetFiles.hasDigest(marker))
+            .sorted()
+            .distinct()
+            .toList());
+  }
+
+  /**
+   * Returns the changes after which the purges of table {@code targetId} wait for the source's
+   * originals whose digests {@code digestFilter} accepts.
+   */
+  public static List<Change> planOriginals(
+      Snapshot snapshot,
+      long sourceId,
+      Snapshot current,
+      long targetId,
+      Predicate<UUID> digestFilter) {
+    Set<ResidualCopy> originals =
+        listOriginals(snapshot, requireNonNull(snapshot.findTable(sourceId)));
+    originals.removeIf(current.getResidualCopies().getSequences(targetId)::containsKey);
+    originals.removeIf(copy -> !digestFilter.test(FileIndex.digestLocation(copy.location())));
+    return planResidualCopies(snapshot, originals, targetId, getFiles(current, targetId));
+  }
+
+  /** The statement may be creating the table. */
+  private static FileIndex getFiles(Snapshot snapshot, long tableId) {
+    TableState table = snapshot.findTable(tableId);
+    return table == null ? FileIndex.EMPTY : table.files;
   }
 
   /** The marker of a marker is itself, so that it survives further copies. */
@@ -130,13 +197,20 @@ public final class AdoptionHistory {
         digest.getLeastSignificantBits());
   }
 
-  private static List<Change> planResidualCopies(
-      Snapshot snapshot, TableState source, long targetId, FileIndex targetFiles) {
-    Set<ResidualCopy> originals = new TreeSet<>(listLiveOriginals(source.files));
-    snapshot.getResidualCopies().getSequences(source.definition.id()).keySet().stream()
+  private static Set<ResidualCopy> listOriginals(Snapshot snapshot, TableState table) {
+    Set<ResidualCopy> originals = new TreeSet<>(listLiveOriginals(table.files));
+    snapshot.getResidualCopies().getSequences(table.definition.id()).keySet().stream()
         .filter(copy -> copy.kind() == ResidualCopy.Kind.ADOPTED_FILE)
         .forEach(originals::add);
-    listLiveOriginals(targetFiles).forEach(originals::remove);
+    return originals;
+  }
+
+  /** Modifies {@code originals}. */
+  private static List<Change> planResidualCopies(
+      Snapshot snapshot, Set<ResidualCopy> originals, long targetId, FileIndex targetFiles) {
+    if (!originals.isEmpty()) {
+      listLiveOriginals(targetFiles).forEach(originals::remove);
+    }
     // A purge may have redacted the source's locations, and an alias names no file to wait for.
     originals.removeIf(copy -> LocationAliases.isAlias(copy.location()));
     return originals.isEmpty()

@@ -71,6 +71,25 @@ public record FormerNames(PMap<Long, List<Name>> namesByTable) {
         .max(Comparator.comparingLong(id -> getNames(id).getLast().endSequence()));
   }
 
+  /**
+   * Returns the last table with adopted locations, dropped or not, that lost {@code holder}'s name
+   * within the retained history of {@code snapshot}.
+   */
+  public Optional<Long> findLastAdopter(TableDefinition holder, Snapshot snapshot) {
+    long oldestSequence = snapshot.getWarehouseWatermark().snapshotSequence();
+    return namesByTable.keySet().stream()
+        .filter(id -> id != holder.id() && findEndSequence(id, holder) > oldestSequence)
+        .sorted(Comparator.comparingLong(id -> -findEndSequence(id, holder)))
+        .filter(
+            id -> {
+              TableState table = snapshot.findTable(id);
+              return table == null
+                  ? getNames(id).getLast().hadAdoptedLocations()
+                  : AdoptionHistory.hasAdoptedFile(table);
+            })
+        .findFirst();
+  }
+
   /** Returns the ids of the tables that lost the name last, which are several only in one entry. */
   public List<Long> listLastHolders(String schemaName, String name) {
     long lastSequence =

@@ -75,6 +75,7 @@ public final class EraseRunner {
       long keyCount =
           runPart(scope, EraseSteps.bindKeyTombstones(erase.table(), keys, scope.binding()));
       recordChange(scope, Change.Erase.of(erase.table().id(), keyCount));
+      InheritedAdoptions.recordErasure(scope, erase.table());
     }
     return Results.ofWrite(new WriteResult("ERASE " + rowCount, rowCount));
   }
@@ -104,6 +105,7 @@ public final class EraseRunner {
               scope.refreshSnapshot(), EraseSteps.bindRepeatedTombstones(copy, scope.binding()));
     }
     recordChange(scope, describeCopiedErasures(deleted, copy, keyCount, originSequence));
+    InheritedAdoptions.recordErasure(scope, table);
     return Results.ofWrite(new WriteResult("ERASE " + rowCount, rowCount));
   }
 

@@ -2,8 +2,10 @@ package io.wharf.coordinator.statement;
 
 import static java.util.Objects.requireNonNull;
 
+import io.wharf.schema.Field;
 import io.wharf.schema.FieldNames;
 import io.wharf.schema.TableDefinition;
+import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
@@ -14,13 +16,16 @@ import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.commit.Transaction;
 import io.wharf.table.model.Change;
+import io.wharf.table.model.ScanRead;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: {@link TableState#listSourceTableIds} follows the rows through every copy, and the
  * commit that gives a table both the rows and the name of such a source gives it that source's
  * locations or their copy markers. So ADD FILES reads no history, and other copies log only ids.
+ * Rows can also bypass that tracking, so a table's first write falls back on the name alone.
  */
 final class InheritedAdoptions {
   private InheritedAdoptions() {}
@@ -52,6 +58,15 @@ final class InheritedAdoptions {
             .findTable(renamed.schemaName(), renamed.name());
     TableState target = requireNonNull(current.findTable(renamed.id()));
     long rowCount = target.getLiveRowCount();
+    if (committed == null
+        && rowCount == 0
+        && current.getFormerNames().findLastAdopter(renamed, current).isPresent()) {
+      // The table inherits nothing only because it is empty.
+      scope
+          .transactions()
+          .getTransaction()
+          .record(List.of(ScanRead.ofWholeTable(target.getDefinition())), List.of());
+    }
     Set<Long> sourceIds = new TreeSet<>(rowCount == 0 ? List.of() : target.listSourceTableIds());
     boolean regainsName =
         current
@@ -109,7 +124,11 @@ final class InheritedAdoptions {
     List<TableDefinition> replacedTables = new ArrayList<>();
     Set<Long> sourceIds = new TreeSet<>();
     Set<Long> inheritedIds = new HashSet<>();
-    List<Long> copiedIds = streamCopiedTableIds(insertion.root()).distinct().toList();
+    List<PlanNode.Scan> scans = streamCopiedScans(insertion.root()).toList();
+    List<Long> copiedIds = scans.stream().map(PlanNode.Scan::tableId).distinct().toList();
+    scans.stream()
+        .filter(scan -> scan.tableId() != target.id())
+        .forEach(scan -> sourceIds.addAll(listPastSourceIds(scope, scan)));
     for (long sourceId : copiedIds) {
       TableState sourceState = current.findTable(sourceId);
       if (sourceState == null && !(kind instanceof ModificationKind.Restore)) {
@@ -134,7 +153,7 @@ final class InheritedAdoptions {
       } else if (names.hadNameAfter(target.id(), source.schemaName(), source.name(), 0)) {
         transaction.record(
             List.of(),
-            AdoptionHistory.planPartialInheritance(current, sourceId, target.id(), targetState));
+            AdoptionHistory.planPartialInheritance(current, sourceId, current, target.id()));
         replacedTables.add(source);
       }
     }
@@ -147,16 +166,98 @@ final class InheritedAdoptions {
         AdoptionHistory.planSourceMarkers(
             target.id(), sourceIds.stream().filter(id -> !knownIds.contains(id)).toList()));
 
+    boolean copiesFormerHolder =
+        Stream.concat(copiedIds.stream(), sourceIds.stream())
+            .anyMatch(id -> names.findEndSequence(id, target) > 0);
+
     // Only a live source can have adopted more files since an earlier copy.
     sourceIds.removeIf(
         id ->
             inheritedIds.contains(id) || (knownIds.contains(id) && current.findTable(id) == null));
-    if (copiedIds.isEmpty() && (targetState == null || targetState.getNextRowId() == 0)) {
-      // The first rows of a recreated table may be an export of the dropped one.
-      names.findDroppedAdopter(target).ifPresent(sourceIds::add);
+    if (!copiesFormerHolder && (targetState == null || targetState.getNextRowId() == 0)) {
+      // The first rows of a recreated table may be an export of the one that had its name.
+      if (copiedIds.isEmpty()) {
+        names.findDroppedAdopter(target).ifPresent(sourceIds::add);
+      }
+      boolean onlySummarizesTables =
+          copiedIds.isEmpty()
+              && PlanNodes.containsMatch(insertion.root(), PlanNode.Scan.class::isInstance)
+              && !PlanNodes.containsMatch(
+                  insertion.root(), PlanNode.ExternalInput.class::isInstance);
+      if (!onlySummarizesTables) {
+        names
+            .findLastAdopter(target, current)
+            .filter(id -> !sourceIds.contains(id))
+            .ifPresent(id -> recordGuess(scope, id, target));
+      }
     }
     recordCopyMarkers(scope, sourceIds, target);
     transaction.record(List.of(), planFormerNames(replacedTables, target));
+  }
+
+  /** A TRUNCATE may since have reset the sources of the version that {@code scan} reads. */
+  private static List<Long> listPastSourceIds(StatementScope scope, PlanNode.Scan scan) {
+    TableState source =
+        scan.version() instanceof ScanVersion.Past past
+            ? scope.catalog().getPastSnapshot(past.sequence()).findTable(scan.tableId())
+            : null;
+    if (source == null) {
+      return List.of();
+    }
+    List<Long> sourceIds = new ArrayList<>(source.listSourceTableIds());
+    if (source.hasAdoptedLocations()) {
+      sourceIds.add(scan.tableId());
+    }
+    return sourceIds;
+  }
+
+  /** Unrelated tables share staging names, so one table must have all columns of the other. */
+  private static void recordGuess(StatementScope scope, long holderId, TableDefinition target) {
+    Snapshot source = findLastSnapshot(scope, holderId);
+    if (source == null) {
+      return;
+    }
+    Set<String> holderColumns =
+        collectColumnNames(requireNonNull(source.findTable(holderId)).getDefinition());
+    Set<String> targetColumns = collectColumnNames(target);
+    if (holderColumns.containsAll(targetColumns) || targetColumns.containsAll(holderColumns)) {
+      recordChanges(
+          scope,
+          AdoptionHistory.planGuess(source, holderId, scope.catalog().getSnapshot(), target.id()));
+    }
+  }
+
+  private static Set<String> collectColumnNames(TableDefinition table) {
+    return table.fields().stream().map(Field::name).collect(Collectors.toSet());
+  }
+
+  /**
+   * A purge redacts the locations of the table's dropped predecessors. So before its first rows, a
+   * table's first erasure takes the originals of the last one whose rows another table still has.
+   */
+  static void recordErasure(StatementScope scope, TableDefinition table) {
+    Snapshot current = scope.catalog().getSnapshot();
+    TableState state = current.findTable(table.id());
+    if (state == null || state.getNextRowId() > 0 || !current.getErasures(table.id()).isEmpty()) {
+      return;
+    }
+    FormerNames names = current.getFormerNames();
+    Optional<Long> holderId =
+        current.getTables().stream()
+            .flatMap(other -> other.listSourceTableIds().stream())
+            .filter(id -> current.findTable(id) == null && names.findEndSequence(id, table) > 0)
+            .max(Comparator.comparingLong(id -> names.findEndSequence(id, table)));
+    Snapshot source = holderId.map(id -> findLastSnapshot(scope, id)).orElse(null);
+    if (source != null) {
+      recordChanges(
+          scope,
+          AdoptionHistory.planOriginals(
+              source, holderId.orElseThrow(), current, table.id(), _ -> true));
+    }
+  }
+
+  private static void recordChanges(StatementScope scope, List<Change> changes) {
+    scope.transactions().getTransaction().record(List.of(), changes);
   }
 
   /** Marks the locations of the tables among {@code sourceIds} that had {@code target}'s name. */
@@ -175,25 +276,26 @@ final class InheritedAdoptions {
       Snapshot source = coveredIds.contains(holderId) ? null : findLastSnapshot(scope, holderId);
       if (source != null) {
         coveredIds.addAll(requireNonNull(source.findTable(holderId)).listSourceTableIds());
-        scope
-            .transactions()
-            .getTransaction()
-            .record(
-                List.of(),
-                AdoptionHistory.planPartialInheritance(
-                    source, holderId, target.id(), current.findTable(target.id())));
+        recordChanges(
+            scope, AdoptionHistory.planPartialInheritance(source, holderId, current, target.id()));
       }
     }
   }
 
-  /** An aggregate without keys copies no row. */
-  private static Stream<Long> streamCopiedTableIds(PlanNode node) {
+  /**
+   * An aggregate without keys copies no row, except with {@code string_agg}, to which the array and
+   * JSON aggregates are bound too.
+   */
+  private static Stream<PlanNode.Scan> streamCopiedScans(PlanNode node) {
     if (node instanceof PlanNode.Scan scan) {
-      return Stream.of(scan.tableId());
+      return Stream.of(scan);
     }
-    return node instanceof PlanNode.Aggregate aggregate && aggregate.keys().isEmpty()
+    return node instanceof PlanNode.Aggregate aggregate
+            && aggregate.keys().isEmpty()
+            && aggregate.calls().stream()
+                .noneMatch(call -> call.function() == AggregateFunction.STRING_AGG)
         ? Stream.empty()
-        : PlanNodes.getChildren(node).stream().flatMap(InheritedAdoptions::streamCopiedTableIds);
+        : PlanNodes.getChildren(node).stream().flatMap(InheritedAdoptions::streamCopiedScans);
   }
 
   /** Returns the transaction's last state that has the table, or null if that has expired. */
@@ -238,9 +340,6 @@ final class InheritedAdoptions {
   private static void recordInheritance(
       StatementScope scope, long sourceId, Snapshot source, long targetId) {
     TableState target = scope.catalog().getSnapshot().findTable(targetId);
-    scope
-        .transactions()
-        .getTransaction()
-        .record(List.of(), AdoptionHistory.planInheritance(source, sourceId, targetId, target));
+    recordChanges(scope, AdoptionHistory.planInheritance(source, sourceId, targetId, target));
   }
 }

@@ -3,6 +3,7 @@ package io.wharf.tests.guarantees;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.table.TableState;
+import io.wharf.table.log.CommitLog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +19,8 @@ class AdoptedLocationsTest extends ExternalFileTestBase {
       "CREATE TABLE u (LIKE t INCLUDING ALL); INSERT INTO u TABLE t; BEGIN;";
   private static final String STAGED_COPY =
       "CREATE TABLE s AS TABLE t; DROP TABLE t; CREATE TABLE t WITH (erase_key = 'id') AS TABLE s; DROP TABLE s;";
+  private static final String CREATE_TABLE = "CREATE TABLE t (id integer) WITH (erase_key = 'id');";
+  private static final String ROTATION = "ALTER TABLE t RENAME TO v;" + CREATE_TABLE;
   private static final String LAST_ERASURE_STATE =
       "SELECT state FROM system.erasures ORDER BY last_sequence DESC LIMIT 1";
 
@@ -36,6 +39,8 @@ class AdoptedLocationsTest extends ExternalFileTestBase {
         "TRUNCATE t; RESTORE TABLE t TO VERSION AS OF %d",
         COPY_TABLE + "ERASE FROM u LIKE t; DROP TABLE t; ALTER TABLE u RENAME TO t; COMMIT",
         COPY_TABLE + "COMMIT; DROP TABLE t; ALTER TABLE u RENAME TO t",
+        ROTATION
+            + "INSERT INTO t SELECT unnest(ids) FROM (SELECT array_agg(id) AS ids FROM v) a; DROP TABLE v",
         COPY_TABLE + "COMMIT; ALTER TABLE t RENAME TO v; ALTER TABLE u RENAME TO t; DROP TABLE v",
         "BEGIN; ALTER TABLE t RENAME TO v; CREATE TABLE t (LIKE v INCLUDING ALL); INSERT INTO t TABLE v; DROP TABLE v; COMMIT",
         "ALTER TABLE t RENAME TO v; CREATE TABLE t WITH (erase_key = 'id') AS TABLE v; DROP TABLE v",
@@ -274,6 +279,119 @@ class AdoptedLocationsTest extends ExternalFileTestBase {
     assertThat(client.query("SELECT id FROM t")).isEqualTo("3");
   }
 
+  /** Each script follows a copy of t into s, and gets an export and the version of that copy. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TRUNCATE s; DROP TABLE t;"
+            + CREATE_TABLE
+            + "COPY s FROM '%s' (FORMAT parquet); INSERT INTO t TABLE s",
+        "TRUNCATE t; DROP TABLE t;" + CREATE_TABLE + "INSERT INTO t TABLE s",
+        "TRUNCATE s; DROP TABLE t;"
+            + CREATE_TABLE
+            + "INSERT INTO t SELECT * FROM s FOR VERSION AS OF %2$d",
+        "TRUNCATE s;"
+            + ROTATION
+            + "INSERT INTO t VALUES (0); INSERT INTO t SELECT * FROM s FOR VERSION AS OF %2$d; DELETE FROM t WHERE id = 0",
+        "DROP TABLE t;"
+            + CREATE_TABLE
+            + "ERASE FROM t WHERE id = 0; OPTIMIZE t PURGE; VACUUM t; INSERT INTO t TABLE s"
+      })
+  void unusualRebuildKeepsMarkersAndOriginals(String script) throws IOException {
+    Path export = writeFile("export.parquet", "SELECT unnest([2, 3]) AS id");
+    client.execute(
+        formatAddFiles("day1/"), "DELETE FROM t WHERE id = 1", "CREATE TABLE s AS TABLE t");
+    long version = cluster.getCommits().getFreshSnapshot().getSequence();
+    client.execute(script.formatted(export, version).split(";"));
+    client.execute("DROP TABLE IF EXISTS s, v", "VACUUM RETAIN '0 seconds'");
+
+    client.execute("ERASE FROM t WHERE id = 2", "OPTIMIZE t PURGE", "VACUUM RETAIN '0 seconds'");
+    assertThat(client.query(LAST_ERASURE_STATE)).isEqualTo("residual");
+    assertThat(client.tryExecute(formatAddFiles("day1/"))).isEqualTo("55000");
+    assertThat(client.query("SELECT id FROM t")).isEqualTo("3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "COPY t FROM '%s' (FORMAT parquet)",
+        "INSERT INTO t VALUES (0); ALTER TABLE t RENAME TO s; INSERT INTO s TABLE v; CREATE TABLE t AS SELECT * FROM s WHERE id > 0"
+      })
+  void refusesFilesOfRenamedHolderOfName(String script) throws IOException {
+    Path export = writeFile("export.parquet", "SELECT unnest([1, 2, 3]) AS id");
+    client.execute(formatAddFiles("day1/"));
+    client.execute((ROTATION + script.formatted(export)).split(";"));
+    client.execute("DROP TABLE IF EXISTS s, v", "VACUUM RETAIN '0 seconds'");
+
+    assertThat(client.tryExecute(formatAddFiles("day1/"))).isEqualTo("55000");
+    client.execute("ALTER TABLE t SET (copied_files = 'skip')", formatAddFiles("day1/"));
+    assertThat(client.query("SELECT id FROM t ORDER BY id")).isEqualTo("1, 2, 3");
+  }
+
+  @Test
+  void rotatedTablesAccumulateNoMarkersAndPurgeWithoutOriginalsOfArchives() throws IOException {
+    for (int day = 1; day <= 3; day++) {
+      writeFile("day%d/b.parquet".formatted(day), "SELECT 4 AS id");
+      client.execute(
+          formatAddFiles("day%d/".formatted(day)),
+          "ALTER TABLE t RENAME TO archive" + day,
+          CREATE_TABLE,
+          "INSERT INTO t VALUES (0)");
+    }
+    client.execute("ERASE FROM t WHERE id = 0", "OPTIMIZE t PURGE", "VACUUM t");
+    String state = client.query(LAST_ERASURE_STATE);
+    client.execute("DROP TABLE archive1, archive2, archive3");
+
+    assertThat(state).isEqualTo("purged");
+    assertThat(client.tryExecute(formatAddFiles("day3/"))).isEqualTo("55000");
+    client.execute(formatAddFiles("day1/"));
+    assertThat(client.query("SELECT id FROM t ORDER BY id")).isEqualTo("1, 2, 3, 4");
+  }
+
+  @Test
+  void tableThatIsDerivedRepeatedlyInheritsNoMarkersOnceTheAdoptingTableHasExpired()
+      throws IOException {
+    Path other = writeFile("other.parquet", "SELECT 4 AS id");
+    client.execute(
+        formatAddFiles("day1/"),
+        "CREATE TABLE s (id integer)",
+        "ALTER TABLE s ADD FILES '%s'".formatted(other));
+    for (int generation = 0; generation < 2; generation++) {
+      client.execute("DROP TABLE t", "CREATE TABLE t AS TABLE s", "VACUUM RETAIN '0 seconds'");
+    }
+    client.execute("DROP TABLE s");
+
+    client.execute(formatAddFiles("day1/"));
+    assertThat(client.query("SELECT id FROM t ORDER BY id")).isEqualTo("1, 2, 3, 4");
+  }
+
+  @Test
+  void tableWithOtherColumnsInheritsNothingThroughStagingName() {
+    client.execute(
+        formatAddFiles(""),
+        "ALTER TABLE t RENAME TO v",
+        "DROP TABLE v",
+        "CREATE TABLE t (code integer) WITH (erase_key = 'code')",
+        "INSERT INTO t VALUES (2)");
+
+    client.execute("ERASE FROM t WHERE code = 2", "OPTIMIZE t PURGE", "VACUUM t");
+
+    assertThat(client.query(LAST_ERASURE_STATE)).isEqualTo("purged");
+  }
+
+  @Test
+  void checkpointKeepsWhetherDroppedTableHadAdoptedLocations() throws IOException {
+    client.execute(formatAddFiles(""), "DROP TABLE t");
+    CommitLog log = StoreAudit.openLog(cluster.store);
+    log.getLogStore().writeCheckpoint(log.getLatest());
+    cluster.restartCoordinators();
+    client = cluster.connect(0);
+
+    client.execute(CREATE_TABLE, "INSERT INTO t VALUES (2), (3)");
+
+    assertThat(client.tryExecute(formatAddFiles(""))).isEqualTo("55000");
+  }
+
   @Test
   void recreatedTableInheritsNoMarkersOnceTheAdoptingTableHasExpired() {
     client.execute(formatAddFiles(""));
@@ -328,6 +446,24 @@ class AdoptedLocationsTest extends ExternalFileTestBase {
     client.execute("DROP TABLE v");
     assertThat(state).isEqualTo("40001");
     assertThat(client.query("SELECT id FROM t")).isEqualTo("3");
+  }
+
+  @Test
+  void renameOfEmptyTableConflictsWithCopyIntoIt() {
+    client.execute(
+        formatAddFiles(""),
+        "ALTER TABLE t RENAME TO v",
+        "CREATE TABLE u (LIKE v)",
+        "BEGIN",
+        "ALTER TABLE u RENAME TO t");
+    try (SqlClient other = cluster.connect(1)) {
+      other.execute("INSERT INTO u TABLE v");
+    }
+
+    String state = client.tryExecute("COMMIT");
+    client.execute("ALTER TABLE IF EXISTS u RENAME TO t", "DROP TABLE v", formatAddFiles(""));
+    assertThat(client.query("SELECT id FROM t ORDER BY id")).isEqualTo("1, 2, 3");
+    assertThat(state).isEqualTo("40001");
   }
 
   @Test

@@ -142,6 +142,26 @@ class BackupTest {
   }
 
   @Test
+  void restoresFormerNames(@TempDir Path ownDirectory) throws IOException {
+    Path adoptedFile = ownDirectory.resolve("adopted.parquet");
+    String addFiles = "ALTER TABLE names ADD FILES '" + adoptedFile + "'";
+    try (SqlClient duckDb = new SqlClient("jdbc:duckdb:")) {
+      duckDb.execute("COPY (SELECT unnest(['Ann', 'Bob']) AS name) TO '" + adoptedFile + "'");
+    }
+    client.execute(
+        "CREATE TABLE names (name text)", addFiles, "ALTER TABLE names RENAME TO tokens");
+    Backup.run(source, backup, false);
+    Restore.run(backup, restored, source, false);
+
+    try (InProcessCluster copy = new InProcessCluster(ownDirectory.resolve("copy"), restored)) {
+      SqlClient copyClient = copy.connect(0);
+      // Only its former name links "tokens" to the new table.
+      copyClient.execute("CREATE TABLE names AS TABLE tokens", addFiles);
+      assertThat(copyClient.query("SELECT name FROM names ORDER BY 1")).isEqualTo("Ann, Bob");
+    }
+  }
+
+  @Test
   void keepsDeadlineOfLaterErasuresAndRefusesThoseOfRebuiltTable(@TempDir Path ownDirectory)
       throws IOException {
     try (InProcessCluster own = new InProcessCluster(ownDirectory)) {

@@ -374,6 +374,14 @@ public final class LogStore {
    * which clock was wrong.
    */
   long findVersionAt(Instant time, long start, Snapshot newest) throws IOException {
+    long nowMillis = environment.clockMillis().getAsLong();
+    if (newest.getClockSteps().isSkippedByFutureStep(time.toEpochMilli(), nowMillis)) {
+      throw WharfException.format(
+          SqlState.SNAPSHOT_TOO_OLD,
+          "the version at %s is ambiguous, because the log has timestamps after the clock's time %s: use VERSION AS OF",
+          time,
+          Instant.ofEpochMilli(nowMillis));
+    }
     List<Candidate> candidates = listCandidates(time.toEpochMilli(), start, newest);
     boolean hasExact = candidates.stream().anyMatch(Candidate::isExact);
     candidates.removeIf(candidate -> candidate.isAhead() || (hasExact && candidate.isOffset()));

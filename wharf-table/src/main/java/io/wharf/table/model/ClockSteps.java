@@ -4,20 +4,27 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The latest steps of over a day between the timestamps of consecutive log entries. A forward step
  * is an idle period or a wrong clock. A backward step is the correction of one. Immutable.
  *
  * <p>Invariant: a timestamp decreases only into the interval that a forward step skipped, and by no
- * more than that step and the later long ones. A clock that is set back into an idle period passes
- * for a correction too, so no reader relies on which of the two clocks was wrong.
+ * more than {@link #computeMaxCorrection}. A clock that is set back into an idle period passes for
+ * a correction too, so no reader relies on which of the two clocks was wrong.
  */
 public record ClockSteps(List<Step> steps) {
   public static final ClockSteps EMPTY = new ClockSteps(List.of());
 
   private static final long MIN_STEP_MILLIS = Duration.ofDays(1).toMillis();
   private static final int MAX_FORWARD_STEPS = 32;
+
+  /** The daily entries of an idle committer make no longer step. */
+  private static final long MAX_IDLE_STEP_MILLIS = Duration.ofHours(27).toMillis();
+
+  /** Clocks that differ by less than this both count as right. */
+  private static final long MAX_SKEW_MILLIS = Duration.ofMinutes(15).toMillis();
 
   /** No correct clock reads an earlier time, as one that has lost its setting does. */
   private static final long MIN_CREATION_MILLIS =
@@ -27,6 +34,10 @@ public record ClockSteps(List<Step> steps) {
   public record Step(long sequence, long fromMillis, long toMillis) {
     boolean isForward() {
       return fromMillis < toMillis;
+    }
+
+    boolean isLong() {
+      return isLongStep(fromMillis, toMillis);
     }
 
     /**
@@ -49,6 +60,11 @@ public record ClockSteps(List<Step> steps) {
     return endMillis - startMillis > MIN_STEP_MILLIS;
   }
 
+  /** Returns whether the two times make a step that only a stop or a wrong clock explains. */
+  public static boolean isLongStep(long startMillis, long endMillis) {
+    return endMillis - startMillis > MAX_IDLE_STEP_MILLIS;
+  }
+
   /** The clock may have been ahead when the warehouse was created. */
   public static ClockSteps ofFirstEntry(long timestampMillis) {
     return timestampMillis > MIN_CREATION_MILLIS
@@ -62,22 +78,22 @@ public record ClockSteps(List<Step> steps) {
         previousMillis - nowMillis > MIN_STEP_MILLIS
             && steps.stream()
                 .anyMatch(step -> step.fromMillis <= nowMillis && nowMillis < step.toMillis)
-            && previousMillis - nowMillis <= sumStepsAfter(nowMillis);
+            && previousMillis - nowMillis <= computeMaxCorrection(nowMillis);
     return isCorrection ? nowMillis : Math.max(previousMillis, nowMillis);
   }
 
   /**
-   * Returns the length of the forward step across {@code millis}, and of the later ones of over two
-   * days. An idle committer's daily entries make shorter steps.
+   * Returns the length of the forward step across {@code millis} and of the later long ones. If one
+   * of them is long, it adds a short one, by which the wrong clock may have gone further ahead.
    */
-  private long sumStepsAfter(long millis) {
-    return steps.stream()
-        .filter(step -> step.isForward() && millis < step.toMillis)
-        .filter(
-            step ->
-                step.fromMillis <= millis || step.toMillis - step.fromMillis > 2 * MIN_STEP_MILLIS)
-        .mapToLong(step -> step.toMillis - step.fromMillis)
-        .sum();
+  private long computeMaxCorrection(long millis) {
+    long sumMillis =
+        steps.stream()
+            .filter(step -> step.isForward() && millis < step.toMillis)
+            .filter(step -> step.fromMillis <= millis || step.isLong())
+            .mapToLong(step -> step.toMillis - step.fromMillis)
+            .sum();
+    return sumMillis > MAX_IDLE_STEP_MILLIS ? sumMillis + MAX_IDLE_STEP_MILLIS : sumMillis;
   }
 
   /** Returns the steps after the entry {@code sequence}. */
@@ -129,6 +145,27 @@ public record ClockSteps(List<Step> steps) {
     return millis;
   }
 
+  /** Returns the last long step, or null if there is none after entry 0. */
+  public @Nullable Step findLastLongStep() {
+    return steps.reversed().stream()
+        .filter(step -> step.sequence > 0 && step.isLong())
+        .findFirst()
+        .orElse(null);
+  }
+
+  /**
+   * Returns whether a step has skipped {@code millis}, and ends after {@code nowMillis}. The
+   * commits after such a step may precede {@code millis}, whatever their timestamps.
+   */
+  public boolean isSkippedByFutureStep(long millis, long nowMillis) {
+    return steps.stream()
+        .anyMatch(
+            step ->
+                step.fromMillis < millis
+                    && millis < step.toMillis
+                    && nowMillis + MAX_SKEW_MILLIS < step.toMillis);
+  }
+
   /** Returns whether a correction has set the clock back from a time after {@code millis}. */
   public boolean hasCorrectionFromAfter(long millis) {
     return listCorrections().stream().anyMatch(step -> step.fromMillis > millis);
@@ -146,18 +183,22 @@ public record ClockSteps(List<Step> steps) {
 
   /**
    * Returns whether the clock may have been behind at the entry {@code sequence}, and have returned
-   * to a time after {@code millis}.
+   * to a time after {@code millis}, in one step or with the long ones before it.
    */
   public boolean precedesReturnOfClock(long millis, long sequence) {
     for (Step correction : listCorrections()) {
+      long returnedMillis = 0;
       for (Step step : steps) {
         if (correction.sequence <= sequence
             && sequence < step.sequence
             && step.isForward()
             && step.fromMillis < correction.fromMillis
-            && correction.isOffsetBy(step.toMillis - step.fromMillis)
+            && correction.isOffsetBy(returnedMillis + step.toMillis - step.fromMillis)
             && millis < step.toMillis) {
           return true;
+        }
+        if (correction.sequence < step.sequence && step.isLong()) {
+          returnedMillis += step.toMillis - step.fromMillis;
         }
       }
     }

@@ -22,6 +22,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A clock that was far ahead is corrected, and one that is set back has no effect. */
@@ -241,6 +242,70 @@ class ClockCorrectionTest {
 
     assertThat(node.log.getLatest().getTimestampMillis()).isEqualTo(node.clockMillis.get());
     assertThat(readRowsAt(correction)).isEqualTo(createRows(5, 100));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"720, 12", "720, 25", "720, 36", "36, 36"})
+  void clockThatWentAheadAgainByShortStepIsCorrected(int firstHours, int secondHours)
+      throws IOException {
+    deleteAfter(HOUR, 1);
+    deleteAfter(Duration.ofHours(firstHours), 2);
+    deleteAfter(Duration.ofHours(secondHours), 3);
+
+    Instant correction = deleteAfter(HOUR.minusHours(firstHours + secondHours), 4);
+
+    assertThat(readRowsAt(correction)).isEqualTo(createRows(5, 100));
+  }
+
+  /** The steps are as long as those of an idle committer, so no correction follows. */
+  @Test
+  void refusesSkippedTimeWhileLogIsAheadOfClock() throws IOException {
+    Instant beforeError = deleteAfter(HOUR, 1);
+    for (int id = 2; id <= 4; id++) {
+      deleteAfter(Duration.ofHours(25), id);
+    }
+
+    Instant now = deleteAfter(HOUR.minusHours(75), 5);
+
+    TestNode.assertThrows(SqlState.SNAPSHOT_TOO_OLD, () -> readRowsAt(now));
+    assertThat(readRowsAt(beforeError)).isEqualTo(createRows(2, 100));
+  }
+
+  @Test
+  void clockSkewRefusesNoTimeOfIdlePeriod() throws IOException {
+    Instant idleEnd = deleteAfter(Duration.ofDays(3), 1);
+    node.clockMillis.addAndGet(-Duration.ofMinutes(1).toMillis());
+
+    assertThat(readRowsAt(idleEnd.minus(HOUR))).isEqualTo(createRows(1, 100));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"96, 96", "36, 36"})
+  void refusesExpiredTimeIfClockOfOldestVersionReturnedInTwoSteps(int firstHours, int secondHours)
+      throws IOException {
+    Instant expired = deleteAfter(Duration.ofDays(30), 1).minusSeconds(1);
+    deleteAfter(Duration.ofHours(-firstHours - secondHours), 2);
+    deleteAfter(Duration.ofHours(firstHours), 3);
+    long sequence = node.log.getLatest().getSequence();
+    Instant returned = deleteAfter(HOUR.plusHours(secondHours), 4);
+    deleteAfter(HOUR, 5);
+    node.collect(Duration.ofMinutes(90), false);
+    assertThat(node.log.getLatest().getWarehouseWatermark().snapshotSequence()).isEqualTo(sequence);
+
+    TestNode.assertThrows(SqlState.SNAPSHOT_TOO_OLD, () -> readRowsAt(expired));
+    assertThat(readRowsAt(returned)).isEqualTo(createRows(5, 100));
+  }
+
+  @Test
+  void idleDaysAfterExpiredCorrectionAreNoReturnOfClock() throws IOException {
+    deleteAfter(Duration.ofDays(8), 1);
+    Instant correction = deleteAfter(HOUR.minusDays(8), 2);
+    for (int id = 3; id <= 11; id++) {
+      deleteAfter(Duration.ofHours(25), id);
+    }
+    node.collect(GarbageCollector.DEFAULT_RETENTION, false);
+
+    assertThat(readRowsAt(correction.plus(Duration.ofHours(101)))).isEqualTo(createRows(7, 100));
   }
 
   @Test

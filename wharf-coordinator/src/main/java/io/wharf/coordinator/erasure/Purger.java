@@ -22,6 +22,7 @@ import io.wharf.table.gc.CollectionReport;
 import io.wharf.table.gc.GarbageCollector;
 import io.wharf.table.gc.PurgedHistory;
 import io.wharf.table.model.Change;
+import io.wharf.table.model.ClockSteps;
 import io.wharf.table.model.ErasureBatch;
 import io.wharf.table.model.ErasureBatch.State;
 import io.wharf.table.model.GcWatermark;
@@ -53,6 +54,12 @@ public final class Purger {
    * Statements that began before a purge get this long before an automatic collection fails them.
    */
   private static final Duration COLLECTION_DELAY = Duration.ofHours(1);
+
+  /** A clock that has made a long step gets this long to be corrected before a purge follows it. */
+  private static final Duration CLOCK_STEP_DELAY = Duration.ofHours(1);
+
+  /** A deadline this soon after a step of the clock leaves no time for that delay. */
+  private static final Duration MIN_LEAD_AFTER_STEP = Duration.ofHours(12);
 
   private static final Duration PURGE_INTERVAL = Duration.ofSeconds(10);
   private static final Duration EVICTION_INTERVAL = Duration.ofSeconds(1);
@@ -99,7 +106,45 @@ public final class Purger {
         startTask(
             "purge",
             PURGE_INTERVAL,
-            () -> Thread.startVirtualThread(() -> purgeIfDue(System.currentTimeMillis()))));
+            () -> Thread.startVirtualThread(() -> runRound(System.currentTimeMillis()))));
+  }
+
+  /** Logs a long step of the clock first, so that its delay survives restarts. */
+  private void runRound(long nowMillis) {
+    if (needsClockEntry(nowMillis)) {
+      commit();
+    }
+    if (!needsClockEntry(nowMillis)) {
+      purgeIfDue(nowMillis);
+    }
+  }
+
+  private boolean needsClockEntry(long nowMillis) {
+    Snapshot snapshot = commits.getLastKnownSnapshot();
+    return ClockSteps.isLongStep(snapshot.getTimestampMillis(), nowMillis)
+        && snapshot.getErasures().values().stream()
+            .flatMap(List::stream)
+            .anyMatch(batch -> batch.state() != State.PURGED);
+  }
+
+  /**
+   * Returns the time by which the table's purges are due: {@code nowMillis}, or the start of a
+   * recent long step of the clock. That step may be an error, and expired history does not return.
+   * If it is a stop, the delay misses no deadline that had not already passed.
+   */
+  private static long choosePurgeTime(Snapshot snapshot, long tableId, long nowMillis) {
+    ClockSteps.Step step = snapshot.getClockSteps().findLastLongStep();
+    if (step == null || step.toMillis() + CLOCK_STEP_DELAY.toMillis() <= nowMillis) {
+      return nowMillis;
+    }
+    TableState table = snapshot.findTable(tableId);
+    boolean hasNearDeadline =
+        snapshot.getErasures(tableId).stream()
+            .filter(batch -> batch.state() != State.PURGED)
+            .mapToLong(batch -> batch.getDueMillis(table == null ? null : table.getDefinition()))
+            .map(dueMillis -> dueMillis - step.toMillis())
+            .anyMatch(leadMillis -> leadMillis > 0 && leadMillis < MIN_LEAD_AFTER_STEP.toMillis());
+    return hasNearDeadline ? nowMillis : Math.min(nowMillis, step.fromMillis());
   }
 
   private PeriodicTask startTask(String name, Duration interval, Runnable action) {
@@ -319,6 +364,7 @@ public final class Purger {
         .forEach(
             (tableId, batches) -> {
               TableState table = snapshot.findTable(tableId);
+              long purgeMillis = choosePurgeTime(snapshot, tableId, nowMillis);
               String tableName =
                   table == null
                       ? batches.getLast().tableName()
@@ -329,7 +375,7 @@ public final class Purger {
                         tableId,
                         tableName,
                         nowMillis,
-                        () -> rewriteIfDue(table.getDefinition(), batches, nowMillis)));
+                        () -> rewriteIfDue(table.getDefinition(), batches, purgeMillis)));
               }
               if (ResidualCopyTracker.findIncompleteRange(snapshot, tableId) != null) {
                 jobs.add(
@@ -338,7 +384,7 @@ public final class Purger {
               }
               long oldestSequence = snapshot.getWatermark(tableId).snapshotSequence();
               if (batches.stream()
-                  .filter(batch -> !isDeferred(snapshot, tableId, batch, nowMillis))
+                  .filter(batch -> !isDeferred(snapshot, tableId, batch, purgeMillis))
                   .anyMatch(
                       batch ->
                           batch.isRemovable(oldestSequence)
@@ -346,13 +392,13 @@ public final class Purger {
                                   && batch.getExpiryMillis(
                                               table == null ? null : table.getDefinition())
                                           + COLLECTION_DELAY.toMillis()
-                                      <= nowMillis))) {
+                                      <= purgeMillis))) {
                 jobs.add(
                     completionJobs.startJob(
                         tableId,
                         tableName,
                         nowMillis,
-                        () -> completeTablePurges(tableId, nowMillis)));
+                        () -> completeTablePurges(tableId, purgeMillis)));
               }
             });
     jobs.forEach(CompletableFuture::join);

@@ -210,7 +210,7 @@ public record ErasureBatch(
     return getDueMillis(table) - EXPIRY_LEAD.toMillis();
   }
 
-  private long getDueMillis(@Nullable TableDefinition table) {
+  public long getDueMillis(@Nullable TableDefinition table) {
     return table == null ? stateMillis + Duration.ofDays(1).toMillis() : getDeadlineMillis(table);
   }
 

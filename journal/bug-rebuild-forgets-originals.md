@@ -7,13 +7,14 @@
 **Cause.** The residual copies are read from the predecessor's last version. A purge of the recreated table had redacted their locations there. They were passed on only with new markers,
 and a TRUNCATE before the DROP left no location to mark. A copy from a past version took its sources from the present one.
 
-**Fix.** Residual copies are passed on with or without markers, and yield markers themselves. A scan of a past version contributes that version's sources. The first ERASE on a table that has
+**Fix.** Residual copies are passed on with or without markers, and yield markers if a TRUNCATE has left the source without locations. A scan of a past version contributes that version's sources. The first ERASE on a table that has
 had no rows takes the residual copies of the last dropped holder of its name from which a live table has rows, so the purge keeps their locations.
 
 **Failed or rejected attempts.** Doing that at the ERASE of any table was rejected: the purges of a table that is dropped, recreated and given new files would wait for the old ones.
+Deriving markers from the residual copies of every source refused files that a TRUNCATE before the copy had released, even after a RESTORE.
 
-**Cost.** Such an empty table's batch stays `residual` until the predecessor's originals are deleted. After a partial rebuild, ADD FILES also refuses the files that the predecessor lost by a TRUNCATE.
+**Cost.** Such an empty table's batch stays `residual` until the predecessor's originals are deleted.
 
-**Test.** `AdoptedLocationsTest.unusualRebuildKeepsMarkersAndOriginals` and `rebuild_forgets_originals.py`.
+**Test.** `unusualRebuildKeepsMarkersAndOriginals` and `copyAfterTruncateAdoptsTheTruncatedFiles` in `AdoptedLocationsTest`, and `rebuild_forgets_originals.py`.
 
 **Open.** A batch is still `purged` after [the copies that go unnoticed](bug-untracked-copies-double-rows.md), if the recreated table had rows before its first purge, and if it loaded an export while the renamed predecessor existed.

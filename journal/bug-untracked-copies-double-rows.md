@@ -26,7 +26,7 @@ That first write logs a digest for each file, and loads a dropped table's last v
 **Test.** In `AdoptedLocationsTest`: `unusualRebuildKeepsMarkersAndOriginals`, `refusesFilesOfRenamedHolderOfName`, `renameOfEmptyTableConflictsWithCopyIntoIt`, and for the limits
 `rotatedTablesAccumulateNoMarkersAndPurgeWithoutOriginalsOfArchives`, `tableThatIsDerivedRepeatedlyInheritsNoMarkersOnceTheAdoptingTableHasExpired` and `tableWithOtherColumnsInheritsNothingThroughStagingName`.
 
-**Open.** `untracked_copy_doubles_adopted_rows.py` is expected to fail in these cases. A rebuild that an earlier release completed has no markers either.
+**Open.** `untracked_copy_doubles_adopted_rows.py` is expected to fail in these cases. A rebuild that an earlier release completed has no markers either, nor have the files of a source that is truncated after the copy and then adopts others.
 
 | Case | Why the rule misses it |
 |---|---|

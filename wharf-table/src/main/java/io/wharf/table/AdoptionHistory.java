@@ -111,16 +111,19 @@ public final class AdoptionHistory {
 
   /**
    * Like {@link #planInheritance}, for a table of {@code current} that may have only some of the
-   * rows. It gets copy markers instead of the locations: see {@link TableState#mayHaveCopied}.
+   * rows. It gets copy markers instead of the locations: see {@link TableState#mayHaveCopied}. The
+   * source must have had adopted locations at the copy.
    */
   public static List<Change> planPartialInheritance(
       Snapshot snapshot, long sourceId, Snapshot current, long targetId) {
     TableState source = requireNonNull(snapshot.findTable(sourceId));
     List<UUID> digests = new ArrayList<>();
     source.files.visitAdoptedLocations(digests::add);
-    // The copy may precede a TRUNCATE of the source, after which only its originals are known.
-    listOriginals(snapshot, source)
-        .forEach(copy -> digests.add(FileIndex.digestLocation(copy.location())));
+    if (!source.hasAdoptedLocations()) {
+      // It had some at the copy, so a TRUNCATE has followed, and only the originals are known.
+      listOriginals(snapshot, source)
+          .forEach(copy -> digests.add(FileIndex.digestLocation(copy.location())));
+    }
     List<Change> changes = new ArrayList<>(planMissingMarkers(digests, current, targetId));
     changes.addAll(planOriginals(snapshot, sourceId, current, targetId, _ -> true));
     return changes;

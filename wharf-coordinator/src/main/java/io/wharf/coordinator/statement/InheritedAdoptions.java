@@ -131,9 +131,6 @@ final class InheritedAdoptions {
         .forEach(scan -> sourceIds.addAll(listPastSourceIds(scope, scan)));
     for (long sourceId : copiedIds) {
       TableState sourceState = current.findTable(sourceId);
-      if (sourceState == null && !(kind instanceof ModificationKind.Restore)) {
-        sourceIds.add(sourceId);
-      }
       if (sourceId == target.id() || sourceState == null) {
         continue;
       }
@@ -151,9 +148,11 @@ final class InheritedAdoptions {
       } else if (hadTargetName) {
         replacedTables.add(source);
       } else if (names.hadNameAfter(target.id(), source.schemaName(), source.name(), 0)) {
-        transaction.record(
-            List.of(),
-            AdoptionHistory.planPartialInheritance(current, sourceId, current, target.id()));
+        if (sourceState.hasAdoptedLocations()) {
+          recordChanges(
+              scope,
+              AdoptionHistory.planPartialInheritance(current, sourceId, current, target.id()));
+        }
         replacedTables.add(source);
       }
     }
@@ -195,7 +194,9 @@ final class InheritedAdoptions {
     transaction.record(List.of(), planFormerNames(replacedTables, target));
   }
 
-  /** A TRUNCATE may since have reset the sources of the version that {@code scan} reads. */
+  /**
+   * The table that {@code scan} reads in a past version may have been truncated or dropped since.
+   */
   private static List<Long> listPastSourceIds(StatementScope scope, PlanNode.Scan scan) {
     TableState source =
         scan.version() instanceof ScanVersion.Past past

@@ -407,6 +407,30 @@ class AdoptedLocationsTest extends ExternalFileTestBase {
     assertThat(client.query("SELECT id FROM t ORDER BY id")).isEqualTo("1, 2, 3, 4");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO t VALUES (4); DROP TABLE t; RESTORE TABLE t TO VERSION AS OF ?",
+        "%1$s; DROP TABLE t; RESTORE TABLE t TO VERSION AS OF ?",
+        "%1$s;" + STAGED_COPY,
+        "%1$s; DROP TABLE t;" + CREATE_TABLE + "INSERT INTO t VALUES (4)",
+        "INSERT INTO t VALUES (4); ALTER TABLE t RENAME TO v; ALTER TABLE u RENAME TO t; INSERT INTO t TABLE v; DROP TABLE v",
+        "INSERT INTO t VALUES (4); INSERT INTO u TABLE t; DROP TABLE t; ALTER TABLE u RENAME TO t"
+      })
+  void copyAfterTruncateAdoptsTheTruncatedFiles(String script) throws IOException {
+    writeFile("day2/a.parquet", "SELECT 4 AS id");
+    client.execute(
+        "ALTER TABLE t RENAME TO u", CREATE_TABLE, formatAddFiles("day1/"), "TRUNCATE t");
+    String[] parts = script.formatted(formatAddFiles("day2/")).split(";", 2);
+    client.execute(parts[0]);
+    long version = cluster.getCommits().getFreshSnapshot().getSequence();
+    client.execute(parts[1].replace("?", Long.toString(version)).split(";"));
+
+    client.execute("DROP TABLE IF EXISTS u", formatAddFiles("day1/"));
+
+    assertThat(client.query("SELECT id FROM t ORDER BY id")).isEqualTo("1, 2, 3, 4");
+  }
+
   @Test
   void truncateRemovesMarkersOfStagedCopy() {
     client.execute(formatAddFiles(""));

@@ -15,7 +15,7 @@ handed over, and the owners are equal. So an ERASE reaches another owner's table
 from which misses a table that is reloaded from files.
 
 **Cost.** Checkpoints have two more fields, and each ERASE scans the former names (not measured). Names cannot prove descent: a dropped table of the same owner also
-loses its history if it was dropped under the erased table's staging name, or if both passed through one temporary name in separate commits. The predecessor of a
-predecessor counts only if it shares a name with the erased table.
+loses its history if it was dropped under the erased table's staging name, or if both passed through one temporary name in separate commits. A later fix added [the predecessor of a
+predecessor](bug-purge-misses-earlier-predecessors.md).
 
 **Test.** `PredecessorTablesTest`.

@@ -8,8 +8,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -118,6 +121,9 @@ public record FormerNames(PMap<Long, List<Name>> namesByTable) {
    * the ERASE used the name; the name was handed over, by a drop or to a renamed table; and both
    * tables have one owner.
    *
+   * <p>The names that a predecessor had until it handed one over count too, unless that one may be
+   * a staging name. Its later names do not, because unrelated tables are dropped under them.
+   *
    * @param isRepetition true for {@code ERASE ... LIKE}, which a rebuild runs under its staging
    *     name
    * @param presentNames returns a table's name and owner, or null if it is dropped
@@ -134,21 +140,39 @@ public record FormerNames(PMap<Long, List<Name>> namesByTable) {
     }
     int lostCount = (int) ownNames.stream().filter(name -> name.endSequence() <= sequence).count();
     int erasedIndex = Math.min(lostCount, ownNames.size() - 1);
+    Set<String> ownerNames = new HashSet<>();
+    ownNames.subList(0, erasedIndex + 1).forEach(name -> ownerNames.add(name.ownerName()));
+    ownerNames.remove("");
     Set<Long> predecessorIds = new TreeSet<>();
     Set<List<Object>> searchedNames = new HashSet<>();
-    for (int index = erasedIndex; index >= 0; index--) {
-      Name own = ownNames.get(index);
-      boolean isErasedName = index == erasedIndex;
+    // The latest comes first, so the first search for a name covers the others.
+    Queue<HeldName> pending =
+        new PriorityQueue<>(Comparator.comparingLong(held -> -held.getName().endSequence()));
+    Set<List<Object>> queuedNames = new HashSet<>();
+    Consumer<HeldName> enqueue =
+        held -> {
+          if (held.index() >= 0 && queuedNames.add(List.of(held.tableId(), held.index()))) {
+            pending.add(held);
+          }
+        };
+    enqueue.accept(new HeldName(tableId, ownNames, erasedIndex));
+    while (!pending.isEmpty()) {
+      HeldName held = pending.remove();
+      int index = held.index();
+      enqueue.accept(new HeldName(held.tableId(), held.names(), index - 1));
+      Name own = held.getName();
+      boolean isErasedName = held.tableId() == tableId && index == erasedIndex;
       // A swap in one commit passes through a temporary name.
       boolean wasRenamed =
-          index > 0 && (isErasedName || ownNames.get(index - 1).endSequence() < own.endSequence());
+          index > 0
+              && (isErasedName || held.names().get(index - 1).endSequence() < own.endSequence());
       if (!searchedNames.add(List.of(own.name(), wasRenamed))) {
         continue;
       }
-      String ownerName = ownNames.get(erasedIndex).ownerName();
       namesByTable.forEach(
           (otherId, names) -> {
-            for (Name former : names) {
+            for (int otherIndex = 0; otherIndex < names.size(); otherIndex++) {
+              Name former = names.get(otherIndex);
               if (otherId == tableId
                   || !former.matches(own.schemaName(), own.name())
                   || former.endSequence() > Math.min(sequence, own.endSequence())) {
@@ -157,16 +181,26 @@ public record FormerNames(PMap<Long, List<Name>> namesByTable) {
               Name otherPresent = presentNames.apply(otherId);
               Name last = otherPresent != null ? otherPresent : names.getLast();
               boolean isHandover = wasRenamed || former.equals(last);
-              boolean hasSameOwner = !ownerName.isEmpty() && ownerName.equals(last.ownerName());
+              boolean hasSameOwner = ownerNames.contains(last.ownerName());
               if (isHandover
                   ? isErasedName || hasSameOwner
                   : isErasedName && hasSameOwner && !isRepetition) {
                 predecessorIds.add(otherId);
+                if (isHandover && hasSameOwner && (wasRenamed || (isErasedName && !isRepetition))) {
+                  enqueue.accept(new HeldName(otherId, names, otherIndex));
+                }
               }
             }
           });
     }
     return predecessorIds;
+  }
+
+  /** The name at {@code index} of the {@code names} of a table. */
+  private record HeldName(long tableId, List<Name> names, int index) {
+    Name getName() {
+      return names.get(index);
+    }
   }
 
   /** Records the name of {@code table} unless {@code next}, which is null for a drop, has it. */

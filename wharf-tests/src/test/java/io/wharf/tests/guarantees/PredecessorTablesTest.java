@@ -42,7 +42,13 @@ class PredecessorTablesTest extends InProcessClusterTest {
         "RENAME t old; CREATE t; DROP old; ERASE t; RENAME t u",
         "RENAME t old; CREATE t; ERASE t; RENAME t u; ERASE u; DROP old",
         "DROP t; CREATE t; RENAME t u; ERASE u",
-        "CREATE s; BEGIN; RENAME t old; RENAME s t; COMMIT; DROP old; RENAME t u; ERASE u"
+        "CREATE s; BEGIN; RENAME t old; RENAME s t; COMMIT; DROP old; RENAME t u; ERASE u",
+        // The predecessor of a predecessor.
+        "CREATE s; DROP t; RENAME s t; RENAME t u; CREATE s; DROP u; RENAME s u; ERASE u",
+        "DROP t; CREATE t; RENAME t u; DROP u; CREATE u; ERASE u",
+        "CREATE s; RENAME t old; RENAME s t; DROP old; RENAME t v; CREATE s; DROP v; RENAME s v; RENAME v u; CREATE s; RENAME u old; RENAME s u; ERASE u",
+        // A later owner.
+        "CREATE s; DROP t; RENAME s t; RENAME t u; CREATE USER next_owner; ALTER TABLE u OWNER TO next_owner; ERASE u"
       })
   void purgeReachesPredecessor(String script) throws IOException {
     execute(first, script);
@@ -61,6 +67,10 @@ class PredecessorTablesTest extends InProcessClusterTest {
         "RENAME t old; CREATE t; RENAME t u; DROP old; ERASE u",
         // The temporary name of two swaps.
         "CREATE s; BEGIN; RENAME t tmp; RENAME tmp old; COMMIT; BEGIN; RENAME s tmp; RENAME tmp u; COMMIT; DROP old; ERASE u",
+        // The name under which two rebuilds drop their tables.
+        "RENAME t old; DROP old; CREATE u; CREATE s; RENAME u old; RENAME s u; DROP old; ERASE u",
+        // The predecessor of a table that was dropped under the staging name.
+        "DROP t; CREATE t; RENAME t s; DROP s; CREATE s; RENAME s u; ERASE u",
         // A later holder of a former name.
         "CREATE old; RENAME old u; RENAME t old; DROP old; ERASE u"
       })
@@ -154,8 +164,10 @@ class PredecessorTablesTest extends InProcessClusterTest {
       client.execute(
           switch (words[0]) {
             case "CREATE" ->
-                "CREATE TABLE %s WITH (erase_key = 'id') AS SELECT generate_series(0, 8) AS id"
-                    .formatted(words[1]);
+                words.length > 2
+                    ? step
+                    : "CREATE TABLE %s WITH (erase_key = 'id') AS SELECT generate_series(0, 8) AS id"
+                        .formatted(words[1]);
             case "DROP" -> "DROP TABLE " + words[1];
             case "RENAME" -> "ALTER TABLE %s RENAME TO %s".formatted(words[1], words[2]);
             case "ERASE" -> "ERASE FROM %s WHERE id = %d".formatted(words[1], nextKey++ % 9);

@@ -1,0 +1,26 @@
+# A purge missed the predecessor of a predecessor
+
+**Found by** an independent model-run test of the fixes to purges.
+
+**Symptom.** After a rebuild, a rename and another rebuild, time travel returned a customer whose batch was `purged`. So it did after a rebuild, a rename and `OWNER TO`.
+
+**Cause.** Only the erased table's own names were searched, and only its owner at the ERASE was compared.
+
+**Fix.** The search continues with the names that a predecessor had until it handed one over, if the owners match and that name was no staging name.
+Each owner that the erased table had at a rename counts.
+
+**Rejected, not built.** Following all names of a predecessor: rebuilds of unrelated tables drop theirs under one name, such as `old`, and would end each other's history.
+
+**Still open.** Two histories of names each have a related and an unrelated reading, so no rule on names can decide them:
+
+| Statements, before an ERASE on `u` | Read as | Wrong if |
+|---|---|---|
+| `RENAME t TO old; CREATE t; DROP old; RENAME t TO u` | `t` is a staging name | `u` has the rows of `old`, whose history then still shows them |
+| `DROP t; CREATE t; RENAME t TO u` | `u` replaced `t` | `t` is a staging name; the dropped table cannot be restored |
+
+Both other readings [were tried](bug-former-names-link-too-much.md), and [each had the opposite fault](bug-purge-misses-renamed-predecessors.md). A record of copies would decide some cases, but not a reload from files.
+A chain also ends at a table whose history has expired, which matters only if its predecessor was dropped after it.
+
+**Cost.** More dropped tables lose their history at an ERASE, including one that a predecessor's staging name links by mistake. Each distinct name of the chain takes one scan of the former names (not measured).
+
+**Test.** `PredecessorTablesTest`. `predecessor_names_are_ambiguous.py` is expected to fail.

@@ -1,6 +1,7 @@
 package io.wharf.coordinator.erasure;
 
 import io.wharf.coordinator.commit.CommitService;
+import io.wharf.error.DeferredFailure;
 import io.wharf.error.WharfException;
 import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectNames.ParsedName;
@@ -66,8 +67,10 @@ final class PurgeAuditor {
   void auditTables(Snapshot snapshot, Set<Long> tableIds, Map<String, ParsedName> keySets) {
     Set<Long> sweptIds = new HashSet<>(tableIds);
     keySets.values().forEach(name -> sweptIds.add(name.tableId()));
-    boolean _ = sweepTables(sweptIds, false);
-    UntrackedCopies.deleteAll(store, snapshot, tableIds);
+    DeferredFailure failure = new DeferredFailure();
+    failure.runStep(() -> sweepTables(sweptIds, false));
+    failure.runStep(() -> UntrackedCopies.deleteAll(store, snapshot, tableIds));
+    failure.throwIfFailed();
   }
 
   /**

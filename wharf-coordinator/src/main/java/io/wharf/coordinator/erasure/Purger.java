@@ -7,6 +7,7 @@ import io.wharf.coordinator.maintenance.MaintenanceCommits;
 import io.wharf.coordinator.maintenance.TableJobs;
 import io.wharf.coordinator.monitoring.Monitoring;
 import io.wharf.coordinator.scheduler.Cancellation;
+import io.wharf.error.DeferredFailure;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.rpc.Membership;
@@ -201,18 +202,21 @@ public final class Purger {
         : completePurges(tableId, retention, System.currentTimeMillis());
   }
 
+  /** A failed step keeps the batches REWRITTEN, but the other steps still remove their copies. */
   private CollectionReport completePurges(
       OptionalLong tableId, Duration retention, long nowMillis) {
     commits.expirePurgedHistory(tableId, nowMillis);
     Snapshot watermarked = commits.getLastKnownSnapshot();
-    CollectionReport report = commits.collectGarbage(tableId, retention, false);
+    DeferredFailure failure = new DeferredFailure();
+    List<CollectionReport> reports = new ArrayList<>();
+    failure.runStep(() -> reports.add(commits.collectGarbage(tableId, retention, false)));
     List<Change> steps = new ArrayList<>();
     List<PurgeRange> ranges = new ArrayList<>();
     for (long id : watermarked.getErasures().keySet()) {
       if (tableId.orElse(id) != id) {
         continue;
       }
-      recheckCopies(id);
+      failure.runStep(() -> recheckCopies(id));
       List<ErasureBatch> batches =
           watermarked.getErasures(id).stream()
               .filter(batch -> batch.state() == State.REWRITTEN)
@@ -229,25 +233,32 @@ public final class Purger {
       }
     }
     if (!steps.isEmpty()) {
-      commits.redactLog();
-      steps.addAll(0, redactLocations(residualCopies.evictRows(watermarked, ranges)));
-      auditor.auditTables(
-          watermarked,
-          Stream.concat(
-                  streamTablesWithRemovals(steps),
-                  ranges.stream()
-                      .flatMap(
-                          range ->
-                              PurgedHistory.listCollectedTables(watermarked, range.tableId())
-                                  .stream()))
-              .collect(Collectors.toSet()),
-          expireKeySets(ranges.stream().mapToLong(PurgeRange::lastSequence).max().orElseThrow()));
+      failure.runStep(commits::redactLog);
+      failure.runStep(
+          () -> steps.addAll(0, redactLocations(residualCopies.evictRows(watermarked, ranges))));
+      failure.runStep(
+          () ->
+              auditor.auditTables(
+                  watermarked,
+                  Stream.concat(
+                          streamTablesWithRemovals(steps),
+                          ranges.stream()
+                              .flatMap(
+                                  range ->
+                                      PurgedHistory.listCollectedTables(
+                                          watermarked, range.tableId())
+                                          .stream()))
+                      .collect(Collectors.toSet()),
+                  expireKeySets(
+                      ranges.stream().mapToLong(PurgeRange::lastSequence).max().orElseThrow())));
+      failure.throwIfFailed();
       commit(steps.toArray(Change[]::new));
       ranges.forEach(range -> deleteExpiredRowTombstones(range.tableId()));
     } else if (tableId.isEmpty() && retention.isZero()) {
-      auditor.deleteExpiredVersions();
+      failure.runStep(auditor::deleteExpiredVersions);
     }
-    return report;
+    failure.throwIfFailed();
+    return reports.getFirst();
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.wharf.coordinator.erasure;
 
+import io.wharf.error.DeferredFailure;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.storage.ObjectNames;
@@ -27,12 +28,18 @@ final class UntrackedCopies {
    */
   static void deleteAll(ObjectStore store, Snapshot snapshot, Set<Long> tableIds) {
     List<String> prefixes = new ArrayList<>();
+    DeferredFailure refusal = new DeferredFailure();
     try {
       for (long tableId : tableIds) {
+        // A live table without an ERASE is here only because it listed a deleted original.
+        boolean isPurged =
+            snapshot.findTable(tableId) == null || !snapshot.getErasures(tableId).isEmpty();
         for (String prefix :
             List.of(
                 ObjectNames.getTablePrefix(tableId), PublicationLease.getLocation(tableId) + "/")) {
-          deleteForeignObjects(store, prefix);
+          if (isPurged) {
+            deleteForeignObjects(store, prefix, refusal);
+          }
           prefixes.add(prefix);
         }
         prefixes.add(PublicationLease.getTablePrefix(tableId));
@@ -45,6 +52,7 @@ final class UntrackedCopies {
     } catch (IOException e) {
       throw createError(e);
     }
+    refusal.throwIfFailed();
   }
 
   /**
@@ -92,10 +100,15 @@ final class UntrackedCopies {
         cause);
   }
 
-  private static void deleteForeignObjects(ObjectStore store, String prefix) throws IOException {
+  private static void deleteForeignObjects(
+      ObjectStore store, String prefix, DeferredFailure refusal) throws IOException {
     for (ObjectStore.ObjectInfo object : store.list(prefix)) {
       if (ObjectNames.parse(object.name()) == null) {
-        store.delete(object.name());
+        try {
+          store.delete(object.name());
+        } catch (IOException e) {
+          refusal.recordFailure(createError(e));
+        }
       }
     }
   }

@@ -1,5 +1,6 @@
 package io.wharf.table.gc;
 
+import io.wharf.error.DeferredFailure;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.storage.ObjectNames;
@@ -106,7 +107,7 @@ public final class GarbageCollector {
     if (!dryRun) {
       long horizon = watermarked.getWarehouseWatermark().snapshotSequence();
       expireLog(horizon, tableId.isEmpty());
-      deleteObjects(garbage);
+      deleteObjects(environment, garbage);
       environment.store().removeAbandonedWrites(MAX_STATEMENT_AGE);
       if (tableId.isEmpty()) {
         completeCollection(horizon, environment.clockMillis().getAsLong());
@@ -135,7 +136,7 @@ public final class GarbageCollector {
       expireLog(horizon, true);
     }
     Publications.adjustGarbage(environment, OptionalLong.empty(), watermarked, garbage);
-    deleteObjects(garbage);
+    deleteObjects(environment, garbage);
     if (hasExpiredEntries) {
       completeCollection(horizon, progress.getListingMillis());
     }
@@ -292,8 +293,21 @@ public final class GarbageCollector {
         CollectionProgress.parser());
   }
 
-  private void deleteObjects(List<ObjectStore.ObjectInfo> garbage) {
-    environment.runInParallel(garbage, object -> environment.store().delete(object.name()));
+  /** Throws the error of a refused deletion after the other objects are deleted. */
+  static void deleteObjects(Environment environment, List<ObjectStore.ObjectInfo> garbage) {
+    DeferredFailure refusal = new DeferredFailure();
+    environment.runInParallel(
+        garbage,
+        object -> {
+          try {
+            environment.store().delete(object.name());
+          } catch (IOException e) {
+            // This throws in an outage, in which each further deletion would wait for its timeout.
+            byte[] _ = environment.store().get(PROGRESS_NAME);
+            refusal.recordFailure(e);
+          }
+        });
+    refusal.throwIfFailed();
   }
 
   private void completeCollection(long horizon, long listingMillis) throws IOException {

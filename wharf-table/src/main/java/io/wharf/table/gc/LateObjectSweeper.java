@@ -107,7 +107,7 @@ public final class LateObjectSweeper {
     for (long tableId : tableIds) {
       Publications.adjustGarbage(log.getEnvironment(), OptionalLong.of(tableId), snapshot, garbage);
     }
-    log.getEnvironment().runInParallel(garbage, object -> store.delete(object.name()));
+    GarbageCollector.deleteObjects(log.getEnvironment(), garbage);
     return garbage;
   }
 

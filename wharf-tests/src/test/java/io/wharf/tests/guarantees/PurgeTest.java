@@ -478,6 +478,33 @@ class PurgeTest {
   }
 
   @Test
+  void purgeKeepsOtherEnginesFilesOfTableThatAdoptedSameOriginal(@TempDir Path lake)
+      throws IOException {
+    Path original = lake.resolve("a.parquet");
+    try (SqlClient duckDb = new SqlClient("jdbc:duckdb:")) {
+      duckDb.execute("COPY (SELECT * FROM range(1, 3) r(id)) TO '%s'".formatted(original));
+    }
+    client.execute(
+        "CREATE TABLE a (id bigint) WITH (erase_key = 'id')",
+        "CREATE TABLE b (id bigint)",
+        "ALTER TABLE a ADD FILES '%s'".formatted(original),
+        "ALTER TABLE b ADD FILES '%s'".formatted(original),
+        "TRUNCATE b",
+        "ERASE FROM a WHERE id = 1",
+        "OPTIMIZE a PURGE");
+    TableState table =
+        requireNonNull(cluster.getCommits().getFreshSnapshot().findTable("public", "b"));
+    String name = PublicationLease.getLocation(table.getDefinition().id()) + "/data/export.csv";
+    cluster.store.put(name, List.of());
+    Files.delete(original);
+
+    client.execute("VACUUM a");
+
+    assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("purged");
+    assertThat(cluster.store.get(name)).isNotNull();
+  }
+
+  @Test
   void purgeIsNotReportedWhileStoreKeepsNoncurrentVersions() {
     client.execute("ERASE FROM t WHERE customer = " + CUSTOMER, "OPTIMIZE t PURGE");
     cluster.setInterceptor(

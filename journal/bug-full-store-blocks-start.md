@@ -9,4 +9,6 @@
 **Fix:** A directory store skips that check when it is full, since a local file system always refuses a second link. VACUUM still needs
 space for its log entry and a checkpoint, because it may delete nothing before its watermark is durable.
 
-**Test:** `FullStoreTest`.
+**Rejected, not built:** A reserve file that VACUUM deletes first. Any other writer could take the freed space, and a checkpoint has no fixed size.
+
+**Test:** `FullStoreTest`. `vacuum_needs_free_space.py` is expected to fail.

@@ -10,8 +10,10 @@
 **Fix.** A temporary table's batch completes an hour after its rewrite or drop, as other automatic purges do, or in a superuser's VACUUM of all tables.
 
 **Failed or rejected attempts.** Refusing `OPTIMIZE ... PURGE` misses the drop at the end of a session. Skipping those steps would report `purged` while a key set or a cache holds the rows.
+Limiting them to the table's session is not possible as stored: a key set's name has only a table and a start sequence, and a purge's eviction names no session. Waiting a day, after which
+a transaction without a reservation is refused anyway, was not built: the login chooses the table's deadline, and the caches would still be emptied.
 
 **Cost.** `VACUUM x` leaves the batch of a temporary table `rewritten`. The later completion still empties the caches and `system.queries`, and can fail a
 transaction that is over an hour old.
 
-**Test.** `PurgeDerivedDataTest.purgeOfTemporaryTableWaitsForStatementsOfOtherUsers`.
+**Test.** `PurgeDerivedDataTest.purgeOfTemporaryTableWaitsForStatementsOfOtherUsers`. `temporary_purge_clears_queries.py` is expected to fail.

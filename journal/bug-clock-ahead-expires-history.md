@@ -12,6 +12,6 @@ The earlier attempt rejected this because an idle period looks alike. But a runn
 **Not affected.** Idempotency keys had that limit already. A running write that the step overtakes is refused with 72000 before its files are deleted.
 
 **Cost.** Each step still takes up to a day of history. After a stop of several days, history is retained that much longer, unless `RETAIN` is at most a day.
-Purge deadlines follow the clock, so a wrong one still makes a pending purge drop its own table's history early.
+Purge deadlines follow the clock, [an hour later](bug-clock-ahead-purges-early.md).
 
 **Test.** `ClockCorrectionTest.collectionUnderClockThatIsAheadAgesHistoryByOneDay`. The fixture of `IncrementalMaintenanceTest` now logs an entry on each day of its week.

@@ -10,7 +10,7 @@
 ages no history, and [no other](bug-clock-ahead-expires-history.md) by more than a day. A correction can no longer exceed the steps that it undoes, so the daily entries of an idle committer admit none of weeks.
 
 **Failed attempt.** The first version missed the shortcut for a time after the last entry, which the wrong clock may have dated. Matching one step to each correction [failed for two steps](bug-clock-moves-in-two-steps.md), and was replaced.
-Limiting a correction to one step left a clock that went ahead twice uncorrected, so that `AS OF now()` missed commits. Later steps of over two days now count too; shorter ones still do not.
+Limiting a correction to one step left a clock that went ahead twice uncorrected, so that `AS OF now()` missed commits. Later steps [of over 27 hours](bug-clock-short-steps.md) now count too.
 
 **Rejected, not built.** Deleting corrections brings back [the stopped retention](bug-clock-jump.md). Delaying them makes `AS OF now()` miss commits meanwhile.
 

@@ -24,7 +24,7 @@ If a clock returns in several steps, each over a day shorter than its error, the
 right one. To refuse both would end time travel to all history before any brief error. `clock_ahead_then_stop.py` is expected to fail.
 The stop may be up to a day shorter than the error, since a clock need not return exactly.
 
-**Left, from reading the code.** Expired times can still take the oldest retained version if its clock was behind and no listed step offsets that: the clock returned in several steps, or a later correction shortened the step.
+**Left, from reading the code.** Expired times can still take the oldest retained version if its clock was behind and no listed step offsets that: the clock returned in several steps [of at most 27 hours](bug-clock-short-steps.md).
 
 **Test.** `ClockCorrectionTest.clockThatIsSetBackTwiceChangesNoPastVersion`, `refusesTimeThatClockHasShownTwice` and `refusesTimeThatMayPrecedeCommitsOfClockThatWasBehind`, and `ClockSetBackTest.committerLogsReturnOfClock`.
 For the later cases, `refusesTimeWithinStopThatIsShorterThanEarlierError`, `refusesExpiredTimeIfClockOfOldestVersionWasBehind` and `refusesTimeWithinStopThatPrecedesTwoErrors`.

@@ -280,11 +280,20 @@ DELETE FROM t WHERE code = 'a '::text;
 ERASE FROM t WHERE code = 'a '::text; -- error: 22023
 ERASE FROM t WHERE code IN ('a '::text, 'b '::text); -- error: 22023
 ERASE FROM t WHERE code IN (SELECT unnest(ARRAY['a ', 'b'])); -- error: 22023
+ERASE FROM t WHERE code IN (SELECT 'a '); -- error: 22023
 CREATE TABLE customers AS SELECT * FROM (VALUES (1, 'a '::text), (2, 'b'), (3, NULL)) AS v (id, code);
 CREATE TABLE requests AS SELECT * FROM (VALUES (0), (2), (3)) AS v (id);
 ERASE FROM t WHERE code IN (SELECT code FROM customers JOIN requests USING (id));
 ERASE FROM t WHERE code IN ('c ', 'd '::varchar);
 SELECT code::text FROM t; -- rows: a
+
+-- Wharf-only case: ERASE refuses a number for a string key
+CREATE TABLE t (code text) WITH (erase_key = 'code');
+INSERT INTO t VALUES ('7'), ('007');
+ERASE FROM t WHERE code = 007; -- error: 42804
+ERASE FROM t WHERE code IN (SELECT 007); -- error: 42804
+ERASE FROM t WHERE code IN (SELECT '007');
+SELECT code FROM t; -- rows: 7
 
 -- case: a name in a string lowers only its ASCII letters
 CREATE TABLE Ärzte (id int);
@@ -316,5 +325,6 @@ SELECT (INTERVAL '1h30' MINUTE)::text, (INTERVAL '- 2' DAY)::text, (INTERVAL '1-
 SELECT (INTERVAL '1-2' YEAR TO MONTH)::text, (INTERVAL 'P1Y2M3DT4H5M6S' MINUTE)::text; -- rows: 1 year 2 mons|1 year 2 mons 3 days 04:05:00
 SELECT INTERVAL '1 6' YEAR TO MONTH; -- error: 22007
 SELECT INTERVAL '1,5' DAY; -- error: 22007
+SELECT (INTERVAL '@1' DAY)::text, (INTERVAL '1 day 2,' HOUR)::text, (INTERVAL '.5' SECOND)::text, (INTERVAL E'\n1 day 2' HOUR)::text; -- rows: 1 day|1 day 02:00:00|00:00:00.5|1 day 02:00:00
 SELECT (INTERVAL '2 hours 1' MINUTE)::text, (INTERVAL '1 day 2' HOUR)::text, (INTERVAL '1 year 2' MONTH)::text; -- rows: 02:01:00|1 day 02:00:00|1 year 2 mons
 SELECT (INTERVAL '1 day 2:30' HOUR)::text, (INTERVAL '1 hour 2.5' SECOND)::text, (INTERVAL '1, 2 hours')::text; -- rows: 1 day 02:00:00|01:00:02.5|1 day 02:00:00

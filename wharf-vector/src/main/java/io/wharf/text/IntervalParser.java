@@ -17,7 +17,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Reads one interval in PostgreSQL's, the SQL standard's or ISO 8601's notation. */
-final class IntervalParser {
+public final class IntervalParser {
   private static final String NUMBER = "[+-]?\\s*(?:\\d{1,30}(?:\\.\\d{0,30})?|\\.\\d{1,30})";
   private static final Pattern TOKEN =
       Pattern.compile(
@@ -59,6 +59,27 @@ final class IntervalParser {
           "interval field value out of range: \"" + text + "\"",
           e);
     }
+  }
+
+  /**
+   * Returns {@code text} with {@code unit} after the number that would count seconds for lack of a
+   * unit. A text without such a number is unchanged, and so is one with several, which is invalid.
+   */
+  public static String applyDefaultUnit(String text, String unit) {
+    String lowerCase = text.strip().toLowerCase(Locale.ROOT);
+    Matcher token = TOKEN.matcher(lowerCase);
+    int numberEnd = -1;
+    for (; token.lookingAt(); token.region(token.end(), token.regionEnd())) {
+      if ("".equals(token.group("unit")) && !precedesHours(lowerCase, token.end())) {
+        if (numberEnd >= 0) {
+          return text;
+        }
+        numberEnd = token.end("number");
+      }
+    }
+    return numberEnd < 0
+        ? text
+        : lowerCase.substring(0, numberEnd) + " " + unit + lowerCase.substring(numberEnd);
   }
 
   private void parseInto(Int128 result) {
@@ -103,10 +124,7 @@ final class IntervalParser {
         TimeUnitName unit =
             !token.group("unit").isEmpty()
                 ? TimeUnitName.find(token.group("unit"))
-                : lowerCase.indexOf(':', token.end()) >= 0
-                        || startsWithHours(lowerCase.substring(token.end()))
-                    ? TimeUnitName.DAY
-                    : TimeUnitName.SECOND;
+                : precedesHours(lowerCase, token.end()) ? TimeUnitName.DAY : TimeUnitName.SECOND;
         if (unit == null) {
           throw createSyntaxError();
         }
@@ -115,6 +133,10 @@ final class IntervalParser {
       token.region(token.end(), token.regionEnd());
     }
     return false;
+  }
+
+  private static boolean precedesHours(String lowerCase, int index) {
+    return lowerCase.indexOf(':', index) >= 0 || startsWithHours(lowerCase.substring(index));
   }
 
   private static boolean startsWithHours(String remainder) {

@@ -13,6 +13,7 @@ import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.Variable;
+import io.wharf.sql.resolution.ArrayCalls;
 import io.wharf.sql.resolution.BlankPadding;
 import io.wharf.sql.resolution.FunctionCatalog;
 import io.wharf.type.Type;
@@ -95,7 +96,8 @@ final class EraseBinder {
         if (query.columns().size() != 1) {
           throw new WharfException(SqlState.SYNTAX_ERROR, "subquery must return only one column");
         }
-        yield query;
+        // A subquery's literal or parameter is a text, whose trailing spaces are significant.
+        yield field.type().isBlankPadded() ? query.project(scope.state()) : query;
       }
       default ->
           throw WharfException.format(
@@ -112,6 +114,16 @@ final class EraseBinder {
     List<Expression> elements = ArrayOperands.bindElements(array, scope);
     if (elements != null) {
       return listKeys(elements, field, scope.state());
+    }
+    if (array instanceof Expr.ParameterReference) {
+      // As in a comparison, a parameter without a type is an array of the key's type.
+      Expression keyArray =
+          ArrayCalls.resolveQuantifiedArray(
+              PlanBuilders.createNull(getKeyType(field)), scope.bind(array));
+      scope.state().getParameters().inferFrom(keyArray);
+      PlanNode keys =
+          Expansion.unnest(keyArray).createPlan(PlanBuilders.ONE_ROW, false, scope.state());
+      return new BoundQuery(keys, NamedValue.zip(List.of(field.name()), keys.outputs()));
     }
     FromBinder.Source source =
         new FromBinder(scope)
@@ -139,10 +151,15 @@ final class EraseBinder {
         List.of(new NamedValue(field.name(), key)));
   }
 
-  /** A conversion that could round would erase another key than the one that was named. */
+  /**
+   * A conversion that rounds, or that turns 007 into '7', would erase another key than the named
+   * one.
+   */
   private static Expression convertKey(Expression key, Field field, BindState state) {
     Type type = key.type();
-    if (field.type().isInteger() && !type.isInteger() && type.kind() != TypeKind.UNKNOWN) {
+    boolean isOtherCategory =
+        field.type().isInteger() ? !type.isInteger() : field.type().isString() && !type.isString();
+    if (isOtherCategory && type.kind() != TypeKind.UNKNOWN) {
       throw WharfException.format(
           SqlState.DATATYPE_MISMATCH,
           "erase key \"%s\" is of type %s but expression is of type %s",

@@ -2,6 +2,7 @@ package io.wharf.sql.parser;
 
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.ast.TypeName;
+import io.wharf.text.IntervalParser;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -10,9 +11,6 @@ final class TypeParser {
   private static final List<String> INTERVAL_FIELDS =
       List.of("year", "month", "day", "hour", "minute", "second");
   private static final Pattern PLAIN_NUMBER = Pattern.compile("\\s*[-+]?[0-9]+(\\.[0-9]*)?\\s*");
-  private static final Pattern LAST_NUMBER_WITHOUT_UNIT =
-      Pattern.compile(
-          "^(?!\\s*+P)(?:.*[a-zA-Z][\\s,]*+|\\s*+[+-]?(?:\\d++-\\d++)?\\s++)[+-]?[\\d.]++\\s*+$");
   private static final int MAX_REAL_BITS = 24;
 
   private final TokenStream tokens;
@@ -109,7 +107,7 @@ final class TypeParser {
     return createCast(text, type, position);
   }
 
-  /** The last field is the unit of a plain number, and smaller fields are truncated. */
+  /** The last field is the unit of a number without one, and smaller fields are truncated. */
   private Expr parseIntervalFields(String text, TypeName type, int position) {
     String firstField = tokens.next().text();
     String lastField = firstField;
@@ -121,13 +119,7 @@ final class TypeParser {
       }
     }
     boolean plainNumber = PLAIN_NUMBER.matcher(text).matches();
-    Expr interval =
-        createCast(
-            plainNumber || LAST_NUMBER_WITHOUT_UNIT.matcher(text).find()
-                ? text + " " + lastField
-                : text,
-            type,
-            position);
+    Expr interval = createCast(IntervalParser.applyDefaultUnit(text, lastField), type, position);
     if (lastField.equals("second") || (plainNumber && !text.contains("."))) {
       return interval;
     }

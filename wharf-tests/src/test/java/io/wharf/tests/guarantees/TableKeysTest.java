@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.wharf.tests.guarantees.InProcessCluster.Pause;
 import java.io.IOException;
 import java.io.StringReader;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.sql.Types;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -267,6 +269,21 @@ class TableKeysTest extends InProcessClusterTest {
     long start = getVersion();
     first.execute("ERASE FROM t WHERE customer = 10; DROP TABLE t");
     assertThat(second.tryExecute("SELECT * FROM t FOR VERSION AS OF " + start)).isEqualTo("72000");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"text, '1, 2'", "char(3), 1", "integer, 1"})
+  void untypedArrayParameterOfEraseTakesTheKeyType(String keyType, String remainingIds)
+      throws SQLException {
+    first.execute(
+        "CREATE TABLE t (id int, code %s) WITH (erase_key = 'code')".formatted(keyType),
+        "INSERT INTO t VALUES (1, '1'), (2, '2'), (3, '3')");
+    try (PreparedStatement erase =
+        first.getConnection().prepareStatement("ERASE FROM t WHERE code = ANY (?)")) {
+      erase.setObject(1, "{\"2 \",3,NULL}", Types.OTHER);
+      erase.execute();
+    }
+    assertThat(first.query("SELECT id FROM t ORDER BY id")).isEqualTo(remainingIds);
   }
 
   @Test

@@ -11,7 +11,10 @@ import io.wharf.protocol.rollup.RollupMessages;
 import io.wharf.rpc.PeriodicTask;
 import io.wharf.rpc.Transport;
 import io.wharf.schema.TableDefinition;
+import io.wharf.sql.distribution.SkippableInputFinder;
 import io.wharf.sql.plan.Fragment;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.log.AppliedEntry;
@@ -170,12 +173,32 @@ public final class RollupCache implements ManagedCache, AutoCloseable {
                   rollup, key, requireNonNull(selection.partitionsByKey().get(key)), prepared));
       BatchSource output = lookup.findOutput();
       (output != null && lookup.getCounts().scannedCount() == 0 ? hitCount : missCount).increment();
-      if (output != null) {
+      if (output != null && !(lookup.isEmpty() && maySkipJoin(selection, fragments, statement))) {
         query.replaceFragment(selection, output, lookup.getCounts());
         selection.partitionsByKey().forEach(hotRollups::recordUse);
       }
     }
     return query;
+  }
+
+  /**
+   * Returns whether a slow join would be skipped if the scan of {@code selection} were empty. The
+   * scheduler can find that out only if the scan stays in the plan.
+   */
+  private static boolean maySkipJoin(
+      RollupSelection selection, List<Fragment> fragments, RollupStatement statement) {
+    if (!selection.plan().listJoinedScans().isEmpty()) {
+      return false;
+    }
+    SkippableInputFinder finder = new SkippableInputFinder(fragments);
+    return fragments.stream()
+        .filter(
+            fragment -> PlanNodes.containsMatch(fragment.root(), PlanNode.Join.class::isInstance))
+        .map(
+            fragment ->
+                finder.findInputs(fragment.id(), statement.cancellation()::throwIfRequested))
+        .flatMap(List::stream)
+        .anyMatch(input -> input.requiredScan().scanId() == selection.plan().scan().scanId());
   }
 
   /** A dropped table is released when the log reports it. */

@@ -108,6 +108,11 @@ final class RollupLookup {
     return new Counts(slots.size() - scannedCount, updatedCount, scannedCount);
   }
 
+  /** Returns whether the states that were found have no group. */
+  boolean isEmpty() {
+    return sumStates(GroupStates::groupCount) == 0;
+  }
+
   /** Returns the output of the fragment, or null if the fragment itself must run. */
   @Nullable BatchSource findOutput() {
     // Changes are not read for a plan that has only filled its entries, and may never run again.

@@ -117,6 +117,22 @@ final class SkippedJoinInputTest {
     }
   }
 
+  /** The first run admits the empty aggregation to the rollup cache. */
+  @Test
+  void skipsInputBesideEmptyRollup() {
+    client.execute(
+        "CREATE TABLE skewed_pairs AS SELECT id, CASE WHEN id % 3 = 0 THEN id ELSE 0 END AS k FROM generate_series(1, 900000) id",
+        "CREATE TABLE notes AS SELECT id % 10 AS g, md5(id::text) AS note FROM generate_series(1, 1100000) id");
+    for (int run = 0; run < 3; run++) {
+      assertThat(
+              client.query(
+                  """
+                  SELECT count(m), count(n) FROM (SELECT g AS id, count(*) AS n FROM notes WHERE note LIKE '%absent%' GROUP BY g) e
+                  JOIN (SELECT a.id % 1000 AS id, max(a.id # b.id) AS m FROM skewed_pairs a JOIN skewed_pairs b USING (k) GROUP BY 1) s USING (id)"""))
+          .isEqualTo("0 0");
+    }
+  }
+
   @Test
   void keepsSlowInputBesideScanWithOneRow() {
     assertThat(

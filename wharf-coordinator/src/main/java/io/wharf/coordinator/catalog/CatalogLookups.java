@@ -45,6 +45,10 @@ public final class CatalogLookups {
     this.uncommittedChanges = uncommittedChanges;
   }
 
+  public Snapshot getCommittedSnapshot() {
+    return committed;
+  }
+
   public List<CatalogRead> listCatalogReads() {
     return Stream.concat(
             relationNames.stream()

@@ -7,6 +7,7 @@ import io.wharf.coordinator.settings.Setting;
 import io.wharf.coordinator.system.SessionView;
 import io.wharf.exec.copy.RejectedRow;
 import io.wharf.exec.expression.ExpressionCompiler;
+import io.wharf.schema.TableDefinition;
 import io.wharf.sql.ast.SessionCommand;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.binder.Catalog;
@@ -14,6 +15,7 @@ import io.wharf.sql.parser.SourceStatement;
 import io.wharf.sql.plan.ConstantEvaluator;
 import io.wharf.sql.plan.EvaluationContext.Conventions;
 import io.wharf.table.Snapshot;
+import io.wharf.table.TableState;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -68,6 +70,19 @@ record BindScope(
   @Override
   public Snapshot getSnapshot() {
     return catalog.getSnapshot();
+  }
+
+  /** The retry of a keyed transaction commits only its writes to temporary tables. */
+  @Override
+  public long countLiveRows(TableState table) {
+    Snapshot committed = catalog.getLookups().getCommittedSnapshot();
+    TableDefinition definition = table.getDefinition();
+    TableState committedTable =
+        session.transactions().isKeyCommitted(committed)
+                && !TableDefinition.isTemporarySchema(definition.schemaName())
+            ? committed.findTable(definition.id())
+            : null;
+    return (committedTable == null ? table : committedTable).getLiveRowCount();
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.wharf.exec.copy.RejectedRow;
 import io.wharf.sql.ast.SessionCommand;
 import io.wharf.sql.binder.BindContext;
 import io.wharf.table.Snapshot;
+import io.wharf.table.TableState;
 import java.util.List;
 import java.util.Map;
 
@@ -19,6 +20,9 @@ public interface SessionView extends BindContext {
   default boolean isAdministrator() {
     return getAccessPolicy().role().isAdministrator();
   }
+
+  /** Returns the row count of {@code table}, without writes that the commit will discard. */
+  long countLiveRows(TableState table);
 
   /** Tells the client about the statement's result. */
   void sendNotice(String message);

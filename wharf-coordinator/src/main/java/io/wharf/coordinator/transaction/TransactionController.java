@@ -403,6 +403,12 @@ public final class TransactionController {
     return committer.resolveKey(IdempotencyKey.qualifyName(user.getRole(), key));
   }
 
+  /** Returns whether {@code snapshot} has a commit with the transaction's idempotency key. */
+  public boolean isKeyCommitted(Snapshot snapshot) {
+    String keyName = keyState.resolveKeyName(getCurrentKeyName());
+    return !keyName.isEmpty() && snapshot.getIdempotencyKeys().findEntry(keyName) != null;
+  }
+
   private boolean hasKey() {
     return !keyState.resolveKeyName(getCurrentKeyName()).isEmpty();
   }

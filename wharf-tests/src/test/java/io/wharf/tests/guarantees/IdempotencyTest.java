@@ -287,6 +287,25 @@ class IdempotencyTest extends InProcessClusterTest {
   }
 
   @Test
+  void statisticsOfRetryOmitTheWritesThatItsCommitDiscards() {
+    String statistics =
+        "SELECT n_live_tup, reltuples::int FROM pg_stat_user_tables JOIN pg_class c ON oid = relid WHERE c.relname = '%s' AND pg_table_is_visible(oid)";
+    first.execute("CREATE TEMPORARY TABLE progress (id int)");
+    for (int run = 1; run <= 2; run++) {
+      first.execute(
+          "BEGIN",
+          setKey(),
+          INSERT,
+          "INSERT INTO t VALUES (5, 0)",
+          "INSERT INTO progress VALUES (1)");
+      assertThat(first.query(statistics.formatted("t"))).isEqualTo("5 5");
+      assertThat(first.query(statistics.formatted("progress"))).isEqualTo(run + " " + run);
+      first.execute("COMMIT");
+    }
+    assertDurableResult("SELECT count(*) FROM t", "5");
+  }
+
+  @Test
   void overlappingRetryThatReadItsWritesIsNotAcknowledged() {
     second.execute("BEGIN", setKey(), INSERT, "SELECT count(*) FROM t");
     first.execute("BEGIN", setKey(), INSERT, "SELECT count(*) FROM t", "COMMIT");

@@ -10,4 +10,4 @@
 - **Cost:** 2 s before the skip, twice for a write that reserves its read set, and probes beside slow joins, which were not measured. After a skip, any concurrent row that matches the empty scan's filter conflicts, whatever its key.
 - **Limits:** only an empty scan is noticed, not an empty join or HAVING. Nothing is skipped if the plan reads COPY's input, a system table or a cached rollup, or if two consumers share the slow input.
 - **Test:** `LargeStatementTest.skipsHugeJoinBesideEmptyInput` and `SkippedJoinInputTest`. `self_join_source_false_conflict.py` shows the first failed attempt.
-  `cached_rollup_prevents_skip.py` is expected to fail. No fix was tried: a restart would have to read the cached states again, and the probe needs the scan that they replace.
+  `empty_input_not_noticed.py` is expected to fail. No fix was tried: the probe would be a plan of several stages, and all its scans would join the read set. [An empty cached rollup](bug-cached-rollup-prevents-skip.md) is fixed.

@@ -17,4 +17,4 @@ A statement is charged before its files are parsed, each coordinator submits one
 **Open.** A task's reply is charged only once its statement's tasks have all ended. Many loads that each return nearly the whole limit at the same moment could still exhaust the heap, unless replies waited on the worker.
 That was not reproduced after the fix: 24 concurrent loads of 500 files with 200 columns gave 53200 or succeeded, in two runs on 256 MiB.
 
-**Test:** `large_commit_crashes_follower.py`.
+**Tests:** `large_commit_crashes_follower.py`, `CommitRouterTest` and `FileMetadataLimitTest.chargesAStatementsFilesBeforeItParsesThem`.

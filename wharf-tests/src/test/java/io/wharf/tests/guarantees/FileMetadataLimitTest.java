@@ -69,6 +69,29 @@ class FileMetadataLimitTest {
     }
   }
 
+  /** The check of the key needs the parsed files, so its error shows that they were not charged. */
+  @Test
+  void chargesAStatementsFilesBeforeItParsesThem() {
+    try (SqlClient client = new SqlClient(cluster.getUrl(0));
+        SqlClient hoarder = new SqlClient(cluster.getUrl(0))) {
+      createWideTable(client, 1, 60);
+      client.execute("ALTER TABLE wide SET (unique_key = 'c0')");
+      String prepare = "PREPARE p%d AS SELECT length('" + "x".repeat(20_000) + "')";
+      assertThat(
+              IntStream.range(0, 10_000)
+                  .mapToObj(index -> hoarder.tryExecute(prepare.formatted(index)))
+                  .filter(state -> !state.equals(SqlClient.SUCCESS))
+                  .findFirst())
+          .contains("53200");
+
+      assertThat(client.tryExecute("INSERT INTO wide SELECT * FROM wide LIMIT 1"))
+          .isEqualTo("23505");
+      assertThat(client.tryExecute("INSERT INTO wide SELECT * FROM wide")).isEqualTo("53200");
+      hoarder.execute("DEALLOCATE ALL");
+      assertThat(client.tryExecute("INSERT INTO wide SELECT * FROM wide")).isEqualTo("23505");
+    }
+  }
+
   @Test
   void compactsIntoLargerFilesThanItsTargetIfThoseWouldNotFit() {
     try (SqlClient client = new SqlClient(cluster.getUrl(0))) {

@@ -8,4 +8,6 @@
 - **Failed attempt:** that change alone. MinIO silently closes the connection after a 412, and racing writers then used up their retries on closed connections of the pool.
   Such a connection is now aborted.
 - **Limit:** a pause within the transmission of an entry still holds the lock until MinIO gives up. A second test saw no stall in 150 pauses with entries of up to 4 KB, but one within 8 pauses at 200 KB and within 119 at 30 KB.
-- **Tests:** `S3ResponsesTest.onlyLargePutWaitsForTheServerBeforeItsBody` and `doesNotReuseTheConnectionOfRefusedPut`.
+- **Not tried:** keeping every entry within one write to the socket, by moving larger ones to another object, changes the format, and a partition can still split that write.
+  Accepting the reports of fewer than all coordinators would allow stale reads.
+- **Tests:** `S3ResponsesTest.onlyLargePutWaitsForTheServerBeforeItsBody` and `doesNotReuseTheConnectionOfRefusedPut`. `paused_committer_blocks_reads.py` shows the limit, and is expected to fail.

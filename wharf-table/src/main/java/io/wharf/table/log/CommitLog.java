@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +42,7 @@ public final class CommitLog {
   private static final int MIN_LARGE_SNAPSHOT_BYTES = 1 << 20;
   private static final long LISTING_RETENTION_MILLIS = 2000;
 
-  /** After this many single entries, a reader checks whether it is a whole group behind. */
+  /** After this many single entries, a reader looks for groups of at least as many. */
   private static final int READS_PER_GROUP_PROBE = 8;
 
   /** Loading this many files from a checkpoint costs about as much as replaying one entry. */
@@ -52,6 +53,7 @@ public final class CommitLog {
   private final List<Consumer<AppliedEntry>> listeners = new CopyOnWriteArrayList<>();
 
   private final ReentrantLock largeReplayLock = new ReentrantLock();
+  private final AtomicBoolean isReadingGroups = new AtomicBoolean();
 
   @GuardedBy("this")
   private final LogHistory history;
@@ -152,7 +154,8 @@ public final class CommitLog {
         break;
       }
       acceptEntry(next, bytes);
-      if (readCount % READS_PER_GROUP_PROBE == 0) {
+      // A caller that names a sequence knows how far it is behind.
+      if (readCount % READS_PER_GROUP_PROBE == 0 || sequence < Long.MAX_VALUE) {
         readFullGroups(sequence);
       }
     }
@@ -270,7 +273,9 @@ public final class CommitLog {
     if (!tryReplayEntry(sequence, winner) || LogStore.isStub(sequence, winner)) {
       throw new IOException("log entry %d expired before its writer read it".formatted(sequence));
     }
-    return false;
+    // A purge may have redacted this entry since an earlier attempt wrote it.
+    return LogPosition.of(LogStore.parseEntry(sequence, winner))
+        .equals(LogPosition.of(LogStore.parseEntry(sequence, entry.bytes())));
   }
 
   /** A recent listing is reused, or a busy committer would win every race for a slot. */
@@ -406,17 +411,34 @@ public final class CommitLog {
   /**
    * Reads entries up to {@code maxSequence} in parallel groups. One at a time, a node that was
    * stopped or paused would read them hardly faster than the committer writes new ones.
+   *
+   * <p>One thread does so at a time, since each would fetch the same entries. The others go on with
+   * single entries, so a stalled group blocks none of them.
    */
   private void readFullGroups(long maxSequence) throws IOException {
-    while (true) {
-      long sequence = latest.getSequence();
-      long groupEnd = sequence + Environment.PARALLEL_CALLS;
-      if (groupEnd > maxSequence || logStore.readSlot(groupEnd) == null) {
-        return;
+    if (!isReadingGroups.compareAndSet(false, true)) {
+      return;
+    }
+    try {
+      for (int groupSize = Environment.PARALLEL_CALLS; groupSize >= READS_PER_GROUP_PROBE; ) {
+        long sequence = latest.getSequence();
+        long groupEnd = sequence + groupSize;
+        if (groupEnd <= maxSequence && logStore.readSlot(groupEnd) != null) {
+          for (byte[] bytes : logStore.readSlots(sequence + 1, groupSize)) {
+            acceptEntry(++sequence, bytes);
+          }
+        } else {
+          groupSize /= 2;
+        }
       }
-      for (byte[] bytes : logStore.readSlots(sequence + 1, Environment.PARALLEL_CALLS)) {
-        acceptEntry(++sequence, bytes);
+    } catch (WharfException e) {
+      // Callers expect the same exception from a failed group as from a failed single read.
+      if (e.getSqlState() == SqlState.IO_ERROR && e.getCause() instanceof IOException failure) {
+        throw failure;
       }
+      throw e;
+    } finally {
+      isReadingGroups.set(false);
     }
   }
 

@@ -4,13 +4,23 @@ import static io.wharf.table.testing.TestNode.TABLE_ID;
 import static io.wharf.table.testing.TestNode.createRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wharf.schema.TableKeys;
 import io.wharf.table.Environment;
+import io.wharf.table.Snapshot;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.CommitOutcome;
+import io.wharf.table.model.GcWatermark;
+import io.wharf.table.testing.FakeEngine;
 import io.wharf.table.testing.Filter;
+import io.wharf.table.testing.InterceptingStore.Operation;
 import io.wharf.table.testing.TestNode;
 import java.io.IOException;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -63,7 +73,76 @@ class CommitLogTest {
     parallelReadCount.set(0);
 
     assertThat(follower.readToTail().findTable(TABLE_ID).getLiveRowCount()).isOne();
+    assertThat(parallelReadCount).as("groups of 99 entries").hasValue(64 + 16 + 8);
+  }
+
+  @Test
+  void onlyOneReaderFetchesGroupsAndOthersDoNotWaitForIt() throws IOException {
+    AtomicInteger parallelReadCount = new AtomicInteger();
+    AtomicReference<Runnable> overlappingRead = new AtomicReference<>(() -> {});
+    Executor executor =
+        task -> {
+          parallelReadCount.incrementAndGet();
+          overlappingRead.getAndSet(() -> {}).run();
+          task.run();
+        };
+    CommitLog follower =
+        CommitLog.open(
+            new Environment(node.store, new SplittableRandom(1), node.clockMillis::get, executor),
+            CommitLog.DEFAULT_HISTORY_BYTES);
+    for (int id = DELETE_COUNT + 1; id < 300; id++) {
+      node.commitOrThrow(node.prepareDelete(Filter.ofId(id)));
+    }
+    parallelReadCount.set(0);
+    FutureTask<Snapshot> secondRead = new FutureTask<>(follower::readToTail);
+    overlappingRead.set(secondRead);
+
+    assertThat(follower.readToTail().findTable(TABLE_ID).getLiveRowCount()).isOne();
+
+    assertThat(secondRead.resultNow().findTable(TABLE_ID).getLiveRowCount()).isOne();
     assertThat(parallelReadCount).hasValue(Environment.PARALLEL_CALLS);
+  }
+
+  @Test
+  void writerRecognizesItsEntryAfterRedaction() throws IOException {
+    node.commitOrThrow(
+        node.prepareChanges(
+            new Change.AlterTable(
+                FakeEngine.defineTable(TABLE_ID, "t", 2)
+                    .withProperties(Map.of(TableKeys.ERASE_FIELD_ID, "1")))));
+    node.store.interceptOnce(
+        Operation.PUT_IF_ABSENT,
+        (_, name, call) -> {
+          call.run();
+          byte[] original = node.store.get(name);
+          purgeOnPeer();
+          assertThat(node.store.get(name)).isNotEqualTo(original);
+          node.log.forgetHistory(node.log.readToTail().getSequence());
+          node.store.interceptOnce(
+              Operation.LIST,
+              (_, _, _) -> {
+                throw new IOException("the listing of checkpoints timed out");
+              });
+          throw new IOException("the reply was lost");
+        });
+
+    CommitOutcome outcome = node.commit(node.prepareInsert(createRows(301, 301)));
+
+    node.store.removeInterceptor();
+    assertThat(outcome).isInstanceOf(CommitOutcome.Committed.class);
+    node.assertRows(createRows(DELETE_COUNT + 1, 301));
+  }
+
+  /** Replaces all files, and redacts the entries that added them. */
+  private void purgeOnPeer() throws IOException {
+    TestNode peer = node.startPeer();
+    peer.commitOrThrow(peer.prepareChanges(Change.Erase.of(TABLE_ID, 1)));
+    peer.commitOrThrow(peer.prepareCompaction(false));
+    long sequence = peer.log.getLatest().getSequence();
+    peer.commitOrThrow(
+        peer.prepareChanges(
+            new Change.RaiseWatermark(TABLE_ID, new GcWatermark(sequence, sequence))));
+    LogRedactor.redact(peer.log, peer.summaries);
   }
 
   @Test

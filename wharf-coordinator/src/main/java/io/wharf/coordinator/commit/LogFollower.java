@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
 
 /** Exchanges log entries with the other coordinators, and tracks which of them respond. */
@@ -41,6 +42,9 @@ final class LogFollower {
 
   /** Keeps several threads from decoding the same entry. */
   private final ReentrantLock applyLock = new ReentrantLock();
+
+  /** Whether a heartbeat is reading entries from the store. */
+  private final AtomicBoolean isCatchingUp = new AtomicBoolean();
 
   private volatile CompletableFuture<Void> nextEntry = new CompletableFuture<>();
 
@@ -83,7 +87,18 @@ final class LogFollower {
   void sendHeartbeats() {
     for (String peer : getPeers(log.getLatest())) {
       missedHeartbeats.merge(peer, 1, (missed, _) -> Math.min(missed + 1, MAX_MISSED_HEARTBEATS));
-      var _ = fetchTail(peer, false);
+      var _ = fetchEntries(peer, false).thenAccept(this::readUnlessCatchingUp);
+    }
+  }
+
+  /** All heartbeats of a partition get their replies at its end, and would read the same slots. */
+  private void readUnlessCatchingUp(long sequence) {
+    if (isCatchingUp.compareAndSet(false, true)) {
+      try {
+        requireSequence(sequence);
+      } finally {
+        isCatchingUp.set(false);
+      }
     }
   }
 
@@ -108,6 +123,11 @@ final class LogFollower {
 
   /** Completes once the local log has everything that {@code peer} had after this call. */
   CompletableFuture<Void> fetchTail(String peer, boolean probesStore) {
+    return fetchEntries(peer, probesStore).thenAccept(this::requireSequence);
+  }
+
+  /** Applies the entries that {@code peer} has in memory, and returns its sequence. */
+  private CompletableFuture<Long> fetchEntries(String peer, boolean probesStore) {
     long afterSequence = log.getLatest().getSequence();
     return transport
         .call(NodeAddress.parse(peer), new FetchLogTail(afterSequence, probesStore))
@@ -124,10 +144,9 @@ final class LogFollower {
               }
               if (tail.entries().size() == MAX_ENTRIES_PER_REPLY
                   && log.getLatest().getSequence() < tail.sequence()) {
-                return fetchTail(peer, false);
+                return fetchEntries(peer, false);
               }
-              requireSequence(tail.sequence());
-              return CompletableFuture.completedFuture(null);
+              return CompletableFuture.completedFuture(tail.sequence());
             });
   }
 

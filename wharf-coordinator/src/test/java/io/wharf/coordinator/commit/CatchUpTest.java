@@ -1,0 +1,99 @@
+package io.wharf.coordinator.commit;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.coordinator.simulation.EventLoop;
+import io.wharf.coordinator.simulation.SimulatedNetwork;
+import io.wharf.memory.ManagedCache;
+import io.wharf.rpc.NodeAddress;
+import io.wharf.storage.ForwardingObjectStore;
+import io.wharf.storage.MemoryObjectStore;
+import io.wharf.storage.ObjectStore;
+import io.wharf.table.Snapshot;
+import io.wharf.table.commit.CommitRequest;
+import io.wharf.table.model.Change;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Counts the requests of a coordinator that has fallen behind, in simulated time. */
+class CatchUpTest {
+  private static final List<NodeAddress> COORDINATORS =
+      List.of(new NodeAddress("coordinator", 1), new NodeAddress("coordinator", 2));
+  private static final int MISSED_ENTRY_COUNT = 300;
+  private static final long OUTAGE_NANOS = SECONDS.toNanos(40);
+
+  private final EventLoop loop = new EventLoop(0);
+  private final SimulatedNetwork network = new SimulatedNetwork(loop);
+  private final ObjectStore store = new MemoryObjectStore();
+  private int readCount;
+
+  /** After a purge, the peer's replies have no entries, so all of them come from the store. */
+  @Test
+  void heartbeatsDoNotMultiplyTheReadsOfMissedEntries() {
+    loop.runScenario(
+        () -> {
+          SimulatedCoordinator committer = startNode(0, store);
+          SimulatedCoordinator follower = startNode(1, createCountingStore());
+          follower.process.pause(OUTAGE_NANOS);
+          network.addPartition((_, _) -> true, OUTAGE_NANOS);
+          CompletableFuture<?> commits =
+              CompletableFuture.runAsync(() -> commitAndPurge(committer), committer.process);
+          readCount = 0;
+          loop.runFor(OUTAGE_NANOS);
+          assertThat(commits).isCompleted();
+          long tailSequence = committer.service.getLastKnownSnapshot().getSequence();
+
+          assertThat(
+                  loop.runUntil(
+                      () -> follower.service.getLastKnownSnapshot().getSequence() >= tailSequence,
+                      MINUTES.toNanos(1)))
+              .isTrue();
+          loop.runFor(SECONDS.toNanos(5));
+
+          assertThat(readCount).isBetween(MISSED_ENTRY_COUNT, 3 * MISSED_ENTRY_COUNT);
+          CompletableFuture<Snapshot> read =
+              CompletableFuture.supplyAsync(follower.service::getFreshSnapshot, follower.process);
+          assertThat(loop.runUntil(read::isDone, MINUTES.toNanos(1))).isTrue();
+          assertThat(read.join().getSequence()).isEqualTo(tailSequence);
+        });
+  }
+
+  private static void commitAndPurge(SimulatedCoordinator node) {
+    long sequence = node.service.getLastKnownSnapshot().getSequence();
+    for (int index = 0; index < MISSED_ENTRY_COUNT; index++) {
+      CommitRequest request =
+          CommitRequest.of(sequence, "CREATE SCHEMA", new Change.CreateSchema("s" + index));
+      sequence = node.service.commit(request, Duration.ZERO).sequence();
+    }
+    node.service.invalidate(new ManagedCache.Purge(sequence, _ -> true, _ -> true));
+  }
+
+  private ObjectStore createCountingStore() {
+    return new ForwardingObjectStore(store) {
+      @Override
+      public byte[] get(String name) throws IOException {
+        readCount++;
+        return super.get(name);
+      }
+    };
+  }
+
+  private SimulatedCoordinator startNode(int index, ObjectStore nodeStore) {
+    SimulatedCoordinator node =
+        new SimulatedCoordinator(
+            loop,
+            network.startProcess(COORDINATORS.get(index)),
+            nodeStore,
+            new CommitOracle(loop),
+            CommitBug.NONE,
+            () -> 0);
+    node.process.execute(() -> node.start(COORDINATORS, _ -> false));
+    loop.runFor(SECONDS.toNanos(5));
+    return node;
+  }
+}

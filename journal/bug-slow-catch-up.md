@@ -11,6 +11,8 @@
   a failed group did not throw the `IOException` of a failed single read. It does now.
 - **Measured:** two coordinators and two workers on 4 shared cores, under `bench history --rate 20`, with repeated partitions of 40 s, in one run each. The first fresh read ended 7.5, 5.0 and 5.9 s after the heal.
   With the fix, except the early start of groups, it took 4.8, 3.1, 1.7 and 2.8 s. Later reads took about 1.2 s in both runs.
+  With the whole fix, at a load average near 100, it took 4.0, 4.9, 4.7 and 2.8 s. The checker reported no violation of P7 in any of the three. It failed the last because no VACUUM succeeded:
+  each overlapped a partition, and was refused or exceeded its client's timeout of 30 s.
 - **Cost:** a probe that finds 8 new entries makes four more reads.
 - **Not fixed:** the same run's other report, a read that waited over 8 s while the nodes warmed up after a kill of all of them. Fresh reads that began later ended first, so it did not wait for the log.
   That fits the admission queue, which puts a query that has run for a second behind newer ones, but the logs do not show it.

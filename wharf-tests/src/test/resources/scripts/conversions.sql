@@ -287,10 +287,11 @@ ERASE FROM t WHERE code IN (SELECT code FROM customers JOIN requests USING (id))
 ERASE FROM t WHERE code IN ('c ', 'd '::varchar);
 SELECT code::text FROM t; -- rows: a
 
--- Wharf-only case: ERASE refuses a number for a string key
+-- Wharf-only case: ERASE refuses a number or a bytea for a string key
 CREATE TABLE t (code text) WITH (erase_key = 'code');
 INSERT INTO t VALUES ('7'), ('007');
 ERASE FROM t WHERE code = 007; -- error: 42804
+ERASE FROM t WHERE code = '7'::bytea; -- error: 42804
 ERASE FROM t WHERE code IN (SELECT 007); -- error: 42804
 ERASE FROM t WHERE code IN (SELECT '007');
 SELECT code FROM t; -- rows: 7

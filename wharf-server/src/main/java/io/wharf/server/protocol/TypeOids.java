@@ -39,11 +39,14 @@ final class TypeOids {
     if (oid == OID_ARRAY) {
       return Type.OID_ARRAY;
     }
+    if (oid == BPCHAR) {
+      return Type.character(0);
+    }
     TypeKind kind =
         switch (oid) {
           case 0 -> TypeKind.UNKNOWN;
           case OID -> TypeKind.BIGINT;
-          case CHAR, NAME, BPCHAR -> TypeKind.TEXT;
+          case CHAR, NAME -> TypeKind.TEXT;
           default -> KINDS_BY_OID.get(oid);
         };
     if (kind == null) {

@@ -130,6 +130,13 @@ class ExtendedProtocolTest extends InProcessClusterTest {
     assertThat(executePortal("", 0)).isEqualTo("t, SELECT 1");
   }
 
+  @Test
+  void bpcharParameterIgnoresTrailingSpacesOfVarchar() throws IOException {
+    writeMessage('P', "", "SELECT 'ab '::varchar = $1", ONE, BPCHAR_OID);
+    writeMessage('B', "", "", ZERO, ONE, 4, "ab  ".getBytes(UTF_8), ZERO);
+    assertThat(executePortal("", 0)).isEqualTo("t, SELECT 1");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {Integer.MIN_VALUE, Integer.MAX_VALUE})
   void refusesBinaryInfiniteInterval(int limit) throws IOException {

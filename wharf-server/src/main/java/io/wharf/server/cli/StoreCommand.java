@@ -68,6 +68,9 @@ abstract class StoreCommand implements Callable<Integer> {
             Instant.ofEpochMilli(report.snapshot().getTimestampMillis()),
             report.objectCount(),
             report.copiedBytes());
+    report
+        .warnings()
+        .forEach(warning -> specification.commandLine().getErr().println("warning: " + warning));
     return 0;
   }
 

@@ -4,7 +4,6 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
-import io.wharf.table.CheckpointCodec;
 import io.wharf.table.Snapshot;
 import io.wharf.table.format.Envelope;
 import io.wharf.table.log.CommitLog;
@@ -63,8 +62,8 @@ public final class Backup {
       List<Corruption> corruptions = pass.copyObjects(objects, sourceNames, target, storedNames);
       if (corruptions.isEmpty()) {
         storedNames.removeAll(objects.getNames());
-        completeBackup(target, snapshot, storedNames);
-        return new CopyReport(snapshot, objects.getNames().size(), pass.getByteCount());
+        completeBackup(source, target, snapshot, storedNames);
+        return new CopyReport(snapshot, objects.getNames().size(), pass.getByteCount(), List.of());
       }
       // An object that fails again in a later snapshot was not collected.
       if (round == MAX_ROUND_COUNT
@@ -93,9 +92,11 @@ public final class Backup {
   }
 
   private static void completeBackup(
-      ObjectStore target, Snapshot snapshot, Set<String> obsoleteNames) throws IOException {
+      ObjectStore source, ObjectStore target, Snapshot snapshot, Set<String> obsoleteNames)
+      throws IOException {
     String snapshotName = StoreContent.SNAPSHOT_PREFIX + LogStore.pad(snapshot.getSequence());
-    target.put(snapshotName, List.of(ByteBuffer.wrap(CheckpointCodec.encode(snapshot))));
+    target.put(
+        snapshotName, List.of(ByteBuffer.wrap(PortableSnapshots.encodeBackup(snapshot, source))));
     for (ObjectStore.ObjectInfo older : target.list(StoreContent.SNAPSHOT_PREFIX)) {
       if (older.name().compareTo(snapshotName) < 0) {
         target.delete(older.name());

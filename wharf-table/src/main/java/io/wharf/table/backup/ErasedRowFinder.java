@@ -74,6 +74,34 @@ final class ErasedRowFinder {
         });
   }
 
+  /** A row keeps its versions with its last key only while it is live in {@code present}. */
+  void clearKeysOfDeletedRows(ObjectStore store, TableState present) {
+    Predicate<Value> isErased = createKeyPredicate();
+    Set<Long> missingRowIds = ConcurrentHashMap.newKeySet();
+    lastKeysByRowId.forEach(
+        (rowId, key) -> {
+          if (!key.isNull() && !isErased.test(key)) {
+            missingRowIds.add(rowId);
+          }
+        });
+    StoreContent.createEnvironment(store)
+        .runInParallel(
+            present.getFiles(),
+            version -> {
+              if (missingRowIds.isEmpty()) {
+                return;
+              }
+              long[] rowIds = readRowIds(store, version.file(), version.firstRowId());
+              RoaringBitmap deleted = PuffinFiles.read(store, version.deleted());
+              for (int position = 0; position < rowIds.length; position++) {
+                if (!deleted.contains(position)) {
+                  missingRowIds.remove(rowIds[position]);
+                }
+              }
+            });
+    missingRowIds.forEach(rowId -> lastKeysByRowId.put(rowId, Value.NULL));
+  }
+
   /** Returns, by file id, the live rows that time travel to {@code table} would omit. */
   Map<Long, DeletionVector> findRows(ObjectStore store, TableState table) {
     Map<Long, DeletionVector> positionDeletes = new ConcurrentHashMap<>();
@@ -127,6 +155,10 @@ final class ErasedRowFinder {
     Arrays.setAll(
         rowIds,
         position -> firstRowId == FileVersion.UNASSIGNED ? firstRowId : firstRowId + position);
+    if (file.adoption() != null) {
+      // Its stored row ids are ignored, and its original may be unreadable.
+      return rowIds;
+    }
     readColumn(
         store,
         file,

@@ -17,6 +17,7 @@ import io.wharf.table.ErasureRetention;
 import io.wharf.table.Snapshot;
 import io.wharf.table.SnapshotEditor;
 import io.wharf.table.TableState;
+import io.wharf.table.format.Envelope;
 import io.wharf.table.log.CommitLog;
 import io.wharf.table.log.Corruption;
 import io.wharf.table.log.LogAudit;
@@ -43,12 +44,15 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: a table either gets every later erasure, or is reported as unproven.
  */
 final class LaterErasures {
+  /** The first format whose backups list the originals of their adopted files. */
+  static final int FORMAT_WITH_ORIGINALS = 3;
+
   private final ObjectStore source;
   private final ObjectStore target;
   private final Snapshot saved;
   private final Snapshot newer;
 
-  /** False if the first release made the backup, since its log does not mark key assignments. */
+  /** False if the first release, which marks no key assignments, may have continued the log. */
   private final boolean declaresReassignments;
 
   /** Null if {@code source} is a backup, which has no history. */
@@ -59,10 +63,12 @@ final class LaterErasures {
   private final List<Change> changes = new ArrayList<>();
   private final Set<String> unprovenCauses = new TreeSet<>();
 
-  private LaterErasures(Snapshot saved, int formatVersion, ObjectStore source, ObjectStore target)
+  private LaterErasures(Snapshot saved, byte[] savedBytes, ObjectStore source, ObjectStore target)
       throws IOException {
     this.saved = saved;
-    declaresReassignments = formatVersion > 1;
+    declaresReassignments =
+        !PortableSnapshots.followsFormatOne(savedBytes)
+            && !StoreContent.hasFormatOneEntry(source, saved.getSequence() + 1);
     this.source = source;
     this.target = target;
     StoreContent content = StoreContent.identify(source);
@@ -88,18 +94,18 @@ final class LaterErasures {
    * Returns {@code saved}, whose objects are in {@code target}, with the erasures of {@code
    * source}. Copies their tombstones, and adds them to {@code storedNames}.
    *
-   * @param formatVersion that of the stored form of {@code saved}
+   * @param savedBytes the stored form of {@code saved}
    * @param allowsUnproven false to throw 0A000 if a table may lack an erasure
    */
   static Snapshot apply(
       Snapshot saved,
-      int formatVersion,
+      byte[] savedBytes,
       ObjectStore source,
       ObjectStore target,
       Set<String> storedNames,
       boolean allowsUnproven)
       throws IOException {
-    LaterErasures erasures = new LaterErasures(saved, formatVersion, source, target);
+    LaterErasures erasures = new LaterErasures(saved, savedBytes, source, target);
     for (TableState table : saved.getTables()) {
       if (TableKind.of(table.getDefinition()) == TableKind.USER) {
         erasures.addChanges(table);
@@ -111,8 +117,12 @@ final class LaterErasures {
           "%s\nRestore a newer backup. Or add --allow-unproven-erasures, and repeat these tables' erasures from your own records before you admit clients",
           String.join("\n", erasures.unprovenCauses));
     }
+    Snapshot complete =
+        Envelope.getVersion(savedBytes) < FORMAT_WITH_ORIGINALS
+            ? PortableSnapshots.addOriginals(saved, erasures.newer)
+            : saved;
     if (erasures.changes.isEmpty()) {
-      return saved;
+      return complete;
     }
     List<Corruption> corruptions =
         new ObjectPass(source)
@@ -123,7 +133,7 @@ final class LaterErasures {
     // The tombstones' names hold the source's sequences, which the new log must not be behind.
     Snapshot base =
         PortableSnapshots.rebase(
-            saved,
+            complete,
             saved.getWarehouseId(),
             Math.max(saved.getSequence(), erasures.newer.getSequence()));
     // Every later ERASE follows the backup, so a deadline that counts from it misses none of
@@ -306,6 +316,10 @@ final class LaterErasures {
                 .forEach(file -> finder.addReassignments(source, file));
           }
         }
+      }
+      TableState present = newer.findTable(table.id());
+      if (present != null) {
+        finder.clearKeysOfDeletedRows(source, present);
       }
     } catch (IOException | WharfException | UncheckedIOException e) {
       addUnprovenCause(

@@ -3,8 +3,11 @@ package io.wharf.table.backup;
 import io.wharf.schema.TableDefinition;
 import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.ObjectNames;
+import io.wharf.storage.ObjectStore;
+import io.wharf.storage.file.FileVersion;
 import io.wharf.table.CheckpointCodec;
 import io.wharf.table.Snapshot;
+import io.wharf.table.TableState;
 import io.wharf.table.format.ChangeCodec;
 import io.wharf.table.format.Envelope;
 import io.wharf.table.format.ErasureCodec;
@@ -12,11 +15,14 @@ import io.wharf.table.format.Stored;
 import io.wharf.table.format.ValueCodec;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.GcWatermark;
+import io.wharf.table.model.LocationAliases;
 import io.wharf.table.model.ResidualCopy;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.Collectors;
 
@@ -67,12 +73,64 @@ final class PortableSnapshots {
     return build(checkpoint);
   }
 
+  /**
+   * Returns {@code saved}, an earlier release's backup, with the originals of its adopted files
+   * that {@code newer} knows. If a file has left the table, any original that has left may be its
+   * own.
+   */
+  static Snapshot addOriginals(Snapshot saved, Snapshot newer) {
+    Stored.Checkpoint.Builder checkpoint = toBuilder(saved);
+    for (TableState table : saved.getTables()) {
+      long tableId = table.getDefinition().id();
+      TableState present = newer.findTable(tableId);
+      Set<ResidualCopy> originals = new TreeSet<>();
+      boolean hasUnknownLocation = false;
+      for (FileVersion version : table.getFiles()) {
+        if (version.file().adoption() != null) {
+          FileVersion live = present == null ? null : present.findFile(version.file().id());
+          if (live != null && ExternalFiles.isLocation(live.file().objectName())) {
+            originals.add(
+                new ResidualCopy(ResidualCopy.Kind.ADOPTED_FILE, live.file().objectName()));
+          } else {
+            hasUnknownLocation = true;
+          }
+        }
+      }
+      if (hasUnknownLocation) {
+        newer.getResidualCopies().getSequences(tableId).keySet().stream()
+            .filter(copy -> copy.kind() == ResidualCopy.Kind.ADOPTED_FILE)
+            .filter(copy -> !LocationAliases.isAlias(copy.location()))
+            .forEach(originals::add);
+      }
+      if (!originals.isEmpty()) {
+        checkpoint.addResidualCopies(
+            ErasureCodec.encodeCopies(tableId, saved.getSequence() + 1, List.copyOf(originals)));
+      }
+    }
+    return build(checkpoint);
+  }
+
   /** Returns {@code snapshot} as the oldest version, {@code sequence}, of another warehouse. */
   static Snapshot rebase(Snapshot snapshot, UUID warehouseId, long sequence) {
     return build(
         toBuilder(snapshot)
             .setWarehouseId(ValueCodec.encodeUuid(warehouseId))
             .setSequence(sequence));
+  }
+
+  /** Returns the snapshot object of a backup of {@code source}. */
+  static byte[] encodeBackup(Snapshot snapshot, ObjectStore source) throws IOException {
+    return StoreContent.hasFormatOneEntry(source, snapshot.getSequence())
+        ? Envelope.CHECKPOINT.wrap(toBuilder(snapshot).setFollowsFormatOne(true).build())
+        : CheckpointCodec.encode(snapshot);
+  }
+
+  /** Returns whether the first release may have written log entries after a backup's snapshot. */
+  static boolean followsFormatOne(byte[] bytes) {
+    return Envelope.getVersion(bytes) == 1
+        || Envelope.CHECKPOINT
+            .unwrap(OBJECT_NAME, bytes, Stored.Checkpoint.parser())
+            .getFollowsFormatOne();
   }
 
   private static Stored.Checkpoint.Builder toBuilder(Snapshot snapshot) {

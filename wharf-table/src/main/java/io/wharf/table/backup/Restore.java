@@ -15,6 +15,7 @@ import io.wharf.table.log.LogStore;
 import io.wharf.table.model.ResidualCopy;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -57,16 +58,13 @@ public final class Restore {
     if (!corruptions.isEmpty()) {
       throw ObjectPass.createCorruptionError("restore", corruptions);
     }
+    byte[] savedBytes =
+        backup.getExisting(StoreContent.SNAPSHOT_PREFIX + LogStore.pad(saved.getSequence()));
     Snapshot erased =
         erasureSource == null
             ? saved
             : LaterErasures.apply(
-                saved,
-                readFormatVersion(backup, saved),
-                erasureSource,
-                target,
-                storedNames,
-                allowsUnprovenErasures);
+                saved, savedBytes, erasureSource, target, storedNames, allowsUnprovenErasures);
     Environment environment = StoreContent.createEnvironment(target);
     Snapshot restored =
         PortableSnapshots.rebase(erased, environment.createId(), erased.getSequence());
@@ -76,12 +74,27 @@ public final class Restore {
     environment.runInParallel(List.copyOf(storedNames), target::delete);
     registerResidualDirectories(target, restored);
     LogStore.createLog(environment, restored);
-    return new CopyReport(restored, objects.getNames().size(), pass.getByteCount());
+    return new CopyReport(
+        restored,
+        objects.getNames().size(),
+        pass.getByteCount(),
+        Envelope.getVersion(savedBytes) < LaterErasures.FORMAT_WITH_ORIGINALS
+            ? describeUnknownOriginals(restored)
+            : List.of());
   }
 
-  private static int readFormatVersion(ObjectStore backup, Snapshot saved) throws IOException {
-    return Envelope.getVersion(
-        backup.getExisting(StoreContent.SNAPSHOT_PREFIX + LogStore.pad(saved.getSequence())));
+  private static List<String> describeUnknownOriginals(Snapshot restored) {
+    List<String> warnings = new ArrayList<>();
+    for (TableState table : restored.getTables()) {
+      TableDefinition definition = table.getDefinition();
+      if (table.getFiles().stream().filter(version -> version.file().adoption() != null).count()
+          > restored.getResidualCopies().getSequences(definition.id()).size()) {
+        warnings.add(
+            "an earlier release's backup lacks the locations of the files that table \"%s.%s\" adopted: delete those originals yourself, because no purge waits for them"
+                .formatted(definition.schemaName(), definition.name()));
+      }
+    }
+    return warnings;
   }
 
   /** Without its registration, a purge would take a node's directory for wiped. */

@@ -99,6 +99,12 @@ enum StoreContent {
     return snapshot;
   }
 
+  /** Returns false if the entry is absent, or if a later release has expired or redacted it. */
+  static boolean hasFormatOneEntry(ObjectStore store, long sequence) throws IOException {
+    byte[] bytes = store.get(LogStore.getSlotName(sequence));
+    return bytes != null && Envelope.ENTRY.hasMagic(bytes) && Envelope.getVersion(bytes) == 1;
+  }
+
   /** Opens the log of a store that has one. */
   static CommitLog openLog(ObjectStore store) throws IOException {
     return CommitLog.open(createEnvironment(store), CommitLog.DEFAULT_HISTORY_BYTES);

@@ -4,13 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wharf.error.SqlState;
+import io.wharf.storage.AdoptingObjectStore;
+import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.MemoryObjectStore;
 import io.wharf.storage.ObjectStore;
+import io.wharf.storage.S3Options;
 import io.wharf.table.backup.Backup;
 import io.wharf.table.backup.Restore;
+import io.wharf.table.format.Envelope;
+import io.wharf.table.format.Stored;
 import io.wharf.table.log.LogStore;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -65,6 +74,94 @@ class LaterErasuresTest {
         "UPDATE t SET customer = 8 WHERE id = 4",
         ERASE);
     assertRestoredIds(false, "4");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT 1", "OPTIMIZE t"})
+  void deletesRowThatWasDeletedAfterItsAssignmentWasUndone(String statement) throws IOException {
+    client.execute(
+        "UPDATE t SET customer = 42 WHERE id > 2",
+        "UPDATE t SET customer = id + 4 WHERE id > 2",
+        "DELETE FROM t WHERE id = 3",
+        ERASE,
+        statement);
+    assertRestoredIds(false, "2, 4");
+  }
+
+  /** The entry of the backup or the next one shows the format, unless it has been rewritten. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readsKeyAssignmentsThatFirstReleaseMadeAfterNewerBackup(boolean isKnownAtBackup)
+      throws IOException {
+    long sequence = cluster.getCommits().getFreshSnapshot().getSequence();
+    if (isKnownAtBackup) {
+      setFormatVersion(cluster.store, LogStore.getSlotName(sequence), 1);
+      Backup.run(cluster.store, backup, true);
+    }
+    client.execute("UPDATE t SET customer = 42 WHERE id = 3", ERASE);
+    String slotName = LogStore.getSlotName(sequence + 1);
+    Stored.Entry.Builder entry =
+        Envelope.ENTRY
+            .unwrap(slotName, cluster.store.getExisting(slotName), Stored.Entry.parser())
+            .toBuilder();
+    Stored.Statement.Builder update = entry.getStatementsBuilder(0);
+    List<Stored.Change> changes = new ArrayList<>(update.getChangesList());
+    assertThat(changes.removeIf(Stored.Change::hasReassignEraseKey)).isTrue();
+    update.clearChanges().addAllChanges(changes);
+    cluster.store.put(slotName, List.of(ByteBuffer.wrap(Envelope.ENTRY.wrap(entry.build()))));
+    if (!isKnownAtBackup) {
+      setFormatVersion(cluster.store, slotName, 1);
+    }
+
+    assertRestoredIds(false, "2, 4");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT 1", "OPTIMIZE adopted", "ERASE FROM adopted WHERE id = 2"})
+  void takesOriginalsOfEarlierReleasesBackupFromSource(String statement) throws IOException {
+    Path original = directory.toRealPath().resolve("a.parquet");
+    try (SqlClient duckDb = new SqlClient("jdbc:duckdb:")) {
+      duckDb.execute("COPY (SELECT unnest([1, 2, 3]) AS id) TO '" + original + "'");
+    }
+    client.execute(
+        "CREATE TABLE adopted (id integer) WITH (erase_key = 'id', auto_compaction = false)",
+        "ALTER TABLE adopted ADD FILES '" + original + "'");
+    try (ExternalFiles files = new ExternalFiles(S3Options.DEFAULT)) {
+      Backup.run(new AdoptingObjectStore(cluster.store, files), backup, true);
+    }
+    String name = backup.list("backup/").getLast().name();
+    Stored.Checkpoint.Builder checkpoint =
+        Envelope.CHECKPOINT
+            .unwrap(name, backup.getExisting(name), Stored.Checkpoint.parser())
+            .toBuilder()
+            .clearResidualCopies();
+    backup.put(name, List.of(ByteBuffer.wrap(Envelope.CHECKPOINT.wrap(checkpoint.build()))));
+    setFormatVersion(backup, name, 2);
+    client.execute(statement);
+
+    assertThat(Restore.run(backup, new MemoryObjectStore(), null, true).warnings())
+        .singleElement()
+        .asString()
+        .contains("\"public.adopted\"");
+    assertThat(Restore.run(backup, restored, cluster.store, false).warnings()).isEmpty();
+    try (InProcessCluster copy = new InProcessCluster(directory.resolve("copy"), restored)) {
+      SqlClient copyClient = copy.connect(0);
+      copyClient.execute(
+          "ERASE FROM adopted WHERE id = 1", "OPTIMIZE adopted PURGE", "VACUUM adopted");
+      assertThat(copyClient.query("SELECT DISTINCT state FROM system.erasures"))
+          .isEqualTo("residual");
+      assertThat(copyClient.query("SELECT location FROM system.residual_copies"))
+          .isEqualTo(original.toString());
+    }
+  }
+
+  private static void setFormatVersion(ObjectStore store, String name, int version)
+      throws IOException {
+    ByteBuffer bytes = ByteBuffer.wrap(store.getExisting(name).clone());
+    int checksumOffset = bytes.putInt(Integer.BYTES, version).limit() - Integer.BYTES;
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes.array(), 0, checksumOffset);
+    store.put(name, List.of(bytes.putInt(checksumOffset, (int) checksum.getValue())));
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.wharf.table;
 
 import static java.util.Objects.requireNonNull;
 
+import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.file.FileVersion;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.LocationAliases;
@@ -184,6 +185,22 @@ public final class AdoptionHistory {
     originals.removeIf(current.getResidualCopies().getSequences(targetId)::containsKey);
     originals.removeIf(copy -> !digestFilter.test(FileIndex.digestLocation(copy.location())));
     return planResidualCopies(snapshot, originals, targetId, getFiles(current, targetId));
+  }
+
+  /**
+   * Returns the changes after which purges from {@code sequence} on also wait for the file behind
+   * {@code location}, which has left the table. Earlier releases stored a path with its symbolic
+   * links, and its absence after a link has moved does not prove that the file is gone.
+   */
+  public static List<Change> planLinkTarget(long tableId, String location, long sequence) {
+    String realPath = ExternalFiles.resolveLinks(location);
+    return realPath.equals(location)
+        ? List.of()
+        : List.of(
+            new Change.AddResidualCopies(
+                tableId,
+                sequence,
+                List.of(new ResidualCopy(ResidualCopy.Kind.ADOPTED_FILE, realPath))));
   }
 
   /** The statement may be creating the table. */

@@ -78,7 +78,7 @@ public final class AdoptionService {
    */
   public AdoptionPlan planAddFiles(
       TableState table,
-      Set<ResidualCopy> originals,
+      Map<ResidualCopy, Long> originals,
       String pattern,
       ZoneId zone,
       long startSequence,
@@ -92,8 +92,9 @@ public final class AdoptionService {
     LinkHistory links = new LinkHistory(table, externalFiles);
     files.forEach(
         file -> links.requireSamePartition(file, ExternalFiles.resolveLinks(file.location())));
-    Set<String> linkTargets = links.findUnrecordedTargets(files, originals);
-    files = files.stream().filter(file -> !table.hasAdopted(file.location())).toList();
+    Set<String> linkTargets = links.findUnrecordedTargets(files, originals.keySet());
+    List<ExternalFile> unknownLinks = files.stream().filter(links::isUnknownLink).toList();
+    files = files.stream().filter(links::mayBeNew).toList();
     FieldNames names = new FieldNames(table.getDefinition());
     Map<String, String> storedPaths = resolveLiveFiles(table, files);
     List<SourceFile> sources = new ArrayList<>();
@@ -130,7 +131,16 @@ public final class AdoptionService {
       }
     }
     long tableId = table.getDefinition().id();
-    List<Change> changes = new ArrayList<>(AdoptionHistory.planAliases(tableId, aliases));
+    List<Change> changes = new ArrayList<>();
+    for (ExternalFile file : unknownLinks) {
+      aliases.addAll(links.listLinkAliases(file));
+      Long sequence =
+          originals.get(new ResidualCopy(ResidualCopy.Kind.ADOPTED_FILE, file.location()));
+      if (sequence != null) {
+        changes.addAll(AdoptionHistory.planLinkTarget(tableId, file.location(), sequence));
+      }
+    }
+    changes.addAll(AdoptionHistory.planAliases(tableId, aliases));
     changes.addAll(AdoptionHistory.planCopyMarkers(tableId, linkTargets));
     return planAdoption(changes, table.getDefinition(), sources, startSequence, cancellation);
   }

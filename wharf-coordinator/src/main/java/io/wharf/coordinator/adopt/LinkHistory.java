@@ -49,10 +49,41 @@ record LinkHistory(TableState table, ExternalFiles externalFiles) {
                 .filter(copy -> copy.kind() == ResidualCopy.Kind.ADOPTED_FILE)
                 .map(ResidualCopy::location)
                 .filter(location -> newNames.contains(getFileName(location))))
-        .filter(table::hasAdopted)
+        .filter(location -> table.hasAdopted(location) && !isKnownLink(location))
         .map(ExternalFiles::resolveLinks)
         .filter(realPath -> !table.hasAdopted(realPath) && !table.mayHaveCopied(realPath))
         .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /** Returns whether the adopted {@code location} is a link whose target was recorded later. */
+  private boolean isKnownLink(String location) {
+    return table.hasAdopted(formatLinkMarker(location));
+  }
+
+  /** Returns whether {@code file} has an adopted location that is a link without a known target. */
+  boolean isUnknownLink(ExternalFile file) {
+    return table.hasAdopted(file.location())
+        && !isKnownLink(file.location())
+        && !ExternalFiles.resolveLinks(file.location()).equals(file.location());
+  }
+
+  /** Returns the aliases by which {@link #mayBeNew} notices that an unknown link has moved. */
+  List<String> listLinkAliases(ExternalFile file) {
+    List<String> aliases =
+        new ArrayList<>(listContentAliases(file, ExternalFiles.resolveLinks(file.location())));
+    aliases.add(formatLinkMarker(file.location()));
+    return aliases;
+  }
+
+  /** An adopted location can lead to a new file only if it is a link that has moved. */
+  boolean mayBeNew(ExternalFile file) {
+    return !table.hasAdopted(file.location())
+        || (isKnownLink(file.location())
+            && !table.hasAdopted(formatLink(file, ExternalFiles.resolveLinks(file.location()))));
+  }
+
+  private static String formatLinkMarker(String location) {
+    return location + "\0link";
   }
 
   private static String getFileName(String location) {

@@ -21,6 +21,7 @@ import io.wharf.sql.plan.EvaluationContext;
 import io.wharf.storage.file.DeletionVector;
 import io.wharf.storage.file.DeletionVectorReference;
 import io.wharf.storage.file.FileVersion;
+import io.wharf.table.AdoptionHistory;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.commit.FileMetadataLimit;
@@ -306,12 +307,17 @@ public final class Compactor {
     long rowCount = outputs.stream().mapToLong(FileVersion::getLiveRowCount).sum();
     scheduler.warmFiles(tableId, rowCount, () -> outputs, cancellation);
     List<Long> inputIds = inputs.stream().map(version -> version.file().id()).toList();
-    return MaintenanceCommits.tryCommit(
-        commits,
-        snapshot,
-        "OPTIMIZE",
+    List<Change> changes = new ArrayList<>();
+    changes.add(
         new Change.Rewrite(
             tableId, inputIds, result.outputs(), result.positionMapName(), Map.of()));
+    for (FileVersion input : inputs) {
+      changes.addAll(
+          AdoptionHistory.planLinkTarget(
+              tableId, input.file().objectName(), snapshot.getSequence() + 1));
+    }
+    return MaintenanceCommits.tryCommit(
+        commits, snapshot, "OPTIMIZE", changes.toArray(Change[]::new));
   }
 
   /**

@@ -37,7 +37,7 @@ public final class DefinitionRunner {
         snapshot ->
             adoptions.planAddFiles(
                 requireNonNull(snapshot.findTable(add.table().id())),
-                snapshot.getResidualCopies().getSequences(add.table().id()).keySet(),
+                snapshot.getResidualCopies().getSequences(add.table().id()),
                 add.pattern(),
                 scope.session().getSettings().timeZone,
                 snapshot.getSequence(),

@@ -48,4 +48,56 @@ class AdoptedLinksTest extends ExternalFileTestBase {
     assertThat(client.tryExecute(formatAddFiles("day=2/"))).isEqualTo("22023");
     assertThat(client.query("TABLE t")).isEqualTo("1 1");
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void purgeWaitsForFormerTargetOfLinkInStoredPath(boolean compactsFirst) throws IOException {
+    writeFile("day2/b.parquet", "SELECT 3 AS id");
+    Path original = adoptPathWithLink(compactsFirst);
+    client.execute(compactsFirst ? formatAddFiles("latest/") : "OPTIMIZE t");
+    moveLink("day2");
+    client.execute("ERASE FROM t WHERE id = 1", "OPTIMIZE t PURGE", "VACUUM t");
+
+    String query =
+        "SELECT location FROM system.residual_copies WHERE location LIKE '" + directory + "/%'";
+    assertThat(client.query(query)).isEqualTo(original.toString());
+    Files.delete(original);
+    client.execute("VACUUM t");
+    assertThat(client.query(query)).isEmpty();
+  }
+
+  @Test
+  void addsNewTargetOfLinkInStoredPath() throws IOException {
+    writeFile("day2/a.parquet", "SELECT 3 AS id");
+    Path original = adoptPathWithLink(false);
+    Files.copy(original, Files.createDirectory(directory.resolve("disk2")).resolve("a.parquet"));
+    client.execute(formatAddFiles("latest/"), "OPTIMIZE t", formatAddFiles("latest/"));
+
+    moveLink("disk2");
+    assertThat(client.tryExecute(formatAddFiles("latest/"))).isEqualTo("22023");
+    for (String target : new String[] {"day2", "day1", "day2"}) {
+      moveLink(target);
+      client.execute(formatAddFiles("latest/"));
+      assertThat(client.query("SELECT id FROM t ORDER BY id")).isEqualTo("1, 2, 3");
+    }
+  }
+
+  /** Leaves a stored path with a link, as earlier releases did, and returns its real path. */
+  private Path adoptPathWithLink(boolean compactsFirst) throws IOException {
+    writeFile("latest/a.parquet", "SELECT unnest([1, 2]) AS id");
+    client.execute(
+        "CREATE TABLE t (id integer) WITH (erase_key = 'id', auto_compaction = false)",
+        formatAddFiles("latest/"));
+    if (compactsFirst) {
+      client.execute("OPTIMIZE t");
+    }
+    Path moved = Files.move(directory.resolve("latest"), directory.resolve("day1"));
+    moveLink("day1");
+    return moved.resolve("a.parquet");
+  }
+
+  private void moveLink(String target) throws IOException {
+    Files.deleteIfExists(directory.resolve("latest"));
+    Files.createSymbolicLink(directory.resolve("latest"), Path.of(target));
+  }
 }

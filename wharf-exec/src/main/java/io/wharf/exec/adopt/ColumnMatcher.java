@@ -108,6 +108,9 @@ final class ColumnMatcher {
       for (int index = 0; index < fieldIds.size(); index++) {
         if (fieldIds.get(index) == NameMapping.NO_FIELD) {
           requireAllFields(footer.getColumns().get(index).getName(), suppliedFieldIds);
+        } else if (!hasIds && !knownNames.containsKey(footer.getColumns().get(index).getName())) {
+          requireEarlierFields(
+              footer.getColumns().get(index).getName(), fieldIds.get(index), suppliedFieldIds);
         }
       }
       source.directoryNames().stream()
@@ -144,6 +147,19 @@ final class ColumnMatcher {
     }
   }
 
+  /** A column that was added later may have taken {@code name} from one that has no values. */
+  private void requireEarlierFields(String name, int fieldId, Set<Integer> suppliedFieldIds) {
+    for (Field field : table.fields()) {
+      if (field.id() < fieldId && !suppliedFieldIds.contains(field.id())) {
+        throw WharfException.format(
+            SqlState.AMBIGUOUS_COLUMN,
+            "it has \"%1$s\" and lacks the earlier column \"%2$s\", whose former names may be unknown: if that column was never named \"%1$s\", run ALTER TABLE ... SET (unknown_former_names = false); otherwise load the file through a staging table",
+            name,
+            field.name());
+      }
+    }
+  }
+
   private int resolveName(String name) {
     Field field = names.findField(name);
     Integer knownId = knownNames.get(name);
@@ -153,9 +169,12 @@ final class ColumnMatcher {
     if (knownId != null && knownId != field.id()) {
       throw WharfException.format(
           SqlState.AMBIGUOUS_COLUMN,
-          "in files adopted earlier, \"%s\" is not the table's present column \"%s\": use COPY",
+          "in files adopted earlier, \"%s\" is not the table's present column \"%s\": %s",
           name,
-          field.name());
+          field.name(),
+          name.equalsIgnoreCase(field.name())
+              ? "use COPY"
+              : "rebuild the table, or load the file through a staging table");
     }
     return field.id();
   }

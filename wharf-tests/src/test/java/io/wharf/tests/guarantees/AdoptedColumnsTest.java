@@ -182,6 +182,18 @@ class AdoptedColumnsTest extends ExternalFileTestBase {
   }
 
   @Test
+  void refusesNameThatLaterColumnMayHaveTakenFromMissingOne() throws IOException {
+    writeFile("old.parquet", "SELECT 1 AS id, 10 AS hub");
+    writeFile("full.parquet", "SELECT 2 AS id, 20 AS origin_hub, 21 AS hub");
+    client.execute(
+        "CREATE TABLE t (id integer, origin_hub integer, hub integer) WITH (unknown_former_names = true)");
+
+    assertThat(client.tryExecute(formatAddFiles("old.parquet"))).isEqualTo("42702");
+    client.execute(formatAddFiles("full.parquet"), formatAddFiles("old.parquet"));
+    assertThat(client.query("TABLE t ORDER BY id")).isEqualTo("1 null 10, 2 20 21");
+  }
+
+  @Test
   void alterTableKeepsConcurrentlyInheritedFormerNames() throws IOException {
     writeFile("a.parquet", "SELECT 2 AS id, 20 AS cost");
     client.execute(

@@ -36,18 +36,23 @@ import org.jspecify.annotations.Nullable;
 /** Reads one field of COPY FROM from a Parquet file. */
 final class ColumnImport {
   private final Field field;
+
+  /** True if another field's name differs only in case, so that ignoring case would fill both. */
+  private final boolean requiresExactName;
+
   private final EvaluationContext context;
   private final ColumnReader reader = new ColumnReader();
 
-  ColumnImport(Field field, EvaluationContext context) {
+  ColumnImport(Field field, boolean requiresExactName, EvaluationContext context) {
     this.field = field;
+    this.requiresExactName = requiresExactName;
     this.context = context;
   }
 
   /** A directory in {@code matchedPart} of the location must agree with the column of its name. */
   Source resolveSource(RangeReader file, String matchedPart, ParquetFooter footer) {
     ParquetColumn column = footer.findColumn(field.name());
-    if (column == null) {
+    if (column == null || !matchesName(column.getName())) {
       return createConstantSource(file, getDirectoryValue(file, footer));
     }
     Value directoryValue = findDirectoryValue(matchedPart);
@@ -88,9 +93,13 @@ final class ColumnImport {
     };
   }
 
+  private boolean matchesName(String name) {
+    return requiresExactName ? name.equals(field.name()) : name.equalsIgnoreCase(field.name());
+  }
+
   private @Nullable Value findDirectoryValue(String path) {
     return HiveLayout.parseValues(
-            name -> name.equalsIgnoreCase(field.name()) ? field : null, path, context.timeZone())
+            name -> matchesName(name) ? field : null, path, context.timeZone())
         .get(field.id());
   }
 

@@ -14,6 +14,8 @@ import io.wharf.vector.ColumnVector;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 
 /**
@@ -35,6 +37,8 @@ public final class ParquetImportSource implements BatchSource {
   private final List<Morsel> morsels = new ArrayList<>();
   private final UnaryOperator<String> matchedPartFinder;
   private final List<Field> fields;
+  private final Map<String, Integer> fieldCountsByName =
+      new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
   private final TaskContext context;
   private final DecoderMemory decoderMemory;
 
@@ -51,6 +55,7 @@ public final class ParquetImportSource implements BatchSource {
       TaskContext context) {
     this.matchedPartFinder = matchedPartFinder;
     this.fields = fields;
+    fields.forEach(field -> fieldCountsByName.merge(field.name(), 1, Integer::sum));
     this.context = context;
     this.decoderMemory = new DecoderMemory(context);
     long morselBytes =
@@ -85,7 +90,10 @@ public final class ParquetImportSource implements BatchSource {
         fields.stream()
             .map(
                 field ->
-                    new ColumnImport(field, context.getEvaluationContext())
+                    new ColumnImport(
+                            field,
+                            fieldCountsByName.getOrDefault(field.name(), 0) > 1,
+                            context.getEvaluationContext())
                         .resolveSource(morsel.file(), matchedPart, footer))
             .toList();
     List<RowGroup> groups = footer.getRowGroups();

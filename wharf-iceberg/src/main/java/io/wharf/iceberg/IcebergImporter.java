@@ -134,7 +134,7 @@ public final class IcebergImporter implements TableImporter {
             specs,
             List.of(),
             List.of(),
-            Map.of()),
+            SourceFormerNames.createProperties(metadata)),
         fieldIdsByName);
   }
 

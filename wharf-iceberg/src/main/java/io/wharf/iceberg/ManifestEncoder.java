@@ -48,8 +48,13 @@ record ManifestEncoder(
                           : field.asRequired())
               .toList());
 
-  /** A stored manifest, and the objects that only it needs. */
-  record StoredManifest(ManifestFile description, List<String> objectNames) {}
+  /**
+   * A stored manifest, and the objects that only it needs.
+   *
+   * @param byteSize replaces the length in {@code description}, which predates {@link
+   *     PartitionTypeNames}
+   */
+  record StoredManifest(ManifestFile description, long byteSize, List<String> objectNames) {}
 
   /** All {@code files} have one partition spec. */
   StoredManifest writeManifest(ManifestContent content, List<FileVersion> files) {
@@ -82,8 +87,14 @@ record ManifestEncoder(
             entry.build(), version.dataSequence(), version.dataSequence(), version.dataSequence());
       }
     }
-    directory.storeObject(name, buffer.toByteArray());
-    return new StoredManifest(writer.toManifestFile(), List.of(name));
+    return new StoredManifest(writer.toManifestFile(), storeManifest(name, buffer), List.of(name));
+  }
+
+  /** Returns the size of the stored object. */
+  private long storeManifest(String name, InMemoryOutputFile buffer) throws IOException {
+    byte[] content = PartitionTypeNames.renameRepeatedTypes(buffer.toByteArray());
+    directory.storeObject(name, content);
+    return content.length;
   }
 
   /**
@@ -124,8 +135,8 @@ record ManifestEncoder(
         writer.existing(entry.build(), sequence, sequence, sequence);
       }
     }
-    directory.storeObject(name, buffer.toByteArray());
-    return new StoredManifest(writer.toManifestFile(), List.of(name, puffinName));
+    return new StoredManifest(
+        writer.toManifestFile(), storeManifest(name, buffer), List.of(name, puffinName));
   }
 
   private PuffinFiles.Entry readVector(FileVersion version) {
@@ -139,7 +150,7 @@ record ManifestEncoder(
   }
 
   /** Returns the name of the new list. The library's own list writer is not public. */
-  String writeManifestList(List<ManifestFile> manifests) throws IOException {
+  String writeManifestList(List<StoredManifest> manifests) throws IOException {
     String name = directory.createName("-list.avro");
     InMemoryOutputFile buffer = directory.createBuffer(name);
     try (FileAppender<GenericRecord> writer =
@@ -163,10 +174,11 @@ record ManifestEncoder(
     return name;
   }
 
-  private static GenericRecord describeManifest(ManifestFile manifest) {
+  private static GenericRecord describeManifest(StoredManifest stored) {
+    ManifestFile manifest = stored.description();
     GenericRecord row = GenericRecord.create(LIST_SCHEMA);
     row.setField("manifest_path", manifest.path());
-    row.setField("manifest_length", manifest.length());
+    row.setField("manifest_length", stored.byteSize());
     row.setField("partition_spec_id", manifest.partitionSpecId());
     row.setField("content", manifest.content().id());
     row.setField("sequence_number", manifest.snapshotId());

@@ -14,7 +14,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 import org.apache.iceberg.ManifestContent;
-import org.apache.iceberg.ManifestFile;
 
 /**
  * The data manifests or the delete manifests of the newest publication. Not thread-safe.
@@ -56,8 +55,8 @@ final class ManifestSet {
     this.content = content;
   }
 
-  List<ManifestFile> listManifests() {
-    return manifests.stream().map(manifest -> manifest.stored.description()).toList();
+  List<StoredManifest> listManifests() {
+    return manifests.stream().map(manifest -> manifest.stored).toList();
   }
 
   /**

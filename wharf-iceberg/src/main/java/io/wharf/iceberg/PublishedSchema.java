@@ -161,8 +161,10 @@ final class PublishedSchema {
         nanCounts.put(column.fieldId(), column.nanCount());
       }
       // Readers disagree about the order of UUIDs, and about whether NaN exceeds an upper bound.
+      // Spark returns the bounds of a bytea, which may be truncated, as its min and max.
       if (includesBounds
           && type.kind() != TypeKind.UUID
+          && type.kind() != TypeKind.BYTEA
           && !type.isJson()
           && type.kind() != TypeKind.INTERVAL
           && column.nanCount() == 0

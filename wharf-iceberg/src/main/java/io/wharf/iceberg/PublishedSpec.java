@@ -95,6 +95,7 @@ final class PublishedSpec {
   /**
    * Readers take an identity partition's value for that of each row, but equal intervals and floats
    * can differ. PyIceberg also misreads partitions of intervals, and prunes those of UUIDs wrongly.
+   * It hashes a decimal whose unscaled value is -128, -32768 and so on with an additional byte.
    */
   private static boolean isPublished(TableDefinition table, PartitionField field) {
     if (!table.hasField(field.fieldId())) {
@@ -102,6 +103,7 @@ final class PublishedSpec {
     }
     return switch (table.getField(field.fieldId()).type().kind()) {
       case INTERVAL -> false;
+      case DECIMAL -> field.transform() != Transform.BUCKET;
       case UUID, REAL, DOUBLE -> field.transform() != Transform.IDENTITY;
       default -> true;
     };

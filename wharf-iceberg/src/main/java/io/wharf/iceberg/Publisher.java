@@ -27,7 +27,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.apache.iceberg.ManifestContent;
-import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.SchemaParser;
@@ -154,6 +153,7 @@ final class Publisher {
     ManifestEncoder encoder =
         new ManifestEncoder(directory, publishedSchema, snapshot.getSequence(), erasedFileIds);
     List<FileVersion> files = table.getFiles();
+    ReaderLimits.requireDistinctPaths(publishedSchema, files);
     List<String> replacedNames = new ArrayList<>(rootNames);
     replacedNames.addAll(dataManifests.update(files, encoder, executor));
     replacedNames.addAll(
@@ -163,7 +163,7 @@ final class Publisher {
             executor));
     replacedObjects.addLast(
         new ReplacedObjects(nowMillis + getRetentionMillis(table), replacedNames));
-    List<ManifestFile> manifests = new ArrayList<>(dataManifests.listManifests());
+    List<ManifestEncoder.StoredManifest> manifests = new ArrayList<>(dataManifests.listManifests());
     manifests.addAll(deleteManifests.listManifests());
     String listName = encoder.writeManifestList(manifests);
     String metadataName = directory.createName(".metadata.json");

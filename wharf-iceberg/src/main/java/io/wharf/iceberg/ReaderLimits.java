@@ -17,6 +17,7 @@ import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,19 @@ final class ReaderLimits {
     if (defect != null) {
       throw new WharfException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, formatRefusal(schema, file, defect));
+    }
+  }
+
+  /** Fails with 55000 if two files have one path, by which readers assign deletion vectors. */
+  static void requireDistinctPaths(PublishedSchema schema, List<FileVersion> files) {
+    Set<String> paths = new HashSet<>();
+    for (FileVersion version : files) {
+      DataFile file = version.file();
+      if (file.adoption() != null && !paths.add(file.objectName())) {
+        throw new WharfException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            formatRefusal(schema, file, "was imported twice: run OPTIMIZE"));
+      }
     }
   }
 
@@ -68,7 +82,7 @@ final class ReaderLimits {
           case PENDING ->
               "has column types that are not yet checked: wait for the check, or run OPTIMIZE";
           case FAILED ->
-              "has a column type that Iceberg lacks, times that may be 24:00, or another table's row ids: run OPTIMIZE";
+              "has a column type that Iceberg lacks, times that may be 24:00, incomplete field ids, or another table's row ids: run OPTIMIZE";
         };
   }
 

@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Proves from a footer that a file's rows are valid rows of a table, and belong to one partition.
@@ -125,10 +126,25 @@ final class FooterChecker {
    */
   static Adoption.Verification verifyForIceberg(ParquetFooter footer, List<ParquetColumn> columns) {
     return footer.findColumn(Field.ROW_ID.id()) != null
+            || hasPartialFieldIds(footer, columns)
             || columns.stream()
                 .anyMatch(column -> column.hasNonIcebergType() || footer.mayHaveEndOfDay(column))
         ? Adoption.Verification.FAILED
         : Adoption.Verification.PASSED;
+  }
+
+  /** Iceberg's readers ignore the name mapping once any field of a file has an id. */
+  private static boolean hasPartialFieldIds(ParquetFooter footer, List<ParquetColumn> columns) {
+    return streamFieldIds(footer.getColumns()).anyMatch(id -> id != ParquetColumn.NO_FIELD_ID)
+        && streamFieldIds(columns).anyMatch(id -> id == ParquetColumn.NO_FIELD_ID);
+  }
+
+  private static IntStream streamFieldIds(List<ParquetColumn> columns) {
+    return columns.stream()
+        .flatMapToInt(
+            column ->
+                IntStream.concat(
+                    IntStream.of(column.getFieldId()), streamFieldIds(column.getChildren())));
   }
 
   private int getPartitionSpecId() {

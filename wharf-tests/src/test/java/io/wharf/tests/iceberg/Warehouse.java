@@ -54,7 +54,8 @@ final class Warehouse implements AutoCloseable {
     cluster = TestCluster.start(directory, 2, 1);
     connection = cluster.connect(0);
     catalog.setConf(new Configuration());
-    catalog.initialize("wharf", Map.of("uri", getCatalogUri()));
+    // The client retries a refusal, by default for 30 seconds.
+    catalog.initialize("wharf", Map.of("uri", getCatalogUri(), "rest.client.max-retries", "1"));
   }
 
   /** Runs {@code sql} in DuckDB, whose Parquet files have no field ids by default. */
@@ -63,6 +64,20 @@ final class Warehouse implements AutoCloseable {
         Statement statement = duckDb.createStatement()) {
       statement.execute(sql);
     }
+  }
+
+  /** Runs a script of {@code resources/iceberg} with PyIceberg and pyarrow, and expects success. */
+  static void runPython(String scriptName, String... arguments)
+      throws IOException, InterruptedException {
+    Path scripts =
+        Path.of(System.getProperty("wharf.root"), "wharf-tests/src/test/resources/iceberg");
+    List<String> command =
+        new ArrayList<>(
+            List.of(System.getProperty("wharf.python"), scripts.resolve(scriptName).toString()));
+    command.addAll(List.of(arguments));
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    String log = process.inputReader().lines().collect(Collectors.joining("\n"));
+    assertThat(process.waitFor()).as(log).isZero();
   }
 
   String getCatalogUri() {

@@ -48,6 +48,9 @@ final class ColumnMatcher {
             "column \"%s\" has no field ids, and the name of one of its fields was reused: compact the source table first",
             column.getName());
       }
+      if (!hasIds && !knownNames.containsKey(column.getName())) {
+        addedNames.put(column.getName(), NameMapping.NO_FIELD);
+      }
     }
     return footer.getColumns().stream()
         .map(

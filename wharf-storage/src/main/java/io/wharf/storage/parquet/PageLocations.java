@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.parquet.format.OffsetIndex;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageLocation;
@@ -25,6 +26,13 @@ record PageLocations(int[] firstRows, long[] offsets) {
     for (int i = 0; i < pages.size(); i++) {
       firstRows[i] = Math.clamp(pages.get(i).getFirst_row_index(), -1, Integer.MAX_VALUE);
       offsets[i] = pages.get(i).getOffset();
+    }
+    firstRows[pages.size()] = chunk.getRowCount();
+    // pyarrow may list a page in which no list starts. The index does not say which neighbor's row
+    // such a page continues, so the chunk counts as one page.
+    if (chunk.getLevels().repetition() > 0
+        && IntStream.range(0, pages.size()).anyMatch(i -> firstRows[i] == firstRows[i + 1])) {
+      return finish(Arrays.copyOf(firstRows, 2), Arrays.copyOf(offsets, 2), chunk);
     }
     return finish(firstRows, offsets, chunk);
   }

@@ -8,8 +8,8 @@
 
 **Fix.** A compaction of such a file, and an ADD FILES that names its residual copy, also list the real path. The first ADD FILES that names the link records its target, size and footer, as for a new link. Another target is then a new file.
 
-**Rejected.** Listing the real path while the file is live would tell the operator to delete a file that the table reads. Keeping every absent path under a link would leave batches `residual` for ever on a linked mount.
+**Rejected.** Listing the real path while the file is live would tell the operator to delete a file that the table reads, as the first version of this fix did if the link had moved to a live file. Keeping every absent path under a link would leave batches `residual` for ever on a linked mount.
 
 **Cost.** One path resolution for each adopted input of a compaction. A link that moves before the step cannot be noticed, because earlier releases stored no target.
 
-**Test.** `AdoptedLinksTest.purgeWaitsForFormerTargetOfLinkInStoredPath`, `addsNewTargetOfLinkInStoredPath`.
+**Test.** `AdoptedLinksTest.purgeWaitsForFormerTargetOfLinkInStoredPath`, `addsNewTargetOfLinkInStoredPath`, `listsNoLiveFileAsTargetOfLinkThatMovedUnnoticed`.

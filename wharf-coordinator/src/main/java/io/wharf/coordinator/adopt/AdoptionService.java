@@ -132,11 +132,12 @@ public final class AdoptionService {
     }
     long tableId = table.getDefinition().id();
     List<Change> changes = new ArrayList<>();
+    Set<String> livePaths = resolveLiveFiles(table, unknownLinks).keySet();
     for (ExternalFile file : unknownLinks) {
       aliases.addAll(links.listLinkAliases(file));
       Long sequence =
           originals.get(new ResidualCopy(ResidualCopy.Kind.ADOPTED_FILE, file.location()));
-      if (sequence != null) {
+      if (sequence != null && !livePaths.contains(ExternalFiles.resolveLinks(file.location()))) {
         changes.addAll(AdoptionHistory.planLinkTarget(tableId, file.location(), sequence));
       }
     }

@@ -2,6 +2,8 @@ package io.wharf.tests.guarantees;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wharf.table.Snapshot;
+import io.wharf.table.model.ResidualCopy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -64,6 +66,20 @@ class AdoptedLinksTest extends ExternalFileTestBase {
     Files.delete(original);
     client.execute("VACUUM t");
     assertThat(client.query(query)).isEmpty();
+  }
+
+  @Test
+  void listsNoLiveFileAsTargetOfLinkThatMovedUnnoticed() throws IOException {
+    Path live = writeFile("day2/a.parquet", "SELECT 3 AS id");
+    adoptPathWithLink(true);
+    client.execute(formatAddFiles("day2/"));
+    moveLink("day2");
+    client.execute(formatAddFiles("latest/"));
+
+    Snapshot snapshot = cluster.getCommits().getFreshSnapshot();
+    long tableId = snapshot.findTable("public", "t").getDefinition().id();
+    assertThat(snapshot.getResidualCopies().getSequences(tableId))
+        .doesNotContainKey(new ResidualCopy(ResidualCopy.Kind.ADOPTED_FILE, live.toString()));
   }
 
   @Test

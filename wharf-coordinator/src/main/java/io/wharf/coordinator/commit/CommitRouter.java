@@ -45,6 +45,10 @@ final class CommitRouter {
   /** A submission is copied several times, here and on every other coordinator. */
   private static final long MIN_LARGE_SUBMISSION_BYTES = Runtime.getRuntime().maxMemory() / 256;
 
+  /** The only unknown outcome that a slow validation causes. */
+  private static final CommitOutcome.Unknown STALLED =
+      new CommitOutcome.Unknown("the lease holder responds, but has not replied to a commit");
+
   private final CommitLog log;
   private final Transport transport;
   private final Clock clock;
@@ -95,6 +99,7 @@ final class CommitRouter {
     Deadline lockDeadline = null;
     Deadline resolutionDeadline = null;
     CommitOutcome.Aborted abortRequest = null;
+    String failureReason = null;
     long backoffNanos = 0;
     while (true) {
       switch (submitWithMemory(
@@ -115,7 +120,11 @@ final class CommitRouter {
             abortRequest = CommitOutcome.Aborted.from(e);
           }
         }
-        case CommitOutcome.Unknown(String reason) -> {
+        case CommitOutcome.Unknown unknown -> {
+          String reason = unknown.reason();
+          if (!unknown.equals(STALLED) || request.reads().isEmpty()) {
+            failureReason = reason;
+          }
           if (resolutionDeadline == null) {
             resolutionDeadline = Deadline.after(clock, RESOLUTION_TIMEOUT);
           } else if (resolutionDeadline.getRemainingNanos() <= 0) {
@@ -123,7 +132,7 @@ final class CommitRouter {
               throw createUnknownError(request, reason);
             }
             // A slow validation looks like a stalled committer. A refusal needs no validation.
-            abortRequest = createTimeoutRefusal(request, reason);
+            abortRequest = createTimeoutRefusal(request, failureReason);
           }
           clock.sleep(backoffNanos);
           backoffNanos =
@@ -159,14 +168,27 @@ final class CommitRouter {
         blockerId, deadline, cancellationCheck, () -> releaseReservation(statementId));
   }
 
-  private static CommitOutcome.Aborted createTimeoutRefusal(CommitRequest request, String reason) {
+  /**
+   * Returns the error that the client gets only if the log records it in place of the commit.
+   *
+   * @param failureReason null if a slow validation explains every unknown outcome
+   */
+  private static CommitOutcome.Aborted createTimeoutRefusal(
+      CommitRequest request, @Nullable String failureReason) {
     return CommitOutcome.Aborted.from(
-        WharfException.format(
-            SqlState.SERIALIZATION_FAILURE,
-            "could not serialize access: statement %s was not validated and logged within %d s of its resubmission: %s",
-            request.summary().id(),
-            RESOLUTION_TIMEOUT.toSeconds(),
-            reason));
+        failureReason == null
+            ? WharfException.format(
+                SqlState.SERIALIZATION_FAILURE,
+                "could not serialize access: statement %s was not validated and logged within %d s of its resubmission: %s",
+                request.summary().id(),
+                RESOLUTION_TIMEOUT.toSeconds(),
+                STALLED.reason())
+            : WharfException.format(
+                SqlState.IO_ERROR,
+                "statement %s is not applied, because it could not be logged within %d s: %s",
+                request.summary().id(),
+                RESOLUTION_TIMEOUT.toSeconds(),
+                failureReason));
   }
 
   static WharfException createUnknownError(CommitRequest request, String reason) {
@@ -235,8 +257,10 @@ final class CommitRouter {
                 call,
                 forwards ? holder : null,
                 () -> forwardCancellation(request, target, cancellationCheck));
-        follower.awaitSequence(reply.sequence(), target);
-        outcome = reply.outcome();
+        if (reply != null) {
+          follower.awaitSequence(reply.sequence(), target);
+        }
+        outcome = reply == null ? STALLED : reply.outcome();
       } catch (CompletionException | WharfException e) {
         outcome = new CommitOutcome.Unknown(String.valueOf(WharfException.from(e).getMessage()));
       }
@@ -263,11 +287,12 @@ final class CommitRouter {
   }
 
   /**
-   * Gives up if {@code holder} misses its heartbeats, or if it writes no entry for too long.
+   * Throws if {@code holder} misses its heartbeats. Returns null if it writes no entry for too
+   * long.
    *
    * @param holder null if the call went to this node
    */
-  private SubmitReply awaitReply(
+  private @Nullable SubmitReply awaitReply(
       CompletableFuture<SubmitReply> call, @Nullable String holder, Runnable pollAction) {
     long sequence = log.getLatest().getSequence();
     Deadline deadline = Deadline.after(clock, STALL_TIMEOUT);
@@ -281,9 +306,12 @@ final class CommitRouter {
         sequence = known.getSequence();
         deadline = Deadline.after(clock, STALL_TIMEOUT);
       }
-      if (!follower.isResponsive(holder) || deadline.getRemainingNanos() <= 0) {
+      if (!follower.isResponsive(holder)) {
         throw new NodeUnreachableException(
             NodeAddress.parse(holder), "no reply to a commit", false);
+      }
+      if (deadline.getRemainingNanos() <= 0) {
+        return null;
       }
     }
     return Completions.join(call);

@@ -1,6 +1,7 @@
 package io.wharf.coordinator.commit;
 
 import static io.wharf.coordinator.commit.TestCluster.TABLE_ID;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -167,6 +168,22 @@ class CommitServiceTest {
     testEnd.complete(null);
 
     assertThat(cluster.countRows(first)).isEqualTo(7);
+  }
+
+  /** The store recovers just in time for the entry that refuses the statement. */
+  @Test
+  void storeOutageIsNotReportedAsConflict() {
+    cluster.write(first, -1, 1, 2, 3);
+    CommitRequest request = cluster.prepare(second, second.service.begin(false), 2);
+    for (Node node : cluster.nodes) {
+      node.failsWrite = content -> !new String(content, ISO_8859_1).contains("logged within");
+    }
+
+    assertThrows(SqlState.IO_ERROR, () -> second.service.commit(request, Duration.ZERO));
+
+    cluster.nodes.forEach(node -> node.failsWrite = _ -> false);
+    cluster.write(first, -1, 4);
+    assertThat(cluster.countRows(first)).isEqualTo(4);
   }
 
   @Test

@@ -35,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Coordinators in one process, on real sockets. A node can be paused or cut off from the store. */
@@ -62,6 +63,9 @@ final class TestCluster implements AutoCloseable {
 
     /** Runs before each evaluation of a predicate on this node. */
     volatile Runnable evaluationAction = () -> {};
+
+    /** Selects, by its content, each conditional write of this node that fails. */
+    volatile Predicate<byte[]> failsWrite = _ -> false;
 
     private final ServerSocket relay = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
     private final List<Socket> sockets = new CopyOnWriteArrayList<>();
@@ -173,6 +177,9 @@ final class TestCluster implements AutoCloseable {
 
     @Override
     public boolean putIfAbsent(String name, byte[] content) throws IOException {
+      if (node.failsWrite.test(content)) {
+        throw new IOException("503 Service Unavailable");
+      }
       return connect().putIfAbsent(name, content);
     }
 

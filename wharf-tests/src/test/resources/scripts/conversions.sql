@@ -327,5 +327,6 @@ SELECT (INTERVAL '1-2' YEAR TO MONTH)::text, (INTERVAL 'P1Y2M3DT4H5M6S' MINUTE):
 SELECT INTERVAL '1 6' YEAR TO MONTH; -- error: 22007
 SELECT INTERVAL '1,5' DAY; -- error: 22007
 SELECT (INTERVAL '@1' DAY)::text, (INTERVAL '1 day 2,' HOUR)::text, (INTERVAL '.5' SECOND)::text, (INTERVAL E'\n1 day 2' HOUR)::text; -- rows: 1 day|1 day 02:00:00|00:00:00.5|1 day 02:00:00
+SELECT (INTERVAL '+4- 21 day' HOUR)::text, (INTERVAL '-4-')::text, (INTERVAL '4- 21' DAY)::text, (INTERVAL '4-2 -21 day')::text; -- rows: 4 years 21 days|-4 years|4 years 21 days|4 years 2 mons -21 days
 SELECT (INTERVAL '2 hours 1' MINUTE)::text, (INTERVAL '1 day 2' HOUR)::text, (INTERVAL '1 year 2' MONTH)::text; -- rows: 02:01:00|1 day 02:00:00|1 year 2 mons
 SELECT (INTERVAL '1 day 2:30' HOUR)::text, (INTERVAL '1 hour 2.5' SECOND)::text, (INTERVAL '1, 2 hours')::text; -- rows: 1 day 02:00:00|01:00:02.5|1 day 02:00:00

@@ -22,7 +22,7 @@ public final class IntervalParser {
   private static final Pattern TOKEN =
       Pattern.compile(
           "[\\s,@]+|(?<ago>ago$)"
-              + "|(?<sign>[+-]?)(?:(?<clock>\\d{1,18}:\\d{1,9}(?::\\d{1,9})?(?:\\.\\d{0,30})?)|(?<years>\\d{1,18})-(?<months>\\d{1,9}))"
+              + "|(?<sign>[+-]?)(?:(?<clock>\\d{1,18}:\\d{1,9}(?::\\d{1,9})?(?:\\.\\d{0,30})?)|(?<years>\\d{1,18})-(?<months>\\d{1,9}|(?!\\S)))"
               + "|(?<number>"
               + NUMBER
               + ")(?![\\d.])\\s*(?!ago$)(?<unit>[a-z]*)");
@@ -116,9 +116,10 @@ public final class IntervalParser {
       } else if (token.group("clock") != null) {
         addClock(token.group("sign"), List.of(token.group("clock").split(":")));
       } else if (token.group("years") != null) {
-        requireBelow(token.group("months"), 12);
+        String monthCount = "0" + token.group("months"); // "4-" is 4 years, as in PostgreSQL.
+        requireBelow(monthCount, 12);
         addField(token.group("sign") + token.group("years"), TimeUnitName.YEAR);
-        addField(token.group("sign") + token.group("months"), TimeUnitName.MONTH);
+        addField(token.group("sign") + monthCount, TimeUnitName.MONTH);
       } else if (token.group("number") != null) {
         // A number without a unit counts days before a clock time or hours, and else seconds.
         TimeUnitName unit =

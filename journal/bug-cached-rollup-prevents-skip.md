@@ -6,4 +6,4 @@
 - **Fix:** a cached aggregation without groups does not replace a scan that could make a join unnecessary.
 - **Failed attempts:** none. Rejected, not built: a restart that reads the cached states again, because the probe would still lack its scan.
 - **Cost:** such an aggregation is computed in each run, even if the join is fast; not measured. Another cached aggregation in the same plan still prevents the skip.
-- **Test:** `SkippedJoinInputTest.skipsInputBesideEmptyRollup`.
+- **Test:** `SkippedJoinInputTest.skipsInputBesideEmptyRollup`. The case `rollup` of `empty_input_not_noticed.py` is expected to fail.

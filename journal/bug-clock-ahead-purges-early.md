@@ -17,6 +17,6 @@ Waiting after every step of a series has the same fault, so only the last step c
 
 **Left.** A clock that stays ahead for over an hour, goes ahead twice, or lands just before a deadline leaves the same log as a stop, after which the purge must run.
 A clock that was behind passes for a correction, which moves pending deadlines back for good; without that, an ERASE under a clock that was ahead would stay for a year.
-`clock_stays_wrong_purges_early.py` is expected to fail. A `VACUUM` statement under the wrong clock completes a batch that was already rewritten.
+A `VACUUM` statement under the wrong clock completes a batch that was already rewritten. `clock_stays_wrong_purges_early.py` is expected to fail in each of these cases.
 
 **Test.** `PurgeAfterClockStepTest` and `clock_ahead_purges_early.py`.

@@ -3,7 +3,7 @@
 - **Found by:** an independent model-run test of recent SQL fixes.
 - **Symptom:** `INTERVAL '@1' DAY` was zero, and `'1 day 2,' HOUR` one day.
 - **Cause:** the SQL parser looked for the number with a pattern of its own, which knew fewer forms than `IntervalParser`. A number that it missed counted seconds, which the qualifier truncated.
-- **Fix:** `IntervalParser.applyDefaultUnit` finds the number with the tokens that parse it. Among generated literals that were compared with PostgreSQL, different values fell from 120 to 5. Those have the text `'+4- 21 day'`, in which PostgreSQL reads `4-` as years.
+- **Fix:** `IntervalParser.applyDefaultUnit` finds the number with the tokens that parse it. Among generated literals that were compared with PostgreSQL, different values fell from 120 to 5. Those have the text `'+4- 21 day'`, which has [a fix of its own](bug-interval-years-without-months.md).
 - **Failed attempts:** two patterns, see [the first fix](bug-interval-number-without-unit.md).
 - **Cost:** a stored view with such a literal changes its result.
 - **Test:** `conversions.sql`, "the last number of an interval takes the unit of its qualifier".

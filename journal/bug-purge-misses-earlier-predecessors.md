@@ -20,7 +20,9 @@ Each owner that the erased table had at a rename counts.
 
 Both other readings [were tried](bug-former-names-link-too-much.md), and [each had the opposite fault](bug-purge-misses-renamed-predecessors.md). A record of copies would decide some cases, but not a reload from files.
 A chain also ends at a table whose history has expired, which matters only if its predecessor was dropped after it.
+Predecessors are chosen at the ERASE and collected by its purge, so the files of a table that is replaced after the ERASE, or dropped after the purge, remain until its history expires.
+A table that shares no name with the erased one, such as a restored copy of its source, shows the row by time travel until then.
 
 **Cost.** More dropped tables lose their history at an ERASE, including one that a predecessor's staging name links by mistake. Each distinct name of the chain takes one scan of the former names (not measured).
 
-**Test.** `PredecessorTablesTest`. `predecessor_names_are_ambiguous.py` is expected to fail.
+**Test.** `PredecessorTablesTest`. `predecessor_names_are_ambiguous.py` is expected to fail in each of these cases but the expired chain.

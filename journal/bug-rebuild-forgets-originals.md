@@ -17,4 +17,10 @@ Deriving markers from the residual copies of every source refused files that a T
 
 **Test.** `unusualRebuildKeepsMarkersAndOriginals` and `copyAfterTruncateAdoptsTheTruncatedFiles` in `AdoptedLocationsTest`, and `rebuild_forgets_originals.py`.
 
-**Open.** A batch is still `purged` after [the copies that go unnoticed](bug-untracked-copies-double-rows.md), if the recreated table had rows before its first purge, and if it loaded an export while the renamed predecessor existed.
+**Open.** A batch is still `purged` after [the copies that go unnoticed](bug-untracked-copies-double-rows.md), and in these cases of `untracked_copy_doubles_adopted_rows.py`, which is expected to fail:
+
+| Case | History |
+|---|---|
+| `rotated` | The table loaded an export while its renamed predecessor existed. |
+| `occupied` | The recreated table adopted other files, and was purged before the old rows came back. With first rows from `VALUES` this did not reproduce. |
+| `unmounted` | The originals' directory was empty during a check, as a mount point is without its volume. That equals their deletion, and a check for the directory would stall the purge after `rm -r`. Recording each original's device was not tried. A directory without permissions keeps the batch `residual`. |

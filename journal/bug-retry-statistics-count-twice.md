@@ -6,4 +6,4 @@
 - **Fix:** if the statement's snapshot has the transaction's key, a permanent table's count is that of the snapshot. A retry that overlaps the first run does not see that run's rows, so it needs no change.
 - **Failed attempts:** none.
 - **Cost:** the retry sees the counts after the whole first run. A query that precedes the `SET` of the key cannot know that it is in a retry.
-- **Test:** `IdempotencyTest.statisticsOfRetryOmitTheWritesThatItsCommitDiscards`.
+- **Test:** `IdempotencyTest.statisticsOfRetryOmitTheWritesThatItsCommitDiscards`. The case `statistics` of `retry_regressions.py` sets the key after the query, and is expected to fail.

@@ -26,11 +26,12 @@ That first write logs a digest for each file, and loads a dropped table's last v
 **Test.** In `AdoptedLocationsTest`: `unusualRebuildKeepsMarkersAndOriginals`, `refusesFilesOfRenamedHolderOfName`, `renameOfEmptyTableConflictsWithCopyIntoIt`, and for the limits
 `rotatedTablesAccumulateNoMarkersAndPurgeWithoutOriginalsOfArchives`, `tableThatIsDerivedRepeatedlyInheritsNoMarkersOnceTheAdoptingTableHasExpired` and `tableWithOtherColumnsInheritsNothingThroughStagingName`.
 
-**Open.** `untracked_copy_doubles_adopted_rows.py` is expected to fail in these cases. A rebuild that an earlier release completed has no markers either, nor have the files of a source that is truncated after the copy and then adopts others.
+**Open.** `untracked_copy_doubles_adopted_rows.py` is expected to fail in these cases. A rebuild that an earlier release completed has no markers either.
 
 | Case | Why the rule misses it |
 |---|---|
 | `expired`, `atomic` | No retained version has the locations: the history has expired, or one commit adopted the files and dropped the table. |
 | `reexported` | The second of two exports follows the adopting table's expiry. It equals a table that is recreated from unrelated files every night, which [must not inherit for ever](bug-late-copy-markers.md). |
 | `renamed`, `reloaded` | The export enters a table that is created after the DROP and renamed, or is not the table's first write, as after a TRUNCATE. Unrelated rows arrive in the same way in the scripts above. |
+| `refilled` | The source was truncated after the copy and then adopted other files, so only those are marked. |
 | `moved` | The locations are new, and a compacted file has left no size or footer to compare. File names alone repeat in every partition. |

@@ -14,17 +14,17 @@ LIBRARY_SOURCE = """
 #include <unistd.h>
 int clock_gettime(clockid_t clock, struct timespec *time) {
   int result = syscall(SYS_clock_gettime, clock, time);
-  if (clock == CLOCK_REALTIME) time->tv_sec += atol(getenv("CLOCK_OFFSET_DAYS")) * 86400;
+  if (clock == CLOCK_REALTIME) time->tv_sec += atol(getenv("CLOCK_OFFSET_SECONDS"));
   return result;
 }
 """
 
 
-def restart_coordinator(nodes: Nodes, offset_days: int) -> psycopg.Connection:
+def restart_coordinator(nodes: Nodes, offset_days: float) -> psycopg.Connection:
     library = nodes.directory / "shift_clock.so"
     if not library.exists():
         subprocess.run(["cc", "-shared", "-fPIC", "-x", "c", "-o", library, "-"], input=LIBRARY_SOURCE, text=True, check=True)
     nodes.kill_all()
-    with mock.patch.dict(os.environ, LD_PRELOAD=str(library), CLOCK_OFFSET_DAYS=str(offset_days)):
+    with mock.patch.dict(os.environ, LD_PRELOAD=str(library), CLOCK_OFFSET_SECONDS=str(round(offset_days * 86400))):
         nodes.start_node("coordinator", 0, nodes.directory / "store")
     return nodes.connect()

@@ -1,5 +1,10 @@
-"""A table's former name may be a staging name, so a purge misses one dropped table and ends the history of an unrelated one."""
-from _store_tools import Nodes, create_directory, fetch_rows, fetch_rows_or_error
+"""A table's former name may be a staging name, so a purge misses one dropped table and ends the history of an unrelated one.
+Erased values also remain in a copy without a shared name, in a table that is replaced or dropped late, and in the log beside a damaged file.
+"""
+import shutil
+
+from _clock import restart_coordinator
+from _store_tools import Nodes, create_directory, fetch_rows, fetch_rows_or_error, find_files_with, try_execute
 from harness import IS_CONTROL, expect_equal, run_case
 
 NAME = "fresh" if IS_CONTROL else "t"
@@ -8,7 +13,37 @@ CASES = {
     "missed": (["ALTER TABLE t RENAME TO old", "CREATE TABLE t (LIKE old INCLUDING ALL)", "INSERT INTO t TABLE old", "DROP TABLE old",
                 *(["ERASE FROM t WHERE id = 42"] if IS_CONTROL else []), "ALTER TABLE t RENAME TO u"], False),
     "unrelated": (["DROP TABLE t", f"CREATE TABLE {NAME} (id int) WITH (erase_key = 'id')", f"ALTER TABLE {NAME} RENAME TO u"], True),
+    "restored": (["CREATE TABLE u WITH (erase_key = 'id') AS TABLE t", "DROP TABLE t", "RESTORE TABLE t TO VERSION AS OF {version}", "DROP TABLE t",
+                  *(["VACUUM RETAIN '0 seconds'"] if IS_CONTROL else [])], False),
 }
+ERASE = "ERASE FROM %s WHERE id = '{key}'"
+PURGE = ["OPTIMIZE t PURGE", "VACUUM t"]
+REPLACE = ["DROP TABLE t", "ALTER TABLE s RENAME TO t"]
+# The statements after the creation of t, after which no file of the store may hold its key.
+FILE_CASES = {
+    "replaced_late": ["CREATE TABLE s WITH (erase_key = 'id') AS TABLE t", *([*REPLACE, ERASE % "t"] if IS_CONTROL else [ERASE % "s", *REPLACE]), *PURGE],
+    "dropped_late": ["ALTER TABLE t RENAME TO old", "CREATE TABLE t (LIKE old INCLUDING ALL)", "INSERT INTO t TABLE old", ERASE % "t",
+                     *(["DROP TABLE old", *PURGE] if IS_CONTROL else [*PURGE, "DROP TABLE old"]), "VACUUM t"],
+}
+
+
+def is_key_logged_beside_damaged_file(nodes: Nodes) -> bool:
+    """Returns whether the log keeps the erased key of an intact file after the deadline."""
+    store = nodes.directory / "store"
+    with nodes.connect() as connection:
+        connection.execute("CREATE TABLE damaged (id text) WITH (erase_key = 'id', auto_compaction = false)")
+        for key in "key_of_intact_file", "key_of_damaged_file":
+            connection.execute(f"INSERT INTO damaged VALUES ('{key}'), ('retained')")
+        connection.execute("ERASE FROM damaged WHERE id IN ('key_of_intact_file', 'key_of_damaged_file')")
+    nodes.kill_all()
+    if not IS_CONTROL:
+        [name] = [name for name in find_files_with(store, "key_of_damaged_file") if name.endswith(".parquet")]
+        (store / name).write_bytes(bytes((store / name).stat().st_size))
+    shutil.rmtree(nodes.directory / "coordinator-0")  # Has a cached copy.
+    with restart_coordinator(nodes, 365) as connection:
+        try_execute(connection, "OPTIMIZE damaged PURGE")
+        connection.execute("VACUUM damaged RETAIN '0 seconds'")
+    return any(name.startswith("log/") for name in find_files_with(store, "key_of_intact_file"))
 
 
 def check_history() -> None:
@@ -21,9 +56,21 @@ def check_history() -> None:
             connection.execute("CREATE TABLE t WITH (erase_key = 'id') AS SELECT 42 AS id")
             version = fetch_rows(connection, "SELECT max(sequence) FROM system.commits")[0][0]
             for statement in *statements, "ERASE FROM u WHERE id = 42", "OPTIMIZE u PURGE", "VACUUM u":
-                connection.execute(statement)
+                connection.execute(statement.format(version=version))
+                if statement.startswith("RESTORE"):
+                    version = fetch_rows(connection, "SELECT max(sequence) FROM system.commits")[0][0]
             if (fetch_rows_or_error(connection, f"SELECT id FROM t FOR VERSION AS OF {version}") == [(42,)]) != is_readable:
                 failed_names.append(name)
+        for name, statements in FILE_CASES.items():
+            key = f"key_of_{name}"
+            connection.execute(f"CREATE SCHEMA {name}; SET search_path = {name}")
+            connection.execute(f"CREATE TABLE t WITH (erase_key = 'id') AS SELECT '{key}' AS id")
+            for statement in statements:
+                connection.execute(statement.format(key=key))
+            if any(path.endswith(".parquet") for path in find_files_with(directory / "store", key)):
+                failed_names.append(name)
+        if is_key_logged_beside_damaged_file(nodes):
+            failed_names.append("damaged")
         expect_equal(failed_names, [], "cases with the wrong history")
 
 

@@ -122,7 +122,8 @@ public record FormerNames(PMap<Long, List<Name>> namesByTable) {
    * tables have one owner.
    *
    * <p>The names that a predecessor had until it handed one over count too, unless that one may be
-   * a staging name. Its later names do not, because unrelated tables are dropped under them.
+   * a staging name. Its later names do not, because unrelated tables are dropped under them. Nor do
+   * its own staging name and the names from which it was renamed back.
    *
    * @param isRepetition true for {@code ERASE ... LIKE}, which a rebuild runs under its staging
    *     name
@@ -160,6 +161,9 @@ public record FormerNames(PMap<Long, List<Name>> namesByTable) {
       HeldName held = pending.remove();
       int index = held.index();
       enqueue.accept(new HeldName(held.tableId(), held.names(), index - 1));
+      if (held.tableId() != tableId && (held.isReverted() || isStagingName(held))) {
+        continue;
+      }
       Name own = held.getName();
       boolean isErasedName = held.tableId() == tableId && index == erasedIndex;
       // A swap in one commit passes through a temporary name.
@@ -186,7 +190,11 @@ public record FormerNames(PMap<Long, List<Name>> namesByTable) {
                   ? isErasedName || hasSameOwner
                   : isErasedName && hasSameOwner && !isRepetition) {
                 predecessorIds.add(otherId);
-                if (isHandover && hasSameOwner && (wasRenamed || (isErasedName && !isRepetition))) {
+                if (isHandover
+                    && hasSameOwner
+                    && (isErasedName
+                        ? wasRenamed || !isRepetition
+                        : wasRenamed && !held.isReverted())) {
                   enqueue.accept(new HeldName(otherId, names, otherIndex));
                 }
               }
@@ -196,10 +204,32 @@ public record FormerNames(PMap<Long, List<Name>> namesByTable) {
     return predecessorIds;
   }
 
+  /** Returns whether the table was created under the name, and then took that of another table. */
+  private boolean isStagingName(HeldName held) {
+    if (held.index() > 0 || held.names().size() < 2) {
+      return false;
+    }
+    Name next = held.names().get(1);
+    return namesByTable.values().stream()
+        .flatMap(List::stream)
+        .anyMatch(
+            former ->
+                former.matches(next.schemaName(), next.name())
+                    && former.endSequence() <= held.getName().endSequence());
+  }
+
   /** The name at {@code index} of the {@code names} of a table. */
   private record HeldName(long tableId, List<Name> names, int index) {
     Name getName() {
       return names.get(index);
+    }
+
+    /** Returns whether the table later got back an earlier name, as when a rebuild is undone. */
+    boolean isReverted() {
+      Set<String> earlierNames =
+          names.subList(0, index).stream().map(Name::name).collect(Collectors.toSet());
+      return names.subList(index + 1, names.size()).stream()
+          .anyMatch(later -> earlierNames.contains(later.name()));
     }
   }
 

@@ -71,6 +71,12 @@ class PredecessorTablesTest extends InProcessClusterTest {
         "RENAME t old; DROP old; CREATE u; CREATE s; RENAME u old; RENAME s u; DROP old; ERASE u",
         // The predecessor of a table that was dropped under the staging name.
         "DROP t; CREATE t; RENAME t s; DROP s; CREATE s; RENAME s u; ERASE u",
+        // The staging name of a predecessor.
+        "DROP t; CREATE u; CREATE t; RENAME u old; RENAME t u; DROP u; RENAME old u; ERASE u",
+        "DROP t; CREATE u; CREATE t; DROP u; RENAME t u; CREATE s; DROP u; RENAME s u; ERASE u",
+        // The name that a table had during a rebuild that was undone.
+        "RENAME t old; DROP old; CREATE u; RENAME u old; RENAME old u; CREATE s; DROP u; RENAME s u; ERASE u",
+        "DROP t; CREATE t; RENAME t old; DROP old; CREATE u; RENAME u old; RENAME old u; ERASE u",
         // A later holder of a former name.
         "CREATE old; RENAME old u; RENAME t old; DROP old; ERASE u"
       })

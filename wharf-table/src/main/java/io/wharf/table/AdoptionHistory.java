@@ -32,9 +32,6 @@ public final class AdoptionHistory {
   /** The high half of a source marker, a UUID of version 9 whose low half is a table id. */
   static final long SOURCE_MARKER_BITS = 9L << VERSION_SHIFT;
 
-  /** The source id, which no table has, of a table with markers from {@link #planGuess}. */
-  private static final long UNKNOWN_SOURCE_ID = 0;
-
   private AdoptionHistory() {}
 
   /** Returns the changes that add {@code sourceIds} to {@link TableState#listSourceTableIds}. */
@@ -48,8 +45,7 @@ public final class AdoptionHistory {
    * next for ever.
    */
   private static boolean hasTrackedMarkers(TableState table) {
-    List<Long> sourceIds = table.listSourceTableIds();
-    return !sourceIds.isEmpty() && !sourceIds.contains(UNKNOWN_SOURCE_ID);
+    return !table.listSourceTableIds().isEmpty();
   }
 
   static boolean hasAdoptedFile(TableState table) {
@@ -132,19 +128,22 @@ public final class AdoptionHistory {
 
   /**
    * Like {@link #planPartialInheritance}, for a table that is only known to have the source's
-   * former name. It gets nothing that the source got by a guess, so rotated tables accumulate no
-   * markers, and no originals while the source exists and may need them.
+   * former name. It gets no markers of a source that has only guessed ones, so rotated tables
+   * accumulate none.
    */
   public static List<Change> planGuess(
-      Snapshot snapshot, long sourceId, Snapshot current, long targetId) {
+      Snapshot snapshot,
+      long sourceId,
+      Snapshot current,
+      long targetId,
+      boolean includesOriginals) {
     TableState source = requireNonNull(snapshot.findTable(sourceId));
     boolean includesMarkers = hasTrackedMarkers(source);
     Set<UUID> digests = new HashSet<>();
     source.files.visitAdoptedLocations(digests::add);
     digests.removeIf(digest -> digest.version() == COPY_MARKER_VERSION && !includesMarkers);
     List<Change> changes = new ArrayList<>(planMissingMarkers(digests, current, targetId));
-    changes.addAll(planSourceMarkers(targetId, List.of(UNKNOWN_SOURCE_ID)));
-    if (current.findTable(sourceId) == null) {
+    if (includesOriginals) {
       changes.addAll(
           planOriginals(
               snapshot,

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.wharf.schema.Field;
 import io.wharf.schema.FieldNames;
 import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TableKeys;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.sql.plan.PlanNode;
@@ -115,6 +116,10 @@ final class InheritedAdoptions {
    * name, may be partial.
    */
   static void recordCopy(StatementScope scope, ModificationKind kind, long writtenRowCount) {
+    if (kind instanceof ModificationKind.CreateTableAs creation && creation.isRestore()) {
+      // It inherits the locations of the restored version, and none that were adopted later.
+      return;
+    }
     LogicalStatement.Modification insertion = kind.modification();
     Snapshot current = scope.catalog().getSnapshot();
     FormerNames names = current.getFormerNames();
@@ -143,7 +148,10 @@ final class InheritedAdoptions {
       if (hadTargetName && sourceState.getLiveRowCount() == writtenRowCount) {
         recordInheritance(scope, sourceId, current, target.id());
         inheritedIds.add(sourceId);
-        inheritedIds.addAll(sourceState.listSourceTableIds());
+        if (sourceState.hasAdoptedLocations()) {
+          // Otherwise it has no markers of its sources, having copied them under another name.
+          inheritedIds.addAll(sourceState.listSourceTableIds());
+        }
         replacedTables.add(source);
       } else if (hadTargetName) {
         replacedTables.add(source);
@@ -169,6 +177,8 @@ final class InheritedAdoptions {
         Stream.concat(copiedIds.stream(), sourceIds.stream())
             .anyMatch(id -> names.findEndSequence(id, target) > 0);
 
+    boolean copiesAdoptedRows = !sourceIds.isEmpty();
+
     // Only a live source can have adopted more files since an earlier copy.
     sourceIds.removeIf(
         id ->
@@ -183,11 +193,11 @@ final class InheritedAdoptions {
               && PlanNodes.containsMatch(insertion.root(), PlanNode.Scan.class::isInstance)
               && !PlanNodes.containsMatch(
                   insertion.root(), PlanNode.ExternalInput.class::isInstance);
-      if (!onlySummarizesTables) {
+      if (!onlySummarizesTables && !copiesAdoptedRows) {
         names
             .findLastAdopter(target, current)
             .filter(id -> !sourceIds.contains(id))
-            .ifPresent(id -> recordGuess(scope, id, target));
+            .ifPresent(id -> recordGuess(scope, id, target, writtenRowCount, copiedIds));
       }
     }
     recordCopyMarkers(scope, sourceIds, target);
@@ -212,19 +222,39 @@ final class InheritedAdoptions {
     return sourceIds;
   }
 
-  /** Unrelated tables share staging names, so one table must have all columns of the other. */
-  private static void recordGuess(StatementScope scope, long holderId, TableDefinition target) {
+  /**
+   * Unrelated tables and repeated rebuilds share staging names, so the write must resemble an
+   * export of the holder: it has as many rows, and one table has all columns of the other.
+   *
+   * <p>The target's purges do not wait for originals that a live holder may need. Nor do they if it
+   * copies a table with an erase key, as in that table's rebuild.
+   */
+  private static void recordGuess(
+      StatementScope scope,
+      long holderId,
+      TableDefinition target,
+      long writtenRowCount,
+      List<Long> copiedIds) {
     Snapshot source = findLastSnapshot(scope, holderId);
     if (source == null) {
       return;
     }
-    Set<String> holderColumns =
-        collectColumnNames(requireNonNull(source.findTable(holderId)).getDefinition());
+    TableState holder = requireNonNull(source.findTable(holderId));
+    Set<String> holderColumns = collectColumnNames(holder.getDefinition());
     Set<String> targetColumns = collectColumnNames(target);
-    if (holderColumns.containsAll(targetColumns) || targetColumns.containsAll(holderColumns)) {
+    if (holder.getLiveRowCount() == writtenRowCount
+        && (holderColumns.containsAll(targetColumns) || targetColumns.containsAll(holderColumns))) {
+      Snapshot current = scope.catalog().getSnapshot();
+      boolean includesOriginals =
+          current.findTable(holderId) == null
+              && copiedIds.stream()
+                  .map(current::findTable)
+                  .noneMatch(
+                      copied ->
+                          copied != null && TableKeys.findEraseKey(copied.getDefinition()) != null);
       recordChanges(
           scope,
-          AdoptionHistory.planGuess(source, holderId, scope.catalog().getSnapshot(), target.id()));
+          AdoptionHistory.planGuess(source, holderId, current, target.id(), includesOriginals));
     }
   }
 

@@ -319,7 +319,8 @@ class AdoptedLocationsTest extends ExternalFileTestBase {
       })
   void refusesFilesOfRenamedHolderOfName(String script) throws IOException {
     Path export = writeFile("export.parquet", "SELECT unnest([1, 2, 3]) AS id");
-    client.execute(formatAddFiles("day1/"));
+    // Expires the tables that other tests dropped under the name.
+    client.execute("VACUUM RETAIN '0 seconds'", formatAddFiles("day1/"));
     client.execute((ROTATION + script.formatted(export)).split(";"));
     client.execute("DROP TABLE IF EXISTS s, v", "VACUUM RETAIN '0 seconds'");
 
@@ -336,7 +337,7 @@ class AdoptedLocationsTest extends ExternalFileTestBase {
           formatAddFiles("day%d/".formatted(day)),
           "ALTER TABLE t RENAME TO archive" + day,
           CREATE_TABLE,
-          "INSERT INTO t VALUES (0)");
+          "INSERT INTO t SELECT 0 FROM generate_series(1, %d)".formatted(3 + day));
     }
     client.execute("ERASE FROM t WHERE id = 0", "OPTIMIZE t PURGE", "VACUUM t");
     String state = client.query(LAST_ERASURE_STATE);
@@ -372,11 +373,76 @@ class AdoptedLocationsTest extends ExternalFileTestBase {
         "ALTER TABLE t RENAME TO v",
         "DROP TABLE v",
         "CREATE TABLE t (code integer) WITH (erase_key = 'code')",
-        "INSERT INTO t VALUES (2)");
+        "INSERT INTO t VALUES (2), (3), (4)");
 
     client.execute("ERASE FROM t WHERE code = 2", "OPTIMIZE t PURGE", "VACUUM t");
 
     assertThat(client.query(LAST_ERASURE_STATE)).isEqualTo("purged");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"(50)", "(50), (51), (52)"})
+  void writeBeforeTrackedCopyKeepsMarkersForLaterExport(String firstRows) {
+    client.execute(formatAddFiles(""));
+    client.execute(ROTATION.split(";"));
+    client.execute(
+        "INSERT INTO t VALUES " + firstRows,
+        "INSERT INTO t SELECT * FROM v WHERE id <> 1",
+        "DROP TABLE v",
+        "VACUUM RETAIN '0 seconds'");
+
+    client.execute("DROP TABLE t", CREATE_TABLE, "INSERT INTO t VALUES (2), (3)");
+
+    assertThat(client.tryExecute(formatAddFiles(""))).isEqualTo("55000");
+    client.execute("ERASE FROM t WHERE id = 2", "OPTIMIZE t PURGE", "VACUUM t");
+    assertThat(client.query(LAST_ERASURE_STATE)).isEqualTo("residual");
+  }
+
+  @Test
+  void documentedRebuildInheritsNoOriginalsThroughStagingName() {
+    client.execute(
+        "CREATE TABLE u (LIKE t)",
+        "ALTER TABLE u ADD FILES '%s'".formatted(original),
+        "DROP TABLE u",
+        "INSERT INTO t VALUES (7), (8), (9)");
+    client.execute(
+        (COPY_TABLE + "ERASE FROM u LIKE t; DROP TABLE t; ALTER TABLE u RENAME TO t; COMMIT")
+            .split(";"));
+
+    client.execute("ERASE FROM t WHERE id = 7", "OPTIMIZE t PURGE", "VACUUM t");
+
+    assertThat(client.query(LAST_ERASURE_STATE)).isEqualTo("purged");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE u AS TABLE s; ALTER TABLE u ADD FILES '%s'; BEGIN; DROP TABLE t; ALTER TABLE u RENAME TO t; COMMIT",
+        "CREATE TABLE u AS SELECT 4 AS id; ALTER TABLE u ADD FILES '%s'; DROP TABLE t; ALTER TABLE u RENAME TO t",
+        ROTATION + "INSERT INTO t TABLE s; ALTER TABLE t ADD FILES '%s'; DROP TABLE v",
+        "DROP TABLE t; CREATE TABLE t AS TABLE s; ALTER TABLE t ADD FILES '%s'"
+      })
+  void repeatedRebuildAdoptsTheSameFilesAfterOtherRows(String script) {
+    client.execute("CREATE TABLE s AS SELECT 4 AS id");
+    for (int generation = 0; generation < 3; generation++) {
+      client.execute(script.formatted(original).split(";"));
+
+      assertThat(client.query("SELECT id FROM t ORDER BY id")).isEqualTo("1, 2, 3, 4");
+    }
+    client.execute("DROP TABLE s");
+  }
+
+  @Test
+  void restoredTableInheritsNoFileThatWasAdoptedAfterItsVersion() throws IOException {
+    writeFile("day2/a.parquet", "SELECT 4 AS id");
+    client.execute(formatAddFiles("day1/"));
+    long version = cluster.getCommits().getFreshSnapshot().getSequence();
+    client.execute(
+        formatAddFiles("day2/"), "DROP TABLE t", "RESTORE TABLE t TO VERSION AS OF " + version);
+
+    client.execute(formatAddFiles(""));
+
+    assertThat(client.query("SELECT id FROM t ORDER BY id")).isEqualTo("1, 2, 3, 4");
   }
 
   @Test

@@ -13,6 +13,9 @@ had no rows takes the residual copies of the last dropped holder of its name fro
 **Failed or rejected attempts.** Doing that at the ERASE of any table was rejected: the purges of a table that is dropped, recreated and given new files would wait for the old ones.
 Deriving markers from the residual copies of every source refused files that a TRUNCATE before the copy had released, even after a RESTORE.
 
+**A related fault**, found by a later model-run test: the RESTORE of a dropped table counted as a copy, and so took the markers and originals of the table's last version.
+It refused files that were adopted after the restored version, and its purges waited for them. It now inherits only from that version (`restoredTableInheritsNoFileThatWasAdoptedAfterItsVersion`).
+
 **Cost.** Such an empty table's batch stays `residual` until the predecessor's originals are deleted.
 
 **Test.** `unusualRebuildKeepsMarkersAndOriginals` and `copyAfterTruncateAdoptsTheTruncatedFiles` in `AdoptedLocationsTest`, and `rebuild_forgets_originals.py`.

@@ -142,7 +142,7 @@ public record Authorizer(
   }
 
   /** Returns the role that a statement names, or throws 42704. */
-  Role resolveRole(String name) {
+  public Role resolveRole(String name) {
     return getAccess().getRole(name.equals(AccessCommand.CURRENT_USER) ? role.name() : name);
   }
 

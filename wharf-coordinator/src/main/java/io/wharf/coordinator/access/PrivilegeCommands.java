@@ -9,6 +9,7 @@ import io.wharf.schema.ViewDefinition;
 import io.wharf.sql.ast.AccessCommand;
 import io.wharf.sql.binder.Catalog;
 import io.wharf.table.TableState;
+import io.wharf.table.commit.CatalogRead;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.Role;
 import io.wharf.table.model.Securable;
@@ -146,11 +147,18 @@ public record PrivilegeCommands(Authorizer user) {
       changes.add(new Change.SetOwner(object, creatorName));
     }
     for (String scope : List.of("", schemaName)) {
+      Securable defaults = Securable.ofFutureRelations(scope, creatorName);
       user.getAccess()
-          .getList(Securable.ofFutureRelations(scope, creatorName))
+          .getList(defaults)
           .grants()
           .forEach(
-              (name, privileges) -> changes.add(new Change.Grant(object, name, privileges, true)));
+              (name, privileges) -> {
+                changes.add(new Change.Grant(object, name, privileges, true));
+                for (Privilege privilege : privileges) {
+                  user.checkListener()
+                      .accept(new CatalogRead.DefaultGrant(defaults, name, privilege));
+                }
+              });
     }
     return changes;
   }

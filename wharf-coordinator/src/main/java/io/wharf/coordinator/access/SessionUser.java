@@ -57,13 +57,16 @@ public final class SessionUser {
   public void beginStatement(
       Snapshot snapshot, Transaction transaction, String roleSetting, String temporarySchemaName) {
     Snapshot newest = transaction.pinsSnapshot() ? commits.getLastKnownSnapshot() : snapshot;
-    Snapshot committed = transaction.pinsSnapshot() ? newest : transaction.getBase();
+    Snapshot base = transaction.getBase();
+    Snapshot committed = transaction.pinsSnapshot() ? newest : base;
     Set<CatalogRead> reads = ConcurrentHashMap.newKeySet();
     accessReads = reads;
     // Any other requirement is met through the transaction's changes, which had their own.
     Consumer<CatalogRead> checkListener =
         requirement -> {
-          if (requirement.holdsIn(committed)) {
+          // An administrator copies default privileges from the pinned snapshot.
+          if (requirement.holdsIn(committed)
+              || (requirement instanceof CatalogRead.DefaultGrant && requirement.holdsIn(base))) {
             reads.add(requirement);
           }
         };

@@ -89,6 +89,11 @@ public final class SnapshotCatalog implements Catalog, Statistics {
         .toList();
   }
 
+  @Override
+  public void recordIndexLookup(String schemaName, String name) {
+    lookups.addRead(CatalogRead.IndexName.of(schemaName, name, lookups.committed));
+  }
+
   /** An ERASE also hides rows from the transactions that began before it. */
   @Override
   public @Nullable Erasures findErasures(long tableId, long sequence) {

@@ -14,12 +14,16 @@ import io.wharf.sql.binder.ResultColumn;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.resolution.CastContext;
 import io.wharf.sql.resolution.Coercions;
+import io.wharf.table.Snapshot;
+import io.wharf.table.commit.CatalogRead;
+import io.wharf.table.commit.Transaction;
 import io.wharf.table.model.Change;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** Runs the statements on roles, privileges and other users' sessions. */
 final class AccessCommandRunner {
@@ -34,6 +38,7 @@ final class AccessCommandRunner {
   }
 
   List<Change> planChanges(BoundStatement.ChangeAccess statement) {
+    recordLookups(statement.command());
     PrivilegeCommands privileges = new PrivilegeCommands(user);
     return switch (statement.command()) {
       case AccessCommand.CreateRole create -> roles.planCreate(create);
@@ -47,6 +52,32 @@ final class AccessCommandRunner {
       case AccessCommand.ReassignOwned reassign -> privileges.planReassign(reassign);
       case AccessCommand.DropOwned drop -> privileges.planDropOwned(drop);
     };
+  }
+
+  /**
+   * Has the commit validate what {@code command} enumerates. ALL TABLES IN SCHEMA runs beside other
+   * jobs' CREATE TABLE, so it is validated only if the snapshot is pinned.
+   */
+  private void recordLookups(AccessCommand command) {
+    Transaction transaction = scope.transactions().getTransaction();
+    Snapshot base = transaction.getBase();
+    Stream<CatalogRead> reads = Stream.empty();
+    if (command instanceof AccessCommand.DropRoles drop && drop.ifExists()) {
+      reads = drop.names().stream().map(name -> CatalogRead.RoleName.of(name, base));
+    } else if (command instanceof AccessCommand.DropOwned drop) {
+      reads =
+          drop.names().stream()
+              .map(name -> CatalogRead.RoleObjects.of(user.resolveRole(name).name(), true, base));
+    } else if (command instanceof AccessCommand.ReassignOwned reassign) {
+      reads =
+          reassign.names().stream()
+              .map(name -> CatalogRead.RoleObjects.of(user.resolveRole(name).name(), false, base));
+    } else if (command instanceof AccessCommand.GrantPrivileges grant
+        && grant.target() instanceof AccessCommand.AllRelations(List<String> schemaNames)
+        && transaction.pinsSnapshot()) {
+      reads = schemaNames.stream().map(name -> CatalogRead.SchemaRelations.of(name, base));
+    }
+    transaction.recordCatalogReads(reads.toList());
   }
 
   /** Signals the session that each of {@code arguments}, the statement's rows, names. */

@@ -29,6 +29,9 @@ public interface Catalog {
   /** Returns the stored tables of a schema. */
   List<TableDefinition> listTables(String schemaName);
 
+  /** Notes that the statement depends on which tables have an index named {@code name}. */
+  default void recordIndexLookup(String schemaName, String name) {}
+
   /** Returns null if there is no such table. */
   @Nullable TableDefinition findDefinition(long tableId);
 

@@ -33,6 +33,15 @@ final class IndexBinder {
 
   /** Returns whether a relation or an index in the schema of {@code table} has {@code name}. */
   boolean isNameTaken(TableDefinition table, String name) {
+    catalog.recordIndexLookup(table.schemaName(), name);
+    return isGeneratedNameTaken(table, name);
+  }
+
+  /**
+   * Does not have the commit validate index names: tables with long names can have equal generated
+   * ones, and must not conflict for that.
+   */
+  private boolean isGeneratedNameTaken(TableDefinition table, String name) {
     return name.equals(table.name())
         || catalog.findRelation(table.schemaName(), name) != null
         || findIndex(table, name) != null
@@ -66,7 +75,7 @@ final class IndexBinder {
     TableIndex index =
         added.name() == null
             ? TableIndex.createWithGeneratedName(
-                table, added.kind(), fieldIds, name -> isNameTaken(table, name))
+                table, added.kind(), fieldIds, name -> isGeneratedNameTaken(table, name))
             : new TableIndex(added.name(), added.kind(), fieldIds);
     definition.setIndexes(
         Lists.concatenate(TableIndex.listAll(table), List.of(index)),
@@ -88,7 +97,7 @@ final class IndexBinder {
               Lists.mapAll(
                   index.fieldIds(), id -> definition.resolveKeyFieldId(source.getField(id).name())),
               name ->
-                  isNameTaken(withoutIndexes, name)
+                  isGeneratedNameTaken(withoutIndexes, name)
                       || copies.stream().anyMatch(copy -> copy.name().equals(name))));
     }
     definition.setIndexes(copies, table.indexFieldIds());
@@ -135,11 +144,11 @@ final class IndexBinder {
   }
 
   /**
-   * Returns null if no index has {@code name}. Concurrent statements can give it to two tables'
-   * indexes.
+   * Returns null if no index has {@code name}. A generated name can belong to two tables' indexes.
    */
   private @Nullable TableDefinition findIndexedTable(QualifiedName name) {
     for (String schemaName : relations.getCandidateSchemas(name)) {
+      catalog.recordIndexLookup(schemaName, name.name());
       List<TableDefinition> tables =
           catalog.listTables(schemaName).stream()
               .filter(table -> findIndex(table, name.name()) != null)

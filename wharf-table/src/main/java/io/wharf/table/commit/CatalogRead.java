@@ -4,6 +4,7 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Privilege;
 import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TableIndex;
 import io.wharf.schema.TableKind;
 import io.wharf.schema.ViewDefinition;
 import io.wharf.table.Snapshot;
@@ -16,6 +17,7 @@ import io.wharf.table.model.Securable;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -238,6 +240,132 @@ public sealed interface CatalogRead {
               roleName,
               groupName == null ? "SUPERUSER" : "its membership in \"" + groupName + "\"");
     }
+  }
+
+  /** The tables of a schema that have an index named {@code name}, in ascending order. */
+  record IndexName(String schemaName, String name, List<Long> tableIds) implements CatalogRead {
+    public static IndexName of(String schemaName, String name, Snapshot snapshot) {
+      return new IndexName(
+          schemaName,
+          name,
+          streamUserTables(schemaName, snapshot)
+              .filter(
+                  table ->
+                      TableIndex.listAll(table).stream()
+                          .anyMatch(index -> index.name().equals(name)))
+              .map(TableDefinition::id)
+              .sorted()
+              .toList());
+    }
+
+    @Override
+    public boolean holdsIn(Snapshot snapshot) {
+      return equals(of(schemaName, name, snapshot));
+    }
+
+    @Override
+    public String describeViolation() {
+      return "index \"%s.%s\" was created or dropped".formatted(schemaName, name);
+    }
+  }
+
+  /** Which tables and views a schema has. */
+  record SchemaRelations(String schemaName, String digest) implements CatalogRead {
+    public static SchemaRelations of(String schemaName, Snapshot snapshot) {
+      Stream<String> tables =
+          streamUserTables(schemaName, snapshot).map(table -> "table " + table.id());
+      Stream<String> views =
+          snapshot.getViews().stream()
+              .filter(view -> view.schemaName().equals(schemaName))
+              .map(view -> "view " + view.name());
+      return new SchemaRelations(
+          schemaName,
+          DigestBuilder.computeDigest(
+              Stream.concat(tables, views).sorted().toArray(String[]::new)));
+    }
+
+    @Override
+    public boolean holdsIn(Snapshot snapshot) {
+      return equals(of(schemaName, snapshot));
+    }
+
+    @Override
+    public String describeViolation() {
+      return "a relation in schema \"%s\" was created or dropped".formatted(schemaName);
+    }
+  }
+
+  /** Whether a role exists. */
+  record RoleName(String name, boolean exists) implements CatalogRead {
+    public static RoleName of(String name, Snapshot snapshot) {
+      return new RoleName(name, snapshot.getAccess().findRole(name) != null);
+    }
+
+    @Override
+    public boolean holdsIn(Snapshot snapshot) {
+      return equals(of(name, snapshot));
+    }
+
+    @Override
+    public String describeViolation() {
+      return "role \"%s\" was %s".formatted(name, exists ? "dropped" : "created");
+    }
+  }
+
+  /** The objects that a role owns, and its privileges on others if {@code includesGrants}. */
+  record RoleObjects(String roleName, boolean includesGrants, String digest)
+      implements CatalogRead {
+    public static RoleObjects of(String roleName, boolean includesGrants, Snapshot snapshot) {
+      TreeSet<String> entries = new TreeSet<>();
+      snapshot
+          .getAccess()
+          .getStoredLists()
+          .forEach(
+              (object, list) -> {
+                if (list.ownerName().equals(roleName)) {
+                  entries.add("OWNER " + object);
+                }
+                if (includesGrants) {
+                  list.getPrivileges(roleName)
+                      .forEach(privilege -> entries.add(privilege + " " + object));
+                }
+              });
+      return new RoleObjects(
+          roleName, includesGrants, DigestBuilder.computeDigest(entries.toArray(String[]::new)));
+    }
+
+    @Override
+    public boolean holdsIn(Snapshot snapshot) {
+      return equals(of(roleName, includesGrants, snapshot));
+    }
+
+    @Override
+    public String describeViolation() {
+      return "the objects or privileges of role \"%s\" were changed".formatted(roleName);
+    }
+  }
+
+  /** The default privileges {@code defaults} have an entry that a new relation has copied. */
+  record DefaultGrant(Securable defaults, String granteeName, Privilege privilege)
+      implements CatalogRead {
+    @Override
+    public boolean holdsIn(Snapshot snapshot) {
+      return snapshot.getAccess().getList(defaults).getPrivileges(granteeName).contains(privilege);
+    }
+
+    @Override
+    public String describeViolation() {
+      return "the default privilege %s of role \"%s\" was revoked"
+          .formatted(privilege, granteeName);
+    }
+  }
+
+  private static Stream<TableDefinition> streamUserTables(String schemaName, Snapshot snapshot) {
+    return snapshot.getTables().stream()
+        .map(TableState::getDefinition)
+        .filter(
+            table ->
+                table.schemaName().equals(schemaName) && TableKind.of(table) == TableKind.USER);
   }
 
   private static @Nullable Role findRole(String name, long id, Snapshot snapshot) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.coordinator.catalog.CatalogLookups;
+import io.wharf.coordinator.transaction.TransactionController;
 import io.wharf.coordinator.transaction.WriteIntent;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.ViewDefinition;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -46,16 +48,34 @@ final class WriteIntents {
         targets.stream()
             .filter(table -> !TableDefinition.isTemporarySchema(table.schemaName()))
             .toList();
+    boolean hasOnlyTemporaryTargets = !targets.isEmpty() && durableTargets.isEmpty();
+    Function<@Nullable String, WriteIntent> describe =
+        identity ->
+            createIntent(
+                scope, executed, parameters, durableTargets, identity, hasOnlyTemporaryTargets);
+    if (durableTargets.isEmpty() || !changesExistingTableRows(executed)) {
+      return describe.apply(null);
+    }
+    // A table that replaced its namesake lacks the first run's rows. One that the transaction
+    // itself may have created has another id in each run.
+    TableDefinition target = durableTargets.getFirst();
+    TransactionController transactions = scope.session().transactions();
+    return transactions.hasWritten()
+        ? describe.apply(target.schemaName())
+        : transactions.describeFirstWrite(target.id(), id -> describe.apply(Long.toString(id)));
+  }
+
+  /** {@code targetIdentity} is null unless the statement changes the rows of a permanent table. */
+  private static WriteIntent createIntent(
+      BindScope scope,
+      BoundStatement executed,
+      List<Expression.Constant> parameters,
+      List<TableDefinition> durableTargets,
+      @Nullable String targetIdentity,
+      boolean hasOnlyTemporaryTargets) {
     DigestBuilder arguments = new DigestBuilder();
-    for (TableDefinition table : durableTargets) {
-      if (changesExistingTableRows(executed)) {
-        // A table that replaced its namesake lacks the first run's rows. One that the transaction
-        // itself may have created has another id in each run.
-        arguments.addText(
-            scope.session().transactions().hasWritten()
-                ? table.schemaName()
-                : Long.toString(table.id()));
-      }
+    if (targetIdentity != null) {
+      arguments.addText(targetIdentity);
     }
     parameters.forEach(parameter -> addParameter(parameter, arguments));
     Snapshot snapshot = scope.getSnapshot();
@@ -72,7 +92,7 @@ final class WriteIntents {
         requireNonNull(targetIdsByExistence.get(true)),
         requireNonNull(targetIdsByExistence.get(false)),
         listReadTableIds(scope),
-        getEffect(executed, !targets.isEmpty() && durableTargets.isEmpty()),
+        getEffect(executed, hasOnlyTemporaryTargets),
         executed instanceof BoundStatement.CopyFrom copy && copy.location() == null,
         executed instanceof BoundStatement.Modify && !executed.resultColumns().isEmpty());
   }

@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -277,6 +278,26 @@ public final class TransactionController {
     return repeated != null && keyState.digest().durableCount() == 1
         ? new WriteResult(repeated.result().commandTag(), repeated.result().rowCount())
         : null;
+  }
+
+  /**
+   * Returns the transaction's first write as the key's first run saw it, if that run has since
+   * replaced the target {@code tableId}.
+   *
+   * @param describeWrite describes the write, given the id to hash for its target
+   */
+  public WriteIntent describeFirstWrite(long tableId, LongFunction<WriteIntent> describeWrite) {
+    IdempotencyKeys.Entry earlier =
+        commits.getLastKnownSnapshot().getIdempotencyKeys().findEntry(getCurrentKeyName());
+    if (earlier != null) {
+      for (long predecessorId : earlier.listPossiblePredecessors(tableId)) {
+        WriteIntent write = describeWrite.apply(predecessorId);
+        if (WriteDigest.EMPTY.addWrite(write).mayMatch(earlier.key())) {
+          return write;
+        }
+      }
+    }
+    return describeWrite.apply(tableId);
   }
 
   /** Throws 55000 if a query of {@code tableIds} would see the writes of a retry twice. */

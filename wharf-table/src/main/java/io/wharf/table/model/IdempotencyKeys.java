@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PMap;
@@ -45,6 +46,11 @@ public final class IdempotencyKeys {
     public boolean isRepeatedBy(String digest) {
       return !key.digest().isEmpty()
           && TransactionDigest.decode(key.digest()).isRepeatedBy(TransactionDigest.decode(digest));
+    }
+
+    /** Returns the tables that this transaction may have replaced with {@code tableId}. */
+    public List<Long> listPossiblePredecessors(long tableId) {
+      return TransactionDigest.decode(key.digest()).listPossiblePredecessors(tableId);
     }
 
     /** Returns the error for a transaction that has this key, but does not repeat this one. */

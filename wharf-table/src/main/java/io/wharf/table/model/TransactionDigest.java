@@ -23,6 +23,7 @@ public record TransactionDigest(
   private static final int MAX_TABLE_COUNT = 32;
 
   private static final Pattern TABLE_SEPARATOR = Pattern.compile(",");
+  private static final Pattern TABLE_ID = Pattern.compile("[0-9a-f]{1,16}");
 
   public static TransactionDigest of(
       String statements, String context, Set<Long> existingTableIds, Set<Long> createdTableIds) {
@@ -52,6 +53,16 @@ public record TransactionDigest(
         && (context.isEmpty()
             || (context.equals(retry.context)
                 && retry.existingTables.stream().allMatch(this::hasTable)));
+  }
+
+  /** Returns the existing tables that it changed, if it created {@code tableId}. */
+  List<Long> listPossiblePredecessors(long tableId) {
+    return createdTables.contains(Long.toHexString(tableId))
+        ? existingTables.stream()
+            .filter(TABLE_ID.asMatchPredicate())
+            .map(table -> Long.parseUnsignedLong(table, 16))
+            .toList()
+        : List.of();
   }
 
   private boolean hasTable(String table) {

@@ -65,6 +65,21 @@ class IdempotencyIdentityTest extends InProcessClusterTest {
   }
 
   @Test
+  void acceptsRetryThatChangesAndThenReplacesTable() {
+    String sql =
+        addKey(
+            INSERT
+                + "; CREATE TABLE u AS SELECT * FROM t; DROP TABLE t; ALTER TABLE u RENAME TO t");
+    first.execute(sql);
+    assertThat(second.tryExecute(sql)).isEqualTo(SqlClient.SUCCESS);
+    assertThat(connect(0).tryExecute(addKey(INSERT))).isEqualTo("55000");
+    assertThat(second.query(ROWS)).isEqualTo("1 0, 2 0");
+
+    second.execute("DROP TABLE t", "CREATE TABLE t (id integer, v integer)");
+    assertThat(second.tryExecute(sql)).isEqualTo("55000");
+  }
+
+  @Test
   void comparesOnlyTheSettingsThatTheWriteReads() {
     String sql = addKey("INSERT INTO t VALUES (current_setting('app.tenant')::integer, 0)");
     first.execute("SET app.tenant = 2", sql);

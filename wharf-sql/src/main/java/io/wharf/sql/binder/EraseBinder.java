@@ -61,18 +61,14 @@ final class EraseBinder {
             field,
             Scope.createRoot(state).createChild(Namespace.EMPTY, Clause.VALUES));
     Projection projection = new Projection(source.plan(), state);
-    Expression value = source.columns().getFirst().value();
-    // A filter may move below a join, where a text that the subquery omits must not be refused.
-    boolean isText = value.type().equals(Type.TEXT);
     Variable key =
-        projection.append(field.name(), isText ? value : convertKey(value, field, state));
+        projection.append(
+            field.name(), convertKey(source.columns().getFirst().value(), field, state));
+    // Below a join, the filter would evaluate the key of rows that the subquery omits.
     PlanNode presentKeys =
-        new PlanNode.Filter(projection.build(), new Expression.Not(new Expression.IsNull(key)));
-    if (isText) {
-      Projection conversion = new Projection(presentKeys, state);
-      Variable _ = conversion.append(field.name(), convertKey(key, field, state));
-      presentKeys = conversion.build();
-    }
+        new PlanNode.Filter(
+            new PlanNode.Barrier(projection.build()),
+            new Expression.Not(new Expression.IsNull(key)));
     PlanNode keys = PlanBuilders.removeDuplicates(presentKeys);
     return new BoundStatement.Erase(
         table,

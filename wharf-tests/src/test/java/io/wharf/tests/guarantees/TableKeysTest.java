@@ -286,6 +286,19 @@ class TableKeysTest extends InProcessClusterTest {
     assertThat(first.query("SELECT id FROM t ORDER BY id")).isEqualTo(remainingIds);
   }
 
+  @ParameterizedTest
+  @CsvSource({"integer, code::int", "integer, 500 / (id - 1)", "text, code::int::text"})
+  void eraseEvaluatesNoKeyOfRowsThatItsSubqueryOmits(String keyType, String key) {
+    first.execute(
+        "CREATE TABLE t (k %s) WITH (erase_key = 'k')".formatted(keyType),
+        "INSERT INTO t VALUES ('500'), ('7')",
+        "CREATE TABLE customers AS VALUES (1, 'guest'), (2, '500')",
+        "CREATE TABLE requests AS SELECT * FROM (VALUES (0), (2), (3)) v (id)",
+        "ERASE FROM t WHERE k IN (SELECT %s FROM customers c (id, code) JOIN requests USING (id))"
+            .formatted(key));
+    assertThat(first.query("SELECT k FROM t")).isEqualTo("7");
+  }
+
   @Test
   void keysOfOtherTypesAreEnforcedAfterRenaming() {
     first.execute(

@@ -77,11 +77,15 @@ record BindScope(
   public long countLiveRows(TableState table) {
     Snapshot committed = catalog.getLookups().getCommittedSnapshot();
     TableDefinition definition = table.getDefinition();
-    TableState committedTable =
-        session.transactions().isKeyCommitted(committed)
-                && !TableDefinition.isTemporarySchema(definition.schemaName())
-            ? committed.findTable(definition.id())
-            : null;
+    if (!session.transactions().isKeyCommitted(committed)
+        || TableDefinition.isTemporarySchema(definition.schemaName())) {
+      return table.getLiveRowCount();
+    }
+    // A table that each run replaces has another id in the retry.
+    TableState committedTable = committed.findTable(definition.schemaName(), definition.name());
+    if (committedTable == null || !getAccessPolicy().canSelect(committedTable.getDefinition())) {
+      committedTable = committed.findTable(definition.id());
+    }
     return (committedTable == null ? table : committedTable).getLiveRowCount();
   }
 

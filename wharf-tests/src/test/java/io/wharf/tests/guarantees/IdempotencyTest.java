@@ -306,6 +306,23 @@ class IdempotencyTest extends InProcessClusterTest {
   }
 
   @Test
+  void statisticsOfRetryCountTheCommittedReplacementOfTable() {
+    for (int run = 1; run <= 2; run++) {
+      first.execute(
+          "BEGIN",
+          setKey(),
+          "CREATE TABLE rebuilt AS SELECT * FROM t",
+          "INSERT INTO rebuilt VALUES (5, 0)",
+          "DROP TABLE t",
+          "ALTER TABLE rebuilt RENAME TO t");
+      assertThat(first.query("SELECT n_live_tup FROM pg_stat_user_tables WHERE relname = 't'"))
+          .isEqualTo("4");
+      first.execute("COMMIT");
+    }
+    assertDurableResult("SELECT count(*) FROM t", "4");
+  }
+
+  @Test
   void overlappingRetryThatReadItsWritesIsNotAcknowledged() {
     second.execute("BEGIN", setKey(), INSERT, "SELECT count(*) FROM t");
     first.execute("BEGIN", setKey(), INSERT, "SELECT count(*) FROM t", "COMMIT");

@@ -24,6 +24,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -182,14 +184,15 @@ public final class RollupCache implements ManagedCache, AutoCloseable {
   }
 
   /**
-   * Returns whether a slow join would be skipped if the scan of {@code selection} were empty. The
+   * Returns whether a slow join would be skipped if a scan of {@code selection} were empty. The
    * scheduler can find that out only if the scan stays in the plan.
    */
   private static boolean maySkipJoin(
       RollupSelection selection, List<Fragment> fragments, RollupStatement statement) {
-    if (!selection.plan().listJoinedScans().isEmpty()) {
-      return false;
-    }
+    Set<Integer> scanIds =
+        PlanNodes.collect(selection.plan().aggregate(), PlanNode.Scan.class).stream()
+            .map(PlanNode.Scan::scanId)
+            .collect(Collectors.toSet());
     SkippableInputFinder finder = new SkippableInputFinder(fragments);
     return fragments.stream()
         .filter(
@@ -198,7 +201,7 @@ public final class RollupCache implements ManagedCache, AutoCloseable {
             fragment ->
                 finder.findInputs(fragment.id(), statement.cancellation()::throwIfRequested))
         .flatMap(List::stream)
-        .anyMatch(input -> input.requiredScan().scanId() == selection.plan().scan().scanId());
+        .anyMatch(input -> scanIds.contains(input.requiredScan().scanId()));
   }
 
   /** A dropped table is released when the log reports it. */

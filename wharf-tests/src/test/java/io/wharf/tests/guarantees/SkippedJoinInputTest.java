@@ -134,6 +134,22 @@ final class SkippedJoinInputTest {
   }
 
   @Test
+  void skipsInputBesideEmptyRollupWithJoinedTable() {
+    client.execute(
+        "CREATE TABLE skewed_keys AS SELECT id, CASE WHEN id % 3 = 0 THEN id ELSE 0 END AS k FROM generate_series(1, 900000) id",
+        "CREATE TABLE depot_notes AS SELECT id % 10 AS g, md5(id::text) AS note FROM generate_series(1, 1100000) id",
+        "CREATE TABLE depots AS SELECT g, g % 3 AS region FROM generate_series(0, 9) g");
+    for (int run = 0; run < 3; run++) {
+      assertThat(
+              client.query(
+                  """
+                  SELECT count(m), count(n) FROM (SELECT region AS id, count(*) AS n FROM depot_notes JOIN depots USING (g) WHERE note LIKE '%absent%' GROUP BY region) e
+                  JOIN (SELECT a.id % 1000 AS id, max(a.id # b.id) AS m FROM skewed_keys a JOIN skewed_keys b USING (k) GROUP BY 1) s USING (id)"""))
+          .isEqualTo("0 0");
+    }
+  }
+
+  @Test
   void keepsSlowInputBesideScanWithOneRow() {
     assertThat(
             client.execute(

@@ -330,3 +330,14 @@ SELECT (INTERVAL '@1' DAY)::text, (INTERVAL '1 day 2,' HOUR)::text, (INTERVAL '.
 SELECT (INTERVAL '+4- 21 day' HOUR)::text, (INTERVAL '-4-')::text, (INTERVAL '4- 21' DAY)::text, (INTERVAL '4-2 -21 day')::text; -- rows: 4 years 21 days|-4 years|4 years 21 days|4 years 2 mons -21 days
 SELECT (INTERVAL '2 hours 1' MINUTE)::text, (INTERVAL '1 day 2' HOUR)::text, (INTERVAL '1 year 2' MONTH)::text; -- rows: 02:01:00|1 day 02:00:00|1 year 2 mons
 SELECT (INTERVAL '1 day 2:30' HOUR)::text, (INTERVAL '1 hour 2.5' SECOND)::text, (INTERVAL '1, 2 hours')::text; -- rows: 1 day 02:00:00|01:00:02.5|1 day 02:00:00
+
+-- case: only the last number of an interval takes the unit of its qualifier
+SELECT INTERVAL '1 4 s' MONTH; -- error: 22007
+SELECT INTERVAL '1 2 mons' DAY; -- error: 22007
+SELECT INTERVAL '1 ago' DAY; -- error: 22007
+SELECT (INTERVAL '1 2 hours 3' MINUTE)::text, (INTERVAL '1 2:30' DAY TO MINUTE)::text; -- rows: 1 day 02:03:00|1 day 02:30:00
+
+-- case: years are added to the years and months of an interval
+SELECT (INTERVAL '@ -1-2 0' YEAR)::text, (INTERVAL '1-2 3' YEAR)::text, (INTERVAL '1-2 3 years')::text; -- rows: -1 years|4 years|4 years 2 mons
+SELECT INTERVAL '1-2 3' MONTH; -- error: 22007
+SELECT INTERVAL '1-2 3-4'; -- error: 22007

@@ -21,7 +21,7 @@ public final class IntervalParser {
   private static final String NUMBER = "[+-]?\\s*(?:\\d{1,30}(?:\\.\\d{0,30})?|\\.\\d{1,30})";
   private static final Pattern TOKEN =
       Pattern.compile(
-          "[\\s,@]+|(?<ago>ago$)"
+          "(?<separator>[\\s,@]+)|(?<ago>ago$)"
               + "|(?<sign>[+-]?)(?:(?<clock>\\d{1,18}:\\d{1,9}(?::\\d{1,9})?(?:\\.\\d{0,30})?)|(?<years>\\d{1,18})-(?<months>\\d{1,9}|(?!\\S)))"
               + "|(?<number>"
               + NUMBER
@@ -62,18 +62,19 @@ public final class IntervalParser {
   }
 
   /**
-   * Returns {@code text} with {@code unit} after the number that would count seconds for lack of a
-   * unit. A text without such a number is unchanged, and so is one with several, which is invalid.
+   * Returns {@code text} with {@code unit} after a last number that has no unit.
+   *
+   * @throws WharfException if an earlier number has no unit and does not count days
    */
   public static String applyDefaultUnit(String text, String unit) {
     String lowerCase = text.strip().toLowerCase(Locale.ROOT);
     Matcher token = TOKEN.matcher(lowerCase);
     int numberEnd = -1;
     for (; token.lookingAt(); token.region(token.end(), token.regionEnd())) {
+      if (token.group("separator") == null && numberEnd >= 0) {
+        throw new IntervalParser(text).createSyntaxError();
+      }
       if ("".equals(token.group("unit")) && !precedesHours(lowerCase, token.end())) {
-        if (numberEnd >= 0) {
-          return text;
-        }
         numberEnd = token.end("number");
       }
     }
@@ -118,7 +119,8 @@ public final class IntervalParser {
       } else if (token.group("years") != null) {
         String monthCount = "0" + token.group("months"); // "4-" is 4 years, as in PostgreSQL.
         requireBelow(monthCount, 12);
-        addField(token.group("sign") + token.group("years"), TimeUnitName.YEAR);
+        // As in PostgreSQL, this token occupies only the month field, so years may be added to it.
+        addRoundedMonths(new BigDecimal(token.group("sign") + token.group("years")), 12);
         addField(token.group("sign") + monthCount, TimeUnitName.MONTH);
       } else if (token.group("number") != null) {
         // A number without a unit counts days before a clock time or hours, and else seconds.

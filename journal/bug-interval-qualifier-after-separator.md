@@ -6,6 +6,7 @@
 - **Fix:** `IntervalParser.applyDefaultUnit` finds the number with the tokens that parse it. Among generated literals that were compared with PostgreSQL, different values fell from 120 to 5. Those have the text `'+4- 21 day'`, which has [a fix of its own](bug-interval-years-without-months.md).
 - **Failed attempts:** two patterns, see [the first fix](bug-interval-number-without-unit.md).
   The first `applyDefaultUnit` gave the unit to a number in any position. An independent model-run test found 136 newly accepted literals that PostgreSQL refuses, such as `'1 4 s' MONTH`, and that `'@ -1-2 0' YEAR` was refused.
-  Now only the last number takes the unit, an earlier one that does not count days fails with 22007, and years may be added to `years-months`, as in PostgreSQL.
+  Now only the last number takes the unit, an earlier one that does not count days fails with 22007, hours beside a clock time do too, and years may be added to `years-months`, as in PostgreSQL.
 - **Cost:** a stored view with such a literal changes its result, or fails if PostgreSQL refuses the literal.
 - **Test:** `conversions.sql`, "the last number of an interval takes the unit of its qualifier" and the two cases after it.
+- **Open:** `'1 2' DAY TO HOUR` is refused, and malformed literals such as `'100 2 mons'` without a qualifier are read. No fix was tried. `interval_syntax_differs.py` is expected to fail.

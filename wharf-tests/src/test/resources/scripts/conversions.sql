@@ -335,6 +335,7 @@ SELECT (INTERVAL '1 day 2:30' HOUR)::text, (INTERVAL '1 hour 2.5' SECOND)::text,
 SELECT INTERVAL '1 4 s' MONTH; -- error: 22007
 SELECT INTERVAL '1 2 mons' DAY; -- error: 22007
 SELECT INTERVAL '1 ago' DAY; -- error: 22007
+SELECT INTERVAL '2:30.5 1' HOUR; -- error: 22007
 SELECT (INTERVAL '1 2 hours 3' MINUTE)::text, (INTERVAL '1 2:30' DAY TO MINUTE)::text; -- rows: 1 day 02:03:00|1 day 02:30:00
 
 -- case: years are added to the years and months of an interval

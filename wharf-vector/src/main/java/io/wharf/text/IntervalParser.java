@@ -152,6 +152,9 @@ public final class IntervalParser {
   private void addClock(String sign, List<String> parts) {
     boolean startsWithMinutes = parts.size() == 2 && parts.getLast().contains(".");
     int unitIndex = ISO_UNITS.indexOf(startsWithMinutes ? TimeUnitName.MINUTE : TimeUnitName.HOUR);
+    if (startsWithMinutes) {
+      addField("0", TimeUnitName.HOUR); // As in PostgreSQL, a clock time excludes other hours.
+    }
     for (String part : parts) {
       TimeUnitName unit = ISO_UNITS.get(unitIndex++);
       if (unit != TimeUnitName.HOUR) {

@@ -516,8 +516,13 @@ public final class CommitService implements ManagedCache, AutoCloseable {
     if (known.chooseNextTimestamp(nowMillis) < lastMillis
         || (ClockSteps.isStep(lastMillis, nowMillis)
             && known.getClockSteps().hasCorrectionFromAfter(lastMillis))) {
-      router.commit(CommitRequest.of(known.getSequence(), "CORRECT CLOCK"));
+      logClockReading();
     }
+  }
+
+  /** Logs an entry without changes, which {@link #commit} would skip. */
+  public void logClockReading() {
+    router.commit(CommitRequest.of(log.getLatest().getSequence(), "CORRECT CLOCK"));
   }
 
   private interface StoreCall<T> {

@@ -59,9 +59,6 @@ public final class Purger {
   /** A clock that has made a long step gets this long to be corrected before a purge follows it. */
   private static final Duration CLOCK_STEP_DELAY = Duration.ofHours(1);
 
-  /** A deadline this soon after a step of the clock leaves no time for that delay. */
-  private static final Duration MIN_LEAD_AFTER_STEP = Duration.ofHours(12);
-
   private static final Duration PURGE_INTERVAL = Duration.ofSeconds(10);
   private static final Duration EVICTION_INTERVAL = Duration.ofSeconds(1);
 
@@ -104,19 +101,16 @@ public final class Purger {
             PurgeAuditor.MIN_INTERVAL,
             () -> auditor.auditIfDue(System.currentTimeMillis())),
         // A round does not wait for the last one, whose tables it skips while they are running.
-        startTask(
-            "purge",
-            PURGE_INTERVAL,
-            () -> Thread.startVirtualThread(() -> runRound(System.currentTimeMillis()))));
+        startTask("purge", PURGE_INTERVAL, () -> startRound(System.currentTimeMillis())));
   }
 
   /** Logs a long step of the clock first, so that its delay survives restarts. */
-  private void runRound(long nowMillis) {
+  private void startRound(long nowMillis) {
     if (needsClockEntry(nowMillis)) {
-      commit();
+      commits.logClockReading();
     }
     if (!needsClockEntry(nowMillis)) {
-      purgeIfDue(nowMillis);
+      Thread.startVirtualThread(() -> purgeIfDue(nowMillis));
     }
   }
 
@@ -131,21 +125,20 @@ public final class Purger {
   /**
    * Returns the time by which the table's purges are due: {@code nowMillis}, or the start of a
    * recent long step of the clock. That step may be an error, and expired history does not return.
-   * If it is a stop, the delay misses no deadline that had not already passed.
+   * It may also be a stop, so a table waits only if all its deadlines have passed anyway.
    */
   private static long choosePurgeTime(Snapshot snapshot, long tableId, long nowMillis) {
     ClockSteps.Step step = snapshot.getClockSteps().findLastLongStep();
-    if (step == null || step.toMillis() + CLOCK_STEP_DELAY.toMillis() <= nowMillis) {
+    if (step == null || Math.abs(nowMillis - step.toMillis()) >= CLOCK_STEP_DELAY.toMillis()) {
       return nowMillis;
     }
     TableState table = snapshot.findTable(tableId);
-    boolean hasNearDeadline =
+    boolean hasOpenDeadline =
         snapshot.getErasures(tableId).stream()
             .filter(batch -> batch.state() != State.PURGED)
             .mapToLong(batch -> batch.getDueMillis(table == null ? null : table.getDefinition()))
-            .map(dueMillis -> dueMillis - step.toMillis())
-            .anyMatch(leadMillis -> leadMillis > 0 && leadMillis < MIN_LEAD_AFTER_STEP.toMillis());
-    return hasNearDeadline ? nowMillis : Math.min(nowMillis, step.fromMillis());
+            .anyMatch(dueMillis -> dueMillis > Math.min(nowMillis, step.toMillis()));
+    return hasOpenDeadline ? nowMillis : Math.min(nowMillis, step.fromMillis());
   }
 
   private PeriodicTask startTask(String name, Duration interval, Runnable action) {

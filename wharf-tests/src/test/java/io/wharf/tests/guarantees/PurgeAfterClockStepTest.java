@@ -16,7 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A long step of the clock makes a purge due an hour later, or at once before a near deadline. */
+/** A long step of the clock makes a purge due an hour later, unless a deadline is still ahead. */
 class PurgeAfterClockStepTest {
   private InProcessCluster cluster;
   private SqlClient client;
@@ -40,7 +40,7 @@ class PurgeAfterClockStepTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {25, 29, 31, 365})
+  @ValueSource(ints = {31, 365})
   void clockThatIsBrieflyAheadStartsNoPurge(int dayCount) throws IOException {
     long stepMillis = logEntryAfter(Duration.ofDays(dayCount));
 
@@ -59,6 +59,18 @@ class PurgeAfterClockStepTest {
   @Test
   void purgeMeetsDeadlineThatCloselyFollowsStop() throws IOException {
     assertThat(purgeAt(logEntryAfter(Duration.ofDays(30).minusMinutes(10)))).isEqualTo("purged");
+  }
+
+  @Test
+  void rewriteDoesNotWaitAfterStopThatEndsDaysBeforeDeadline() throws IOException {
+    assertThat(purgeAt(logEntryAfter(Duration.ofDays(25)))).isEqualTo("rewritten");
+  }
+
+  @Test
+  void purgeDoesNotWaitForEndOfStepThatClockHasUndone() throws IOException {
+    long stepMillis = logEntryAfter(Duration.ofDays(30).plusHours(2));
+
+    assertThat(purgeAt(stepMillis - Duration.ofHours(3).toMillis())).isEqualTo("purged");
   }
 
   @Test

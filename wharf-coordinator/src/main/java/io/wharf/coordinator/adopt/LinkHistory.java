@@ -5,11 +5,14 @@ import io.wharf.error.WharfException;
 import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.ExternalFiles.ExternalFile;
 import io.wharf.storage.HiveLayout;
+import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.model.ResidualCopy;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.InvalidPathException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,13 +25,66 @@ import java.util.stream.Stream;
  * What a table records about the symbolic links that ADD FILES followed, as aliases among its
  * adopted locations. Only their digests are stored, so an alias can be tested but not listed.
  */
-record LinkHistory(TableState table, ExternalFiles externalFiles) {
+public record LinkHistory(TableState table, ExternalFiles externalFiles) {
   /** The end of a Parquet file is its footer, with the sizes and bounds of its columns. */
   private static final int FINGERPRINT_BYTES = 16 << 10;
 
   /** A link may move, so it is recorded only together with its target. */
   static String formatLink(ExternalFile file, String realPath) {
-    return file.location() + " -> " + realPath;
+    return formatLink(file.location(), realPath);
+  }
+
+  private static String formatLink(String location, String realPath) {
+    return location + " -> " + realPath;
+  }
+
+  /**
+   * Returns those of a table's residual {@code locations} that are links to a live file of that
+   * table, or that have moved to one of another table. They no longer lead to an original, and
+   * deleting them would delete the live file.
+   */
+  public static Set<String> findLinksToLiveFiles(
+      Snapshot snapshot, long tableId, List<String> locations) {
+    Map<String, String> targetsByLink = new HashMap<>();
+    for (String location : locations) {
+      String realPath = resolveLinksIfReadable(location);
+      if (!realPath.equals(location)) {
+        targetsByLink.put(location, realPath);
+      }
+    }
+    if (targetsByLink.isEmpty()) {
+      return Set.of();
+    }
+    TableState owner = snapshot.findTable(tableId);
+    Set<String> links = new TreeSet<>();
+    for (TableState reader : snapshot.getTables()) {
+      Set<String> livePaths =
+          reader.getFiles().stream()
+              .map(version -> version.file().objectName())
+              .filter(ExternalFiles::isLocation)
+              .map(LinkHistory::resolveLinksIfReadable)
+              .collect(Collectors.toSet());
+      targetsByLink.forEach(
+          (link, realPath) -> {
+            if (livePaths.contains(realPath)
+                && (reader.getDefinition().id() == tableId
+                    || (owner != null
+                        && owner.hasAdopted(formatLinkMarker(link))
+                        && !owner.hasAdopted(formatLink(link, realPath))))) {
+              links.add(link);
+            }
+          });
+    }
+    return links;
+  }
+
+  /** An unreadable path must stay listed as a residual copy, without failing the statement. */
+  private static String resolveLinksIfReadable(String location) {
+    try {
+      return ExternalFiles.resolveLinks(location);
+    } catch (UncheckedIOException | InvalidPathException _) {
+      return location;
+    }
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.wharf.coordinator.erasure;
 
+import io.wharf.coordinator.adopt.LinkHistory;
 import io.wharf.error.WharfException;
 import io.wharf.protocol.cache.LocalDirectoryId;
 import io.wharf.storage.ExternalFiles;
@@ -145,10 +146,11 @@ final class ResidualCopyTracker {
   private Change.RemoveResidualCopies findDeletedOriginals(Snapshot snapshot, PurgeRange range) {
     List<ResidualCopy> deleted = new ArrayList<>();
     try {
-      for (String location :
-          externalFiles.listAbsentLocations(
-              resolveAliases(
-                  snapshot, listLocations(snapshot, range, ResidualCopy.Kind.ADOPTED_FILE)))) {
+      List<String> locations =
+          resolveAliases(snapshot, listLocations(snapshot, range, ResidualCopy.Kind.ADOPTED_FILE));
+      Set<String> obsolete = new TreeSet<>(externalFiles.listAbsentLocations(locations));
+      obsolete.addAll(LinkHistory.findLinksToLiveFiles(snapshot, range.tableId(), locations));
+      for (String location : obsolete) {
         deleted.add(new ResidualCopy(ResidualCopy.Kind.ADOPTED_FILE, location));
       }
     } catch (IOException | UncheckedIOException | WharfException e) {

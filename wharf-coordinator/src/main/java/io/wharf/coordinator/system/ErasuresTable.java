@@ -1,6 +1,7 @@
 package io.wharf.coordinator.system;
 
 import io.wharf.coordinator.access.Authorizer;
+import io.wharf.coordinator.adopt.LinkHistory;
 import io.wharf.coordinator.system.SystemTable.Column;
 import io.wharf.protocol.cache.LocalDirectoryId;
 import io.wharf.schema.TableDefinition;
@@ -14,8 +15,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,12 +106,22 @@ final class ErasuresTable {
           .forEachOrdered(row -> ownersByTable.put(row.tableId(), row));
     }
     return ownersByTable.values().stream()
-        .flatMap(
-            owner ->
-                snapshot.getResidualCopies().getSequences(owner.tableId()).entrySet().stream()
-                    .filter(copy -> copy.getValue() <= owner.batch().purgeSequence())
-                    .map(copy -> new CopyRow(owner, copy.getKey())))
+        .flatMap(owner -> streamCopyRows(snapshot, owner))
         .toList();
+  }
+
+  private static Stream<CopyRow> streamCopyRows(Snapshot snapshot, Row owner) {
+    List<ResidualCopy> copies =
+        snapshot.getResidualCopies().getSequences(owner.tableId()).entrySet().stream()
+            .filter(copy -> copy.getValue() <= owner.batch().purgeSequence())
+            .map(Map.Entry::getKey)
+            .toList();
+    Set<String> obsoleteLinks =
+        LinkHistory.findLinksToLiveFiles(
+            snapshot, owner.tableId(), copies.stream().map(ResidualCopy::location).toList());
+    return copies.stream()
+        .filter(copy -> !obsoleteLinks.contains(copy.location()))
+        .map(copy -> new CopyRow(owner, copy));
   }
 
   private static List<Row> listRows(Snapshot snapshot, Authorizer user) {

@@ -98,6 +98,31 @@ class AdoptedLinksTest extends ExternalFileTestBase {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"t", "other"})
+  void listsNoLinkThatMovedToLiveFile(String readingTable) throws IOException {
+    writeFile("day2/a.parquet", "SELECT 3 AS id");
+    Path original = adoptPathWithLink(true);
+    client.execute(
+        formatAddFiles("latest/"), "ERASE FROM t WHERE id = 1", "OPTIMIZE t PURGE", "VACUUM t");
+    moveLink("day2");
+    client.execute(
+        "CREATE TABLE IF NOT EXISTS other (id integer) WITH (auto_compaction = false)",
+        "ALTER TABLE %s ADD FILES '%s/latest/a.parquet'".formatted(readingTable, directory));
+
+    String stateQuery = "SELECT state FROM system.erasures WHERE schema_name = 'public'";
+    assertThat(
+            client.query(
+                "SELECT location FROM system.residual_copies WHERE schema_name = 'public'"))
+        .isEqualTo(original.toString());
+    client.execute("VACUUM t");
+    assertThat(client.query(stateQuery)).isEqualTo("residual");
+    Files.delete(original);
+    client.execute("VACUUM t");
+    assertThat(client.query(stateQuery)).isEqualTo("purged");
+    client.execute("DROP TABLE other");
+  }
+
   /** Leaves a stored path with a link, as earlier releases did, and returns its real path. */
   private Path adoptPathWithLink(boolean compactsFirst) throws IOException {
     writeFile("latest/a.parquet", "SELECT unnest([1, 2]) AS id");

@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Detaches snapshots from their cluster and store. It edits the checkpoint message, so whatever
@@ -75,8 +76,8 @@ final class PortableSnapshots {
 
   /**
    * Returns {@code saved}, an earlier release's backup, with the originals of its adopted files
-   * that {@code newer} knows. If a file has left the table, any original that has left may be its
-   * own.
+   * that {@code newer} knows. They include those that left the table before the backup, which the
+   * first release did not record.
    */
   static Snapshot addOriginals(Snapshot saved, Snapshot newer) {
     Stored.Checkpoint.Builder checkpoint = toBuilder(saved);
@@ -84,23 +85,28 @@ final class PortableSnapshots {
       long tableId = table.getDefinition().id();
       TableState present = newer.findTable(tableId);
       Set<ResidualCopy> originals = new TreeSet<>();
-      boolean hasUnknownLocation = false;
       for (FileVersion version : table.getFiles()) {
         if (version.file().adoption() != null) {
           FileVersion live = present == null ? null : present.findFile(version.file().id());
           if (live != null && ExternalFiles.isLocation(live.file().objectName())) {
             originals.add(
                 new ResidualCopy(ResidualCopy.Kind.ADOPTED_FILE, live.file().objectName()));
-          } else {
-            hasUnknownLocation = true;
           }
         }
       }
-      if (hasUnknownLocation) {
-        newer.getResidualCopies().getSequences(tableId).keySet().stream()
-            .filter(copy -> copy.kind() == ResidualCopy.Kind.ADOPTED_FILE)
-            .filter(copy -> !LocationAliases.isAlias(copy.location()))
-            .forEach(originals::add);
+      Map<ResidualCopy, Long> copies = newer.getResidualCopies().getSequences(tableId);
+      for (Map.Entry<ResidualCopy, Long> entry : copies.entrySet()) {
+        ResidualCopy copy = entry.getKey();
+        if (copy.kind() != ResidualCopy.Kind.ADOPTED_FILE
+            || LocationAliases.isAlias(copy.location())) {
+          continue;
+        }
+        if (entry.getValue() <= saved.getSequence()) {
+          checkpoint.addResidualCopies(
+              ErasureCodec.encodeCopies(tableId, entry.getValue(), List.of(copy)));
+        } else if (!wasAdoptedLater(copy.location(), table, present)) {
+          originals.add(copy);
+        }
       }
       if (!originals.isEmpty()) {
         checkpoint.addResidualCopies(
@@ -108,6 +114,15 @@ final class PortableSnapshots {
       }
     }
     return build(checkpoint);
+  }
+
+  /** The target of a link that an earlier release stored counts as adopted in neither table. */
+  private static boolean wasAdoptedLater(
+      String location, TableState saved, @Nullable TableState present) {
+    return present != null
+        && present.hasAdopted(location)
+        && !saved.hasAdopted(location)
+        && !present.mayHaveCopied(location);
   }
 
   /** Returns {@code snapshot} as the oldest version, {@code sequence}, of another warehouse. */

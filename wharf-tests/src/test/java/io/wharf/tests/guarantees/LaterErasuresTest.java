@@ -29,6 +29,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restore repeats every ERASE that followed its backup, or refuses. */
 class LaterErasuresTest {
+  private static final String CREATE_ADOPTED =
+      "CREATE TABLE adopted (id integer) WITH (erase_key = 'id', auto_compaction = false)";
   private static final String ERASE = "ERASE FROM t WHERE customer = 42;";
   private static final String SWAP =
       "CREATE TABLE u (LIKE t INCLUDING ALL); INSERT INTO u SELECT * FROM t;"
@@ -119,13 +121,41 @@ class LaterErasuresTest {
   @ParameterizedTest
   @ValueSource(strings = {"SELECT 1", "OPTIMIZE adopted", "ERASE FROM adopted WHERE id = 2"})
   void takesOriginalsOfEarlierReleasesBackupFromSource(String statement) throws IOException {
-    Path original = directory.toRealPath().resolve("a.parquet");
+    client.execute(CREATE_ADOPTED);
+    Path original = adoptFile("a.parquet");
+    backUpWithoutOriginals();
+    client.execute(statement);
+
+    assertThat(Restore.run(backup, new MemoryObjectStore(), null, true).warnings())
+        .singleElement()
+        .asString()
+        .contains("\"public.adopted\"");
+    assertRestoredOriginal(original);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT 1", "OPTIMIZE adopted"})
+  void takesOnlyOriginalsThatWereAdoptedBeforeBackup(String statement) throws IOException {
+    client.execute(CREATE_ADOPTED);
+    Path original = adoptFile("a.parquet");
+    client.execute(statement);
+    backUpWithoutOriginals();
+    adoptFile("later.parquet");
+    client.execute("OPTIMIZE adopted");
+
+    assertRestoredOriginal(original);
+  }
+
+  private Path adoptFile(String name) throws IOException {
+    Path original = directory.toRealPath().resolve(name);
     try (SqlClient duckDb = new SqlClient("jdbc:duckdb:")) {
       duckDb.execute("COPY (SELECT unnest([1, 2, 3]) AS id) TO '" + original + "'");
     }
-    client.execute(
-        "CREATE TABLE adopted (id integer) WITH (erase_key = 'id', auto_compaction = false)",
-        "ALTER TABLE adopted ADD FILES '" + original + "'");
+    client.execute("ALTER TABLE adopted ADD FILES '" + original + "'");
+    return original;
+  }
+
+  private void backUpWithoutOriginals() throws IOException {
     try (ExternalFiles files = new ExternalFiles(S3Options.DEFAULT)) {
       Backup.run(new AdoptingObjectStore(cluster.store, files), backup, true);
     }
@@ -137,12 +167,9 @@ class LaterErasuresTest {
             .clearResidualCopies();
     backup.put(name, List.of(ByteBuffer.wrap(Envelope.CHECKPOINT.wrap(checkpoint.build()))));
     setFormatVersion(backup, name, 2);
-    client.execute(statement);
+  }
 
-    assertThat(Restore.run(backup, new MemoryObjectStore(), null, true).warnings())
-        .singleElement()
-        .asString()
-        .contains("\"public.adopted\"");
+  private void assertRestoredOriginal(Path original) throws IOException {
     assertThat(Restore.run(backup, restored, cluster.store, false).warnings()).isEmpty();
     try (InProcessCluster copy = new InProcessCluster(directory.resolve("copy"), restored)) {
       SqlClient copyClient = copy.connect(0);

@@ -10,6 +10,8 @@ adopted before.
 **Fix.** RENAME COLUMN stores the former name, and `FieldNames` resolves the names of columns and directories. Putting it in the
 name mapping was rejected: that never changes, so a table whose column had been replaced could never adopt a file.
 
-**Cost.** One table property for each former name. Earlier releases did not store theirs.
+**Repair.** An independent model-run test of the upgrade fixes found that a reused name was checked only until one file with both columns had been adopted. An old file then loaded into the new column. Every file without field ids is now checked.
+
+**Cost.** While the renamed column exists, a file with the reused name must have both columns, or be loaded with COPY. One table property for each former name. Earlier releases did not store theirs.
 
 **Test.** `AdoptedColumnsTest.matchesFormerNamesOfColumnsAndDirectories`, `refusesReusedNameUnlessFileHasBothColumns`.

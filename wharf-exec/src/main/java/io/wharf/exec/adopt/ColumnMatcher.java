@@ -102,7 +102,7 @@ final class ColumnMatcher {
     Set<Integer> suppliedFieldIds = new HashSet<>(fieldIds);
     suppliedFieldIds.addAll(source.constants().keySet());
     for (ParquetColumn column : footer.getColumns()) {
-      if (!hasIds && !knownNames.containsKey(column.getName())) {
+      if (!hasIds) {
         requireOneMeaning(column.getName(), suppliedFieldIds);
       }
     }

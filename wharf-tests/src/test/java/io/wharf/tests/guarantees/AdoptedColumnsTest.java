@@ -63,6 +63,7 @@ class AdoptedColumnsTest extends ExternalFileTestBase {
 
     assertThat(client.tryExecute(formatAddFiles("old.parquet"))).isEqualTo("42702");
     client.execute(formatAddFiles("new.parquet"));
+    assertThat(client.tryExecute(formatAddFiles("old.parquet"))).isEqualTo("42702");
     assertThat(client.query("TABLE t")).isEqualTo("2 3");
   }
 

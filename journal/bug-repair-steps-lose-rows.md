@@ -9,4 +9,6 @@
 
 **Fix.** The first step now updates the column from a staging table, and rebuilds the table to admit the old name. ADD FILES advises that. The second gives the rows an unused key and erases it.
 
+**Repair.** An independent model-run test of these steps found that the COPY failed if the table had gained a column. The step now names the column list.
+
 **Test.** None in CI, which has no earlier release's program. Both steps were carried out on stores of 05041ce6.

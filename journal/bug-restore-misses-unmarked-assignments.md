@@ -10,6 +10,6 @@
 
 **Rejected.** Testing only the source's entry: a purge or an expiry rewrites it in the present format.
 
-**Cost.** Such a backup needs the source's history since, as one in format 1 does. If the second release's `backup` copied a first-release cluster and the next entry has been rewritten, nothing shows the format.
+**Cost.** Such a backup needs the source's history since, as one in format 1 does, so a purge makes its restore unproven even if no key was assigned. That includes a backup of the stopped store: nothing shows that the first release did not run again. The upgrade steps advise a new backup. If the second release's `backup` copied a first-release cluster and the next entry has been rewritten, nothing shows the format.
 
 **Test.** `LaterErasuresTest.readsKeyAssignmentsThatFirstReleaseMadeAfterNewerBackup`.

@@ -19,6 +19,7 @@ Waiting after every step of a series has the same fault, so only the last step c
 **Cost.** A purge whose deadline passed during a stop runs an hour later. `OPTIMIZE t PURGE` and `VACUUM t` do not wait.
 
 **Left.** A clock that stays ahead for over an hour, goes ahead twice, or lands in the nine days before a deadline leaves the same log as a stop, after which the purge must run.
+One batch whose deadline is still ahead also ends the delay for the older batches of its table, so that no rule can make it late.
 A clock that was behind passes for a correction, which moves pending deadlines back for good; without that, an ERASE under a clock that was ahead would stay for a year.
 A `VACUUM` statement under the wrong clock completes a batch that was already rewritten. `clock_stays_wrong_purges_early.py` is expected to fail in each of these cases.
 

@@ -23,6 +23,7 @@ Skipping every first name was rejected, because it misses `DROP t; CREATE t; REN
 | `DROP t; CREATE t; RENAME t TO u` | `u` replaced `t` | `t` is a staging name; the dropped table cannot be restored |
 
 Both other readings [were tried](bug-former-names-link-too-much.md), and [each had the opposite fault](bug-purge-misses-renamed-predecessors.md). A record of copies would decide some cases, but not a reload from files.
+A rebuild that exchanges two names and drops the old table under the staging name resembles an undone one, so it ends the chain.
 A chain also ends at a table whose history has expired, which matters only if its predecessor was dropped after it.
 Predecessors are chosen at the ERASE and collected by its purge, so the files of a table that is replaced after the ERASE, or dropped after the purge, remain until its history expires.
 A table that shares no name with the erased one, such as a restored copy of its source, shows the row by time travel until then.

@@ -18,6 +18,7 @@ empty table to such a name conflicts with concurrent rows. [Truncated sources an
 | A nightly job that inserts other rows, adds files and swaps was refused from its second run on. | Any first write counted. | The row counts must match. |
 | After the documented rebuild, purges waited for the original of an unrelated table that had had the staging name. | The same. | The same, and a copy of a table with an erase key takes no originals by name. |
 | Rows doubled, and a batch was `purged` beside its original, after an INSERT, a partial copy and an export. | The source id 0 flagged guessed markers, was inherited, and hid the tracked ones. | The id is gone: a write with a tracked source makes no guess. |
+| After those repairs, rows doubled in a copy of a renamed, dropped and restored table. | RESTORE no longer recorded the dropped table's id, which alone links the rows to the name. | It records that id, but no markers (`copyOfRestoredArchiveKeepsMarkers`). |
 
 **Failed or rejected attempts.** These were rejected by analysis, and not built.
 
@@ -44,5 +45,5 @@ For the regressions: `repeatedRebuildAdoptsTheSameFilesAfterOtherRows`, `documen
 | `renamed`, `reloaded` | The export enters a table that is created after the DROP and renamed, or is not the table's first write, as after a TRUNCATE. Unrelated rows arrive in the same way in the scripts above. |
 | `refilled` | The source was truncated after the copy and then adopted other files, so only those are marked. |
 | `partial` | The first write has only a part of the export, and the old table was renamed or the part passes through another table. The nightly job above runs the same statements. |
-| `covered` | Two former holders are merged, and the later one has other adopted files or markers. It is taken to have those of its source too. |
+| `covered`, `dropped_earlier` | Two former holders are merged, and the later one has other adopted files or markers. It is taken to have those of its source too. |
 | `moved` | The locations are new, and a compacted file has left no size or footer to compare. File names alone repeat in every partition. |

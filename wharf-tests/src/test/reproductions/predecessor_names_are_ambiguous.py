@@ -7,6 +7,9 @@ from _clock import restart_coordinator
 from _store_tools import Nodes, create_directory, fetch_rows, fetch_rows_or_error, find_files_with, try_execute
 from harness import IS_CONTROL, expect_equal, run_case
 
+COPY = "CREATE TABLE s (LIKE %(t)s INCLUDING ALL);INSERT INTO s TABLE %(t)s;BEGIN;ERASE FROM s LIKE %(t)s;"
+REBUILD = COPY + "DROP TABLE %(t)s;ALTER TABLE s RENAME TO %(t)s;COMMIT"
+EXCHANGE = COPY + "ALTER TABLE %(t)s RENAME TO old;ALTER TABLE s RENAME TO %(t)s;ALTER TABLE old RENAME TO s;COMMIT;DROP TABLE s"
 NAME = "fresh" if IS_CONTROL else "t"
 # The statements after the creation of t, and whether the key 42 of that table must stay readable.
 CASES = {
@@ -15,6 +18,7 @@ CASES = {
     "unrelated": (["DROP TABLE t", f"CREATE TABLE {NAME} (id int) WITH (erase_key = 'id')", f"ALTER TABLE {NAME} RENAME TO u"], True),
     "restored": (["CREATE TABLE u WITH (erase_key = 'id') AS TABLE t", "DROP TABLE t", "RESTORE TABLE t TO VERSION AS OF {version}", "DROP TABLE t",
                   *(["VACUUM RETAIN '0 seconds'"] if IS_CONTROL else [])], False),
+    "exchanged": ([*(REBUILD % {"t": "t"}).split(";"), "ALTER TABLE t RENAME TO u", *((REBUILD if IS_CONTROL else EXCHANGE) % {"t": "u"}).split(";")], False),
 }
 ERASE = "ERASE FROM %s WHERE id = '{key}'"
 PURGE = ["OPTIMIZE t PURGE", "VACUUM t"]

@@ -30,6 +30,9 @@ SCRIPTS = {
     "partial": RECREATE + "INSERT INTO t VALUES (1); INSERT INTO t VALUES (2), (3)",
     "covered": "ALTER TABLE t RENAME TO o; CREATE TABLE t (id bigint); COPY (SELECT 0::bigint AS id) TO '{export}' (FORMAT parquet);"
                "ALTER TABLE t ADD FILES '{export}'; ALTER TABLE t RENAME TO b; INSERT INTO b TABLE o; CREATE TABLE t AS SELECT * FROM b WHERE id > 0",
+    "dropped_earlier": "DROP TABLE t; CREATE TABLE t (id bigint); ALTER TABLE t ADD FILES '{other_path}'; DROP TABLE t; CREATE TABLE t (id bigint);"
+                       "ALTER TABLE t ADD FILES '{directory}/';" + RECREATE
+                       + "INSERT INTO t VALUES (0); ALTER TABLE t RENAME TO b; INSERT INTO b TABLE o; CREATE TABLE t AS SELECT * FROM b WHERE id > 0",
 }
 CREATE = "CREATE TABLE t (id bigint) WITH (erase_key = 'id', auto_compaction = false);"
 PURGE = "ERASE FROM t WHERE id = %d; OPTIMIZE t PURGE; VACUUM t;"

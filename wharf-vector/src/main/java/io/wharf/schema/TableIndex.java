@@ -51,6 +51,11 @@ public record TableIndex(String name, Kind kind, List<Integer> fieldIds) {
     return indexes;
   }
 
+  /** Returns false only if {@link #listAll} has no index named {@code name}, and parses none. */
+  public static boolean mayHaveName(TableDefinition table, String name) {
+    return name.startsWith(table.name()) || table.properties().containsKey(PROPERTY_PREFIX + name);
+  }
+
   /** Returns the indexes that the table's properties store, ordered by name. */
   public static List<TableIndex> listDeclared(TableDefinition table) {
     return table.properties().entrySet().stream()

@@ -83,7 +83,11 @@ record BindScope(
     }
     // A table that each run replaces has another id in the retry.
     TableState committedTable = committed.findTable(definition.schemaName(), definition.name());
-    if (committedTable == null || !getAccessPolicy().canSelect(committedTable.getDefinition())) {
+    // The retry's own DROP has removed that table's privileges from the transaction's snapshot.
+    Authorizer user = getAccessPolicy();
+    Authorizer committedUser =
+        new Authorizer(user.role(), committed, user.temporarySchemaName(), _ -> {});
+    if (committedTable == null || !committedUser.canSelect(committedTable.getDefinition())) {
       committedTable = committed.findTable(definition.id());
     }
     return (committedTable == null ? table : committedTable).getLiveRowCount();

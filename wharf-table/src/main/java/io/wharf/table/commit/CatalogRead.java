@@ -249,6 +249,7 @@ public sealed interface CatalogRead {
           schemaName,
           name,
           streamUserTables(schemaName, snapshot)
+              .filter(table -> TableIndex.mayHaveName(table, name))
               .filter(
                   table ->
                       TableIndex.listAll(table).stream()

@@ -446,6 +446,18 @@ class AdoptedLocationsTest extends ExternalFileTestBase {
   }
 
   @Test
+  void copyOfRestoredArchiveKeepsMarkers() {
+    client.execute(formatAddFiles(""), "DELETE FROM t WHERE id = 1", "ALTER TABLE t RENAME TO s");
+    long version = cluster.getCommits().getFreshSnapshot().getSequence();
+    client.execute("DROP TABLE s", "RESTORE TABLE s TO VERSION AS OF " + version);
+
+    client.execute(CREATE_TABLE, "INSERT INTO t TABLE s", "DROP TABLE s");
+
+    assertThat(client.tryExecute(formatAddFiles(""))).isEqualTo("55000");
+    assertThat(client.query("SELECT id FROM t ORDER BY id")).isEqualTo("2, 3");
+  }
+
+  @Test
   void checkpointKeepsWhetherDroppedTableHadAdoptedLocations() throws IOException {
     client.execute(formatAddFiles(""), "DROP TABLE t");
     CommitLog log = StoreAudit.openLog(cluster.store);

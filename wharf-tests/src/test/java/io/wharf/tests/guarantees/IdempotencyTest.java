@@ -307,6 +307,11 @@ class IdempotencyTest extends InProcessClusterTest {
 
   @Test
   void statisticsOfRetryCountTheCommittedReplacementOfTable() {
+    first.execute(
+        "CREATE ROLE rebuilder",
+        "GRANT ALL ON SCHEMA %s TO rebuilder".formatted(getSchemaName()),
+        "ALTER TABLE t OWNER TO rebuilder",
+        "SET ROLE rebuilder");
     for (int run = 1; run <= 2; run++) {
       first.execute(
           "BEGIN",
@@ -315,7 +320,9 @@ class IdempotencyTest extends InProcessClusterTest {
           "INSERT INTO rebuilt VALUES (5, 0)",
           "DROP TABLE t",
           "ALTER TABLE rebuilt RENAME TO t");
-      assertThat(first.query("SELECT n_live_tup FROM pg_stat_user_tables WHERE relname = 't'"))
+      assertThat(
+              first.query(
+                  "SELECT n_live_tup FROM pg_stat_user_tables WHERE schemaname = current_schema() AND relname = 't'"))
           .isEqualTo("4");
       first.execute("COMMIT");
     }

@@ -1,6 +1,6 @@
 # The one-hour soak
 
-**No soak has shown flat latency yet.**
+**No soak has shown flat latency or flat coordinator heaps yet.**
 
 ## Method
 
@@ -33,3 +33,21 @@ No statement failed, no node exited, and none of 331,107 answers was wrong.
 The same command and heaps ran at commit c2cd8b89, on six cores of an overloaded machine. Latency again rose from the 17th minute, and the committer began to fail its own
 tasks for lack of memory, so the run was stopped after 27 minutes and no answer was checked. Of the 665 MiB that were live, position maps took 114, the log's history 113, the rollup cache about 130,
 the column cache 87 and idempotency keys 33. Only [the position maps](bug-position-maps-fill-heap.md) had a limit that ignored the heap's size, besides the log's history, which now follows it too.
+
+## Runs with bounded position maps
+
+The command and heaps were the same, on 8 cores that other work shared. A run at 02374c69 lasted the hour with a dashboard p99 of 42 ms and a commit p99 of 114 ms, but its oracle had too little heap, so no answer was checked.
+
+The run at 3ee46aa6 **failed**: two UPDATEs got 53200 in the 57th minute, when the committer's heap was nearly full. None of 331,073 answers was wrong. The oracle took 11 minutes with a heap of 24 GiB.
+Until the 55th minute, dashboard p99 was 61 ms and commit p99 270 ms; over the hour, they were 143 ms and 2.0 s.
+
+| Least heap after a collection, MiB | 10-20 | 20-30 | 30-40 | 40-50 | 50-60 | Live at the end |
+|---|--:|--:|--:|--:|--:|--:|
+| Coordinator 0 | 816 | 856 | 928 | 872 | 1,006 | 579 |
+| Coordinator 1 | 708 | 790 | 882 | 908 | 970 | 577 |
+| A worker | 2,296 | 2,424 | 2,400 | 2,502 | 2,412 | |
+
+Coordinators had 50 to 83 threads. What is known to grow are the 185,447 idempotency keys, which are limited to 200,000 once they are an hour old. The live heap was under 40% of the
+limit, so the collector's two threads may have fallen behind on busy cores. That is unproven, no fix was tried, and the failure has no short test.
+
+A COPY of 200 million rows into a table with a unique key, during which [two nodes once exited](large-key-sets.md), passed at 3ee46aa6 with the same heaps, as did a minute of `mixed --keys` after it.

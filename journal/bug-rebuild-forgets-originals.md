@@ -14,7 +14,8 @@ had no rows takes the residual copies of the last dropped holder of its name fro
 Deriving markers from the residual copies of every source refused files that a TRUNCATE before the copy had released, even after a RESTORE.
 
 **A related fault**, found by a later model-run test: the RESTORE of a dropped table counted as a copy, and so took the markers and originals of the table's last version.
-It refused files that were adopted after the restored version, and its purges waited for them. It now inherits only from that version (`restoredTableInheritsNoFileThatWasAdoptedAfterItsVersion`).
+It refused files that were adopted after the restored version, and its purges waited for them. Inheriting only from that version was tried twice, and undone: both forms doubled rows that came back from a copy (`restoredTableRefusesLaterFileWhoseRowsReturnFromCopy`).
+The refusal remains, and `restored_table_refuses_later_files.py` is expected to fail.
 
 **Cost.** Such an empty table's batch stays `residual` until the predecessor's originals are deleted.
 

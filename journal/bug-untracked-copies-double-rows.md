@@ -18,7 +18,7 @@ empty table to such a name conflicts with concurrent rows. [Truncated sources an
 | A nightly job that inserts other rows, adds files and swaps was refused from its second run on. | Any first write counted. | The row counts must match. |
 | After the documented rebuild, purges waited for the original of an unrelated table that had had the staging name. | The same. | The same, and a copy of a table with an erase key takes no originals by name. |
 | Rows doubled, and a batch was `purged` beside its original, after an INSERT, a partial copy and an export. | The source id 0 flagged guessed markers, was inherited, and hid the tracked ones. | The id is gone: a write with a tracked source makes no guess. |
-| After those repairs, rows doubled in a copy of a renamed, dropped and restored table. | RESTORE no longer recorded the dropped table's id, which alone links the rows to the name. | It records that id, but no markers (`copyOfRestoredArchiveKeepsMarkers`). |
+| After those repairs, rows doubled in a copy of a renamed, dropped and restored table. | RESTORE no longer recorded the dropped table's id, which alone links the rows to the name. | Recording the id without its markers doubled the rows of later files, so [that change to RESTORE](bug-rebuild-forgets-originals.md) is undone (`copyOfRestoredArchiveKeepsMarkers`). |
 
 **Failed or rejected attempts.** These were rejected by analysis, and not built.
 

@@ -16,3 +16,6 @@
 **Cost.** One path resolution for each adopted input of a compaction. One for each listed original at a VACUUM or a query of the list, and one for each live adopted file if a listed path is a link. If the same files move to another disk and the link follows, ADD FILES of them fails with 22023, as for a new link. A link that moves before the step cannot be noticed, because earlier releases stored no target.
 
 **Test.** `AdoptedLinksTest.purgeWaitsForFormerTargetOfLinkInStoredPath`, `addsNewTargetOfLinkInStoredPath`, `listsNoLiveFileAsTargetOfLinkThatMovedUnnoticed`, `listsNoLinkThatMovedToLiveFile`.
+
+**A later regression.** The removal of a link to one table's live file also applied to other tables, whose batches became `purged` beside their original.
+An independent model-run test found that, and only absent locations are now removed from other tables (`linkToLiveFileRemainsOriginalOfOtherTable`).

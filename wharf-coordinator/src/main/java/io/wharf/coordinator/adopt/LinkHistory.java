@@ -78,6 +78,11 @@ public record LinkHistory(TableState table, ExternalFiles externalFiles) {
     return links;
   }
 
+  /** Returns whether {@code location} leads to an existing file through a symbolic link. */
+  public static boolean isLink(String location) {
+    return !resolveLinksIfReadable(location).equals(location);
+  }
+
   /** An unreadable path must stay listed as a residual copy, without failing the statement. */
   private static String resolveLinksIfReadable(String location) {
     try {

@@ -104,6 +104,8 @@ final class ResidualCopyTracker {
     Set<ResidualCopy> deleted =
         deletions.stream()
             .flatMap(deletion -> deletion.copies().stream())
+            // A link to one table's live file may still lead to another table's original.
+            .filter(copy -> !LinkHistory.isLink(copy.location()))
             .map(ResidualCopy::toRedacted)
             .collect(Collectors.toSet());
     List<Change> changes = new ArrayList<>();

@@ -157,7 +157,7 @@ public final class EraseRunner {
           "cannot restore table \"%s\" in the transaction that drops it: use ROLLBACK",
           restore.source().name());
     }
-    long rowCount = runPart(scope, restore);
+    long rowCount = runPart(scope, restore.creation());
     InheritedAdoptions.recordInheritance(
         scope, restore.source().id(), restore.sequence(), restore.getTable().id());
     if (TableKeys.findEraseKey(restore.source()) != null) {

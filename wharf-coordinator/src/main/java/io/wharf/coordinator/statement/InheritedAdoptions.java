@@ -116,19 +116,6 @@ final class InheritedAdoptions {
    * name, may be partial.
    */
   static void recordCopy(StatementScope scope, ModificationKind kind, long writtenRowCount) {
-    if (kind instanceof ModificationKind.CreateTableAs creation && creation.isRestore()) {
-      // It inherits the locations of the restored version, and none that were adopted later.
-      // Only the dropped table's id links the rows to the names that this table had.
-      List<Long> droppedIds =
-          streamCopiedScans(kind.modification().root())
-              .filter(scan -> listPastSourceIds(scope, scan).contains(scan.tableId()))
-              .map(PlanNode.Scan::tableId)
-              .distinct()
-              .toList();
-      recordChanges(
-          scope, AdoptionHistory.planSourceMarkers(kind.modification().table().id(), droppedIds));
-      return;
-    }
     LogicalStatement.Modification insertion = kind.modification();
     Snapshot current = scope.catalog().getSnapshot();
     FormerNames names = current.getFormerNames();

@@ -17,9 +17,7 @@ interface ModificationKind {
       case BoundStatement.Modify modify when modify.kind() == BoundStatement.ModifyKind.RESTORE ->
           new Restore(modify.modification());
       case BoundStatement.Modify modify -> new Plain(modify.modification(), modify.kind().name());
-      case BoundStatement.CreateTableAs create -> new CreateTableAs(create.modification(), false);
-      case BoundStatement.RestoreDropped restore ->
-          new CreateTableAs(restore.creation().modification(), true);
+      case BoundStatement.CreateTableAs create -> new CreateTableAs(create.modification());
       case BoundStatement.CopyFrom copy -> new CopyModification(copy, session, externalFiles);
       default ->
           throw new IllegalArgumentException(
@@ -57,8 +55,8 @@ interface ModificationKind {
   /** INSERT, UPDATE, DELETE or MERGE. */
   record Plain(Modification modification, String commandName) implements ModificationKind {}
 
-  /** CREATE TABLE AS, or the RESTORE of a dropped table. */
-  record CreateTableAs(Modification modification, boolean isRestore) implements ModificationKind {
+  /** CREATE TABLE AS. */
+  record CreateTableAs(Modification modification) implements ModificationKind {
     @Override
     public String commandName() {
       return "SELECT";

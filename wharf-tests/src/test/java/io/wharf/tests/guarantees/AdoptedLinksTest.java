@@ -123,6 +123,24 @@ class AdoptedLinksTest extends ExternalFileTestBase {
     client.execute("DROP TABLE other");
   }
 
+  @Test
+  void linkToLiveFileRemainsOriginalOfOtherTable() throws IOException {
+    writeFile("latest/a.parquet", "SELECT unnest([1, 2]) AS id");
+    client.execute(
+        "CREATE TABLE sharing (id integer) WITH (erase_key = 'id', auto_compaction = false)",
+        "ALTER TABLE sharing ADD FILES '%s/latest/'".formatted(directory),
+        "OPTIMIZE sharing");
+    Path _ = adoptPathWithLink(false);
+    client.execute("ERASE FROM sharing WHERE id = 1", "OPTIMIZE sharing PURGE", "VACUUM sharing");
+
+    client.execute("TRUNCATE t", formatAddFiles("latest/"));
+    client.execute("ERASE FROM t WHERE id = 9", "OPTIMIZE t PURGE", "VACUUM t", "VACUUM sharing");
+
+    assertThat(client.query("SELECT state FROM system.erasures WHERE table_name = 'sharing'"))
+        .isEqualTo("residual");
+    client.execute("DROP TABLE sharing");
+  }
+
   /** Leaves a stored path with a link, as earlier releases did, and returns its real path. */
   private Path adoptPathWithLink(boolean compactsFirst) throws IOException {
     writeFile("latest/a.parquet", "SELECT unnest([1, 2]) AS id");

@@ -433,15 +433,19 @@ class AdoptedLocationsTest extends ExternalFileTestBase {
   }
 
   @Test
-  void restoredTableInheritsNoFileThatWasAdoptedAfterItsVersion() throws IOException {
+  void restoredTableRefusesLaterFileWhoseRowsReturnFromCopy() throws IOException {
     writeFile("day2/a.parquet", "SELECT 4 AS id");
     client.execute(formatAddFiles("day1/"));
     long version = cluster.getCommits().getFreshSnapshot().getSequence();
     client.execute(
-        formatAddFiles("day2/"), "DROP TABLE t", "RESTORE TABLE t TO VERSION AS OF " + version);
+        formatAddFiles("day2/"),
+        "CREATE TABLE s AS TABLE t",
+        "DROP TABLE t",
+        "RESTORE TABLE t TO VERSION AS OF " + version);
 
-    client.execute(formatAddFiles(""));
+    client.execute("INSERT INTO t SELECT * FROM s WHERE id = 4", "DROP TABLE s");
 
+    assertThat(client.tryExecute(formatAddFiles(""))).isEqualTo("55000");
     assertThat(client.query("SELECT id FROM t ORDER BY id")).isEqualTo("1, 2, 3, 4");
   }
 

@@ -79,10 +79,11 @@ These are all the runs of `LongHistoryTest` and of the changed `bench overload` 
 | History, 720 s, 8 workers, 16 faults | 75 to 290 | **Failed:** 1 report of P7. At a load average near 290, a coordinator's first fresh read ended 10 s after its pause of 40 s |
 | History, 200 s, with the first five of those faults, that pause among them | 55 to 80 | Passed |
 | History, 1,800 s, 8 workers, 41 faults, at c2cd8b89, on 12 cores at a raised priority | 100 to 190, with up to 20% of the CPU time taken by the host | **Failed:** 2 reports of P7. One fresh read ended 5.7 s after a partition of 40 s. The other waited over 8 s for the coordinator, half a minute after a kill of all nodes. A query of `system.nodes` took 0.2 to 1.6 s at both times. 5,162 writes, 1,023 unknown outcomes and 14,899 `mixed` answers had no violation |
+| History, 1,800 s, 8 workers, 59 faults, at cf2eb97d, on 16 cores that nothing else used | 60 to 120, mostly on the other cores | Passed. A run at bc9fc91b was stopped after 7 minutes, without a verdict, for another fix |
 | Overload, 180 s | 190 to 310 | Idle after 0.4 s. **Failed:** load shedding refused 34 dashboard queries |
 | Overload, 1,800 s, at d7c65077, on 8 cores at a raised priority | 55 to 80 | Passed |
 | Overload, 600 s | 75 to 290 | Idle after 1.0 s, and no read failed. **Failed:** one INSERT got 53100 when the shared disk was full |
 
 `mixed` at `standard` scale also passed, at 02374c69: none of 14,559 answers was wrong, and no statement failed.
 
-Load is the likely cause of the P7 reports, but only a long run on an idle machine can show that.
+The passing run had both its own cores and [a faster catch-up](bug-slow-catch-up.md), so it does not show which of them ended the P7 reports.

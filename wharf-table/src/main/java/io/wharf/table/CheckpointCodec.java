@@ -14,11 +14,11 @@ import io.wharf.table.format.Envelope;
 import io.wharf.table.format.ErasureCodec;
 import io.wharf.table.format.FileCodec;
 import io.wharf.table.format.IdempotencyCodec;
+import io.wharf.table.format.LogTimeCodec;
 import io.wharf.table.format.SpanningIndexCodec;
 import io.wharf.table.format.Stored;
 import io.wharf.table.format.ValueCodec;
 import io.wharf.table.model.Change;
-import io.wharf.table.model.ClockSteps;
 import io.wharf.table.model.GcWatermark;
 import io.wharf.table.model.SequenceRanges;
 import java.util.List;
@@ -39,23 +39,13 @@ public final class CheckpointCodec {
         Stored.Checkpoint.newBuilder()
             .setWarehouseId(ValueCodec.encodeUuid(snapshot.warehouseId))
             .setSequence(snapshot.sequence)
-            .setTimestampMillis(snapshot.timestampMillis)
-            .addAllClockSteps(
-                snapshot.clockSteps.steps().stream()
-                    .map(
-                        step ->
-                            Stored.Checkpoint.ClockStep.newBuilder()
-                                .setSequence(step.sequence())
-                                .setFromMillis(step.fromMillis())
-                                .setToMillis(step.toMillis())
-                                .build())
-                    .toList())
             .setCommitter(snapshot.committer)
             .addAllSchemaNames(snapshot.getSchemaNames())
             .setCoordinators(ChangeCodec.encodeCoordinators(snapshot.coordinators))
             .addFences(
                 ChangeCodec.encodeWatermark(
                     new Change.RaiseWatermark(null, snapshot.warehouseWatermark)));
+    LogTimeCodec.encodeTime(snapshot.time, checkpoint);
     snapshot.getTables().forEach(table -> checkpoint.addTables(encodeTable(table)));
     snapshot.getViews().forEach(view -> checkpoint.addViews(DefinitionCodec.encodeView(view)));
     snapshot
@@ -118,15 +108,7 @@ public final class CheckpointCodec {
         new SnapshotEditor(
             Snapshot.createEmpty(ValueCodec.decodeUuid(checkpoint.getWarehouseId())));
     editor.sequence = checkpoint.getSequence();
-    editor.timestampMillis = checkpoint.getTimestampMillis();
-    editor.clockSteps =
-        new ClockSteps(
-            checkpoint.getClockStepsList().stream()
-                .map(
-                    step ->
-                        new ClockSteps.Step(
-                            step.getSequence(), step.getFromMillis(), step.getToMillis()))
-                .toList());
+    editor.time = LogTimeCodec.decodeTime(checkpoint);
     editor.committer = checkpoint.getCommitter();
     editor.coordinators = ChangeCodec.decodeCoordinators(checkpoint.getCoordinators());
     editor.access =

@@ -4,11 +4,13 @@ import io.wharf.error.Completions;
 import io.wharf.storage.ObjectStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
@@ -16,17 +18,38 @@ import java.util.random.RandomGenerator;
  * Everything outside this module that it depends on.
  *
  * @param random thread-safe
- * @param clockMillis for commit timestamps and retention; no safety property depends on it
+ * @param clockMillis the wall clock, for timestamps and deadlines
+ * @param monotonicMillis a clock that never steps, with any origin, for retention
  * @param executor runs blocking calls in parallel
  */
 public record Environment(
-    ObjectStore store, RandomGenerator random, LongSupplier clockMillis, Executor executor) {
+    ObjectStore store,
+    RandomGenerator random,
+    LongSupplier clockMillis,
+    LongSupplier monotonicMillis,
+    Executor executor) {
   /** The number of calls that {@link #runInParallel} has in flight. */
   public static final int PARALLEL_CALLS = 64;
 
   /** A call to the object store. */
   public interface StoreAction<T> {
     void run(T item) throws IOException;
+  }
+
+  /** Creates an environment whose wall clock never steps. */
+  public Environment(
+      ObjectStore store, RandomGenerator random, LongSupplier clockMillis, Executor executor) {
+    this(store, random, clockMillis, clockMillis, executor);
+  }
+
+  /** Returns an environment with the clocks of this machine. */
+  public static Environment createSystem(ObjectStore store, Executor executor) {
+    return new Environment(
+        store,
+        new SecureRandom(),
+        System::currentTimeMillis,
+        () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
+        executor);
   }
 
   public UUID createId() {

@@ -48,6 +48,8 @@ public final class ErasureRetention {
                 last.expiryMillis(),
                 oldest.stream().mapToLong(ErasureBatch::writtenBytes).sum(),
                 oldest.stream().mapToLong(ErasureBatch::originSequence).min().orElseThrow(),
+                last.firstRunningMillis(),
+                last.stateRunningMillis(),
                 Set.of())
             .addPredecessors(
                 oldest.stream()

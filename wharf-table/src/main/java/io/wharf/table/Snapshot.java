@@ -6,11 +6,11 @@ import io.wharf.schema.ViewDefinition;
 import io.wharf.storage.file.FileVersion;
 import io.wharf.table.access.AccessControl;
 import io.wharf.table.model.Change;
-import io.wharf.table.model.ClockSteps;
 import io.wharf.table.model.Coordinators;
 import io.wharf.table.model.ErasureBatch;
 import io.wharf.table.model.GcWatermark;
 import io.wharf.table.model.IdempotencyKeys;
+import io.wharf.table.model.LogTime;
 import io.wharf.table.model.Reservation;
 import io.wharf.table.model.SequenceRanges;
 import java.util.Collection;
@@ -32,8 +32,7 @@ import org.pcollections.TreePMap;
 public final class Snapshot {
   final UUID warehouseId;
   final long sequence;
-  final long timestampMillis;
-  final ClockSteps clockSteps;
+  final LogTime time;
   final String committer;
   final RelationNames namespace;
   final AccessControl access;
@@ -56,8 +55,7 @@ public final class Snapshot {
   private Snapshot(UUID warehouseId) {
     this.warehouseId = warehouseId;
     sequence = -1;
-    timestampMillis = 0;
-    clockSteps = ClockSteps.EMPTY;
+    time = LogTime.INITIAL;
     committer = "";
     namespace = RelationNames.EMPTY;
     access = AccessControl.INITIAL;
@@ -76,8 +74,7 @@ public final class Snapshot {
   Snapshot(SnapshotEditor editor) {
     warehouseId = editor.warehouseId;
     sequence = editor.sequence;
-    timestampMillis = editor.timestampMillis;
-    clockSteps = editor.clockSteps;
+    time = editor.time;
     committer = editor.committer;
     namespace = editor.namespace;
     access = editor.access;
@@ -101,18 +98,18 @@ public final class Snapshot {
     return sequence;
   }
 
-  /** Returns the timestamp of the next entry, if its writer's clock reads {@code nowMillis}. */
-  public long chooseNextTimestamp(long nowMillis) {
-    return clockSteps.chooseTimestamp(timestampMillis, nowMillis);
+  public LogTime getTime() {
+    return time;
   }
 
-  public ClockSteps getClockSteps() {
-    return clockSteps;
-  }
-
-  /** Returns the commit time, which decreases along the log only as {@link ClockSteps} allows. */
+  /** Returns the commit time, which decreases along the log only where the floor rises. */
   public long getTimestampMillis() {
-    return timestampMillis;
+    return time.timestampMillis();
+  }
+
+  /** Returns the time that the warehouse had run at this entry: see {@link LogTime}. */
+  public long getRunningMillis() {
+    return time.runningMillis();
   }
 
   /** Returns the address of the node that wrote the last entry, which holds the committer lease. */
@@ -199,6 +196,18 @@ public final class Snapshot {
 
   public List<ErasureBatch> getErasures(long tableId) {
     return erasures.getOrDefault(tableId, List.of());
+  }
+
+  /**
+   * Returns the time to compare with the deadlines of the table's {@code batch}: {@code nowMillis},
+   * or a later one if the running time shows that more has passed since they began to count.
+   */
+  public long getPurgeMillis(long tableId, ErasureBatch batch, long nowMillis) {
+    long offsetMillis =
+        tables.containsKey(tableId)
+            ? batch.firstMillis() - batch.firstRunningMillis()
+            : batch.stateMillis() - batch.stateRunningMillis();
+    return Math.max(nowMillis, offsetMillis + time.runningMillis());
   }
 
   /**

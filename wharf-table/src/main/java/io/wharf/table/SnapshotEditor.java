@@ -13,13 +13,13 @@ import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.FileVersion;
 import io.wharf.table.access.AccessControl;
 import io.wharf.table.model.Change;
-import io.wharf.table.model.ClockSteps;
 import io.wharf.table.model.CommitOutcome;
 import io.wharf.table.model.CommitRecord;
 import io.wharf.table.model.Coordinators;
 import io.wharf.table.model.ErasureBatch;
 import io.wharf.table.model.GcWatermark;
 import io.wharf.table.model.IdempotencyKeys;
+import io.wharf.table.model.LogTime;
 import io.wharf.table.model.PositionDeleteDigest;
 import io.wharf.table.model.Reservation;
 import io.wharf.table.model.Role;
@@ -44,8 +44,7 @@ import org.pcollections.PMap;
 public final class SnapshotEditor {
   final UUID warehouseId;
   long sequence;
-  long timestampMillis;
-  ClockSteps clockSteps;
+  LogTime time;
   String committer;
   RelationNames namespace;
   AccessControl access;
@@ -67,8 +66,7 @@ public final class SnapshotEditor {
   public SnapshotEditor(Snapshot base) {
     warehouseId = base.warehouseId;
     sequence = base.sequence;
-    timestampMillis = base.timestampMillis;
-    clockSteps = base.clockSteps;
+    time = base.time;
     committer = base.committer;
     namespace = base.namespace;
     access = base.access;
@@ -86,28 +84,23 @@ public final class SnapshotEditor {
 
   /** Starts the entry after that of {@code previous}, and no earlier than it. */
   public static SnapshotEditor beginEntry(Snapshot previous, long nowMillis, String committer) {
-    return beginEntryAt(previous, Math.max(previous.timestampMillis, nowMillis), committer);
+    return beginEntryAt(previous, previous.time.createUnmeasuredReading(nowMillis), committer);
   }
 
-  /** Starts the next entry with a timestamp from {@link Snapshot#chooseNextTimestamp}. */
+  /** Starts the next entry with the times that its writer has read. */
   public static SnapshotEditor beginEntryAt(
-      Snapshot previous, long timestampMillis, String committer) {
+      Snapshot previous, LogTime.Reading reading, String committer) {
     SnapshotEditor editor = new SnapshotEditor(previous);
     editor.sequence++;
-    editor.timestampMillis = timestampMillis;
-    editor.clockSteps =
-        editor.sequence == 0
-            ? ClockSteps.ofFirstEntry(timestampMillis)
-            : previous.clockSteps.addEntry(
-                editor.sequence, previous.timestampMillis, timestampMillis);
-    if (timestampMillis < previous.timestampMillis) {
+    editor.time = previous.time.addEntry(editor.sequence, reading);
+    long stepMillis = reading.timestampMillis() - previous.getTimestampMillis();
+    if (stepMillis < 0) {
       editor.limitDeadlines();
     }
     editor.idempotencyKeys =
-        timestampMillis < previous.timestampMillis
-            ? previous.idempotencyKeys.restartAging(timestampMillis)
-            : previous.idempotencyKeys.limitAging(
-                editor.timestampMillis - previous.timestampMillis);
+        stepMillis < 0
+            ? previous.idempotencyKeys.restartAging(reading.timestampMillis())
+            : previous.idempotencyKeys.limitAging(stepMillis);
     editor.committer = committer;
     return editor;
   }
@@ -118,10 +111,13 @@ public final class SnapshotEditor {
       erasures =
           erasures.plus(
               table.getKey(),
-              table.getValue().stream().map(batch -> batch.limitTimes(timestampMillis)).toList());
+              table.getValue().stream()
+                  .map(batch -> batch.limitTimes(time.timestampMillis()))
+                  .toList());
     }
     for (Map.Entry<Long, TableState> table : tables.entrySet()) {
-      tables = tables.plus(table.getKey(), table.getValue().limitDeleteTimes(timestampMillis));
+      tables =
+          tables.plus(table.getKey(), table.getValue().limitDeleteTimes(time.timestampMillis()));
     }
   }
 
@@ -151,13 +147,14 @@ public final class SnapshotEditor {
       idempotencyKeys =
           idempotencyKeys
               .addEntry(
-                  new IdempotencyKeys.Entry(summary.idempotencyKey(), result, timestampMillis))
-              .removeExpired(timestampMillis);
+                  new IdempotencyKeys.Entry(
+                      summary.idempotencyKey(), result, time.timestampMillis()))
+              .removeExpired(time.timestampMillis());
     }
     return new CommitRecord(
         sequence,
         position,
-        timestampMillis,
+        time.timestampMillis(),
         summary,
         changes.stream().map(SnapshotEditor::packPositionDeletes).toList(),
         PackedFileMap.packFiles(markedFiles),
@@ -181,7 +178,7 @@ public final class SnapshotEditor {
     return new CommitRecord(
         sequence,
         position,
-        timestampMillis,
+        time.timestampMillis(),
         summary,
         List.of(),
         Map.of(),
@@ -296,7 +293,7 @@ public final class SnapshotEditor {
                 .map(
                     batch ->
                         batch.isComplete(nextSequence) && !batch.isComplete(previousSequence)
-                            ? batch.withStateMillis(timestampMillis)
+                            ? batch.withStateMillis(time.timestampMillis())
                             : batch)
                 .toList());
   }
@@ -375,7 +372,7 @@ public final class SnapshotEditor {
                   erasures.getOrDefault(tableId, List.of()),
                   getTable(tableId).definition.name(),
                   sequence,
-                  timestampMillis,
+                  time,
                   erase));
       pendingErasures.add(erase);
     }
@@ -421,9 +418,7 @@ public final class SnapshotEditor {
           erasures.plus(
               step.tableId(),
               ErasureRetention.mergeOldestBatches(
-                  batches.stream()
-                      .map(batch -> batch.advance(step, sequence, timestampMillis))
-                      .toList()));
+                  batches.stream().map(batch -> batch.advance(step, sequence, time)).toList()));
       erasures =
           ErasureRetention.removeOldestDroppedTables(erasures, tables.keySet(), residualCopies);
     }
@@ -458,7 +453,7 @@ public final class SnapshotEditor {
   }
 
   private TableEditor editTable(Change.TableChange change, long dataSequence) {
-    return new TableEditor(getTable(change.tableId()), dataSequence, timestampMillis);
+    return new TableEditor(getTable(change.tableId()), dataSequence, time.timestampMillis());
   }
 
   private void alterTable(TableDefinition definition) {
@@ -543,6 +538,6 @@ public final class SnapshotEditor {
         tableWatermarks = tableWatermarks.minus(entry.getKey());
       }
     }
-    idempotencyKeys = idempotencyKeys.removeExpired(timestampMillis);
+    idempotencyKeys = idempotencyKeys.removeExpired(time.timestampMillis());
   }
 }

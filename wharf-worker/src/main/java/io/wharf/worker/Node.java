@@ -19,7 +19,6 @@ import io.wharf.thread.BackgroundThreads;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -116,8 +115,7 @@ public record Node(
       throws IOException {
     if (configuration.coordinators().contains(configuration.address())) {
       new LogPositionFile(configuration.localDirectory()).requireStored(store);
-      return WarehouseIds.getOrCreateId(
-          new Environment(store, new SecureRandom(), System::currentTimeMillis, Runnable::run));
+      return WarehouseIds.getOrCreateId(Environment.createSystem(store, Runnable::run));
     }
     UUID warehouseId = WarehouseIds.findId(store);
     if (warehouseId == null) {

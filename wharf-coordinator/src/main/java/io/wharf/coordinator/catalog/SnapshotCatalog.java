@@ -211,14 +211,15 @@ public final class SnapshotCatalog implements Catalog, Statistics {
     Snapshot committed = lookups.committed;
     long lastMillis = committed.getTimestampMillis();
     Instant time = Instant.ofEpochMilli(epochMillis);
+    services.commits().requireKnownTime(time);
     // Later entries can still get such a timestamp, so only the statement's snapshot is stable.
     Snapshot past =
         epochMillis >= lastMillis
             ? lookups.selectNewestVersion()
             : services.commits().getSnapshot(time);
-    if (epochMillis >= lastMillis && committed.getClockSteps().hasCorrectionFromAfter(lastMillis)) {
-      Snapshot earlier = services.commits().getSnapshot(time);
-      past = earlier.getSequence() < past.getSequence() ? earlier : past;
+    // ALTER SYSTEM RESET CLOCK may have given later entries lower timestamps.
+    if (past.getSequence() > committed.getSequence()) {
+      past = lookups.selectNewestVersion();
     }
     pastSnapshots.put(past.getSequence(), past);
     return past.getSequence();

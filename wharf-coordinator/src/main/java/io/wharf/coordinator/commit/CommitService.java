@@ -30,13 +30,11 @@ import io.wharf.table.log.LogRedactor;
 import io.wharf.table.log.LogSummaries;
 import io.wharf.table.log.MaintenanceObjects;
 import io.wharf.table.model.Change;
-import io.wharf.table.model.ClockSteps;
 import io.wharf.table.model.CommitOutcome;
 import io.wharf.table.model.CommitRecord;
 import io.wharf.table.model.Reservation;
 import io.wharf.table.model.StatementSummary;
 import java.io.IOException;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -131,9 +129,7 @@ public final class CommitService implements ManagedCache, AutoCloseable {
       boolean previousListIsStopped,
       PredicateEvaluator evaluator,
       Consumer<List<NodeAddress>> storeCheck) {
-    Environment environment =
-        new Environment(
-            store, new SecureRandom(), System::currentTimeMillis, Thread::startVirtualThread);
+    Environment environment = Environment.createSystem(store, Thread::startVirtualThread);
     CommitLog log = openLog(environment);
     // A copy of a store lists the coordinators of the original, which must get no commit from here.
     storeCheck.accept(
@@ -262,6 +258,11 @@ public final class CommitService implements ManagedCache, AutoCloseable {
   public Snapshot getSnapshot(Instant time) {
     return CommitLog.requireCommittedBy(
         getSnapshot(callStore(() -> log.findSequenceAt(time))), time);
+  }
+
+  /** See {@link CommitLog#requireKnownTime}. */
+  public void requireKnownTime(Instant time) {
+    log.requireKnownTime(log.getLatest(), time);
   }
 
   /** Begins a transaction, which holds no resources. */
@@ -491,7 +492,9 @@ public final class CommitService implements ManagedCache, AutoCloseable {
       return;
     }
     try {
-      logClockCorrection();
+      if (log.getClock().needsEntry()) {
+        logClockReading();
+      }
       if (nextCollection.getRemainingNanos() <= 0) {
         nextCollection = Deadline.after(runtime.clock(), COLLECTION_RETRY_DELAY);
         if (!isFirstCollection
@@ -507,22 +510,9 @@ public final class CommitService implements ManagedCache, AutoCloseable {
     }
   }
 
-  /** Without an entry, the deadlines of an idle warehouse would stay in the future. */
-  private void logClockCorrection() {
-    Snapshot known = log.getLatest();
-    long nowMillis = log.getEnvironment().clockMillis().getAsLong();
-    long lastMillis = known.getTimestampMillis();
-    // A step that may undo a correction is logged too, to bound the period of the wrong clock.
-    if (known.chooseNextTimestamp(nowMillis) < lastMillis
-        || (ClockSteps.isStep(lastMillis, nowMillis)
-            && known.getClockSteps().hasCorrectionFromAfter(lastMillis))) {
-      logClockReading();
-    }
-  }
-
   /** Logs an entry without changes, which {@link #commit} would skip. */
   public void logClockReading() {
-    router.commit(CommitRequest.of(log.getLatest().getSequence(), "CORRECT CLOCK"));
+    router.commit(CommitRequest.of(log.getLatest().getSequence(), "RECORD CLOCK"));
   }
 
   private interface StoreCall<T> {

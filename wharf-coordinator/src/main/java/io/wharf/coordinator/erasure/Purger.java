@@ -23,10 +23,10 @@ import io.wharf.table.gc.CollectionReport;
 import io.wharf.table.gc.GarbageCollector;
 import io.wharf.table.gc.PurgedHistory;
 import io.wharf.table.model.Change;
-import io.wharf.table.model.ClockSteps;
 import io.wharf.table.model.ErasureBatch;
 import io.wharf.table.model.ErasureBatch.State;
 import io.wharf.table.model.GcWatermark;
+import io.wharf.table.model.LogTime;
 import io.wharf.table.model.ResidualCopy;
 import io.wharf.worker.Node;
 import java.time.Duration;
@@ -116,7 +116,7 @@ public final class Purger {
 
   private boolean needsClockEntry(long nowMillis) {
     Snapshot snapshot = commits.getLastKnownSnapshot();
-    return ClockSteps.isLongStep(snapshot.getTimestampMillis(), nowMillis)
+    return new LogTime.Gap(snapshot.getTimestampMillis(), nowMillis).isLong()
         && snapshot.getErasures().values().stream()
             .flatMap(List::stream)
             .anyMatch(batch -> batch.state() != State.PURGED);
@@ -128,8 +128,8 @@ public final class Purger {
    * It may also be a stop, so a table waits only if all its deadlines have passed anyway.
    */
   private static long choosePurgeTime(Snapshot snapshot, long tableId, long nowMillis) {
-    ClockSteps.Step step = snapshot.getClockSteps().findLastLongStep();
-    if (step == null || Math.abs(nowMillis - step.toMillis()) >= CLOCK_STEP_DELAY.toMillis()) {
+    LogTime.Gap gap = snapshot.getTime().lastGap();
+    if (!gap.isLong() || Math.abs(nowMillis - gap.endMillis()) >= CLOCK_STEP_DELAY.toMillis()) {
       return nowMillis;
     }
     TableState table = snapshot.findTable(tableId);
@@ -137,8 +137,8 @@ public final class Purger {
         snapshot.getErasures(tableId).stream()
             .filter(batch -> batch.state() != State.PURGED)
             .mapToLong(batch -> batch.getDueMillis(table == null ? null : table.getDefinition()))
-            .anyMatch(dueMillis -> dueMillis > Math.min(nowMillis, step.toMillis()));
-    return hasOpenDeadline ? nowMillis : Math.min(nowMillis, step.fromMillis());
+            .anyMatch(dueMillis -> dueMillis > Math.min(nowMillis, gap.endMillis()));
+    return hasOpenDeadline ? nowMillis : Math.min(nowMillis, gap.startMillis());
   }
 
   private PeriodicTask startTask(String name, Duration interval, Runnable action) {
@@ -165,7 +165,7 @@ public final class Purger {
                       batch.isOverdue(
                           table == null ? null : table.getDefinition(),
                           firstCopySequence,
-                          nowMillis))
+                          snapshot.getPurgeMillis(tableId, batch, nowMillis)))
               .count();
     }
     return batchCount;
@@ -268,7 +268,7 @@ public final class Purger {
             ? snapshot.getFormerNames().getNames(tableId).isEmpty()
             : TableDefinition.isTemporarySchema(table.schemaName());
     return isTemporary
-        && nowMillis
+        && snapshot.getPurgeMillis(tableId, batch, nowMillis)
             < Math.min(batch.stateMillis(), batch.getLatestExpiryMillis(table))
                 + COLLECTION_DELAY.toMillis();
   }
@@ -379,7 +379,7 @@ public final class Purger {
                         tableId,
                         tableName,
                         nowMillis,
-                        () -> rewriteIfDue(table.getDefinition(), batches, purgeMillis)));
+                        () -> rewriteIfDue(snapshot, table.getDefinition(), purgeMillis)));
               }
               if (ResidualCopyTracker.findIncompleteRange(snapshot, tableId) != null) {
                 jobs.add(
@@ -396,7 +396,7 @@ public final class Purger {
                                   && batch.getExpiryMillis(
                                               table == null ? null : table.getDefinition())
                                           + COLLECTION_DELAY.toMillis()
-                                      <= purgeMillis))) {
+                                      <= snapshot.getPurgeMillis(tableId, batch, purgeMillis)))) {
                 jobs.add(
                     completionJobs.startJob(
                         tableId,
@@ -408,13 +408,14 @@ public final class Purger {
     jobs.forEach(CompletableFuture::join);
   }
 
-  private void rewriteIfDue(TableDefinition table, List<ErasureBatch> batches, long nowMillis) {
+  private void rewriteIfDue(Snapshot snapshot, TableDefinition table, long nowMillis) {
+    List<ErasureBatch> batches = snapshot.getErasures(table.id());
     ErasureBatch oldest =
         batches.stream().filter(ErasureBatch::isInLiveFiles).findFirst().orElseThrow();
     long deadlineMillis = oldest.getDeadlineMillis(table);
     long leadMillis =
         Math.min(REWRITE_LEAD.toMillis(), (deadlineMillis - oldest.firstMillis()) / 2);
-    if (nowMillis >= deadlineMillis - leadMillis) {
+    if (snapshot.getPurgeMillis(table.id(), oldest, nowMillis) >= deadlineMillis - leadMillis) {
       purgeFiles(
           table.id(),
           batches.getLast().lastSequence(),

@@ -154,7 +154,7 @@ final class LaterErasures {
     }
     boolean hasCorrectedClock =
         newer.getWarehouseId().equals(saved.getWarehouseId())
-            && newer.getClockSteps().findSearchStart(Long.MAX_VALUE, 0) > saved.getSequence();
+            && newer.getTime().floor().sequence() > saved.getSequence();
     if (newer.getTimestampMillis() < saved.getTimestampMillis() && !hasCorrectedClock) {
       throw WharfException.format(
           SqlState.CONFIG_FILE_ERROR,

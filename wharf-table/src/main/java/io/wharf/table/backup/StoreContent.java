@@ -13,7 +13,6 @@ import io.wharf.table.log.CommitLog;
 import io.wharf.table.log.LogAudit;
 import io.wharf.table.log.LogStore;
 import java.io.IOException;
-import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
@@ -125,7 +124,6 @@ enum StoreContent {
   }
 
   static Environment createEnvironment(ObjectStore store) {
-    return new Environment(
-        store, new SecureRandom(), System::currentTimeMillis, Thread::startVirtualThread);
+    return Environment.createSystem(store, Thread::startVirtualThread);
   }
 }

@@ -28,6 +28,8 @@ public final class ErasureCodec {
           .setExpiryMillis(batch.expiryMillis())
           .setWrittenBytes(batch.writtenBytes())
           .setOriginSequence(batch.originSequence())
+          .setFirstRunningMillis(batch.firstRunningMillis())
+          .setStateRunningMillis(batch.stateRunningMillis())
           .setPredecessors(
               Stored.Checkpoint.TableIds.newBuilder().addAllIds(batch.predecessorIds()));
     }
@@ -55,6 +57,8 @@ public final class ErasureCodec {
                         batch.getOriginSequence() > 0
                             ? batch.getOriginSequence()
                             : batch.getFirstSequence(),
+                        batch.getFirstRunningMillis(),
+                        batch.getStateRunningMillis(),
                         Set.of())
                     .addPredecessors(
                         batch.hasPredecessors()

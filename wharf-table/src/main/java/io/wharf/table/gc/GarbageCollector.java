@@ -150,9 +150,9 @@ public final class GarbageCollector {
     CollectionProgress progress = readProgress();
     Snapshot snapshot = log.readToTail();
     GcWatermark current = snapshot.getWarehouseWatermark();
-    long millis = environment.clockMillis().getAsLong() - delay.toMillis();
+    long runningMillis = log.getClock().readTime().runningMillis() - delay.toMillis();
     return (progress != null && needsListing(progress))
-        || !current.raiseTo(chooseWatermark(snapshot, retention, millis)).equals(current);
+        || !current.raiseTo(chooseWatermark(snapshot, retention, runningMillis)).equals(current);
   }
 
   /** Returns a snapshot with the watermark of {@code retention}, which a dry run does not log. */
@@ -166,7 +166,7 @@ public final class GarbageCollector {
     GcWatermark target =
         Publications.list(environment, tableId, before)
             .limitWatermark(
-                chooseWatermark(before, retention, environment.clockMillis().getAsLong()));
+                chooseWatermark(before, retention, log.getClock().readTime().runningMillis()));
     GcWatermark current = getWatermark(before, tableId);
     Snapshot watermarked = before;
     List<Change> changes = new ArrayList<>();
@@ -220,7 +220,7 @@ public final class GarbageCollector {
         : snapshot.getWarehouseWatermark();
   }
 
-  private GcWatermark chooseWatermark(Snapshot snapshot, Duration retention, long nowMillis)
+  private GcWatermark chooseWatermark(Snapshot snapshot, Duration retention, long runningMillis)
       throws IOException {
     long sequence = snapshot.getSequence();
     if (retention.isZero()) {
@@ -228,21 +228,20 @@ public final class GarbageCollector {
     }
     long oldestRetained =
         findSequenceAtAge(
-            snapshot, nowMillis, retention, snapshot.getWarehouseWatermark().snapshotSequence());
+            snapshot,
+            runningMillis,
+            retention,
+            snapshot.getWarehouseWatermark().snapshotSequence());
     return new GcWatermark(
-        findSequenceAtAge(snapshot, nowMillis, MAX_STATEMENT_AGE, oldestRetained), oldestRetained);
+        findSequenceAtAge(snapshot, runningMillis, MAX_STATEMENT_AGE, oldestRetained),
+        oldestRetained);
   }
 
-  /**
-   * A step of the clock counts as a day. The history of an idle warehouse still ages, because each
-   * raise of the watermark is an entry, which the watermark passes with another one a day later.
-   */
-  private long findSequenceAtAge(Snapshot snapshot, long nowMillis, Duration age, long minSequence)
-      throws IOException {
-    return logStore.findSequenceAt(
-        snapshot.getClockSteps().subtractAge(snapshot.getTimestampMillis(), nowMillis, age),
-        minSequence,
-        snapshot);
+  /** Ages are differences of running time, so no wall clock expires anything. */
+  private long findSequenceAtAge(
+      Snapshot snapshot, long runningMillis, Duration age, long minSequence) throws IOException {
+    return logStore.findSequenceAtRunningTime(
+        runningMillis - age.toMillis(), minSequence, snapshot.getSequence());
   }
 
   /**

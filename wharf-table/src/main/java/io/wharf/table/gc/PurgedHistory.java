@@ -54,9 +54,10 @@ public final class PurgedHistory {
       TableState state = snapshot.findTable(id);
       TableDefinition table = state == null ? null : state.getDefinition();
       for (ErasureBatch batch : snapshot.getErasures(id)) {
+        long purgeMillis = snapshot.getPurgeMillis(id, batch, nowMillis);
         if (tableId.orElse(id) == id
             && batch.state() == ErasureBatch.State.REWRITTEN
-            && (batch.getExpiryMillis(table) <= nowMillis
+            && (batch.getExpiryMillis(table) <= purgeMillis
                 || batch.isRemovable(snapshot.getWatermark(id).snapshotSequence()))) {
           Map<Long, Long> required = listRequiredWatermarks(snapshot, id, batch);
           required
@@ -66,7 +67,7 @@ public final class PurgedHistory {
                       entry.getValue() <= snapshot.getWatermark(entry.getKey()).snapshotSequence());
           required.forEach(
               (requiredId, sequence) -> watermarks.merge(requiredId, sequence, Math::max));
-          if (batch.getLatestExpiryMillis(table) <= nowMillis) {
+          if (batch.getLatestExpiryMillis(table) <= purgeMillis) {
             releaseSequence = required.values().stream().reduce(releaseSequence, Math::max);
           }
         }

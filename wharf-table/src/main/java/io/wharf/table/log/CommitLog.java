@@ -50,6 +50,7 @@ public final class CommitLog {
 
   private final Environment environment;
   private final LogStore logStore;
+  private final LogClock clock;
   private final List<Consumer<AppliedEntry>> listeners = new CopyOnWriteArrayList<>();
 
   private final ReentrantLock largeReplayLock = new ReentrantLock();
@@ -77,6 +78,7 @@ public final class CommitLog {
     latest = logStore.loadCheckpoint(Long.MAX_VALUE);
     position = logStore.getCheckpointPosition(latest.getSequence());
     history = new LogHistory(latest, maxHistoryBytes);
+    clock = new LogClock(environment, latest);
   }
 
   /** Reads the log up to its tail, and creates the warehouse if there is none; XX001 at a gap. */
@@ -89,6 +91,10 @@ public final class CommitLog {
 
   public Environment getEnvironment() {
     return environment;
+  }
+
+  public LogClock getClock() {
+    return clock;
   }
 
   public LogStore getLogStore() {
@@ -149,8 +155,10 @@ public final class CommitLog {
     requireVerifiedTail();
     for (int readCount = 1; latest.getSequence() < sequence; readCount++) {
       long next = latest.getSequence() + 1;
+      long probeMillis = environment.monotonicMillis().getAsLong();
       byte[] bytes = logStore.readSlot(next);
       if (bytes == null) {
+        clock.recordTailProbe(probeMillis);
         break;
       }
       acceptEntry(next, bytes);
@@ -390,10 +398,24 @@ public final class CommitLog {
     return requireCommittedBy(loadSnapshot(findSequenceAt(time)), time);
   }
 
-  /** Returns the last known sequence that was committed by {@code time}, or the oldest retained. */
+  /**
+   * Returns the last known sequence that was committed by {@code time}, or the oldest retained.
+   * Throws 72000 if {@code time} precedes a clock step.
+   */
   public long findSequenceAt(Instant time) throws IOException {
     Snapshot newest = latest;
-    return logStore.findVersionAt(time, newest.getWarehouseWatermark().snapshotSequence(), newest);
+    requireKnownTime(newest, time);
+    return logStore.findSequenceAtTimestamp(
+        time.toEpochMilli(),
+        Math.max(
+            newest.getTime().floor().sequence(), newest.getWarehouseWatermark().snapshotSequence()),
+        newest.getSequence());
+  }
+
+  /** Throws 72000 if a clock step hides which version up to {@code newest} had {@code time}. */
+  public void requireKnownTime(Snapshot newest, Instant time) {
+    clock.requireSteadyClock(time);
+    newest.getTime().requireAboveFloor(newest.getSequence(), time);
   }
 
   /** Returns {@code snapshot}, that of {@link #findSequenceAt}, or throws 72000. */
@@ -487,6 +509,7 @@ public final class CommitLog {
       history.addEntry(latest, entry);
       position = LogPosition.of(LogStore.parseEntry(sequence, entry.bytes()));
     }
+    clock.advanceTo(entry.snapshot());
     latest = entry.snapshot();
     listeners.forEach(listener -> listener.accept(entry));
   }

@@ -5,11 +5,13 @@ import io.wharf.table.Snapshot;
 import io.wharf.table.SnapshotEditor;
 import io.wharf.table.format.Envelope;
 import io.wharf.table.format.IdempotencyCodec;
+import io.wharf.table.format.LogTimeCodec;
 import io.wharf.table.format.Stored;
 import io.wharf.table.format.ValueCodec;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.CommitOutcome;
 import io.wharf.table.model.CommitRecord;
+import io.wharf.table.model.LogTime;
 import io.wharf.table.model.StatementSummary;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,25 +25,30 @@ public final class EntryBuilder {
   private final List<String> manifestNames = new ArrayList<>();
   private Snapshot snapshot;
 
+  /** Starts the entry after {@code previous}, with the same running time. */
   public EntryBuilder(Environment environment, Snapshot previous, String committer) {
-    snapshot =
-        SnapshotEditor.beginEntryAt(
-                previous,
-                previous.chooseNextTimestamp(environment.clockMillis().getAsLong()),
-                committer)
-            .build();
+    this(
+        environment,
+        previous,
+        previous.getTime().createUnmeasuredReading(environment.clockMillis().getAsLong()),
+        committer);
+  }
+
+  private EntryBuilder(
+      Environment environment, Snapshot previous, LogTime.Reading reading, String committer) {
+    snapshot = SnapshotEditor.beginEntryAt(previous, reading, committer).build();
     entry =
         Stored.Entry.newBuilder()
             .setWarehouseId(ValueCodec.encodeUuid(snapshot.getWarehouseId()))
             .setSequence(snapshot.getSequence())
-            .setTimestampMillis(snapshot.getTimestampMillis())
             .setWriterToken(ValueCodec.encodeUuid(environment.createId()))
             .setCommitter(committer);
+    LogTimeCodec.encodeReading(reading, entry);
   }
 
   /** Starts the entry after {@code previous}, linked to it if that is the tail of {@code log}. */
   public EntryBuilder(CommitLog log, Snapshot previous, String committer) {
-    this(log.getEnvironment(), previous, committer);
+    this(log.getEnvironment(), previous, log.getClock().beginEntry(previous, committer), committer);
     LogPosition tail = log.getPosition();
     UUID writerToken = tail.writerToken();
     if (tail.sequence() == previous.getSequence() && writerToken != null) {

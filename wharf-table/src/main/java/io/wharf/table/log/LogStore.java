@@ -16,17 +16,16 @@ import io.wharf.table.SnapshotEditor;
 import io.wharf.table.format.ChangeCodec;
 import io.wharf.table.format.Envelope;
 import io.wharf.table.format.IdempotencyCodec;
+import io.wharf.table.format.LogTimeCodec;
 import io.wharf.table.format.Stored;
 import io.wharf.table.format.ValueCodec;
 import io.wharf.table.model.Change;
-import io.wharf.table.model.ClockSteps;
 import io.wharf.table.model.CommitOutcome;
 import io.wharf.table.model.CommitRecord;
 import io.wharf.table.model.StatementSummary;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
@@ -154,7 +153,8 @@ public final class LogStore {
       return null;
     }
     SnapshotEditor editor =
-        SnapshotEditor.beginEntryAt(previous, entry.getTimestampMillis(), entry.getCommitter());
+        SnapshotEditor.beginEntryAt(
+            previous, LogTimeCodec.decodeReading(entry), entry.getCommitter());
     List<CommitRecord> commits = new ArrayList<>();
     List<String> manifestNames = new ArrayList<>();
     for (Stored.Statement statement : entry.getStatementsList()) {
@@ -344,117 +344,19 @@ public final class LogStore {
   }
 
   /**
-   * Returns the last sequence after {@code start}, up to {@code newest}, that was committed by
-   * {@code timestampMillis}, or {@code start} if there is none. After a step back of the clock, the
-   * result can be too low, which is safe for retention.
+   * Returns the last sequence in ({@code start}, {@code end}] whose running time is at most {@code
+   * runningMillis}, or {@code start} if there is none.
    */
-  public long findSequenceAt(long timestampMillis, long start, Snapshot newest) throws IOException {
-    return findLastBy(
-        timestampMillis,
-        newest.getClockSteps().findSearchStart(timestampMillis, start),
-        newest.getSequence());
-  }
-
-  /**
-   * A version that was the newest when the clock passed a given time.
-   *
-   * @param isExact false if the clock may have skipped that time in a step
-   * @param isAhead whether a correction across that time follows the version, and the clock has not
-   *     reached its start again
-   * @param isOffset whether a correction can account for the step that skipped that time
-   */
-  private record Candidate(
-      long sequence, long commitMillis, boolean isExact, boolean isAhead, boolean isOffset) {}
-
-  /**
-   * Like {@link #findSequenceAt}, but for time travel. Corrections split the log into ranges of
-   * ascending timestamps, and each range that passes {@code time} has a candidate. The result is
-   * the only exact one, or the only one if none is exact, and never one that is ahead. An exact one
-   * overrides only those that are offset. Otherwise it throws 72000, because the log does not show
-   * which clock was wrong.
-   */
-  long findVersionAt(Instant time, long start, Snapshot newest) throws IOException {
-    long nowMillis = environment.clockMillis().getAsLong();
-    if (newest.getClockSteps().isSkippedByFutureStep(time.toEpochMilli(), nowMillis)) {
-      throw WharfException.format(
-          SqlState.SNAPSHOT_TOO_OLD,
-          "the version at %s is ambiguous, because the log has timestamps after the clock's time %s: use VERSION AS OF",
-          time,
-          Instant.ofEpochMilli(nowMillis));
-    }
-    List<Candidate> candidates = listCandidates(time.toEpochMilli(), start, newest);
-    boolean hasExact = candidates.stream().anyMatch(Candidate::isExact);
-    candidates.removeIf(candidate -> candidate.isAhead() || (hasExact && candidate.isOffset()));
-    if (candidates.size() != 1
-        || candidates.getFirst().isExact() != hasExact
-        || newest.getClockSteps().precedesReturnOfClock(time.toEpochMilli(), start)) {
-      throw WharfException.format(
-          SqlState.SNAPSHOT_TOO_OLD,
-          "the version at %s is ambiguous, because the clock was set back and has passed that time again: use VERSION AS OF",
-          time);
-    }
-    return candidates.getFirst().sequence();
-  }
-
-  /** Returns the candidates for {@code millis}, newest first. */
-  private List<Candidate> listCandidates(long millis, long start, Snapshot newest)
+  public long findSequenceAtRunningTime(long runningMillis, long start, long end)
       throws IOException {
-    long nowMillis = Math.max(environment.clockMillis().getAsLong(), newest.getTimestampMillis());
-    List<ClockSteps.Step> corrections = newest.getClockSteps().listCorrections();
-    corrections = corrections.stream().filter(step -> step.sequence() > start).toList();
-    List<Candidate> candidates = new ArrayList<>();
-    if (corrections.isEmpty()) {
-      candidates.add(
-          new Candidate(findLastBy(millis, start, newest.getSequence()), 0, true, false, false));
-      return candidates;
-    }
-    for (int index = corrections.size(); index >= 0; index--) {
-      ClockSteps.Step opening = index > 0 ? corrections.get(index - 1) : null;
-      ClockSteps.Step closing = index < corrections.size() ? corrections.get(index) : null;
-      long end = closing == null ? newest.getSequence() : closing.sequence() - 1;
-      if (closing != null && closing.fromMillis() <= millis) {
-        Candidate later = candidates.isEmpty() ? null : candidates.getLast();
-        // If a step has undone the correction, the commits between both have no known time.
-        if (later != null
-            && later.commitMillis() < closing.fromMillis()
-            && later.sequence() < newest.getSequence()) {
-          candidates.add(new Candidate(end, closing.fromMillis(), false, false, true));
-        }
-      } else if (opening == null || opening.toMillis() <= millis) {
-        long sequence = findLastBy(millis, opening == null ? start : opening.sequence(), end);
-        long commitMillis = readTimestamp(sequence);
-        long nextMillis = sequence < newest.getSequence() ? readTimestamp(sequence + 1) : nowMillis;
-        boolean isExact =
-            commitMillis == millis
-                || (commitMillis < millis && !ClockSteps.isStep(commitMillis, nextMillis));
-        // The step that precedes the oldest retained version has no known length.
-        boolean isOffset =
-            commitMillis > millis
-                || newest
-                    .getClockSteps()
-                    .offsetsCorrectionAcross(millis, nextMillis - commitMillis);
-        candidates.add(
-            new Candidate(
-                sequence,
-                commitMillis,
-                isExact,
-                closing != null
-                    && closing.toMillis() <= millis
-                    && nowMillis < closing.fromMillis()
-                    && !candidates.isEmpty(),
-                !isExact && isOffset));
-      }
-    }
-    return candidates;
+    return findLast(
+        start, end, entry -> entry.getExpired() || entry.getRunningMillis() <= runningMillis);
   }
 
-  private long findLastBy(long timestampMillis, long start, long end) throws IOException {
+  /** Like {@link #findSequenceAtRunningTime}, in a range whose timestamps ascend. */
+  long findSequenceAtTimestamp(long timestampMillis, long start, long end) throws IOException {
     return findLast(
         start, end, entry -> entry.getExpired() || entry.getTimestampMillis() <= timestampMillis);
-  }
-
-  private long readTimestamp(long sequence) throws IOException {
-    return parseEntry(sequence, readFilledSlot(sequence)).getTimestampMillis();
   }
 
   /** Replaces entries 1 to {@code sequence}, which must have a checkpoint, by stubs. */

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param writtenBytes the size of the files that its purge wrote
  * @param originSequence {@code firstSequence}, or that of an earlier ERASE on another table that
  *     the batch repeats
+ * @param firstRunningMillis the warehouse's running time at {@code firstSequence}
+ * @param stateRunningMillis the warehouse's running time when the batch reached {@code state}
  * @param predecessorIds the tables that its table had replaced at any of its ERASE statements
  */
 public record ErasureBatch(
@@ -33,6 +35,8 @@ public record ErasureBatch(
     long expiryMillis,
     long writtenBytes,
     long originSequence,
+    long firstRunningMillis,
+    long stateRunningMillis,
     Set<Long> predecessorIds) {
   /** This long before the deadline, history and older reservations give way. */
   private static final Duration EXPIRY_LEAD = Duration.ofHours(4);
@@ -54,8 +58,9 @@ public record ErasureBatch(
       List<ErasureBatch> batches,
       String tableName,
       long sequence,
-      long nowMillis,
+      LogTime time,
       Change.Erase erase) {
+    long nowMillis = time.timestampMillis();
     List<ErasureBatch> next = new ArrayList<>(batches);
     ErasureBatch open =
         !next.isEmpty() && next.getLast().state == State.OPEN ? next.removeLast() : null;
@@ -74,12 +79,14 @@ public record ErasureBatch(
             0,
             0,
             open == null ? originSequence : Math.min(originSequence, open.originSequence),
+            open == null ? time.runningMillis() : open.firstRunningMillis,
+            time.runningMillis(),
             open == null ? Set.of() : open.predecessorIds));
     return List.copyOf(next);
   }
 
   /** Returns this batch after {@code step}, which is logged at {@code sequence}. */
-  public ErasureBatch advance(Change.AdvancePurge step, long sequence, long nowMillis) {
+  public ErasureBatch advance(Change.AdvancePurge step, long sequence, LogTime time) {
     if (lastSequence > step.lastSequence()) {
       return this;
     }
@@ -96,6 +103,8 @@ public record ErasureBatch(
           Math.min(expiryMillis, step.expiryMillis()),
           writtenBytes,
           originSequence,
+          firstRunningMillis,
+          stateRunningMillis,
           predecessorIds);
     }
     if (step.state().compareTo(state) <= 0
@@ -110,11 +119,13 @@ public record ErasureBatch(
         firstMillis,
         keyCount,
         step.state(),
-        nowMillis,
+        time.timestampMillis(),
         isRewrite ? sequence : purgeSequence,
         isRewrite ? step.expiryMillis() : expiryMillis,
         writtenBytes + step.writtenBytes(),
         originSequence,
+        firstRunningMillis,
+        time.runningMillis(),
         predecessorIds);
   }
 
@@ -158,6 +169,8 @@ public record ErasureBatch(
         Math.max(0, expiryMillis - excessMillis),
         writtenBytes,
         originSequence,
+        firstRunningMillis,
+        stateRunningMillis,
         predecessorIds);
   }
 
@@ -176,6 +189,8 @@ public record ErasureBatch(
         expiryMillis,
         writtenBytes,
         originSequence,
+        firstRunningMillis,
+        stateRunningMillis,
         Collections.unmodifiableSet(allIds));
   }
 
@@ -192,6 +207,8 @@ public record ErasureBatch(
         expiryMillis,
         writtenBytes,
         originSequence,
+        firstRunningMillis,
+        stateRunningMillis,
         predecessorIds);
   }
 

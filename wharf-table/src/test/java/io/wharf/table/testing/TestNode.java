@@ -50,6 +50,10 @@ public final class TestNode {
   public final Validator validator;
   public final Committer committer;
   public final AtomicLong clockMillis;
+
+  /** This node's wall clock minus {@link #clockMillis}, which is the real time. */
+  public final AtomicLong clockErrorMillis = new AtomicLong();
+
   public int evaluationCount;
 
   private final ObjectStore sharedStore;
@@ -61,7 +65,13 @@ public final class TestNode {
     this.random = random;
     this.clockMillis = clockMillis;
     store = new InterceptingStore(sharedStore);
-    Environment environment = new Environment(store, random, clockMillis::get, Runnable::run);
+    Environment environment =
+        new Environment(
+            store,
+            random,
+            () -> clockMillis.get() + clockErrorMillis.get(),
+            clockMillis::get,
+            Runnable::run);
     log = CommitLog.open(environment, CommitLog.DEFAULT_HISTORY_BYTES);
     summaries = new LogSummaries(log, SEGMENT_ENTRIES);
     collector = new GarbageCollector(log, summaries, this::commitOrThrow);

@@ -16,8 +16,9 @@ import org.junit.jupiter.api.Test;
 
 class ClockSetBackTest extends InProcessClusterTest {
   @Test
-  void timeTravelIgnoresWrongTimeOfLastEntry() throws IOException {
+  void refusesTimeBeforeBackwardTimestampOfFormatThree() throws IOException {
     createTable(3);
+    long sequence = cluster.getCommits().getFreshSnapshot().getSequence();
     long insertMillis = cluster.getCommits().getFreshSnapshot().getTimestampMillis();
     Concurrency.waitUntil(
         "the clock has advanced", () -> System.currentTimeMillis() > insertMillis);
@@ -26,10 +27,11 @@ class ClockSetBackTest extends InProcessClusterTest {
     logEntryBehindByDays(8);
 
     assertThat(
-            first.query(
+            first.tryExecute(
                 "SELECT count(*) FROM t FOR TIMESTAMP AS OF '%s'"
                     .formatted(Instant.ofEpochMilli(insertMillis))))
-        .isEqualTo("3");
+        .isEqualTo("72000");
+    assertThat(first.query("SELECT count(*) FROM t FOR VERSION AS OF " + sequence)).isEqualTo("3");
   }
 
   @Test

@@ -256,7 +256,7 @@ public final class AdoptionHistory {
   }
 
   private static Stream<TableLocation> streamLocations(Change change) {
-    if (change instanceof Change.AddAdoptedLocations(long tableId, List<UUID> digests)) {
+    if (change instanceof Change.EditAdoptions(long tableId, List<UUID> digests, _, _)) {
       return digests.stream()
           .filter(digest -> !isSourceMarker(digest))
           .map(digest -> new TableLocation(tableId, digest));
@@ -277,6 +277,6 @@ public final class AdoptionHistory {
   private static List<Change> planDigests(long tableId, List<UUID> digests) {
     return digests.isEmpty()
         ? List.of()
-        : List.of(new Change.AddAdoptedLocations(tableId, digests));
+        : List.of(new Change.EditAdoptions(tableId, digests, List.of(), null));
   }
 }

@@ -41,6 +41,7 @@ public final class CheckpointCodec {
             .setSequence(snapshot.sequence)
             .setCommitter(snapshot.committer)
             .addAllSchemaNames(snapshot.getSchemaNames())
+            .setFileLedger(FileLedgerCodec.encode(snapshot.fileLedger))
             .setCoordinators(ChangeCodec.encodeCoordinators(snapshot.coordinators))
             .addFences(
                 ChangeCodec.encodeWatermark(
@@ -108,6 +109,7 @@ public final class CheckpointCodec {
         new SnapshotEditor(
             Snapshot.createEmpty(ValueCodec.decodeUuid(checkpoint.getWarehouseId())));
     editor.sequence = checkpoint.getSequence();
+    editor.fileLedger = FileLedgerCodec.decode(checkpoint);
     editor.time = LogTimeCodec.decodeTime(checkpoint);
     editor.committer = checkpoint.getCommitter();
     editor.coordinators = ChangeCodec.decodeCoordinators(checkpoint.getCoordinators());

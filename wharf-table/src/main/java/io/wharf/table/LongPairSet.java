@@ -119,6 +119,18 @@ final class LongPairSet {
     return withBucket(key, next, size - 1);
   }
 
+  /** Returns the bytes of the buckets that {@code other} does not share. */
+  long estimateUnsharedBytes(LongPairSet other) {
+    long bytes = 0;
+    for (int outer = 0; outer < FAN_OUT; outer++) {
+      for (int inner = 0; inner < FAN_OUT && buckets[outer] != other.buckets[outer]; inner++) {
+        long[] bucket = buckets[outer][inner];
+        bytes += bucket == other.buckets[outer][inner] ? 0 : (long) Long.BYTES * bucket.length;
+      }
+    }
+    return bytes;
+  }
+
   void forEach(Visitor visitor) {
     for (long[][] directory : buckets) {
       for (long[] bucket : directory) {

@@ -84,7 +84,7 @@ public final class ObjectReferences {
           Change.ReassignEraseKey _,
           Change.Erase _,
           Change.AdvancePurge _,
-          Change.AddAdoptedLocations _,
+          Change.LedgerChange _,
           Change.AddResidualCopies _,
           Change.RemoveResidualCopies _,
           Change.ProposeCoordinators _,

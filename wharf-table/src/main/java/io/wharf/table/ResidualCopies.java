@@ -2,6 +2,7 @@ package io.wharf.table;
 
 import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.file.DataFile;
+import io.wharf.storage.file.FileVersion;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.ErasureBatch;
 import io.wharf.table.model.LocationAliases;
@@ -92,6 +93,18 @@ public record ResidualCopies(PMap<Long, PMap<ResidualCopy, Long>> sequencesByTab
                   changes.add(new Change.AddResidualCopies(tableId, sequence, group)));
         });
     return changes;
+  }
+
+  /** Returns the originals of the live files of {@code table}, and of those that have left it. */
+  Set<ResidualCopy> listAllOriginals(TableState table) {
+    Set<ResidualCopy> originals = new TreeSet<>(getCopies(table.definition.id()).keySet());
+    originals.removeIf(copy -> copy.kind() != ResidualCopy.Kind.ADOPTED_FILE);
+    originals.addAll(listLiveOriginals(table));
+    return originals;
+  }
+
+  static List<ResidualCopy> listLiveOriginals(TableState table) {
+    return listOriginals(table.getFiles().stream().map(FileVersion::file));
   }
 
   static List<ResidualCopy> listOriginals(Stream<DataFile> files) {

@@ -43,6 +43,7 @@ public final class Snapshot {
   final Coordinators coordinators;
   final PMap<Long, List<ErasureBatch>> erasures;
   final ResidualCopies residualCopies;
+  final FileLedger fileLedger;
   final FormerNames formerNames;
   final PMap<Long, SequenceRanges> keyReassignments;
   final IdempotencyKeys idempotencyKeys;
@@ -66,6 +67,7 @@ public final class Snapshot {
     coordinators = Coordinators.NONE;
     erasures = TreePMap.empty();
     residualCopies = ResidualCopies.EMPTY;
+    fileLedger = FileLedger.EMPTY;
     formerNames = FormerNames.EMPTY;
     keyReassignments = TreePMap.empty();
     idempotencyKeys = IdempotencyKeys.EMPTY;
@@ -85,6 +87,7 @@ public final class Snapshot {
     coordinators = editor.coordinators;
     erasures = editor.erasures;
     residualCopies = editor.residualCopies;
+    fileLedger = editor.fileLedger;
     formerNames = editor.formerNames;
     keyReassignments = editor.keyReassignments;
     idempotencyKeys = editor.idempotencyKeys;
@@ -234,6 +237,10 @@ public final class Snapshot {
         && (erasures.containsKey(tableId)
             || (!names.isEmpty()
                 && getWatermark(tableId).snapshotSequence() >= names.getLast().endSequence()));
+  }
+
+  public FileLedger getFileLedger() {
+    return fileLedger;
   }
 
   public ResidualCopies getResidualCopies() {

@@ -55,6 +55,7 @@ public final class SnapshotEditor {
   Coordinators coordinators;
   PMap<Long, List<ErasureBatch>> erasures;
   ResidualCopies residualCopies;
+  FileLedger fileLedger;
   FormerNames formerNames;
   PMap<Long, SequenceRanges> keyReassignments;
   IdempotencyKeys idempotencyKeys;
@@ -77,6 +78,7 @@ public final class SnapshotEditor {
     coordinators = base.coordinators;
     erasures = base.erasures;
     residualCopies = base.residualCopies;
+    fileLedger = base.fileLedger;
     formerNames = base.formerNames;
     keyReassignments = base.keyReassignments;
     idempotencyKeys = base.idempotencyKeys;
@@ -187,6 +189,7 @@ public final class SnapshotEditor {
   }
 
   void applyChange(Change change, long dataSequence, Map<Long, DataFile> markedFiles) {
+    fileLedger = fileLedger.applyChange(change);
     switch (change) {
       case Change.CreateSchema(String name) -> namespace = namespace.addSchema(name);
       case Change.DropSchema(String name) -> {
@@ -220,8 +223,9 @@ public final class SnapshotEditor {
       }
       case Change.AdvancePurge step -> advancePurge(step);
       case Change.ReassignEraseKey(long tableId) -> addKeyReassignments(tableId, sequence);
-      case Change.AddAdoptedLocations added ->
-          putTable(getTable(added.tableId()).addAdoptedLocations(added.digests()));
+      case Change.EditAdoptions edit ->
+          putTable(getTable(edit.tableId()).addAdoptedLocations(edit.addedDigests()));
+      case Change.LedgerChange _ -> {}
       case Change.AddResidualCopies added -> residualCopies = residualCopies.addCopies(added);
       case Change.RemoveResidualCopies removed -> removeResidualCopies(removed);
       case Change.Truncate(long tableId) -> {

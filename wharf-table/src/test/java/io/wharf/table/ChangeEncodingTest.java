@@ -19,6 +19,7 @@ import io.wharf.table.model.Change;
 import io.wharf.table.model.Coordinators;
 import io.wharf.table.model.ErasureBatch;
 import io.wharf.table.model.GcWatermark;
+import io.wharf.table.model.LoadedFile;
 import io.wharf.table.model.Reservation;
 import io.wharf.table.model.ResidualCopy;
 import io.wharf.table.model.ScanRead;
@@ -108,7 +109,27 @@ class ChangeEncodingTest {
     // The first release lacks these changes, or some of their components.
     assertEncoding(Change.Erase.of(7, 2), "ca010b0907000000000000001002");
     assertEncoding(
-        new Change.AddAdoptedLocations(7, List.of(new UUID(1, 2))),
+        new Change.RecordAdoption(
+            7,
+            List.of(new LoadedFile(new UUID(1, 0), List.of(new UUID(2, 0)), new UUID(3, 0), true)),
+            true),
+        "e20330"
+            + "090700000000000000"
+            + "1223"
+            + "0a09090100000000000000"
+            + "1209090200000000000000"
+            + "1a09090300000000000000"
+            + "2001"
+            + "1801");
+    assertEncoding(
+        new Change.EditAdoptions(7, List.of(), List.of(new UUID(1, 0)), false),
+        "c20218090700000000000000e20309090100000000000000e80300");
+    assertEncoding(
+        new Change.AddLedgerDigests(7, List.of(new UUID(1, 0))),
+        "ea03140907000000000000001209090100000000000000");
+    assertEncoding(new Change.CompleteLedgerUpgrade(), "f00301");
+    assertEncoding(
+        new Change.EditAdoptions(7, List.of(new UUID(1, 2)), List.of(), null),
         "c2021d0907000000000000001212090100000000000000110200000000000000");
     assertEncoding(new Change.ReassignEraseKey(7), "e9010700000000000000");
     assertEncoding(

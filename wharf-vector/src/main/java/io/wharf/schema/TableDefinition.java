@@ -23,6 +23,8 @@ public record TableDefinition(
     List<Integer> sortFieldIds,
     List<Integer> indexFieldIds,
     Map<String, String> properties) {
+  /** The property that CREATE TABLE ... LIKE sets. */
+  public static final String LIKE_SOURCE_ID = "like_source_id";
 
   /**
    * Starts the name of a session's schema of temporary tables, which exists without being created.
@@ -108,5 +110,10 @@ public record TableDefinition(
         sortFieldIds,
         indexFieldIds,
         properties);
+  }
+
+  /** Returns the id of the table that this one was created LIKE, or 0. */
+  public long getLikeSourceId() {
+    return Long.parseLong(properties.getOrDefault(LIKE_SOURCE_ID, "0"));
   }
 }

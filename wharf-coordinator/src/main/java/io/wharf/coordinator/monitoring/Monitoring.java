@@ -103,7 +103,7 @@ public record Monitoring(
           Change.Release _,
           Change.RaiseWatermark _,
           Change.AdvancePurge _,
-          Change.AddAdoptedLocations _,
+          Change.LedgerChange _,
           Change.AddResidualCopies _,
           Change.RemoveResidualCopies _,
           Change.ProposeCoordinators _,

@@ -7,6 +7,7 @@ import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableIndex;
 import io.wharf.schema.TableKind;
 import io.wharf.schema.ViewDefinition;
+import io.wharf.table.AdoptionRule;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.model.Change;
@@ -34,8 +35,9 @@ public sealed interface CatalogRead {
   String describeViolation();
 
   /**
-   * Throws 40001 unless all {@code reads} hold in {@code snapshot}. If one of {@code changes}
-   * creates a name that is now in use, its more specific error is thrown instead.
+   * Throws 40001 unless all {@code reads} hold in {@code snapshot}, and with them the decisions of
+   * ADD FILES. If one of {@code changes} creates a name that is now in use, its more specific error
+   * is thrown instead.
    */
   static void requireAll(Collection<CatalogRead> reads, List<Change> changes, Snapshot snapshot) {
     for (CatalogRead read : reads) {
@@ -47,6 +49,7 @@ public sealed interface CatalogRead {
             read.describeViolation());
       }
     }
+    AdoptionRule.requireSameDecisions(snapshot, changes);
   }
 
   private static void requireUnusedNames(List<Change> changes, Snapshot snapshot) {

@@ -320,14 +320,18 @@ public final class Validator {
 
   private Stored.Change encode(Change change, long startSequence) throws IOException {
     Stored.Change stored = ChangeCodec.encode(change);
-    if (stored.getSerializedSize() <= MAX_INLINE_CHANGE_BYTES
-        || !(change instanceof Change.TableChange tableChange)) {
+    long tableId =
+        switch (change) {
+          case Change.TableChange tableChange -> tableChange.tableId();
+          case Change.LedgerChange ledgerChange -> ledgerChange.tableId();
+          default -> 0;
+        };
+    if (stored.getSerializedSize() <= MAX_INLINE_CHANGE_BYTES || tableId == 0) {
       return stored;
     }
     Environment environment = log.getEnvironment();
     String name =
-        ObjectNames.create(
-            tableChange.tableId(), startSequence, ObjectNames.Kind.MANIFEST, environment.random());
+        ObjectNames.create(tableId, startSequence, ObjectNames.Kind.MANIFEST, environment.random());
     environment.store().put(name, List.of(ByteBuffer.wrap(Envelope.MANIFEST.wrap(stored))));
     manifestListener.accept(name);
     return Stored.Change.newBuilder().setManifestName(name).build();

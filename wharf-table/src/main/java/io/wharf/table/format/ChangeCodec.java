@@ -80,11 +80,7 @@ public final class ChangeCodec {
                       .setOriginMillis(erase.originMillis()));
           case Change.AdvancePurge step -> stored.setAdvancePurge(ErasureCodec.encodeStep(step));
           case Change.ReassignEraseKey(long tableId) -> stored.setReassignEraseKey(tableId);
-          case Change.AddAdoptedLocations added ->
-              stored.setAddAdoptedLocations(
-                  Stored.Change.AdoptedLocations.newBuilder()
-                      .setTableId(added.tableId())
-                      .addAllDigests(convertAll(added.digests(), ValueCodec::encodeUuid)));
+          case Change.LedgerChange ledgerChange -> LedgerChangeCodec.encode(ledgerChange);
           case Change.AddResidualCopies added ->
               stored.setAddResidualCopies(
                   ErasureCodec.encodeCopies(added.tableId(), added.sequence(), added.copies()));
@@ -163,10 +159,10 @@ public final class ChangeCodec {
       case IDEMPOTENCY ->
           throw new IllegalArgumentException("the caller must skip an idempotency change");
       case REASSIGN_ERASE_KEY -> new Change.ReassignEraseKey(stored.getReassignEraseKey());
-      case ADD_ADOPTED_LOCATIONS ->
-          new Change.AddAdoptedLocations(
-              stored.getAddAdoptedLocations().getTableId(),
-              convertAll(stored.getAddAdoptedLocations().getDigestsList(), ValueCodec::decodeUuid));
+      case RECORD_ADOPTION -> LedgerChangeCodec.decodeAdoption(stored.getRecordAdoption());
+      case EDIT_ADOPTIONS -> LedgerChangeCodec.decodeEdit(stored.getEditAdoptions());
+      case ADD_LEDGER_DIGESTS -> LedgerChangeCodec.decodeAddition(stored.getAddLedgerDigests());
+      case COMPLETE_LEDGER_UPGRADE -> new Change.CompleteLedgerUpgrade();
       case ADD_RESIDUAL_COPIES -> ErasureCodec.decodeAddedCopies(stored.getAddResidualCopies());
       case REMOVE_RESIDUAL_COPIES ->
           ErasureCodec.decodeRemovedCopies(stored.getRemoveResidualCopies());

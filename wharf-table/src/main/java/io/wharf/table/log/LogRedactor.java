@@ -376,7 +376,10 @@ public final class LogRedactor {
           ERASE,
           IDEMPOTENCY,
           REASSIGN_ERASE_KEY,
-          ADD_ADOPTED_LOCATIONS -> {}
+          RECORD_ADOPTION,
+          EDIT_ADOPTIONS,
+          ADD_LEDGER_DIGESTS,
+          COMPLETE_LEDGER_UPGRADE -> {}
       case KIND_NOT_SET ->
           throw WharfException.format(
               SqlState.FEATURE_NOT_SUPPORTED,

@@ -187,8 +187,50 @@ public sealed interface Change {
   record RemoveResidualCopies(long tableId, long sequence, List<ResidualCopy> copies)
       implements Change {}
 
-  /** Makes ADD FILES skip the locations that have {@code digests}, until the next TRUNCATE. */
-  record AddAdoptedLocations(long tableId, List<UUID> digests) implements Change {}
+  /** A change to the {@code FileLedger}. */
+  sealed interface LedgerChange extends Change {
+    /** Returns the table that the statement writes, or 0 if it writes none. */
+    long tableId();
+  }
+
+  /**
+   * Adds {@code files} to the sets of the warehouse and of the table. Its commit repeats the
+   * decision of {@code AdoptionRule}.
+   *
+   * @param addsCopies whether the statement adds files whose rows the table may have
+   */
+  record RecordAdoption(long tableId, List<LoadedFile> files, boolean addsCopies)
+      implements LedgerChange {}
+
+  /**
+   * Edits the table's set. The table can then no longer take that of the table it was created LIKE.
+   *
+   * @param hasWrittenRows the table's new flag, or null to keep it
+   */
+  record EditAdoptions(
+      long tableId,
+      List<UUID> addedDigests,
+      List<UUID> removedDigests,
+      @Nullable Boolean hasWrittenRows)
+      implements LedgerChange {
+    /** Returns the changes that add {@code digests}, which may be empty, to the table's set. */
+    public static List<Change> planAddition(long tableId, List<UUID> digests) {
+      return digests.isEmpty()
+          ? List.of()
+          : List.of(new EditAdoptions(tableId, digests, List.of(), null));
+    }
+  }
+
+  /** Adds {@code digests} to the set of the warehouse alone, as COPY FROM does. */
+  record AddLedgerDigests(long tableId, List<UUID> digests) implements LedgerChange {}
+
+  /** Records that the ledger has all that can be recovered from log formats 1 to 3. */
+  record CompleteLedgerUpgrade() implements LedgerChange {
+    @Override
+    public long tableId() {
+      return 0;
+    }
+  }
 
   /** Declares that the statement has given an existing row of a table another erase key. */
   record ReassignEraseKey(long tableId) implements Change {}

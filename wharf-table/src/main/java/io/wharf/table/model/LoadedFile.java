@@ -1,0 +1,30 @@
+package io.wharf.table.model;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The digests by which the file ledger recognizes a Parquet file.
+ *
+ * @param pathDigest of its real path
+ * @param fingerprints of its content and the values in its directory names. Different files can
+ *     share one, so a match never causes a skip
+ * @param linkDigest of the path with symbolic links that named it, or null. It is looked up, since
+ *     log formats 1 and 2 recorded such paths, but never added to the ledger
+ * @param isExport whether COPY TO of this warehouse may have written it
+ */
+public record LoadedFile(
+    UUID pathDigest, List<UUID> fingerprints, @Nullable UUID linkDigest, boolean isExport) {
+  /** Returns the path digests and fingerprints of {@code files}. */
+  public static List<UUID> listDigests(Collection<LoadedFile> files) {
+    List<UUID> digests = new ArrayList<>();
+    for (LoadedFile file : files) {
+      digests.add(file.pathDigest);
+      digests.addAll(file.fingerprints);
+    }
+    return digests;
+  }
+}

@@ -7,6 +7,7 @@ import io.wharf.exec.scan.KeySetStore;
 import io.wharf.memory.MemoryPool;
 import io.wharf.protocol.task.RunTask;
 import io.wharf.sql.plan.Fragment;
+import io.wharf.tuning.FastPath;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSink;
 import java.util.List;
@@ -19,8 +20,6 @@ import java.util.concurrent.atomic.AtomicLong;
  * so that neither the task's memory nor its reply grows with them. Thread-safe.
  */
 final class KeySetOutput implements AutoCloseable {
-  /** The keys that all tasks of a stage may together send to the coordinator. */
-  private static final int STAGE_INLINE_KEYS = 1 << 18;
 
   private static final int MIN_INLINE_KEYS = 1 << 10;
 
@@ -71,9 +70,13 @@ final class KeySetOutput implements AutoCloseable {
     }
     KeySet remainder = builder.build();
     if (!source.isStorable()
-        || remainder.getSize() <= Math.max(MIN_INLINE_KEYS, STAGE_INLINE_KEYS / task.taskCount())) {
+        || remainder.getSize()
+            <= Math.max(
+                FastPath.STORED_KEY_SET.scaleLimit(MIN_INLINE_KEYS),
+                FastPath.STORED_KEY_SET.getThreshold() / task.taskCount())) {
       runs.add(remainder.serializeForMessage());
     } else {
+      FastPath.STORED_KEY_SET.recordUse();
       boolean isWholeSet = runs.isEmpty() && task.taskCount() == 1;
       storeRun(
           remainder, isWholeSet ? KeySetStore.SCANNED_CHUNK_KEYS : KeySetStore.MERGED_CHUNK_KEYS);

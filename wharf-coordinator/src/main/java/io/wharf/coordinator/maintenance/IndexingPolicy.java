@@ -1,12 +1,12 @@
 package io.wharf.coordinator.maintenance;
 
-import io.wharf.coordinator.scheduler.FileFinder;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableProperty;
 import io.wharf.storage.file.FileVersion;
 import io.wharf.storage.index.KeyIndexWriter;
 import io.wharf.storage.index.SpanningIndex;
 import io.wharf.table.TableState;
+import io.wharf.tuning.FastPath;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -124,7 +124,7 @@ final class IndexingPolicy {
     List<FileVersion> files = new ArrayList<>(table.listUncoveredFiles());
     files.removeIf(file -> countEntries(file) > MAX_FILE_ENTRY_COUNT);
     int minCost = definition.getProperty(TableProperty.SPANNING_INDEX_MIN_FILES);
-    if (files.size() < FileFinder.MIN_FILES_PER_KEY
+    if (files.size() < FastPath.SPANNING_INDEX.getDefaultThreshold()
         || files.stream().mapToLong(this::estimateLookupCost).sum()
             < (table.getSpanningIndexes().isEmpty() ? minCost : minCost / INCREMENT_RATIO)) {
       return List.of();

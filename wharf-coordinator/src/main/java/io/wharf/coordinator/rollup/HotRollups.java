@@ -11,6 +11,7 @@ import io.wharf.schema.TableDefinition;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.Variable;
+import io.wharf.tuning.FastPath;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -31,8 +32,8 @@ final class HotRollups {
   /** Each costs a large write two scans of its changed rows. */
   private static final int MAX_ROLLUP_COUNT = 32;
 
-  /** A plan is hot at this many reads of one partition in a counting period, with any constants. */
-  private static final int MIN_USE_COUNT = 16;
+  /** The uses with which the partitions of a new rollup are credited. */
+  private static final int INITIAL_USE_COUNT = 16;
 
   private static final Duration COUNTING_PERIOD = Duration.ofMinutes(2);
 
@@ -66,7 +67,7 @@ final class HotRollups {
       for (Partition partition : unservedPartitions) {
         useCount = Math.max(useCount, unservedCounts.merge(partition, 1, Integer::sum));
       }
-      if (useCount < MIN_USE_COUNT) {
+      if (!FastPath.HOT_ROLLUP.admits(useCount)) {
         return null;
       }
       unservedCounts.clear();
@@ -137,11 +138,12 @@ final class HotRollups {
             .recordUse(query.conjuncts(), serving == null ? partitions : List.of());
 
     if (serving != null) {
+      FastPath.HOT_ROLLUP.recordUse();
       serving.recordLocalUses(partitions, 1, clock.getNanos());
     } else if (liftedColumns != null) {
       addRollup(
           HotRollup.Key.of(query, liftedColumns),
-          rollup -> rollup.recordLocalUses(partitions, MIN_USE_COUNT, clock.getNanos()));
+          rollup -> rollup.recordLocalUses(partitions, INITIAL_USE_COUNT, clock.getNanos()));
     }
     if (query.table().isClosed()) {
       releaseClosedTables();

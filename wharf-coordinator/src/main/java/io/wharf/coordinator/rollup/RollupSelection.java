@@ -9,6 +9,7 @@ import io.wharf.sql.plan.Exchange;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.PlanNode;
+import io.wharf.tuning.FastPath;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -30,8 +31,6 @@ record RollupSelection(
     Map<RollupStore.Key, List<Partition>> partitionsByKey,
     int partitionCount,
     int filesPerPartition) {
-  /** A smaller table is scanned about as fast as its changes are fetched and applied. */
-  private static final int MIN_TABLE_ROW_COUNT = 10_000;
 
   /** The coordinator builds the join tables that changed rows probe. */
   private static final int MAX_JOINED_ROW_COUNT = 2_000_000;
@@ -44,7 +43,7 @@ record RollupSelection(
       Fragment fragment, RollupStatement statement, ChangeLog log) {
     RollupPlan plan = RollupPlan.tryCreate(fragment);
     if (plan == null
-        || countRows(plan.scan(), statement) < MIN_TABLE_ROW_COUNT
+        || !FastPath.ROLLUP_CACHE.admits(countRows(plan.scan(), statement))
         || plan.listJoinedScans().stream()
             .anyMatch(scan -> countRows(scan, statement) > MAX_JOINED_ROW_COUNT)) {
       return null;
@@ -79,7 +78,7 @@ record RollupSelection(
       }
       group.add(partition);
     }
-    return selected.isEmpty()
+    return !FastPath.ROLLUP_CACHE.recordUseIf(!selected.isEmpty())
         ? null
         : new RollupSelection(
             fragment,

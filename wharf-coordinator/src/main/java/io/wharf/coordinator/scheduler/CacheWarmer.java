@@ -9,6 +9,7 @@ import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.NodeUnreachableException;
 import io.wharf.rpc.Transport;
 import io.wharf.storage.file.FileVersion;
+import io.wharf.tuning.FastPath;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,8 +25,6 @@ final class CacheWarmer {
 
   /** More small files than this are scanned in bundles, which do not use their cached columns. */
   private static final int MAX_WARMED_SMALL_FILES = 1024;
-
-  private static final int MIN_ROWS_TO_WARM = 10_000;
 
   private static final long MIN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long MAX_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -47,7 +46,7 @@ final class CacheWarmer {
       long changedRowCount,
       Supplier<List<FileVersion>> files,
       Cancellation cancellation) {
-    if (changedRowCount < MIN_ROWS_TO_WARM) {
+    if (!FastPath.CACHE_WARMING.tryUse(changedRowCount)) {
       return;
     }
     List<FileVersion> changedFiles = files.get();

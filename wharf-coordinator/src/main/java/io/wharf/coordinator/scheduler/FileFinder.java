@@ -15,6 +15,7 @@ import io.wharf.storage.file.FileVersion;
 import io.wharf.storage.index.SpanningIndex;
 import io.wharf.storage.index.SpanningIndexReader;
 import io.wharf.table.TableState;
+import io.wharf.tuning.FastPath;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -40,9 +41,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class FileFinder {
   private static final Logger LOGGER = LoggerFactory.getLogger(FileFinder.class);
-
-  /** An index is probed if it can exclude this many files for each key. */
-  public static final int MIN_FILES_PER_KEY = 4;
 
   private static final int MAX_CONCURRENT_PROBES = 256;
 
@@ -168,8 +166,9 @@ public final class FileFinder {
     List<Probe> probes = new ArrayList<>();
     for (SpanningIndex index : table.getSpanningIndexes()) {
       if (index.fieldIds().contains(keys.fieldId())
-          && fileCounts.getOrDefault(index.id(), 0) >= MIN_FILES_PER_KEY * keys.keys().length
-          && !isCorrupt(index)) {
+          && !isCorrupt(index)
+          && FastPath.SPANNING_INDEX.tryUse(
+              (double) fileCounts.getOrDefault(index.id(), 0) / keys.keys().length)) {
         for (long key : keys.keys()) {
           probes.add(new Probe(index, SpanningIndex.hashKey(keys.fieldId(), key)));
         }

@@ -20,6 +20,7 @@ import io.wharf.rpc.Request;
 import io.wharf.rpc.Transport;
 import io.wharf.rpc.WorkerState;
 import io.wharf.sql.plan.Fragment;
+import io.wharf.tuning.FastPath;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -101,12 +102,13 @@ final class TaskDispatcher implements TaskCommands {
   /** Retries go directly, and so do the tasks of a change, whose work a relay must not risk. */
   private static boolean usesTree(List<Attempt> attempts) {
     Attempt first = attempts.getFirst();
-    return attempts.size() > WorkerGrid.MAX_FAN_OUT
-        && first.task.stage.attemptCount == attempts.size()
-        && (first.task.stage.partitionedScan != null
-            || first.task.stage.findTwoLevelProducer() != null)
-        && !first.request.statement().modifiesRows()
-        && first.task.stage.fragment.destination() instanceof Fragment.ToExchanges;
+    return FastPath.TASK_RELAY.recordUseIf(
+        FastPath.TASK_RELAY.admits(attempts.size())
+            && first.task.stage.attemptCount == attempts.size()
+            && (first.task.stage.partitionedScan != null
+                || first.task.stage.findTwoLevelProducer() != null)
+            && !first.request.statement().modifiesRows()
+            && first.task.stage.fragment.destination() instanceof Fragment.ToExchanges);
   }
 
   private Collection<List<Call>> groupCalls(List<Call> calls) {

@@ -17,6 +17,7 @@ import io.wharf.statistics.ColumnStatistics;
 import io.wharf.storage.ExternalFiles.ExternalFile;
 import io.wharf.storage.file.FileVersion;
 import io.wharf.table.format.PackedStatistics;
+import io.wharf.tuning.FastPath;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -34,12 +35,6 @@ final class TaskFactory {
    * worker.
    */
   private static final int MIN_TASK_BYTES = 256 << 10;
-
-  /**
-   * A query's input that has arrived in replies stays on the coordinator up to this size: sending
-   * it on would take longer than processing it.
-   */
-  private static final int MAX_LOCAL_INLINE_BYTES = 2 << 20;
 
   /** Each producer costs a consumer one fetch, which takes as long as this much input. */
   private static final int FETCH_COST_BYTES = 24 << 10;
@@ -294,11 +289,11 @@ final class TaskFactory {
    * the two times is least at the square root of the input's size in fetch costs.
    */
   static int chooseConsumerCount(long inputBytes, long producerCount, int bucketCount) {
-    long costInFetches = inputBytes / FETCH_COST_BYTES;
+    long costInFetches = inputBytes / scaleBytes(FETCH_COST_BYTES);
     // Consumers also compute, so fetches that are large anyway are divided further.
     long fastestCount =
         Math.max((long) Math.sqrt((double) costInFetches), costInFetches / producerCount);
-    long minTaskBytes = Math.max(MIN_TASK_BYTES, producerCount * MIN_FETCH_BYTES);
+    long minTaskBytes = scaleBytes(Math.max(MIN_TASK_BYTES, producerCount * MIN_FETCH_BYTES));
     int count = Math.clamp(Math.min(fastestCount, inputBytes / minTaskBytes), 1, bucketCount);
     // The consumer with the most buckets sets the time, so all get about equally many.
     return Math.ceilDiv(bucketCount, Math.max(1, Math.round((float) bucketCount / count)));
@@ -314,12 +309,23 @@ final class TaskFactory {
         && !suitsCoordinator(stage);
   }
 
-  /** Returns whether the complete input of an EXCHANGE stage is too small to be sent to workers. */
+  /**
+   * Returns whether the complete input of an EXCHANGE stage is too small to be sent to workers.
+   * Input that has arrived in replies may be larger, because sending it on would take longer than
+   * processing it.
+   */
   private static boolean suitsCoordinator(Stage stage) {
     long inputBytes = stage.sumInputBytes(0, getInputBucketCount(stage));
-    return (inputBytes <= MAX_LOCAL_INLINE_BYTES && finishesInlineInput(stage))
-        || inputBytes
-            < Math.max(MIN_TASK_BYTES, countProducerTasks(stage) * LOCAL_BYTES_PER_PRODUCER);
+    return !FastPath.REMOTE_EXCHANGE.recordUseIf(
+        (FastPath.REMOTE_EXCHANGE.admits(inputBytes) || !finishesInlineInput(stage))
+            && inputBytes
+                >= scaleBytes(
+                    Math.max(
+                        MIN_TASK_BYTES, countProducerTasks(stage) * LOCAL_BYTES_PER_PRODUCER)));
+  }
+
+  private static long scaleBytes(long defaultBytes) {
+    return Math.max(1, FastPath.REMOTE_EXCHANGE.scaleLimit(defaultBytes));
   }
 
   private static long countProducerTasks(Stage stage) {

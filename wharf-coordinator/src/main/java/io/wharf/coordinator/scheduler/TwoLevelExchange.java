@@ -6,6 +6,7 @@ import io.wharf.sql.plan.Exchange;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.PlanNode;
+import io.wharf.tuning.FastPath;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -54,7 +55,7 @@ final class TwoLevelExchange {
 
   /** Returns null unless the output of {@code stage}, which has its tasks, suits two levels. */
   static @Nullable TwoLevelExchange tryCreate(Stage stage, NodeSelector nodes) {
-    if (stage.tasks.size() <= WorkerGrid.MAX_FAN_OUT
+    if (!FastPath.TASK_RELAY.admits(stage.tasks.size())
         || stage.partitionedScan == null
         || stage.consumers.size() != 1
         || stage.consumers.iterator().next().producers.size() != 1

@@ -12,8 +12,6 @@ import java.util.List;
  * @param workers the roster, in the order of the addresses
  */
 record WorkerGrid(List<NodeAddress> workers) {
-  /** The most nodes that one node addresses for a short stage, up to 1,024 workers. */
-  static final int MAX_FAN_OUT = 32;
 
   int getRowCount() {
     return Math.max(1, (int) Math.round(Math.sqrt(workers.size())));

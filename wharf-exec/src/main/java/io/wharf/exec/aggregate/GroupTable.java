@@ -1,6 +1,7 @@
 package io.wharf.exec.aggregate;
 
 import io.wharf.exec.pipeline.Buffers;
+import io.wharf.tuning.FastPath;
 import io.wharf.type.Type;
 import io.wharf.vector.Batch;
 import io.wharf.vector.Gatherer;
@@ -16,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  * own dictionaries cost one hash lookup for each row.
  */
 public final class GroupTable {
-  private static final int MIN_DENSE_ROW_COUNT = 16;
   private static final int MAX_CODES_PER_ROW = 8;
   private static final int MAX_CODES_PER_GROUP = 2;
   private static final int UNKNOWN = -1;
@@ -63,8 +63,8 @@ public final class GroupTable {
   public GroupIds assignGroups(Batch keys) {
     int rowCount = keys.rowCount();
     ids = Buffers.reserve(ids, rowCount);
-    int codeCount = rowCount < MIN_DENSE_ROW_COUNT ? 0 : encoder.updateLayout(keys);
-    if (codeCount == 0 || !prepareCache(codeCount, rowCount)) {
+    int codeCount = FastPath.DENSE_GROUPING.admits(rowCount) ? encoder.updateLayout(keys) : 0;
+    if (codeCount == 0 || !FastPath.DENSE_GROUPING.recordUseIf(prepareCache(codeCount, rowCount))) {
       assignSparseIds(keys);
     } else if (codeCount == 1) {
       if (idsByCode[0] == UNKNOWN) {
@@ -90,10 +90,11 @@ public final class GroupTable {
   }
 
   private void assignSparseIds(Batch keys) {
-    if (keys.rowCount() >= MIN_DENSE_ROW_COUNT && gatherers.length > 1) {
+    if (FastPath.DEPENDENT_KEY_GROUPING.admits(keys.rowCount()) && gatherers.length > 1) {
       dependentKeys =
           dependentKeys == null ? new DependentKeyCache(gatherers.length) : dependentKeys;
       if (dependentKeys.tryAssignIds(hashTable, keys, ids)) {
+        FastPath.DEPENDENT_KEY_GROUPING.recordUse();
         return;
       }
     }

@@ -6,6 +6,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.FileVersion;
+import io.wharf.tuning.FastPath;
 import io.wharf.type.Value;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FileBundler {
   private static final int MAX_FILE_ROW_COUNT = CachedFile.MAX_SEGMENT_ROWS / 16;
-  private static final int MIN_FILE_COUNT = 8;
 
   /** A scan that lists less than one in this many of a bundle's files reads them one by one. */
   private static final int SPARSE_SELECTION_RATIO = 4;
@@ -107,13 +107,13 @@ public final class FileBundler {
    * the others to {@code singleFiles}.
    */
   public List<Selection> bundleFiles(List<FileVersion> files, List<FileVersion> singleFiles) {
-    if (files.size() < MIN_FILE_COUNT) {
+    if (!FastPath.FILE_BUNDLE.admits(files.size())) {
       singleFiles.addAll(files);
       return List.of();
     }
     Map<FileBundle, Selection> selections = new LinkedHashMap<>();
     for (List<FileVersion> partition : groupByPartition(selectMembers(files, selections))) {
-      if (partition.size() < MIN_FILE_COUNT) {
+      if (!FastPath.FILE_BUNDLE.tryUse(partition.size())) {
         singleFiles.addAll(partition);
       } else {
         createBundles(partition);

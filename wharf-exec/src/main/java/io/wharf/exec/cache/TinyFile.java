@@ -8,6 +8,7 @@ import io.wharf.storage.parquet.ColumnChunk;
 import io.wharf.storage.parquet.ColumnReader;
 import io.wharf.storage.parquet.ParquetColumn;
 import io.wharf.storage.parquet.ParquetFooter;
+import io.wharf.tuning.FastPath;
 import io.wharf.type.Type;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
@@ -69,7 +70,9 @@ public final class TinyFile {
   }
 
   public static boolean isTiny(DataFile file) {
-    return file.rowCount() <= MAX_ROW_COUNT && file.byteSize() <= ParquetFooter.SMALL_FILE_BYTES;
+    return file.rowCount() <= MAX_ROW_COUNT
+        && file.byteSize() <= ParquetFooter.SMALL_FILE_BYTES
+        && FastPath.TINY_FILE.isEnabled();
   }
 
   /**

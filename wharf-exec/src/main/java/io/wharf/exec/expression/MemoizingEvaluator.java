@@ -1,6 +1,7 @@
 package io.wharf.exec.expression;
 
 import io.wharf.error.WharfException;
+import io.wharf.tuning.FastPath;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
@@ -21,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  * dictionary entry cannot raise an error.
  */
 final class MemoizingEvaluator implements Evaluator {
-  private static final int MIN_ROWS = 16;
   private static final int MAX_ENTRIES_PER_ROW = 32;
 
   /** A power of two. Integers that differ by less have distinct codes. */
@@ -77,10 +77,14 @@ final class MemoizingEvaluator implements Evaluator {
   public ColumnVector evaluate(Batch batch) {
     int rowCount = batch.rowCount();
     Batch keys = batch.selectColumns(keyIndexes);
-    if (rowCount >= MIN_ROWS && tryAdoptDictionaries(keys)) {
+    if (!FastPath.MEMOIZED_EXPRESSION.admits(rowCount)) {
+      return function.evaluate(keys);
+    }
+    if (tryAdoptDictionaries(keys)) {
+      FastPath.MEMOIZED_EXPRESSION.recordUse();
       return lookUpResults(keys, combineCodes(keys));
     }
-    if (rowCount >= MIN_ROWS && keys.getColumn(0) instanceof LongColumn column) {
+    if (keys.getColumn(0) instanceof LongColumn column) {
       int rangeLimit =
           Math.min(dateKey ? rowCount * MAX_ENTRIES_PER_ROW : rowCount / 4, INTEGER_CODE_COUNT);
       LongColumn bounded =
@@ -92,6 +96,7 @@ final class MemoizingEvaluator implements Evaluator {
         return repeatedResult.evaluate(batch);
       }
       if (isNarrow(bounded.minimum(), bounded.maximum(), rangeLimit)) {
+        FastPath.MEMOIZED_EXPRESSION.recordUse();
         return lookUpResults(keys, encodeIntegers(bounded, rowCount));
       }
     }

@@ -11,6 +11,7 @@ import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.Variable;
 import io.wharf.storage.file.FileVersion;
+import io.wharf.tuning.FastPath;
 import io.wharf.vector.BatchSink;
 import io.wharf.vector.BatchSource;
 import io.wharf.vector.BatchSplitter;
@@ -105,6 +106,7 @@ public final class CachedBuild {
     }
     if (!(leaf instanceof PlanNode.Scan scanNode
         && scanNode.replicated()
+        && FastPath.JOIN_TABLE_CACHE.isEnabled()
         && PlanKeys.isReproducible(node.right())
         && runtime.openScan(scanNode) instanceof TableScan scan)) {
       return null;
@@ -145,7 +147,11 @@ public final class CachedBuild {
   /** Returns null if no table of the scan's file versions is cached. */
   @Nullable JoinTable findTable() {
     Entry entry = findEntry();
-    return entry == null ? null : entry.table();
+    if (entry == null) {
+      return null;
+    }
+    FastPath.JOIN_TABLE_CACHE.recordUse();
+    return entry.table();
   }
 
   boolean mayBePackable() {
@@ -194,6 +200,7 @@ public final class CachedBuild {
     }
     JoinTable table = builder.build();
     if (table != null && findEntry() == null) {
+      FastPath.PACKED_JOIN_TABLE.recordUse();
       scan.getPackedTableCache()
           .put(
               key,

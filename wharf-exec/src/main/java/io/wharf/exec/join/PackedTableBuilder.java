@@ -3,6 +3,7 @@ package io.wharf.exec.join;
 import io.wharf.exec.aggregate.GroupTable;
 import io.wharf.exec.pipeline.Batches;
 import io.wharf.sql.plan.Expressions;
+import io.wharf.tuning.FastPath;
 import io.wharf.type.PhysicalType;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSink;
@@ -18,8 +19,6 @@ import org.jspecify.annotations.Nullable;
  * Not thread-safe.
  */
 final class PackedTableBuilder implements BatchSink {
-  /** An ordinary table of fewer rows fits the CPU cache too. */
-  private static final int MIN_ROW_COUNT = 100_000;
 
   private static final int MAX_KEY_RANGE_PER_ROW = 8;
   private static final int MAX_KEY_RANGE = 1 << 28;
@@ -45,7 +44,7 @@ final class PackedTableBuilder implements BatchSink {
 
   /** Returns whether the join has one integer key, and never reads it from a build row. */
   static boolean isApplicable(JoinLayout layout, long scannedRowCount) {
-    return scannedRowCount >= MIN_ROW_COUNT
+    return FastPath.PACKED_JOIN_TABLE.admits(scannedRowCount)
         && layout.keyTypes.size() == 1
         && layout.keyTypes.getFirst().getPhysicalType() == PhysicalType.LONG
         && !layout.areNullsEqual(0)

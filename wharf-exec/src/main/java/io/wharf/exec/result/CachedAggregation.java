@@ -15,6 +15,7 @@ import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.storage.file.DeletionVector;
 import io.wharf.storage.file.FileVersion;
+import io.wharf.tuning.FastPath;
 import io.wharf.vector.BatchSink;
 import io.wharf.vector.BatchSource;
 import java.util.ArrayList;
@@ -36,8 +37,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: each row is emitted by exactly one step.
  */
 public final class CachedAggregation implements Producer {
-  /** A smaller file is scanned faster than its entry is found and merged. */
-  private static final int MIN_FILE_ROW_COUNT = 1024;
 
   /** The work of one morsel, in entries that are emitted as they are. */
   private static final int MORSEL_WEIGHT = 32;
@@ -133,7 +132,7 @@ public final class CachedAggregation implements Producer {
     for (FileVersion version : scan.getFiles()) {
       if (version.committed()
           && scan.readsWholeFile(version.file())
-          && version.file().rowCount() >= MIN_FILE_ROW_COUNT) {
+          && FastPath.FILE_AGGREGATE_CACHE.admits(version.file().rowCount())) {
         CachedPipeline pipeline =
             pipelines.computeIfAbsent(
                 scan.listUnprovenConjuncts(version.file()),
@@ -142,6 +141,7 @@ public final class CachedAggregation implements Producer {
                         scan.getResultCache(),
                         new CachedPipeline.Key(plan, conjuncts, joinTableIds, conventions)));
         if (pipeline.usesEntries()) {
+          FastPath.FILE_AGGREGATE_CACHE.recordUse();
           candidates.add(new Candidate(version, pipeline));
           continue;
         }

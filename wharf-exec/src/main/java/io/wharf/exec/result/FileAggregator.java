@@ -6,6 +6,7 @@ import io.wharf.exec.scan.TableScan;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.storage.file.DeletionVector;
 import io.wharf.storage.file.FileVersion;
+import io.wharf.tuning.FastPath;
 import io.wharf.vector.BatchSink;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -14,8 +15,6 @@ import org.jspecify.annotations.Nullable;
  * Aggregates one morsel at a time, through one copy of the pipeline's operators. Not thread-safe.
  */
 final class FileAggregator {
-  /** With a larger share of deleted rows, gathering them costs as much as scanning the file. */
-  private static final int MIN_LIVE_ROWS_PER_DELETED_ROW = 8;
 
   private final PlanNode.Aggregate node;
   private final TableScan scan;
@@ -53,7 +52,9 @@ final class FileAggregator {
   @Nullable GroupStates subtractDeletedRows(
       GroupStates states, DeletionVector earlier, FileVersion version) {
     int deletedCount = version.deleted().cardinality() - earlier.cardinality();
-    if (deletedCount > version.getLiveRowCount() / MIN_LIVE_ROWS_PER_DELETED_ROW) {
+    // With a large share of deleted rows, gathering them costs as much as scanning the file.
+    if (deletedCount > 0
+        && !FastPath.AGGREGATE_SUBTRACTION.admits(version.getLiveRowCount() / deletedCount)) {
       return null;
     }
     TableScan.Morsel deletedRows = scan.planDeletedRows(version, earlier);
@@ -71,6 +72,7 @@ final class FileAggregator {
     if (!isExact) {
       return null;
     }
+    FastPath.AGGREGATE_SUBTRACTION.recordUse();
     return difference.getGroupCount() == 0 ? states : states.applyChanges(difference, null);
   }
 

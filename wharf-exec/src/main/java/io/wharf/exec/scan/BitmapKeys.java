@@ -4,6 +4,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import io.wharf.memory.HeapGuard;
 import io.wharf.statistics.Domain;
+import io.wharf.tuning.FastPath;
 import io.wharf.type.Value;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -20,7 +21,6 @@ import org.roaringbitmap.RoaringBitmapWriter;
  * and decodes its keys, and in this form those steps copy blocks instead of visiting each key.
  */
 final class BitmapKeys implements SortedKeys {
-  private static final int MIN_KEY_COUNT = 4096;
 
   private final RoaringBitmap bitmap;
   private final long count;
@@ -36,8 +36,13 @@ final class BitmapKeys implements SortedKeys {
 
   /** Returns {@code keys} as a bitmap if they are many and within its range, and else unchanged. */
   static SortedKeys convertIfLarge(SortedKeys keys) {
-    RoaringBitmap bitmap = keys.getCount() < MIN_KEY_COUNT ? null : findBitmap(keys);
-    return bitmap == null ? keys : new BitmapKeys(bitmap);
+    RoaringBitmap bitmap =
+        FastPath.BITMAP_KEY_SET.admits(keys.getCount()) ? findBitmap(keys) : null;
+    if (bitmap == null) {
+      return keys;
+    }
+    FastPath.BITMAP_KEY_SET.recordUse();
+    return new BitmapKeys(bitmap);
   }
 
   /**

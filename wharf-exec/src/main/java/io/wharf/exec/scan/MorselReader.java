@@ -11,6 +11,7 @@ import io.wharf.storage.RangeReader;
 import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.FileVersion;
 import io.wharf.storage.index.KeyIndex;
+import io.wharf.tuning.FastPath;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchBuilder;
 import io.wharf.vector.BatchSink;
@@ -84,6 +85,7 @@ public final class MorselReader implements BatchSource.Reader {
             return false;
           }
         } else if (morsel.positions() == null && TinyFile.isTiny(version.file())) {
+          FastPath.TINY_FILE.recordUse();
           tinyRows = tinyRows == null ? new TinyFileRows(scan) : tinyRows;
           if (!tinyRows.tryAppend(version, workspace.selectedRows) && !readFile(version)) {
             return false;

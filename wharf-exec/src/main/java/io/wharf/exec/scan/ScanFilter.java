@@ -15,6 +15,7 @@ import io.wharf.statistics.Domain;
 import io.wharf.storage.file.DataFile;
 import io.wharf.storage.index.KeyIndex;
 import io.wharf.table.format.PackedStatistics;
+import io.wharf.tuning.FastPath;
 import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
@@ -29,8 +30,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A scan's filter and key sets, analyzed once for all of its readers. Immutable. */
 public final class ScanFilter {
-  /** A probe of a cached index costs about as much as scanning this many cached rows. */
-  private static final int ROWS_PER_INDEX_PROBE = 1024;
 
   private static final int MAX_INDEX_KEYS = 4096;
 
@@ -206,8 +205,9 @@ public final class ScanFilter {
   /** Returns null if scanning {@code file} is cheaper than any probe of its key index. */
   @Nullable IndexProbe findIndexProbe(DataFile file) {
     for (IndexProbe probe : indexProbes) {
-      if (probe.keys().length <= file.rowCount() / ROWS_PER_INDEX_PROBE
+      if (FastPath.KEY_INDEX_PROBE.admits((double) file.rowCount() / probe.keys().length)
           && file.indexedFieldIds().contains(probe.fieldId())) {
+        FastPath.KEY_INDEX_PROBE.recordUse();
         return probe;
       }
     }

@@ -4,6 +4,7 @@ import io.wharf.exec.morsel.MorselSource;
 import io.wharf.sql.plan.SortKey;
 import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.FileVersion;
+import io.wharf.tuning.FastPath;
 import io.wharf.vector.BatchSource;
 import io.wharf.vector.PrefixKeys;
 import java.util.Arrays;
@@ -37,7 +38,10 @@ public final class ScanThresholds {
    * Returns at least the rows of {@code scan} that are, or tie with, its first {@code rowLimit}.
    */
   public static BatchSource selectFirstRows(TableScan scan, SortKey key, long rowLimit) {
-    if (rowLimit > MAX_ROW_LIMIT || scan.getFiles().isEmpty() || !isTableColumn(scan, key)) {
+    if (rowLimit > MAX_ROW_LIMIT
+        || scan.getFiles().isEmpty()
+        || !isTableColumn(scan, key)
+        || !FastPath.SCAN_THRESHOLD.tryUse()) {
       return scan;
     }
     RankThreshold threshold = new RankThreshold(scan.filter, key, (int) rowLimit, true);
@@ -58,7 +62,8 @@ public final class ScanThresholds {
       TableScan scan, List<SortKey> keys, boolean keepsRowCount) {
     if (scan.getFiles().isEmpty()
         || !scan.filter.getConjuncts().isEmpty()
-        || !keys.stream().allMatch(key -> isTableColumn(scan, key))) {
+        || !keys.stream().allMatch(key -> isTableColumn(scan, key))
+        || !FastPath.SCAN_THRESHOLD.tryUse()) {
       return scan;
     }
     List<RankThreshold> thresholds =

@@ -4,6 +4,7 @@ import io.wharf.exec.cache.BlockFilter;
 import io.wharf.exec.cache.DataCache;
 import io.wharf.exec.cache.PackedColumn;
 import io.wharf.schema.Field;
+import io.wharf.tuning.FastPath;
 import io.wharf.vector.Batch;
 
 /**
@@ -11,8 +12,6 @@ import io.wharf.vector.Batch;
  * filter of a column that lookups keep scanning for a few rows.
  */
 final class SegmentLookup {
-  /** Scanning fewer rows costs about as much as finding and probing a filter. */
-  private static final int MIN_SCANNED_ROW_COUNT = 8192;
 
   /** With more matching rows, a filter would leave more than a third of the blocks. */
   private static final int MAX_MATCH_COUNT = 24;
@@ -21,7 +20,7 @@ final class SegmentLookup {
 
   /** Removes from the mask the blocks that a filter excludes. */
   static void applyFilters(SegmentColumns columns) {
-    if (columns.segment.rowCount() < MIN_SCANNED_ROW_COUNT) {
+    if (!FastPath.BLOCK_FILTER.admits(columns.segment.rowCount())) {
       return;
     }
     for (IndexProbe probe : columns.scan.filter.getIndexProbes()) {
@@ -30,6 +29,7 @@ final class SegmentLookup {
               ? columns.scan.cache.findBlockFilter(columns.getKey(probe.field()))
               : null;
       if (filter != null) {
+        FastPath.BLOCK_FILTER.recordUse();
         filter.retainBlocks(probe.keys(), columns.workspace.mask);
       }
     }
@@ -40,7 +40,7 @@ final class SegmentLookup {
    */
   static void recordSelection(
       SegmentColumns columns, int columnIndex, int scannedCount, int matchCount) {
-    if (scannedCount < MIN_SCANNED_ROW_COUNT
+    if (!FastPath.BLOCK_FILTER.admits(scannedCount)
         || (long) matchCount * columns.segment.rowCount() > (long) MAX_MATCH_COUNT * scannedCount) {
       return;
     }

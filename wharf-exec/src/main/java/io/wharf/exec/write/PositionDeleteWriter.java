@@ -9,6 +9,7 @@ import io.wharf.sql.plan.Variable;
 import io.wharf.storage.file.DeletionVector;
 import io.wharf.storage.file.DeletionVectorReference;
 import io.wharf.storage.file.PuffinFiles;
+import io.wharf.tuning.FastPath;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSink;
 import io.wharf.vector.LongColumn;
@@ -30,9 +31,6 @@ import org.roaringbitmap.RoaringBitmap;
 public final class PositionDeleteWriter {
   /** A bitmap of at most this size is no larger than a reference to a stored one. */
   private static final int SMALL_BITMAP_BYTES = 256;
-
-  /** The other bitmaps travel inline too, unless together they exceed this size. */
-  private static final int MAX_INLINE_BYTES = 32 * 1024;
 
   /** Fewer consecutive positions are added one by one. */
   private static final int MIN_RANGE_LENGTH = 64;
@@ -89,8 +87,10 @@ public final class PositionDeleteWriter {
           addInline(positionDeletes, fileId, matches.matched(), largeBitmaps);
           addInline(unchanged, fileId, matches.unchanged(), largeBitmaps);
         });
-    if (largeBitmaps.stream().mapToLong(bitmap -> bitmap.positions().serializedSizeInBytes()).sum()
-        > MAX_INLINE_BYTES) {
+    if (FastPath.STORED_DELETION_VECTOR.tryUse(
+        largeBitmaps.stream()
+            .mapToLong(bitmap -> bitmap.positions().serializedSizeInBytes())
+            .sum())) {
       storeBitmaps(largeBitmaps);
     }
     return new PositionDeleteResult(
@@ -110,7 +110,8 @@ public final class PositionDeleteWriter {
     }
     positions.runOptimize();
     target.put(fileId, DeletionVector.of(positions));
-    if (positions.serializedSizeInBytes() > SMALL_BITMAP_BYTES) {
+    if (positions.serializedSizeInBytes()
+        > FastPath.STORED_DELETION_VECTOR.scaleLimit(SMALL_BITMAP_BYTES)) {
       largeBitmaps.add(new LargeBitmap(target, fileId, positions));
     }
   }

@@ -4,6 +4,7 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.memory.HeapGuard;
 import io.wharf.rpc.NodeAddress;
+import io.wharf.tuning.FastPath;
 import io.wharf.worker.NodeConfiguration;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -82,6 +83,7 @@ abstract class NodeCommand implements Callable<Integer> {
       throw WharfException.format(
           SqlState.CONFIG_FILE_ERROR, "cannot resolve host \"%s\"", bindAddress.getHostString());
     }
+    options.disabledFastPaths.forEach(FastPath::disable);
     long heapBytes = Runtime.getRuntime().maxMemory();
     return new NodeConfiguration(
         address,

@@ -1,5 +1,8 @@
 package io.wharf.server.cli;
 
+import io.wharf.tuning.FastPath;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -62,6 +65,15 @@ final class NodeOptions {
       description =
           "A draining node then aborts its remaining sessions or tasks. Default: ${DEFAULT-VALUE}.")
   int drainTimeoutSeconds = 600;
+
+  @Option(
+      names = "--disabled-fast-paths",
+      split = "\\s*,\\s*",
+      splitSynopsisLabel = ",",
+      paramLabel = "PATH",
+      description =
+          "Fast paths that the node avoids, to work around a fault in one. Default: none.")
+  List<FastPath> disabledFastPaths = new ArrayList<>();
 
   /** Each thread holds buffers that no memory pool accounts for. */
   int getThreadCount(long heapBytes) {

@@ -13,6 +13,7 @@ import io.wharf.sql.plan.PlanNode.Aggregate;
 import io.wharf.sql.plan.PlanNode.Project;
 import io.wharf.sql.plan.PlanNode.Step;
 import io.wharf.sql.plan.Variable;
+import io.wharf.tuning.FastPath;
 import io.wharf.type.Value;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -28,8 +29,6 @@ import org.jspecify.annotations.Nullable;
  * first. The other calls share one copy. The results are then united, and combined by their keys.
  */
 final class DistinctCallSeparator {
-  /** One task aggregates fewer rows sooner than a further stage starts. */
-  private static final double MIN_ROW_COUNT = 50_000;
 
   private DistinctCallSeparator() {}
 
@@ -37,10 +36,12 @@ final class DistinctCallSeparator {
   static @Nullable PlanNode trySeparate(
       Aggregate aggregate, OptimizerContext context, DynamicFilterPlanner dynamicFilters) {
     if (aggregate.calls().stream().noneMatch(DistinctCallSeparator::needsGrouping)
-        || context.getEstimator().estimateRowCount(aggregate.input()) < MIN_ROW_COUNT
+        || !FastPath.SEPARATE_DISTINCT_CALLS.admits(
+            context.getEstimator().estimateRowCount(aggregate.input()))
         || !DistinctSplitter.hasFewGroups(aggregate, context.getEstimator())) {
       return null;
     }
+    FastPath.SEPARATE_DISTINCT_CALLS.recordUse();
     Map<List<Variable>, List<AggregateCall>> callsByInputs = new LinkedHashMap<>();
     for (AggregateCall call : aggregate.calls()) {
       callsByInputs.computeIfAbsent(listGroupedInputs(call), _ -> new ArrayList<>()).add(call);

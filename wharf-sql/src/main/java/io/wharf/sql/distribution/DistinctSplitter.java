@@ -16,6 +16,7 @@ import io.wharf.sql.plan.PlanNode.Aggregate;
 import io.wharf.sql.plan.PlanNode.Project;
 import io.wharf.sql.plan.PlanNode.Step;
 import io.wharf.sql.plan.Variable;
+import io.wharf.tuning.FastPath;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
@@ -33,8 +34,6 @@ final class DistinctSplitter {
 
   /** More groups spread over the workers by themselves. */
   private static final int MAX_GROUP_COUNT = 1000;
-
-  private static final double MAX_GATHERED_BYTES = 4 << 20;
 
   /**
    * A range's set is a bitset of 8 KiB, or under two bytes a value, while x spans at most 2^26
@@ -68,8 +67,8 @@ final class DistinctSplitter {
     Variable argument = arguments.getFirst();
     Type type = argument.type();
     if ((type.kind() != TypeKind.INTEGER && type.kind() != TypeKind.BIGINT)
-        || estimateGatheredBytes(aggregate, argument, context.getEstimator(), workerCount)
-            <= MAX_GATHERED_BYTES) {
+        || !FastPath.SPLIT_DISTINCT_COUNT.tryUse(
+            estimateGatheredBytes(aggregate, argument, context.getEstimator(), workerCount))) {
       return null;
     }
     Variable range = context.allocate(argument.name() + "_range", type);

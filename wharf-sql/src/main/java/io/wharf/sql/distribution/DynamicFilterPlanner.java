@@ -30,6 +30,7 @@ import io.wharf.sql.plan.PlanNode.Values;
 import io.wharf.sql.plan.PlanNode.Window;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.Variable;
+import io.wharf.tuning.FastPath;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
@@ -50,9 +51,6 @@ final class DynamicFilterPlanner {
   private static final Set<JoinKind> KINDS_THAT_DROP_UNMATCHED_PROBE_ROWS =
       EnumSet.of(
           JoinKind.INNER, JoinKind.SEMI, JoinKind.RIGHT, JoinKind.RIGHT_SEMI, JoinKind.RIGHT_ANTI);
-
-  /** Below this, a scan costs less than waiting for a key set. */
-  private static final double MIN_SCANNED_ROW_COUNT = 1_000_000;
 
   /**
    * A key filter that keeps more rows than this skips no pages, so a cached join table is faster.
@@ -145,15 +143,20 @@ final class DynamicFilterPlanner {
   private boolean isProfitable(Join join, Candidate candidate) {
     double keyCount = estimator.estimateRowCount(join.right());
     double scannedRowCount = estimator.estimateScannedRowCount(candidate.scan());
+    // A small scan costs less than waiting for a key set.
     return keyCount <= MAX_KEY_COUNT
-        && scannedRowCount >= Math.max(MIN_SCANNED_ROW_COUNT, keyCount * MIN_SCANNED_ROWS_PER_KEY)
-        && estimateMatchedFraction(join, candidate) <= MAX_MATCHED_FRACTION;
+        && FastPath.DYNAMIC_FILTER.admits(scannedRowCount)
+        && scannedRowCount >= keyCount * MIN_SCANNED_ROWS_PER_KEY
+        && FastPath.DYNAMIC_FILTER.recordUseIf(
+            estimateMatchedFraction(join, candidate) <= MAX_MATCHED_FRACTION);
   }
 
   /** The rows that HAVING keeps cannot be estimated, and often are very few. */
   private boolean mayBeProfitable(Join join, Candidate candidate) {
-    return estimator.estimateScannedRowCount(candidate.scan())
-            >= DynamicFilterSource.MAX_SPECULATIVE_ROW_COUNT * MIN_SCANNED_ROWS_PER_KEY
+    return FastPath.DYNAMIC_FILTER.isEnabled()
+        && estimator.estimateScannedRowCount(candidate.scan())
+            >= FastPath.DYNAMIC_FILTER.scaleLimit(DynamicFilterSource.MAX_SPECULATIVE_ROW_COUNT)
+                * MIN_SCANNED_ROWS_PER_KEY
         && PlanNodes.containsMatch(
             join.right(),
             node -> node instanceof Filter filter && filter.input() instanceof Aggregate);

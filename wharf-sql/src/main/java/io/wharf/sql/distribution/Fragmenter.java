@@ -33,6 +33,7 @@ import io.wharf.sql.plan.PlanNode.Window;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.Variable;
+import io.wharf.tuning.FastPath;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -44,8 +45,6 @@ import java.util.OptionalInt;
  * rows divided differently from how they are.
  */
 final class Fragmenter {
-  /** The most partial groups, from all workers together, that the coordinator merges by itself. */
-  private static final double MAX_GATHERED_GROUP_COUNT = 100_000;
 
   /** Relays merge the partial groups of more workers into at most this many outputs. */
   private static final int MAX_GATHERED_OUTPUT_COUNT = 32;
@@ -54,7 +53,6 @@ final class Fragmenter {
   private static final int GROUPS_PER_SKETCH = 100;
 
   private static final int MIN_VALUES_PER_PERCENTILE_STATE = 256;
-  private static final double MIN_PARTITIONED_SERIES_LENGTH = 100_000;
 
   private static final double MIN_SHUFFLED_GROUPS_PER_WORKER = 48;
   private static final double MAX_SPARSE_SKETCH_VALUE_COUNT = 256;
@@ -162,7 +160,7 @@ final class Fragmenter {
     return !series.ordered()
         && series.input() instanceof Values values
         && values.rows().size() == 1
-        && context.getEstimator().estimateRowCount(series) >= MIN_PARTITIONED_SERIES_LENGTH;
+        && FastPath.PARTITIONED_SERIES.tryUse(context.getEstimator().estimateRowCount(series));
   }
 
   private Branch distributeAggregate(Aggregate aggregate, List<Branch> inputs) {
@@ -175,10 +173,10 @@ final class Fragmenter {
     boolean hasSketch = aggregate.calls().stream().anyMatch(call -> call.function().usesSketch());
     boolean gathers =
         keys.isEmpty()
-            || context.getEstimator().estimateRowCount(aggregate)
+            || !FastPath.SHUFFLED_AGGREGATION.tryUse(
+                context.getEstimator().estimateRowCount(aggregate)
                     * (hasSketch ? GROUPS_PER_SKETCH : 1)
-                    * Math.min(workerCount, MAX_GATHERED_OUTPUT_COUNT)
-                <= MAX_GATHERED_GROUP_COUNT;
+                    * Math.min(workerCount, MAX_GATHERED_OUTPUT_COUNT));
     DistinctSplitter.Split split = DistinctSplitter.trySplit(aggregate, context, workerCount);
     if (split == null) {
       return aggregateInTwoSteps(aggregate, inputs, gathers);

@@ -17,6 +17,7 @@ import io.wharf.sql.plan.PlanNode.Expand;
 import io.wharf.sql.plan.PlanNode.Project;
 import io.wharf.sql.plan.PlanNode.Step;
 import io.wharf.sql.plan.Variable;
+import io.wharf.tuning.FastPath;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,8 +29,6 @@ import org.jspecify.annotations.Nullable;
  * all keys, and only the states are repeated for each set.
  */
 final class GroupingSetPlanner {
-  /** Without this reduction, repeating states would exchange more than it saves. */
-  private static final int MIN_ROWS_PER_GROUP = 8;
 
   private GroupingSetPlanner() {}
 
@@ -56,9 +55,11 @@ final class GroupingSetPlanner {
     CardinalityEstimator estimator = context.getEstimator();
     double rowCount = estimator.estimateRowCount(logicalInput) / keyRows.size();
     List<Variable> keys = List.copyOf(sourceKeys);
-    if (estimator.estimateRowCount(new Aggregate(logicalInput, keys, List.of(), Step.SINGLE))
-            * MIN_ROWS_PER_GROUP
-        > rowCount) {
+    // Without enough reduction, repeating states would exchange more than it saves.
+    if (!FastPath.SHARED_GROUPING_SETS.tryUse(
+        rowCount
+            / estimator.estimateRowCount(
+                new Aggregate(logicalInput, keys, List.of(), Step.SINGLE)))) {
       return null;
     }
     // The calls keep their input variables, which this projection defines below the Expand.

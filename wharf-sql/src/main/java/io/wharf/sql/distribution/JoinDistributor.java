@@ -18,6 +18,7 @@ import io.wharf.sql.plan.PlanNode.Scan;
 import io.wharf.sql.plan.PlanNode.Values;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.Variable;
+import io.wharf.tuning.FastPath;
 import io.wharf.vector.Batch;
 import java.util.HashSet;
 import java.util.List;
@@ -67,7 +68,11 @@ final class JoinDistributor {
     boolean allowsCopies = singleProbe || !join.kind().tracksBuildMatches();
     if (allowsCopies
         && dynamicFilterSources.isEmpty()
-        && isReplicable(join.right(), computeMaxReplicatedRowCount(join, probes))) {
+        && isReplicable(
+            join.right(),
+            (double)
+                FastPath.EXCHANGED_BUILD_SIDE.scaleLimit(
+                    (long) computeMaxReplicatedRowCount(join, probes)))) {
       return attachBuild(join, graph.merge(probes), replicate(join.right()), List.of());
     }
     List<Branch> builds = fragmenter.distribute(join.right());
@@ -77,6 +82,7 @@ final class JoinDistributor {
         && builds.getFirst().isSingle()) {
       return attachBuild(join, probes.getFirst(), builds.getFirst().root(), List.of());
     }
+    FastPath.EXCHANGED_BUILD_SIDE.recordUse();
     if (join.keys().isEmpty()
         || (allowsCopies && prefersBroadcast(join, probes, singleProbe, dynamicFilterSources))) {
       Branch probe = allowsCopies ? graph.merge(probes) : graph.gather(probes);
@@ -86,6 +92,7 @@ final class JoinDistributor {
           exchangeBuild(builds, Exchange.Kind.BROADCAST, List.of(), dynamicFilterSources),
           List.of());
     }
+    FastPath.SHUFFLED_JOIN.recordUse();
     return partitionInputs(join, probes, builds, dynamicFilterSources);
   }
 
@@ -108,7 +115,7 @@ final class JoinDistributor {
       boolean singleProbe,
       List<DynamicFilterSource> filterSources) {
     double buildRowCount = estimator.estimateRowCount(join.right());
-    if (buildRowCount <= SMALL_BUILD_ROW_COUNT) {
+    if (!FastPath.SHUFFLED_JOIN.admits(buildRowCount)) {
       return true;
     }
     // The rows of a modification's target are wide, and stay where they are scanned.

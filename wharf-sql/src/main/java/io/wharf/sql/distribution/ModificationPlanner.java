@@ -32,6 +32,7 @@ import io.wharf.sql.plan.PlanNode.Values;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.RowOperation;
 import io.wharf.sql.plan.Variable;
+import io.wharf.tuning.FastPath;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.util.ArrayList;
@@ -46,7 +47,6 @@ import java.util.Set;
  */
 final class ModificationPlanner {
   private static final double MAX_COORDINATOR_WRITTEN_ROW_COUNT = 100_000;
-  private static final double MIN_UNSHUFFLED_ROW_COUNT = 1_000_000;
   private static final double MIN_UNSHUFFLED_FRACTION = 0.5;
 
   private final Modification statement;
@@ -161,7 +161,7 @@ final class ModificationPlanner {
     double rowCount = context.getEstimator().estimateRowCount(root);
     return changes.isSingle()
         ? rowCount <= MAX_COORDINATOR_WRITTEN_ROW_COUNT
-        : newRows.partitionValues().isEmpty() && rowCount >= MIN_UNSHUFFLED_ROW_COUNT;
+        : newRows.partitionValues().isEmpty() && FastPath.UNSHUFFLED_WRITE.tryUse(rowCount);
   }
 
   /**
@@ -176,7 +176,7 @@ final class ModificationPlanner {
       return false;
     }
     double rowCount = context.getEstimator().estimateRowCount(root);
-    return rowCount >= MIN_UNSHUFFLED_ROW_COUNT
+    return FastPath.UNSHUFFLED_WRITE.admits(rowCount)
         && PlanNodes.collect(changes.root(), PlanNode.Scan.class).stream()
             .anyMatch(
                 scan ->
@@ -185,7 +185,7 @@ final class ModificationPlanner {
                         && rowCount
                             >= MIN_UNSHUFFLED_FRACTION
                                 * context.getEstimator().estimateScannedRowCount(scan)
-                        && keepsPartitions(scan, newRows));
+                        && FastPath.UNSHUFFLED_WRITE.recordUseIf(keepsPartitions(scan, newRows)));
   }
 
   /** A file of an earlier partitioning could hold rows of every current partition. */

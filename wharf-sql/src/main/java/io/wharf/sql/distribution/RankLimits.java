@@ -7,6 +7,7 @@ import io.wharf.sql.plan.PlanNode.Window;
 import io.wharf.sql.plan.Variable;
 import io.wharf.sql.plan.WindowCall;
 import io.wharf.statistics.Domain;
+import io.wharf.tuning.FastPath;
 import io.wharf.type.Value;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -32,7 +33,8 @@ final class RankLimits {
       if (domain != null
           && !domain.ranges().isEmpty()
           && domain.ranges().getLast().high() instanceof Value.LongValue(long limit)
-          && limit <= MAX_RANK_LIMIT) {
+          && limit <= MAX_RANK_LIMIT
+          && FastPath.RANK_LIMIT.tryUse()) {
         return OptionalInt.of((int) Math.max(1, limit));
       }
     }

@@ -24,6 +24,7 @@ import io.wharf.sql.plan.PlanNode.TopKeys;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.Variable;
+import io.wharf.tuning.FastPath;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import java.util.List;
@@ -42,7 +43,6 @@ final class TopGroupPlanner {
   /** With fewer workers or groups, a shuffle takes less time than another round of tasks. */
   private static final int MIN_WORKER_COUNT = 33;
 
-  private static final double MIN_GROUP_COUNT = 50_000;
   private static final int MAX_ROW_COUNT = 200;
 
   /** Scanning this many rows takes as long as shuffling one group. */
@@ -70,7 +70,7 @@ final class TopGroupPlanner {
   /** Returns null unless two scans are the faster way to the first {@code rowCount} rows. */
   static @Nullable TopGroupPlanner tryCreate(
       Sort sort, long rowCount, OptimizerContext context, int workerCount) {
-    if (workerCount < MIN_WORKER_COUNT
+    if (workerCount < FastPath.TOP_GROUPS.scaleLimit(MIN_WORKER_COUNT)
         || rowCount == 0
         || rowCount > MAX_ROW_COUNT
         || sort.keys().isEmpty()) {
@@ -88,6 +88,7 @@ final class TopGroupPlanner {
         && isProfitable(aggregate, context.getEstimator(), workerCount)) {
       for (AggregateCall call : aggregate.calls()) {
         if (column.equals(call.output()) && isAdditive(call)) {
+          FastPath.TOP_GROUPS.recordUse();
           return new TopGroupPlanner(context, aggregate, call, first.nullsFirst(), (int) rowCount);
         }
       }
@@ -113,7 +114,7 @@ final class TopGroupPlanner {
         Math.min(estimator.estimateRowCount(aggregate.input()), groupCount * workerCount);
     return leaf instanceof Scan scan
         && Plans.isRepeatable(aggregate.input())
-        && groupCount >= MIN_GROUP_COUNT
+        && FastPath.TOP_GROUPS.admits(groupCount)
         && estimator.estimateScannedRowCount(scan) <= MAX_SCANNED_ROWS_PER_GROUP * shuffledCount;
   }
 

@@ -19,6 +19,7 @@ import io.wharf.sql.plan.PlanNode.Join;
 import io.wharf.sql.plan.PlanNode.JoinKind;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.Variable;
+import io.wharf.tuning.FastPath;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.util.ArrayList;
@@ -34,9 +35,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class DisjunctiveJoinRewriter {
   private static final int MAX_EQUALITY_COUNT = 8;
-
-  /** With fewer rows in an input for each equality, comparing all pairs is as fast. */
-  private static final int MIN_ROWS_PER_EQUALITY = 2;
 
   /** An input with its join key. {@code index} is null if its rows are not repeated. */
   private record KeyedInput(PlanNode plan, Expression key, @Nullable Variable index) {}
@@ -124,9 +122,11 @@ final class DisjunctiveJoinRewriter {
         && (mayRepeatRight || areEqual(rightOperands))
         && findKeyType(leftOperands) != null
         && findKeyType(rightOperands) != null
-        && Math.min(
-                estimator.estimateRowCount(join.left()), estimator.estimateRowCount(join.right()))
-            >= MIN_ROWS_PER_EQUALITY * equalities.size();
+        && FastPath.DISJUNCTIVE_JOIN.tryUse(
+            Math.min(
+                    estimator.estimateRowCount(join.left()),
+                    estimator.estimateRowCount(join.right()))
+                / equalities.size());
   }
 
   private PlanNode addKeys(Join join, List<Comparison> equalities) {

@@ -21,6 +21,7 @@ import io.wharf.sql.plan.PlanNode.Project;
 import io.wharf.sql.plan.PlanNode.Step;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.Variable;
+import io.wharf.tuning.FastPath;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
@@ -41,7 +42,6 @@ import org.jspecify.annotations.Nullable;
  * and its sum has digits to spare.
  */
 final class EagerAggregation {
-  private static final double MIN_ROW_COUNT = 100_000;
   private static final double MIN_ROWS_PER_GROUP = 8;
   private static final double MAX_PARTIAL_GROUP_COUNT = 2_000_000;
 
@@ -129,7 +129,11 @@ final class EagerAggregation {
                 aggregate,
                 Plans.indexByVariable(used.assignments()),
                 List.of((Join) source));
-    return chosen == null ? aggregate : chosen.createPlan();
+    if (chosen == null) {
+      return aggregate;
+    }
+    FastPath.EAGER_AGGREGATION.recordUse();
+    return chosen.createPlan();
   }
 
   /** Returns the lowest profitable input at or below the last join of {@code path}, or null. */
@@ -211,13 +215,13 @@ final class EagerAggregation {
     double rowCount = estimator.estimateRowCount(input);
     double joinedCount = estimator.estimateRowCount(join);
     double groupCount = estimator.multiplyDistinctCounts(listInnerKeys());
-    if (rowCount < MIN_ROW_COUNT
+    if (!FastPath.EAGER_AGGREGATION.admits(rowCount)
         || path.stream()
             .anyMatch(
                 above -> estimator.estimateRowCount(above) < MIN_JOINED_FRACTION * rowCount)) {
       return false;
     }
-    if (groupCount >= MIN_ROW_COUNT && groupsByKeyAndStrings()) {
+    if (FastPath.EAGER_AGGREGATION.admits(groupCount) && groupsByKeyAndStrings()) {
       return true;
     }
     if (groupCount * MIN_ROWS_PER_GROUP > rowCount) {

@@ -15,6 +15,7 @@ import io.wharf.sql.plan.PlanNode.Window;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.Variable;
 import io.wharf.sql.plan.WindowCall;
+import io.wharf.tuning.FastPath;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +24,6 @@ import org.jspecify.annotations.Nullable;
  * second scan costs less than sending each partition to one task and buffering it there.
  */
 final class WindowAggregateJoiner {
-  /** With smaller partitions, the aggregation and the join cost as much as the window's sort. */
-  private static final double MIN_ROWS_PER_PARTITION = 8;
 
   private WindowAggregateJoiner() {}
 
@@ -50,8 +49,10 @@ final class WindowAggregateJoiner {
                 Step.SINGLE),
             context);
     CardinalityEstimator estimator = context.getEstimator();
-    if (estimator.estimateRowCount(copier.getCopy()) * MIN_ROWS_PER_PARTITION
-        > estimator.estimateRowCount(window.input())) {
+    // With small partitions, the aggregation and the join cost as much as the window's sort.
+    if (!FastPath.WINDOW_AGGREGATE_JOIN.tryUse(
+        estimator.estimateRowCount(window.input())
+            / estimator.estimateRowCount(copier.getCopy()))) {
       return node;
     }
     List<Expression> equalities =

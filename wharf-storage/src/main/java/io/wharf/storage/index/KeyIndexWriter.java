@@ -1,6 +1,7 @@
 package io.wharf.storage.index;
 
 import io.wharf.schema.Field;
+import io.wharf.tuning.FastPath;
 import io.wharf.type.Type;
 import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnVector;
@@ -15,7 +16,7 @@ import java.util.List;
 /** Builds the key index of one data file, by a counting sort on hash buckets. Not thread-safe. */
 public final class KeyIndexWriter {
   /** Files with fewer rows get no index, since scanning the column is as cheap. */
-  public static final int MIN_ROW_COUNT = 4096;
+  public static final int MIN_ROW_COUNT = (int) FastPath.KEY_INDEX.getDefaultThreshold();
 
   /** Files with more rows get no index, since its entries would not fit in an array. */
   private static final int MAX_ROW_COUNT = 1 << 28;
@@ -77,7 +78,7 @@ public final class KeyIndexWriter {
 
   /** Returns the object's parts, or none if the file gets no index. */
   public List<ByteBuffer> finish() {
-    if (fields.isEmpty() || rowCount < MIN_ROW_COUNT || rowCount > MAX_ROW_COUNT) {
+    if (fields.isEmpty() || rowCount > MAX_ROW_COUNT || !FastPath.KEY_INDEX.tryUse(rowCount)) {
       return List.of();
     }
     List<ByteBuffer> parts = new ArrayList<>();

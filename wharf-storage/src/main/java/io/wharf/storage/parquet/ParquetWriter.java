@@ -6,6 +6,7 @@ import io.wharf.memory.MemoryReservation;
 import io.wharf.schema.Field;
 import io.wharf.statistics.ColumnStatistics;
 import io.wharf.storage.parquet.ColumnWriter.WrittenChunk;
+import io.wharf.tuning.FastPath;
 import io.wharf.type.Type;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSplitter;
@@ -28,8 +29,8 @@ import org.apache.parquet.format.Util;
  * index selects are whole pages of every other column.
  */
 public final class ParquetWriter {
-  static final int PAGE_ROWS = 8192;
-  public static final int ROW_GROUP_ROWS = 1 << 20;
+  static final int PAGE_ROWS = (int) FastPath.PAGE_BREAK.getDefaultThreshold();
+  public static final int ROW_GROUP_ROWS = (int) FastPath.ROW_GROUP_BREAK.getDefaultThreshold();
 
   /** Pages end early once a column has buffered this much. */
   private static final int MAX_PAGE_BYTES = 4 * 1024 * 1024;
@@ -50,6 +51,8 @@ public final class ParquetWriter {
   private static final String CREATED_BY = "wharf version 0.1.0";
   private static final ColumnOrder TYPE_ORDER = ColumnOrder.TYPE_ORDER(new TypeDefinedOrder());
 
+  private final int maxPageRowCount = (int) FastPath.PAGE_BREAK.getThreshold();
+  private final int maxGroupRowCount = (int) FastPath.ROW_GROUP_BREAK.getThreshold();
   private final PageEncoder encoder;
   private final FileOutput file = new FileOutput();
   private final List<FieldWriter> columns = new ArrayList<>();
@@ -105,7 +108,7 @@ public final class ParquetWriter {
   public void append(Batch batch) {
     rowCount = Math.addExact(rowCount, batch.rowCount());
     for (int start = 0; start < batch.rowCount(); ) {
-      int capacity = Math.min(PAGE_ROWS - pageRowCount, ROW_GROUP_ROWS - groupRowCount);
+      int capacity = Math.min(maxPageRowCount - pageRowCount, maxGroupRowCount - groupRowCount);
       int end = Math.min(start + Math.min(capacity, SLICE_ROWS), batch.rowCount());
       int count = BatchSplitter.findSliceEnd(batch, start, end) - start;
       boolean isPageWide = false;
@@ -116,10 +119,10 @@ public final class ParquetWriter {
       start += count;
       pageRowCount += count;
       groupRowCount += count;
-      if (isPageWide || count == capacity) {
+      if (isPageWide || FastPath.PAGE_BREAK.recordUseIf(count == capacity)) {
         finishPages();
         widePageCount += isPageWide ? 1 : 0;
-        if (groupRowCount == ROW_GROUP_ROWS
+        if (FastPath.ROW_GROUP_BREAK.recordUseIf(groupRowCount == maxGroupRowCount)
             || widePageCount == MAX_WIDE_PAGES_PER_GROUP
             || getRowGroupBytes() >= MAX_ROW_GROUP_BYTES) {
           finishRowGroup();

@@ -45,7 +45,7 @@ import java.util.stream.IntStream;
  * Real nodes and sockets in the test's process, on a store in memory. A test fixes an interleaving
  * by intercepting the nodes' calls to the store.
  */
-final class InProcessCluster implements AutoCloseable {
+public final class InProcessCluster implements AutoCloseable {
   /** A call of {@link ObjectStore}'s method {@code methodName}, which {@code action} makes. */
   record StoreCall(String nodeName, String methodName, String objectName, Callable<Object> action) {
     boolean writes(String suffix) {
@@ -114,7 +114,7 @@ final class InProcessCluster implements AutoCloseable {
     this(directory, queryMemoryBytes, diskCacheBytes, new MemoryObjectStore(), WORKER_COUNT);
   }
 
-  InProcessCluster(Path directory, ObjectStore store) throws IOException {
+  public InProcessCluster(Path directory, ObjectStore store) throws IOException {
     this(directory, 400 << 20, 0, store, WORKER_COUNT);
   }
 
@@ -157,7 +157,7 @@ final class InProcessCluster implements AutoCloseable {
     return client;
   }
 
-  int getClientPort(int coordinatorIndex) {
+  public int getClientPort(int coordinatorIndex) {
     return clientPorts[coordinatorIndex];
   }
 
@@ -212,7 +212,7 @@ final class InProcessCluster implements AutoCloseable {
   }
 
   /** Closes the node's sockets and discards its memory. A paused store call can still complete. */
-  void killNode(String nodeName) {
+  public void killNode(String nodeName) {
     requireNonNull(stopActions.remove(nodeName)).run();
   }
 
@@ -229,7 +229,7 @@ final class InProcessCluster implements AutoCloseable {
   }
 
   /** Ends a test: closes its connections, removes its faults and restarts the nodes it killed. */
-  void reset() throws IOException {
+  public void reset() throws IOException {
     clients.forEach(SqlClient::close);
     clients.clear();
     earlierTableIds =
@@ -241,7 +241,7 @@ final class InProcessCluster implements AutoCloseable {
   }
 
   /** Starts the nodes that are down, and waits until each coordinator reaches all workers. */
-  void restartNodes() throws IOException {
+  public void restartNodes() throws IOException {
     if (stopActions.size() == COORDINATOR_COUNT + workerCount) {
       return;
     }

@@ -1,0 +1,193 @@
+package io.wharf.tuning;
+
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * The code paths that are chosen by size or by repetition, each with its threshold and its count of
+ * uses in this process. Thread-safe.
+ *
+ * <p>To add a path, add a constant and call {@link #tryUse} where the path is chosen. If further
+ * conditions follow the size, call {@link #admits} and later {@link #recordUse}. The combination
+ * test then lowers the threshold, compares results with the path on and off, and fails if it never
+ * ran.
+ *
+ * <p>Invariant: no result depends on a threshold, even if it differs between nodes or changes
+ * during a statement.
+ */
+public enum FastPath {
+  /** Aggregates below a join, from this many input rows. */
+  EAGER_AGGREGATION(Kind.OPTIONAL, 100_000),
+  /** Replaces a window aggregate with a join, from this many rows in a partition. */
+  WINDOW_AGGREGATE_JOIN(Kind.OPTIONAL, 8),
+  /** Hashes a join on an OR of equalities, from this many rows for each equality. */
+  DISJUNCTIVE_JOIN(Kind.OPTIONAL, 2),
+  /** Aggregates once for all grouping sets, from this many rows in a group. */
+  SHARED_GROUPING_SETS(Kind.OPTIONAL, 8),
+  /** Drops the rows beyond a bounded rank before they are sorted. */
+  RANK_LIMIT(Kind.OPTIONAL, 0),
+  /** Filters a scan by the keys of a join, from this many scanned rows. */
+  DYNAMIC_FILTER(Kind.OPTIONAL, 1_000_000),
+  /** Groups by the argument of each DISTINCT call first, from this many input rows. */
+  SEPARATE_DISTINCT_CALLS(Kind.OPTIONAL, 50_000),
+  /** Merges the sets of a distinct count on many workers, from this many gathered bytes. */
+  SPLIT_DISTINCT_COUNT(Kind.OPTIONAL, (4 << 20) + 1),
+  /** Finds the largest groups in two scans, from this many groups. */
+  TOP_GROUPS(Kind.OPTIONAL, 50_000),
+  /** Generates a series on all workers, from this many rows. */
+  PARTITIONED_SERIES(Kind.OPTIONAL, 100_000),
+  /** Writes new rows in the tasks that compute them, from this many rows. */
+  UNSHUFFLED_WRITE(Kind.OPTIONAL, 1_000_000),
+  /** Exchanges a build side instead of scanning it in each task, from this many scanned rows. */
+  EXCHANGED_BUILD_SIDE(Kind.REQUIRED, 2_000_001),
+  /** Shuffles both inputs of a join instead of broadcasting one, from this many build rows. */
+  SHUFFLED_JOIN(Kind.REQUIRED, 100_001),
+  /** Merges partial groups on workers instead of the coordinator, from this many groups. */
+  SHUFFLED_AGGREGATION(Kind.REQUIRED, 100_001),
+  /** Runs a stage on workers instead of the coordinator, from this many input bytes. */
+  REMOTE_EXCHANGE(Kind.REQUIRED, (2 << 20) + 1),
+  /** Starts a stage's tasks through relays, from this many tasks. */
+  TASK_RELAY(Kind.OPTIONAL, 33),
+  /** Probes an index that spans files, from this many files for each key. */
+  SPANNING_INDEX(Kind.OPTIONAL, 4),
+  /** Caches the aggregates of partitions on the coordinator, from this many rows in the table. */
+  ROLLUP_CACHE(Kind.OPTIONAL, 10_000),
+  /** Keeps a rollup current in the background, from this many reads of one partition. */
+  HOT_ROLLUP(Kind.OPTIONAL, 16),
+  /** Loads a change's files into the caches before its commit, from this many changed rows. */
+  CACHE_WARMING(Kind.OPTIONAL, 10_000),
+  /** Reserves a write's read set, from this many scanned rows. */
+  RESERVATION(Kind.REQUIRED, 1_000_000),
+  /** Stores a key set instead of sending it, from this many keys in a stage. */
+  STORED_KEY_SET(Kind.REQUIRED, 1 << 18),
+  /** Holds a key set as a bitmap, from this many keys. */
+  BITMAP_KEY_SET(Kind.OPTIONAL, 4096),
+  /** Stores deletion vectors instead of logging them, from this many bytes. */
+  STORED_DELETION_VECTOR(Kind.REQUIRED, (32 << 10) + 1),
+  /** Starts another page of a Parquet file, at this many rows. */
+  PAGE_BREAK(Kind.REQUIRED, 8192),
+  /** Starts another row group of a Parquet file, at this many rows. */
+  ROW_GROUP_BREAK(Kind.REQUIRED, 1 << 20),
+  /** Writes a key index beside a file, from this many rows. */
+  KEY_INDEX(Kind.REQUIRED, 4096),
+  /** Probes a file's key index, from this many of its rows for each key. */
+  KEY_INDEX_PROBE(Kind.OPTIONAL, 1024),
+  /** Builds and probes block filters, from this many rows in a segment. */
+  BLOCK_FILTER(Kind.OPTIONAL, 8192),
+  /** Skips the rows that cannot be among the first ones, or improve a minimum or maximum. */
+  SCAN_THRESHOLD(Kind.OPTIONAL, 0),
+  /** Caches all columns of a tiny file together, decoded. */
+  TINY_FILE(Kind.OPTIONAL, 0),
+  /** Scans the small files of a partition as one, from this many files. */
+  FILE_BUNDLE(Kind.OPTIONAL, 8),
+  /** Caches the partial aggregates of a file, from this many rows. */
+  FILE_AGGREGATE_CACHE(Kind.OPTIONAL, 1024),
+  /** Subtracts deleted rows from cached aggregates, from this many live rows for each. */
+  AGGREGATE_SUBTRACTION(Kind.OPTIONAL, 8),
+  /** Caches the join table of a replicated scan. */
+  JOIN_TABLE_CACHE(Kind.OPTIONAL, 0),
+  /** Packs a cached join table into a few bits for each key, from this many rows. */
+  PACKED_JOIN_TABLE(Kind.OPTIONAL, 100_000),
+  /** Finds groups by dense codes, from this many rows in a batch. */
+  DENSE_GROUPING(Kind.OPTIONAL, 16),
+  /** Finds groups by the code of their largest dictionary, from this many rows in a batch. */
+  DEPENDENT_KEY_GROUPING(Kind.OPTIONAL, 16),
+  /** Evaluates an expression once for each distinct input, from this many rows in a batch. */
+  MEMOIZED_EXPRESSION(Kind.OPTIONAL, 16);
+
+  private enum Kind {
+    /** The path only saves time. */
+    OPTIONAL,
+    /** Large inputs need the path, so its threshold can only be lowered. */
+    REQUIRED
+  }
+
+  /** The threshold that no size reaches. */
+  private static final long OFF = Long.MAX_VALUE;
+
+  private final Kind kind;
+  private final long defaultThreshold;
+
+  @SuppressWarnings("ImmutableEnumChecker") // The counters and thresholds belong to the process.
+  private final LongAdder useCount = new LongAdder();
+
+  @SuppressWarnings("ImmutableEnumChecker")
+  private volatile long threshold;
+
+  FastPath(Kind kind, long defaultThreshold) {
+    this.kind = kind;
+    this.defaultThreshold = defaultThreshold;
+    this.threshold = defaultThreshold;
+  }
+
+  /** Returns whether the path is on, and {@code size} reaches its threshold. */
+  public boolean admits(double size) {
+    long minSize = threshold;
+    return minSize != OFF && size >= minSize;
+  }
+
+  public boolean admits(long size) {
+    return admits((double) size);
+  }
+
+  public boolean isEnabled() {
+    return threshold != OFF;
+  }
+
+  /** Returns {@link #admits}, and counts a use if that is true. */
+  public boolean tryUse(double size) {
+    return recordUseIf(admits(size));
+  }
+
+  public boolean tryUse(long size) {
+    return tryUse((double) size);
+  }
+
+  /** Returns {@link #isEnabled}, and counts a use if that is true. */
+  public boolean tryUse() {
+    return recordUseIf(isEnabled());
+  }
+
+  public void recordUse() {
+    useCount.increment();
+  }
+
+  /** Returns {@code isUsed}. */
+  public boolean recordUseIf(boolean isUsed) {
+    if (isUsed) {
+      recordUse();
+    }
+    return isUsed;
+  }
+
+  /** Returns another size limit of the same path, lowered by the same factor as its threshold. */
+  public long scaleLimit(long defaultLimit) {
+    long minSize = threshold;
+    return minSize >= defaultThreshold ? defaultLimit : defaultLimit * minSize / defaultThreshold;
+  }
+
+  public long getUseCount() {
+    return useCount.sum();
+  }
+
+  public long getDefaultThreshold() {
+    return defaultThreshold;
+  }
+
+  public long getThreshold() {
+    return threshold;
+  }
+
+  /** A path that large inputs need keeps its default instead of a greater {@code minSize}. */
+  public void setThreshold(long minSize) {
+    if (minSize < Math.min(1, defaultThreshold)) {
+      throw new IllegalArgumentException(
+          "the threshold of fast path %s must be positive, but is %d".formatted(this, minSize));
+    }
+    threshold = kind == Kind.REQUIRED ? Math.min(minSize, defaultThreshold) : minSize;
+  }
+
+  /** A path that large inputs need returns to its default threshold instead. */
+  public void disable() {
+    setThreshold(OFF);
+  }
+}

@@ -37,9 +37,9 @@ public record Environment(
   }
 
   /** Creates an environment whose wall clock never steps. */
-  public Environment(
+  public static Environment createSteady(
       ObjectStore store, RandomGenerator random, LongSupplier clockMillis, Executor executor) {
-    this(store, random, clockMillis, clockMillis, executor);
+    return new Environment(store, random, clockMillis, clockMillis, executor);
   }
 
   /** Returns an environment with the clocks of this machine. */

@@ -75,7 +75,8 @@ class CommitRouterTest {
   private static CommitRouter createRouter(CommitRuntime runtime) throws IOException {
     CommitLog log =
         CommitLog.open(
-            new Environment(new MemoryObjectStore(), new Random(1), () -> 0, Runnable::run),
+            Environment.createSteady(
+                new MemoryObjectStore(), new Random(1), () -> 0, Runnable::run),
             CommitLog.DEFAULT_HISTORY_BYTES);
     return new CommitRouter(
         log, runtime, new LogFollower(log, runtime), new ReservationWaiters(log, runtime.clock()));

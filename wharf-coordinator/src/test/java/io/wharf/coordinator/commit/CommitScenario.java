@@ -125,7 +125,7 @@ final class CommitScenario {
   private CommitLog openLog() {
     try {
       return CommitLog.open(
-          new Environment(store, loop.getRandom(), () -> 0, Runnable::run),
+          Environment.createSteady(store, loop.getRandom(), () -> 0, Runnable::run),
           CommitLog.DEFAULT_HISTORY_BYTES);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -169,7 +169,7 @@ class ReadBarrierTest {
         () -> {
           SimulatedCoordinator node = startNode(FIRST, List.of(FIRST));
           Environment environment =
-              new Environment(store, loop.getRandom(), () -> 0, Runnable::run);
+              Environment.createSteady(store, loop.getRandom(), () -> 0, Runnable::run);
           AppliedEntry entry =
               new EntryBuilder(environment, node.service.getLastKnownSnapshot(), FIRST.toString())
                   .build();

@@ -18,7 +18,7 @@ public final class SimulatedCommits {
       ObjectStore sharedStore,
       List<NodeAddress> coordinators) {
     return CommitService.start(
-        new Environment(
+        Environment.createSteady(
             new SimulatedStore(sharedStore, loop, process, () -> 0),
             loop.getRandom(),
             () -> loop.getNanos() / 1_000_000,

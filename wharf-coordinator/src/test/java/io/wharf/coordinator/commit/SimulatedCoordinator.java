@@ -67,7 +67,8 @@ final class SimulatedCoordinator {
   void start(List<NodeAddress> coordinators, Predicate<NodeAddress> isStopped) {
     // wharf-table joins the calls that it gives to its executor, so they run in the calling fiber.
     Environment environment =
-        new Environment(store, loop.getRandom(), () -> loop.getNanos() / 1_000_000, Runnable::run);
+        Environment.createSteady(
+            store, loop.getRandom(), () -> loop.getNanos() / 1_000_000, Runnable::run);
     CommitRuntime runtime =
         new CommitRuntime(process.getTransport(), process, process, process, isStopped);
     service = CommitService.start(environment, runtime, coordinators, false, this::matchesAnyRow);

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 
 class ChangeLogTest {
   private final Environment environment =
-      new Environment(new MemoryObjectStore(), new Random(1), () -> 0, Runnable::run);
+      Environment.createSteady(new MemoryObjectStore(), new Random(1), () -> 0, Runnable::run);
   private final ChangeLog log = new ChangeLog(SystemClock.INSTANCE, null, null);
 
   @Test

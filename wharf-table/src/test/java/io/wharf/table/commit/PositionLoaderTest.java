@@ -27,7 +27,8 @@ class PositionLoaderTest {
     store.putIfAbsent("map", PositionMap.ofOrder(List.of(), List.of()).serialize());
     AtomicLong clockMillis = new AtomicLong();
     PositionLoader loader =
-        new PositionLoader(new Environment(store, new Random(0), clockMillis::get, Runnable::run));
+        new PositionLoader(
+            Environment.createSteady(store, new Random(0), clockMillis::get, Runnable::run));
     PositionMap map = loader.loadMap("map");
 
     clockMillis.addAndGet(Duration.ofMinutes(4).toMillis());
@@ -60,7 +61,7 @@ class PositionLoaderTest {
           .forEach(reference -> vectors.add(DeletionVector.of(reference)));
     }
     PositionLoader loader =
-        new PositionLoader(new Environment(store, new Random(0), () -> 0, Runnable::run));
+        new PositionLoader(Environment.createSteady(store, new Random(0), () -> 0, Runnable::run));
 
     loader.prefetch(vectors.reversed());
 

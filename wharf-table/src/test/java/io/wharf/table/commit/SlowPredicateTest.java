@@ -35,7 +35,7 @@ class SlowPredicateTest {
     delete = new Submission(node.prepareDelete(Filter.ofId(7)), false, null);
     log =
         CommitLog.open(
-            new Environment(
+            Environment.createSteady(
                 node.store, new Random(2), node.clockMillis::get, Thread::startVirtualThread),
             CommitLog.DEFAULT_HISTORY_BYTES);
   }

@@ -18,7 +18,7 @@ class ForeignObjectsTest {
   void collectsOnlyObjectsOfPublicationSeries() throws IOException {
     ObjectStore store = new MemoryObjectStore();
     Environment environment =
-        new Environment(store, new SplittableRandom(1), () -> 0, Runnable::run);
+        Environment.createSteady(store, new SplittableRandom(1), () -> 0, Runnable::run);
     String ownName = PublicationLease.getSeriesPrefix(7, environment.createId()) + "manifest.avro";
     for (String name :
         List.of(

@@ -65,7 +65,8 @@ class CommitLogTest {
         };
     CommitLog follower =
         CommitLog.open(
-            new Environment(node.store, new SplittableRandom(1), node.clockMillis::get, executor),
+            Environment.createSteady(
+                node.store, new SplittableRandom(1), node.clockMillis::get, executor),
             CommitLog.DEFAULT_HISTORY_BYTES);
     for (int id = DELETE_COUNT + 1; id < 300; id++) {
       node.commitOrThrow(node.prepareDelete(Filter.ofId(id)));
@@ -88,7 +89,8 @@ class CommitLogTest {
         };
     CommitLog follower =
         CommitLog.open(
-            new Environment(node.store, new SplittableRandom(1), node.clockMillis::get, executor),
+            Environment.createSteady(
+                node.store, new SplittableRandom(1), node.clockMillis::get, executor),
             CommitLog.DEFAULT_HISTORY_BYTES);
     for (int id = DELETE_COUNT + 1; id < 300; id++) {
       node.commitOrThrow(node.prepareDelete(Filter.ofId(id)));

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 class IncompleteLogTest {
   private final ObjectStore store = new MemoryObjectStore();
   private final Environment environment =
-      new Environment(store, new SplittableRandom(1), () -> 0, Runnable::run);
+      Environment.createSteady(store, new SplittableRandom(1), () -> 0, Runnable::run);
 
   @Test
   void refusesToOpenLogWithGap() throws IOException {

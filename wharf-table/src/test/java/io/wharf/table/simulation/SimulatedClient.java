@@ -331,7 +331,7 @@ final class SimulatedClient {
             });
     long nowMillis = node.log.getLatest().getTimestampMillis() + Duration.ofDays(1).toMillis();
     CommitLog log =
-        CommitLog.open(new Environment(store, random, () -> nowMillis, Runnable::run), 0);
+        CommitLog.open(Environment.createSteady(store, random, () -> nowMillis, Runnable::run), 0);
     log.addListener(
         entry ->
             privateEntries.put(

@@ -49,7 +49,7 @@ final class SimulatedNode {
     store.setInterceptor(this::injectFaults);
     long skewTicks = random.nextInt(4) == 0 ? random.nextInt(-1000, 1000) : 0;
     Environment environment =
-        new Environment(
+        Environment.createSteady(
             store, random, () -> (fibers.getTick() + skewTicks) * MILLIS_PER_TICK, Runnable::run);
     log = CommitLog.open(environment, 1L << random.nextInt(8, 18));
     summaries = new LogSummaries(log, random.nextInt(1, 8));

@@ -79,7 +79,7 @@ final class Simulation {
     random = new SplittableRandom(seed);
     keyCount = random.nextInt(10, 80);
     collectsGarbage = random.nextInt(3) > 0;
-    oracle = new SerialOracle(new Environment(objects, random, () -> 0, Runnable::run));
+    oracle = new SerialOracle(Environment.createSteady(objects, random, () -> 0, Runnable::run));
     store = new InterceptingStore(objects);
     store.setInterceptor(this::observeCall);
   }
@@ -204,7 +204,8 @@ final class Simulation {
     Snapshot latest = node.log.getLatest();
     assertThat(latest.getSequence()).isEqualTo(oracle.getLatest().getSequence());
     long oldestSequence = Math.max(1, latest.getWarehouseWatermark().snapshotSequence());
-    FakeEngine engine = new FakeEngine(new Environment(objects, random, () -> 0, Runnable::run), 0);
+    FakeEngine engine =
+        new FakeEngine(Environment.createSteady(objects, random, () -> 0, Runnable::run), 0);
     List<Snapshot> snapshots = new ArrayList<>(List.of(node.log.loadSnapshot(oldestSequence)));
     node.log
         .getLogStore()

@@ -101,7 +101,8 @@ class PurgeAfterClockStepTest {
   private void logEntryAt(long millis) throws IOException {
     CommitLog log =
         CommitLog.open(
-            new Environment(cluster.store, new Random(millis), () -> millis, Runnable::run),
+            Environment.createSteady(
+                cluster.store, new Random(millis), () -> millis, Runnable::run),
             CommitLog.DEFAULT_HISTORY_BYTES);
     while (!log.append(
         new EntryBuilder(log, log.getLatest(), log.getLatest().getCommitter()).build())) {

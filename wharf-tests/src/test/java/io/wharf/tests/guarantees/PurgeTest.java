@@ -117,7 +117,8 @@ class PurgeTest {
         "SELECT max(name), max(customer) FROM t");
     CommitLog log =
         CommitLog.open(
-            new Environment(cluster.store, new Random(1), System::currentTimeMillis, Runnable::run),
+            Environment.createSteady(
+                cluster.store, new Random(1), System::currentTimeMillis, Runnable::run),
             CommitLog.DEFAULT_HISTORY_BYTES);
     log.getLogStore().writeCheckpoint(log.getLatest());
     client.execute("ERASE FROM t WHERE customer = " + CUSTOMER);

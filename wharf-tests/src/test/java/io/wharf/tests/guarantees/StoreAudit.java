@@ -38,7 +38,7 @@ final class StoreAudit {
 
   static CommitLog openLog(ObjectStore store) throws IOException {
     return CommitLog.open(
-        new Environment(store, new Random(1), System::currentTimeMillis, Runnable::run),
+        Environment.createSteady(store, new Random(1), System::currentTimeMillis, Runnable::run),
         CommitLog.DEFAULT_HISTORY_BYTES);
   }
 

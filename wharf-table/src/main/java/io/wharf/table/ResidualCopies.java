@@ -8,11 +8,14 @@ import io.wharf.table.model.ErasureBatch;
 import io.wharf.table.model.LocationAliases;
 import io.wharf.table.model.ResidualCopy;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.pcollections.PMap;
 import org.pcollections.TreePMap;
@@ -22,17 +25,76 @@ import org.pcollections.TreePMap;
  *
  * @param sequencesByTable for each copy, the lowest {@link ErasureBatch#purgeSequence} of a batch
  *     whose rows it may hold
+ * @param firstDroppedSequence the lowest of those under {@link #DROPPED_TABLES_ID}
  */
-public record ResidualCopies(PMap<Long, PMap<ResidualCopy, Long>> sequencesByTable) {
-  static final ResidualCopies EMPTY = new ResidualCopies(TreePMap.empty());
+public record ResidualCopies(
+    PMap<Long, PMap<ResidualCopy, Long>> sequencesByTable, long firstDroppedSequence) {
+  /** The id under which the originals of dropped tables are listed. Every table waits for them. */
+  public static final long DROPPED_TABLES_ID = 0;
+
+  static final ResidualCopies EMPTY = new ResidualCopies(TreePMap.empty(), Long.MAX_VALUE);
 
   public Map<ResidualCopy, Long> getSequences(long tableId) {
     return getCopies(tableId);
   }
 
-  /** Returns the lowest sequence of the table's copies, or {@link Long#MAX_VALUE} without one. */
+  /** Returns the table's own copies, and the originals of dropped tables. */
+  public Map<ResidualCopy, Long> collectAwaitedCopies(long tableId) {
+    Map<ResidualCopy, Long> copies = new TreeMap<>(getCopies(tableId));
+    getCopies(DROPPED_TABLES_ID)
+        .forEach((copy, sequence) -> copies.merge(copy, sequence, Math::min));
+    return copies;
+  }
+
+  /** Returns the lowest sequence of {@link #collectAwaitedCopies}, or {@link Long#MAX_VALUE}. */
   public long computeFirstSequence(long tableId) {
-    return getCopies(tableId).values().stream().reduce(Long.MAX_VALUE, Math::min);
+    return getCopies(tableId).values().stream().reduce(firstDroppedSequence, Math::min);
+  }
+
+  /** Returns the changes that remove the original at {@code location}, or those below it. */
+  public List<Change.RemoveResidualCopies> planDismissal(String location) {
+    String directory = location.endsWith("/") ? location : location + "/";
+    List<Change.RemoveResidualCopies> changes = new ArrayList<>();
+    sequencesByTable.forEach(
+        (tableId, copies) -> {
+          List<ResidualCopy> originals =
+              copies.keySet().stream()
+                  .filter(copy -> copy.kind() == ResidualCopy.Kind.ADOPTED_FILE)
+                  .filter(
+                      copy ->
+                          copy.location().equals(location) || copy.location().startsWith(directory))
+                  .toList();
+          if (!originals.isEmpty()) {
+            changes.add(new Change.RemoveResidualCopies(tableId, Long.MAX_VALUE, originals));
+          }
+        });
+    return changes;
+  }
+
+  /**
+   * Makes all tables wait for the originals of {@code dropped}, whose rows any of them may have
+   * copied. That excludes the files that one of {@code liveTables} still reads.
+   */
+  ResidualCopies addDroppedOriginals(
+      TableState dropped, Collection<TableState> liveTables, FileLedger ledger, long sequence) {
+    Set<ResidualCopy> originals = listAllOriginals(dropped);
+    if (originals.isEmpty()) {
+      return this;
+    }
+    List<UUID> digests =
+        originals.stream().map(copy -> LocationAliases.computeDigest(copy.location())).toList();
+    Set<ResidualCopy> liveAliases =
+        liveTables.stream()
+            .filter(
+                table ->
+                    digests.stream()
+                        .anyMatch(ledger.getLoads(table.definition.id()).digests()::contains))
+            .flatMap(table -> listLiveOriginals(table).stream())
+            .map(ResidualCopy::toRedacted)
+            .collect(Collectors.toSet());
+    originals.removeIf(copy -> liveAliases.contains(copy.toRedacted()));
+    return addCopies(
+        new Change.AddResidualCopies(DROPPED_TABLES_ID, sequence, List.copyOf(originals)));
   }
 
   ResidualCopies addCopies(Change.AddResidualCopies change) {
@@ -66,17 +128,22 @@ public record ResidualCopies(PMap<Long, PMap<ResidualCopy, Long>> sequencesByTab
         : addCopies(new Change.AddResidualCopies(tableId, sequence, originals));
   }
 
-  /** Removes the locations that {@code addedFiles} adopt again. */
+  /** Removes the locations that {@code addedFiles} adopt again, also as those of dropped tables. */
   ResidualCopies removeOriginals(long tableId, List<DataFile> addedFiles) {
+    List<ResidualCopy> originals = listOriginals(addedFiles.stream());
+    return originals.isEmpty()
+        ? this
+        : removeAllForms(tableId, originals).removeAllForms(DROPPED_TABLES_ID, originals);
+  }
+
+  private ResidualCopies removeAllForms(long tableId, List<ResidualCopy> copies) {
     return sequencesByTable.containsKey(tableId)
-        ? withCopies(
-            tableId,
-            getCopies(tableId).minusAll(listAllForms(tableId, listOriginals(addedFiles.stream()))))
+        ? withCopies(tableId, getCopies(tableId).minusAll(listAllForms(tableId, copies)))
         : this;
   }
 
   ResidualCopies removeTable(long tableId) {
-    return new ResidualCopies(sequencesByTable.minus(tableId));
+    return withCopies(tableId, TreePMap.empty());
   }
 
   /** Returns the changes that lead from {@link #EMPTY} to this state. */
@@ -133,8 +200,10 @@ public record ResidualCopies(PMap<Long, PMap<ResidualCopy, Long>> sequencesByTab
   }
 
   private ResidualCopies withCopies(long tableId, PMap<ResidualCopy, Long> copies) {
-    return copies.isEmpty()
-        ? removeTable(tableId)
-        : new ResidualCopies(sequencesByTable.plus(tableId, copies));
+    return new ResidualCopies(
+        copies.isEmpty() ? sequencesByTable.minus(tableId) : sequencesByTable.plus(tableId, copies),
+        tableId == DROPPED_TABLES_ID
+            ? copies.values().stream().reduce(Long.MAX_VALUE, Math::min)
+            : firstDroppedSequence);
   }
 }

@@ -281,25 +281,28 @@ public final class SnapshotEditor {
 
   /** A batch counts as purged from the removal of its last copy. */
   private void removeResidualCopies(Change.RemoveResidualCopies change) {
-    long tableId = change.tableId();
-    List<ErasureBatch> batches = erasures.getOrDefault(tableId, List.of());
-    long previousSequence = residualCopies.computeFirstSequence(tableId);
+    ResidualCopies previous = residualCopies;
     residualCopies =
-        residualCopies.removeCopies(change, ErasureBatch.getLastPurgeSequence(batches));
-    if (batches.isEmpty()) {
-      return;
+        previous.removeCopies(
+            change,
+            ErasureBatch.getLastPurgeSequence(erasures.getOrDefault(change.tableId(), List.of())));
+    for (Map.Entry<Long, List<ErasureBatch>> table : erasures.entrySet()) {
+      long tableId = table.getKey();
+      if (change.tableId() == tableId || change.tableId() == ResidualCopies.DROPPED_TABLES_ID) {
+        long previousSequence = previous.computeFirstSequence(tableId);
+        long nextSequence = residualCopies.computeFirstSequence(tableId);
+        erasures =
+            erasures.plus(
+                tableId,
+                table.getValue().stream()
+                    .map(
+                        batch ->
+                            batch.isComplete(nextSequence) && !batch.isComplete(previousSequence)
+                                ? batch.withStateMillis(time.timestampMillis())
+                                : batch)
+                    .toList());
+      }
     }
-    long nextSequence = residualCopies.computeFirstSequence(tableId);
-    erasures =
-        erasures.plus(
-            tableId,
-            batches.stream()
-                .map(
-                    batch ->
-                        batch.isComplete(nextSequence) && !batch.isComplete(previousSequence)
-                            ? batch.withStateMillis(time.timestampMillis())
-                            : batch)
-                .toList());
   }
 
   private boolean hasObject(Securable object) {
@@ -338,6 +341,8 @@ public final class SnapshotEditor {
     namespace = namespace.removeTable(definition);
     formerNames = formerNames.recordChange(table, null, sequence, getOwnerName(tableId));
     tables = tables.minus(tableId);
+    residualCopies =
+        residualCopies.addDroppedOriginals(table, tables.values(), fileLedger, sequence);
     keyReassignments = keyReassignments.minus(tableId);
     access = access.removeObject(Securable.ofTable(tableId));
     if (TableKeys.findEraseKey(definition) != null) {

@@ -17,6 +17,7 @@ import io.wharf.schema.TableKind;
 import io.wharf.storage.ObjectNames.ParsedName;
 import io.wharf.storage.file.DeletionVector;
 import io.wharf.storage.file.FileVersion;
+import io.wharf.table.ResidualCopies;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.gc.CollectionReport;
@@ -303,8 +304,23 @@ public final class Purger {
   private void recheckCopies(long tableId) {
     Snapshot snapshot = commits.getLastKnownSnapshot();
     PurgeRange range = ResidualCopyTracker.findIncompleteRange(snapshot, tableId);
-    List<Change> changes =
-        range == null ? List.of() : residualCopies.recheckCopies(snapshot, range);
+    if (range != null) {
+      commitCopyChanges(snapshot, residualCopies.recheckCopies(snapshot, range));
+    }
+  }
+
+  /**
+   * Stops waiting for the original at {@code location} or those below it, and returns their count.
+   */
+  public long forgetOriginals(String location) {
+    Snapshot snapshot = commits.getFreshSnapshot();
+    List<Change.RemoveResidualCopies> removals =
+        snapshot.getResidualCopies().planDismissal(location);
+    commitCopyChanges(snapshot, List.copyOf(removals));
+    return removals.stream().flatMap(removal -> removal.copies().stream()).distinct().count();
+  }
+
+  private void commitCopyChanges(Snapshot snapshot, List<Change> changes) {
     if (!changes.isEmpty()) {
       List<Change> redacted = redactLocations(changes);
       auditor.auditTables(
@@ -318,6 +334,7 @@ public final class Purger {
         .flatMap(
             change ->
                 change instanceof Change.RemoveResidualCopies removal
+                        && removal.tableId() != ResidualCopies.DROPPED_TABLES_ID
                     ? Stream.of(removal.tableId())
                     : Stream.empty());
   }

@@ -5,6 +5,7 @@ import io.wharf.error.WharfException;
 import io.wharf.protocol.cache.LocalDirectoryId;
 import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.ObjectStore;
+import io.wharf.table.ResidualCopies;
 import io.wharf.table.Snapshot;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.ErasureBatch;
@@ -13,6 +14,7 @@ import io.wharf.table.model.ResidualCopy;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -101,13 +103,12 @@ final class ResidualCopyTracker {
   /** A location can hold an erased key, and a rebuilt table inherits those of its predecessor. */
   private static List<Change> planRemovalsFromOtherTables(
       Snapshot snapshot, List<Change.RemoveResidualCopies> deletions) {
-    Set<ResidualCopy> deleted =
-        deletions.stream()
-            .flatMap(deletion -> deletion.copies().stream())
-            // A link to one table's live file may still lead to another table's original.
-            .filter(copy -> !LinkHistory.isLink(copy.location()))
-            .map(ResidualCopy::toRedacted)
-            .collect(Collectors.toSet());
+    Map<ResidualCopy, String> locationsByAlias = new HashMap<>();
+    deletions.forEach(
+        deletion ->
+            deletion
+                .copies()
+                .forEach(copy -> locationsByAlias.put(copy.toRedacted(), copy.location())));
     List<Change> changes = new ArrayList<>();
     snapshot
         .getResidualCopies()
@@ -115,7 +116,14 @@ final class ResidualCopyTracker {
         .forEach(
             (tableId, sequences) -> {
               Set<ResidualCopy> copies = new TreeSet<>(sequences.keySet());
-              copies.removeIf(copy -> !deleted.contains(copy.toRedacted()));
+              copies.removeIf(
+                  copy -> {
+                    String location = locationsByAlias.get(copy.toRedacted());
+                    // A link to one table's live file may still lead to another table's original.
+                    return location == null
+                        || (tableId != ResidualCopies.DROPPED_TABLES_ID
+                            && LinkHistory.isLink(location));
+                  });
               deletions.stream()
                   .filter(deletion -> deletion.tableId() == tableId)
                   .forEach(deletion -> deletion.copies().forEach(copies::remove));
@@ -190,7 +198,7 @@ final class ResidualCopyTracker {
 
   private static List<String> listLocations(
       Snapshot snapshot, PurgeRange range, ResidualCopy.Kind kind) {
-    return snapshot.getResidualCopies().getSequences(range.tableId()).entrySet().stream()
+    return snapshot.getResidualCopies().collectAwaitedCopies(range.tableId()).entrySet().stream()
         .filter(copy -> copy.getKey().kind() == kind && copy.getValue() <= range.lastSequence())
         .map(copy -> copy.getKey().location())
         .toList();

@@ -112,7 +112,7 @@ final class ErasuresTable {
 
   private static Stream<CopyRow> streamCopyRows(Snapshot snapshot, Row owner) {
     List<ResidualCopy> copies =
-        snapshot.getResidualCopies().getSequences(owner.tableId()).entrySet().stream()
+        snapshot.getResidualCopies().collectAwaitedCopies(owner.tableId()).entrySet().stream()
             .filter(copy -> copy.getValue() <= owner.batch().purgeSequence())
             .map(Map.Entry::getKey)
             .toList();

@@ -10,6 +10,7 @@ import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
 import io.wharf.table.Environment;
+import io.wharf.table.ResidualCopies;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.format.Envelope;
@@ -104,7 +105,11 @@ public final class LogRedactor {
           watermarked.isExpiredTable(tableId) ? watermarked : log.loadSnapshot(horizon.getValue());
       horizons.put(tableId, Horizon.of(horizon.getValue(), tableId, snapshot));
     }
-    for (Set<Long> tableIds : List.of(horizons.keySet(), watermarked.getErasures().keySet())) {
+    for (Set<Long> tableIds :
+        List.of(
+            horizons.keySet(),
+            watermarked.getErasures().keySet(),
+            Set.of(ResidualCopies.DROPPED_TABLES_ID))) {
       tableIds.forEach(
           id ->
               keptCopies.put(
@@ -462,9 +467,13 @@ public final class LogRedactor {
 
   private String redactLocation(long tableId, String name) {
     Set<ResidualCopy> kept = keptCopies.get(tableId);
+    ResidualCopy original = new ResidualCopy(ResidualCopy.Kind.ADOPTED_FILE, name);
     return kept == null
             || !ExternalFiles.isLocation(name)
-            || kept.contains(new ResidualCopy(ResidualCopy.Kind.ADOPTED_FILE, name))
+            || kept.contains(original)
+            || keptCopies
+                .getOrDefault(ResidualCopies.DROPPED_TABLES_ID, Set.of())
+                .contains(original)
         ? name
         : LocationAliases.createAlias(name);
   }

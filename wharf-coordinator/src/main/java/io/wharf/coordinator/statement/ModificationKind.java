@@ -2,6 +2,7 @@ package io.wharf.coordinator.statement;
 
 import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.coordinator.scheduler.PlanInputs;
+import io.wharf.coordinator.transaction.WriteResult;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.plan.LogicalStatement.Modification;
 import io.wharf.storage.ExternalFiles;
@@ -16,7 +17,7 @@ interface ModificationKind {
     return switch (statement) {
       case BoundStatement.Modify modify when modify.kind() == BoundStatement.ModifyKind.RESTORE ->
           new Restore(modify.modification());
-      case BoundStatement.Modify modify -> new Plain(modify.modification(), modify.kind().name());
+      case BoundStatement.Modify modify -> new Plain(modify.modification(), modify.kind());
       case BoundStatement.CreateTableAs create -> new CreateTableAs(create.modification());
       case BoundStatement.CopyFrom copy -> new CopyModification(copy, session, externalFiles);
       default ->
@@ -52,8 +53,35 @@ interface ModificationKind {
   /** Checks and reports what the finished {@code execution} did with its input. */
   default void reportInput(Execution execution) {}
 
+  /** Adds to the transaction what the statement records besides its reads and rows. */
+  default void recordEffects(StatementScope scope) {}
+
+  default WriteResult createResult(long rowCount) {
+    return new WriteResult(commandName() + " " + rowCount, rowCount);
+  }
+
   /** INSERT, UPDATE, DELETE or MERGE. */
-  record Plain(Modification modification, String commandName) implements ModificationKind {}
+  record Plain(Modification modification, BoundStatement.ModifyKind command)
+      implements ModificationKind {
+    @Override
+    public String commandName() {
+      return command.name();
+    }
+
+    @Override
+    public void recordEffects(StatementScope scope) {
+      if (command == BoundStatement.ModifyKind.MERGE) {
+        scope.transactions().getTransaction().recordMerge();
+      }
+    }
+
+    @Override
+    public WriteResult createResult(long rowCount) {
+      return command == BoundStatement.ModifyKind.INSERT
+          ? new WriteResult("INSERT 0 " + rowCount, rowCount)
+          : ModificationKind.super.createResult(rowCount);
+    }
+  }
 
   /** CREATE TABLE AS. */
   record CreateTableAs(Modification modification) implements ModificationKind {
@@ -83,6 +111,11 @@ interface ModificationKind {
     @Override
     public List<ScanRead> listImplicitReads() {
       return List.of(ScanRead.ofWholeTable(modification.table()));
+    }
+
+    @Override
+    public void recordEffects(StatementScope scope) {
+      InheritedAdoptions.recordRestore(scope, modification);
     }
   }
 }

@@ -39,21 +39,24 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a statement that changes rows: reserves its read set if it is long or a retry, executes its
- * plan, checks the row counts, and records the changes in the transaction. Thread-safe.
+ * Runs a statement that changes rows, in these phases. Thread-safe.
+ *
+ * <ol>
+ *   <li>Plan, which gives a {@link PlannedWrite}.
+ *   <li>Reserve the read set of a long statement or a retry: {@link Reservations}.
+ *   <li>Execute the plan and check its row counts, which gives an {@link ExecutedWrite}.
+ *   <li>Prepare the caches: {@link WriteCaches}. The rollups are computed during the next phase.
+ *   <li>Check the constraints: {@link KeyConstraints} and {@link EraseGuards}.
+ *   <li>Record the reads and changes in the transaction.
+ * </ol>
+ *
+ * <p>Invariant: the written rows reach the transaction only in the last phase, together with every
+ * read that they depend on. {@link ModificationKind} holds what differs between statements.
  */
 public final class ModificationRunner {
-  /**
-   * Of a longer batch of small writes, the rollup cache reads the rows together after the commit.
-   */
-  private static final int MAX_PREPARED_BATCH_SIZE = 16;
-
-  private static final int MAX_BATCHED_ROW_COUNT = 100;
-
   private final StatementExecutor executor;
   private final KeyConstraints keyConstraints;
-  private final Scheduler scheduler;
-  private final RollupCache rollups;
+  private final WriteCaches caches;
   private final ExternalFiles externalFiles;
 
   public ModificationRunner(
@@ -64,8 +67,7 @@ public final class ModificationRunner {
       ExternalFiles externalFiles) {
     this.executor = executor;
     this.keyConstraints = keyConstraints;
-    this.scheduler = scheduler;
-    this.rollups = rollups;
+    this.caches = new WriteCaches(scheduler, rollups);
     this.externalFiles = externalFiles;
   }
 
@@ -86,84 +88,79 @@ public final class ModificationRunner {
     ModificationKind kind = ModificationKind.of(statement, scope.session(), externalFiles);
     scope.transactions().requireWritable(kind.commandName());
     DistributedPlan plan = scope.plan(kind.modification());
+    PlannedWrite write = new PlannedWrite(scope, kind, plan, kind.listImplicitReads());
     try {
-      return runPlan(scope, statement, kind, plan, observer);
+      boolean isLong = Reservations.isLong(plan, scope.catalog());
+      return switch (chooseReservationMode(write, isLong)) {
+        case NONE -> runInOnePass(write, null, isLong, statement, observer);
+        case WHOLE_STATEMENT -> {
+          ReadPrediction prediction = predictReads(write);
+          yield runInOnePass(
+              reservePredictedReads(write, prediction), prediction, isLong, statement, observer);
+        }
+        case TWO_PASSES -> Results.ofWrite(kind.createResult(runInTwoPasses(write)));
+      };
     } catch (WharfException e) {
       scope.recordFailedReads(() -> executor.describeReads(scope, plan, null));
       throw e;
     }
   }
 
-  private Results runPlan(
-      StatementScope initialScope,
+  private static Reservations.Mode chooseReservationMode(PlannedWrite write, boolean isLong) {
+    if (Reservations.isPermitted(write.scope(), write.modification().table())) {
+      return Reservations.chooseMode(write, isLong);
+    }
+    write.scope().transactions().suspendReadValidation();
+    return Reservations.Mode.NONE;
+  }
+
+  private ReadPrediction predictReads(PlannedWrite write) {
+    LogicalStatement.Modification modification = write.modification();
+    return new ReadPrediction(
+        executor,
+        write.scope(),
+        modification.eraseGuard() == null
+            ? write.plan()
+            : write.scope().plan(modification.withoutEraseGuard()));
+  }
+
+  private PlannedWrite reservePredictedReads(PlannedWrite write, ReadPrediction prediction) {
+    List<ScanRead> reads = new ArrayList<>(write.implicitReads());
+    reads.addAll(prediction.getReads());
+    reads.addAll(write.scope().catalog().getLookups().listTombstoneReads());
+    LogicalStatement.EraseGuard guard = write.modification().eraseGuard();
+    if (guard != null) {
+      reads.addAll(keyConstraints.predictTombstoneReads(write.scope(), guard));
+    }
+    return EraseGuards.removeUnneededGuard(Reservations.reserveReads(write, reads, false));
+  }
+
+  /** {@code prediction} is null if the write has no reservation. */
+  private Results runInOnePass(
+      PlannedWrite write,
+      @Nullable ReadPrediction prediction,
+      boolean isLong,
       BoundStatement statement,
-      ModificationKind kind,
-      DistributedPlan initialPlan,
       BiConsumer<DistributedPlan, Execution> observer) {
-    StatementScope scope = initialScope;
-    DistributedPlan plan = initialPlan;
-    LogicalStatement.Modification modification = kind.modification();
-    boolean isLong = Reservations.isLong(plan, scope.catalog());
-    boolean mayReserve = Reservations.isPermitted(scope, modification.table());
-    if (!mayReserve) {
-      scope.transactions().suspendReadValidation();
-    }
-    Transaction transaction = scope.transactions().getTransaction();
-    if (isLong
-        && mayReserve
-        && transaction.isUnused()
-        && !transaction.pinsSnapshot()
-        && !scope.profilesOperators()
-        && !kind.alwaysReserves()
-        && Reservations.isRowLocal(modification, plan)) {
-      return Results.ofWrite(createResult(kind, runInTwoPasses(scope, kind, plan)));
-    }
-    boolean hasReads =
-        !plan.reads().isEmpty() || !scope.catalog().getLookups().listTombstoneReads().isEmpty();
-    boolean reserves =
-        mayReserve
-            && (kind.alwaysReserves()
-                || (hasReads && (scope.transactions().isRetryingAfterConflict() || isLong)));
-    LogicalStatement.EraseGuard guard = modification.eraseGuard();
-    ReadPrediction prediction = null;
-    if (reserves) {
-      prediction =
-          new ReadPrediction(
-              executor, scope, guard == null ? plan : scope.plan(modification.withoutEraseGuard()));
-      scope = reserveReads(scope, kind, predictReads(scope, kind, prediction), false);
-    }
-    List<ScanRead> implicitReads = new ArrayList<>(kind.listImplicitReads());
-    if (guard != null && kind.alwaysReserves()) {
-      // Without tombstones, a load needs neither its keys' hashes nor the shuffle that filters
-      // them.
-      TableState tombstones = scope.catalog().getTable(guard.tombstones());
-      if (tombstones.getLiveRowCount() == 0) {
-        plan = scope.plan(modification.withoutEraseGuard());
-        implicitReads.add(ScanRead.ofWholeTable(tombstones.getDefinition()));
-      }
-    }
+    StatementScope scope = write.scope();
+    ModificationKind kind = write.kind();
     PlanInputs inputs = kind.createInputs(executor.createInputs(scope));
-    RowCapture capture =
-        scope.profilesOperators() || isLong
-            ? null
-            : rollups.planCapture(modification.table(), plan.fragments());
-    List<Fragment> fragments = capture == null ? plan.fragments() : capture.getFragments();
+    RowCapture capture = isLong ? null : caches.planCapture(write);
+    List<Fragment> fragments = capture == null ? write.plan().fragments() : capture.getFragments();
     Execution execution =
         prediction == null
             ? executor.execute(scope, fragments, inputs)
             : prediction.execute(scope, fragments, inputs);
     try {
-      observer.accept(plan, execution);
+      observer.accept(write.plan(), execution);
       kind.reportInput(execution);
-      CapturedRows captured = capture == null ? null : capture.readRows(execution);
-      WrittenRows rows = recordChanges(scope, kind, plan, execution, implicitReads, captured);
-      WriteResult write = createResult(kind, rows.rowCount());
-      if (!modification.returning().isEmpty()) {
-        return Results.ofExecution(statement.resultColumns(), execution, _ -> write.commandTag())
-            .withWrite(write);
+      WriteResult result = kind.createResult(finishWrite(write, execution, capture).rowCount());
+      if (!write.modification().returning().isEmpty()) {
+        return Results.ofExecution(statement.resultColumns(), execution, _ -> result.commandTag())
+            .withWrite(result);
       }
       execution.close();
-      return Results.ofWrite(write);
+      return Results.ofWrite(result);
     } catch (RuntimeException e) {
       execution.close();
       throw e;
@@ -178,27 +175,23 @@ public final class ModificationRunner {
    * writer has removed a changed row. Any other matching row is new, and so is in a new file. In a
    * rewritten file, the rows of the first pass are already deleted.
    */
-  private long runInTwoPasses(StatementScope scope, ModificationKind kind, DistributedPlan plan) {
-    StatementScope first =
-        reserveReads(scope, kind, executor.describeReads(scope, plan, null), true);
-    TableState scanned = first.catalog().getTable(plan.reads().getFirst().scan());
+  private long runInTwoPasses(PlannedWrite write) {
+    DistributedPlan plan = write.plan();
+    PlannedWrite first =
+        Reservations.reserveReads(write, executor.describeReads(write.scope(), plan, null), true);
+    TableState scanned = first.scope().catalog().getTable(plan.reads().getFirst().scan());
     WrittenRows firstRows =
-        runPass(first, kind, new DistributedPlan(plan.fragments(), List.of(), 0), _ -> true);
+        runPass(first.withPlan(new DistributedPlan(plan.fragments(), List.of(), 0)), _ -> true);
     Set<Long> writtenFileIds = Set.copyOf(Lists.mapAll(firstRows.files(), DataFile::id));
     WrittenRows secondRows =
         runPass(
-            reserveReads(first, kind, List.of(), false),
-            kind,
-            plan,
+            Reservations.reserveReads(first, List.of(), false),
             fileId -> scanned.findFile(fileId) == null && !writtenFileIds.contains(fileId));
     return firstRows.rowCount() + secondRows.rowCount();
   }
 
-  private WrittenRows runPass(
-      StatementScope scope,
-      ModificationKind kind,
-      DistributedPlan plan,
-      LongPredicate includesFile) {
+  private WrittenRows runPass(PlannedWrite write, LongPredicate includesFile) {
+    StatementScope scope = write.scope();
     PlanInputs inputs =
         PlanInputs.ofFiles(
             (scan, keySets) ->
@@ -207,138 +200,41 @@ public final class ModificationRunner {
                     .toList(),
             LocalInputs.NONE,
             null);
-    try (Execution execution = executor.execute(scope, plan.fragments(), inputs)) {
-      return recordChanges(scope, kind, plan, execution, List.of(), null);
+    try (Execution execution = executor.execute(scope, write.plan().fragments(), inputs)) {
+      return finishWrite(write, execution, null);
     }
   }
 
-  private static WriteResult createResult(ModificationKind kind, long rowCount) {
-    String command = kind.commandName().equals("INSERT") ? "INSERT 0" : kind.commandName();
-    return new WriteResult(command + " " + rowCount, rowCount);
+  /** Runs the phases that follow the execution. */
+  private WrittenRows finishWrite(
+      PlannedWrite planned, Execution execution, @Nullable RowCapture capture) {
+    ExecutedWrite write = ExecutedWrite.collect(planned, execution, executor);
+    RollupCache.Preparation preparation = caches.prepareCaches(write, capture);
+    List<ScanRead> reads = new ArrayList<>(write.reads());
+    reads.addAll(checkUniqueKey(write));
+    EraseGuards.applyCounts(write);
+    preparation.awaitEnd(write.scope().cancellation());
+    recordWrite(write, reads);
+    return write.rows();
   }
 
-  private List<ScanRead> predictReads(
-      StatementScope scope, ModificationKind kind, ReadPrediction prediction) {
-    List<ScanRead> reads = new ArrayList<>(kind.listImplicitReads());
-    LogicalStatement.EraseGuard guard = kind.modification().eraseGuard();
-    reads.addAll(prediction.getReads());
-    reads.addAll(scope.catalog().getLookups().listTombstoneReads());
-    if (guard != null) {
-      reads.addAll(keyConstraints.predictTombstoneReads(scope, guard));
-    }
-    return reads;
+  /** Returns the reads of the check. */
+  private List<ScanRead> checkUniqueKey(ExecutedWrite write) {
+    var uniqueCheck = write.kind().modification().uniqueCheck();
+    return uniqueCheck == null || write.rows().files().isEmpty()
+        ? List.of()
+        : keyConstraints.checkUnique(
+            write.scope().withChanges(write.listChanges()), write.table(), uniqueCheck);
   }
 
-  /** Logs or extends the reservation, and then returns the scope on a newer snapshot. */
-  private static StatementScope reserveReads(
-      StatementScope scope, ModificationKind kind, List<ScanRead> reads, boolean admitsNewRows) {
-    LogicalStatement.Modification modification = kind.modification();
-    Snapshot before = scope.catalog().getSnapshot();
-    scope
-        .transactions()
-        .reserveReads(
-            before.getSequence(),
-            modification.table().id(),
-            reads,
-            admitsNewRows,
-            scope.cancellation());
-    return scope.refreshSnapshot();
-  }
-
-  private WrittenRows recordChanges(
-      StatementScope scope,
-      ModificationKind kind,
-      DistributedPlan plan,
-      Execution execution,
-      List<ScanRead> implicitReads,
-      @Nullable CapturedRows captured) {
-    LogicalStatement.Modification modification = kind.modification();
-    scope.session().objects().getStatementMemory().addBytes(WrittenRows.measureFiles(execution));
-    WrittenRows rows = WrittenRows.collect(execution);
-    List<ScanRead> reads = new ArrayList<>(executor.describeReads(scope, plan, execution));
-    reads.replaceAll(
-        read ->
-            read.coveredByDeletes()
-                ? read.withUnchangedPositions(rows.unchangedPositions())
-                : read);
-    TableDefinition table = modification.table();
-    List<Change> changes = new ArrayList<>(kind.listInitialChanges());
-    RollupCache.Preparation preparation = _ -> {};
-    if (rows.rowCount() > 0) {
-      Change.WriteRows write =
-          new Change.WriteRows(
-              table.id(), table.schemaVersion(), rows.files(), rows.positionDeletes());
-      changes.add(write);
-      TableState base = scope.catalog().getSnapshot().findTable(table.id());
-      boolean continuesBatch =
-          rows.rowCount() <= MAX_BATCHED_ROW_COUNT
-              && scope.transactions().getTransaction().getChangeCount() >= MAX_PREPARED_BATCH_SIZE;
-      if (base != null && !continuesBatch) {
-        preparation = rollups.prepareWrite(base, write, captured);
-      }
-    }
-    scheduler.warmFiles(
-        table.id(),
-        rows.rowCount(),
-        () -> listChangedFiles(scope, table.id(), changes, rows),
-        scope.cancellation());
-    reads.addAll(implicitReads);
-    if (modification.uniqueCheck() != null && !rows.files().isEmpty()) {
-      reads.addAll(
-          keyConstraints.checkUnique(
-              scope.withChanges(changes), table, modification.uniqueCheck()));
-    }
-    LogicalStatement.EraseGuard guard = modification.eraseGuard();
-    Predicate<Fragment> countsKeys =
-        fragment -> guard != null && fragment.root().outputs().equals(List.of(guard.keyHash()));
-    if (kind instanceof ModificationKind.Restore) {
-      InheritedAdoptions.recordRestore(scope, modification);
-    }
-    // RESTORE inserts rows under their old row ids.
-    if (execution.sumRowCounts(countsKeys) > 0
-        || (guard != null
-            && !rows.files().isEmpty()
-            && kind.commandName().equals(BoundStatement.ModifyKind.RESTORE.name()))) {
-      scope
-          .transactions()
-          .getTransaction()
-          .record(List.of(), List.of(new Change.ReassignEraseKey(table.id())));
-    }
-    long skippedRowCount = execution.sumRowCounts(countsKeys.negate());
-    if (skippedRowCount > 0) {
-      Field key = requireNonNull(TableKeys.findEraseKey(table));
-      if (kind instanceof ModificationKind.Restore && !key.initialDefault().isNull()) {
-        // Skipping them would delete rows that are live with another key.
-        throw WharfException.format(
-            SqlState.CHECK_VIOLATION,
-            "cannot restore table \"%s\": %d rows would get an erased key, such as the default that column \"%s\" was added with",
-            table.name(),
-            skippedRowCount,
-            key.name());
-      }
-      scope.binding().sendNotice("skipped %d rows with erased keys".formatted(skippedRowCount));
-    }
-
-    preparation.awaitEnd(scope.cancellation());
-    scope.transactions().recordChanges(reads, changes);
-    if (!rows.files().isEmpty()) {
+  private static void recordWrite(ExecutedWrite write, List<ScanRead> reads) {
+    StatementScope scope = write.scope();
+    write.kind().recordEffects(scope);
+    scope.transactions().recordChanges(reads, write.listChanges());
+    List<DataFile> files = write.rows().files();
+    if (!files.isEmpty()) {
       InheritedAdoptions.recordCopy(
-          scope, kind, rows.files().stream().mapToLong(DataFile::rowCount).sum());
+          scope, write.kind(), files.stream().mapToLong(DataFile::rowCount).sum());
     }
-    if (kind.commandName().equals(BoundStatement.ModifyKind.MERGE.name())) {
-      scope.transactions().getTransaction().recordMerge();
-    }
-    return rows;
-  }
-
-  private static List<FileVersion> listChangedFiles(
-      StatementScope scope, long tableId, List<Change> changes, WrittenRows rows) {
-    TableState changed =
-        requireNonNull(scope.catalog().getSnapshot().overlay(changes).findTable(tableId));
-    return Stream.concat(
-            rows.files().stream().map(DataFile::id), rows.positionDeletes().keySet().stream())
-        .map(changed::findFile)
-        .filter(Objects::nonNull)
-        .toList();
   }
 }

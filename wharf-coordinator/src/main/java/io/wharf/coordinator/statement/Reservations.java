@@ -12,10 +12,13 @@ import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.statistics.Domain;
+import io.wharf.table.commit.Transaction;
+import io.wharf.table.model.ScanRead;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** Decides which statements reserve their read set. */
+/** Decides which writes reserve their read set, and logs their reservations. */
 final class Reservations {
   private static final long MIN_LONG_SCAN_ROWS = 1_000_000;
 
@@ -25,7 +28,53 @@ final class Reservations {
    */
   private static final long MIN_LONG_SOURCE_ROWS = 10_000;
 
+  enum Mode {
+    /** The write relies on validation alone. */
+    NONE,
+    /** It reserves its predicted reads before it takes its snapshot. */
+    WHOLE_STATEMENT,
+    /** Other writers may add matching rows until its second pass. */
+    TWO_PASSES
+  }
+
   private Reservations() {}
+
+  /** Chooses the mode of a write that {@link #isPermitted is permitted} to reserve. */
+  static Mode chooseMode(PlannedWrite write, boolean isLong) {
+    if (write.kind().alwaysReserves()) {
+      return Mode.WHOLE_STATEMENT;
+    }
+    StatementScope scope = write.scope();
+    Transaction transaction = scope.transactions().getTransaction();
+    if (isLong
+        && transaction.isUnused()
+        && !transaction.pinsSnapshot()
+        && !scope.profilesOperators()
+        && isRowLocal(write.modification(), write.plan())) {
+      return Mode.TWO_PASSES;
+    }
+    boolean hasReads =
+        !write.plan().reads().isEmpty()
+            || !scope.catalog().getLookups().listTombstoneReads().isEmpty();
+    return hasReads && (isLong || scope.transactions().isRetryingAfterConflict())
+        ? Mode.WHOLE_STATEMENT
+        : Mode.NONE;
+  }
+
+  /** Logs or extends the reservation, and then returns {@code write} on a newer snapshot. */
+  static PlannedWrite reserveReads(
+      PlannedWrite write, List<ScanRead> reads, boolean admitsNewRows) {
+    StatementScope scope = write.scope();
+    scope
+        .transactions()
+        .reserveReads(
+            scope.catalog().getSnapshot().getSequence(),
+            write.modification().table().id(),
+            reads,
+            admitsNewRows,
+            scope.cancellation());
+    return write.withScope(scope.refreshSnapshot());
+  }
 
   /**
    * Returns false for a login that can write only temporary tables, and so must block no writer.
@@ -63,7 +112,7 @@ final class Reservations {
    * Returns whether the statement changes each row of its only scan, by that row's values alone,
    * and returns none. It may then scan the table in several passes.
    */
-  static boolean isRowLocal(LogicalStatement.Modification modification, DistributedPlan plan) {
+  private static boolean isRowLocal(LogicalStatement.Modification modification, DistributedPlan plan) {
     PlanNode root = plan.fragments().getFirst().root();
     return plan.reads().size() == 1
         && plan.reads().getFirst().coveredByDeletes()

@@ -1,19 +1,12 @@
 package io.wharf.coordinator.statement;
 
-import static java.util.Objects.requireNonNull;
-
-import io.wharf.coordinator.rollup.CapturedRows;
 import io.wharf.coordinator.rollup.RollupCache;
 import io.wharf.coordinator.rollup.RowCapture;
 import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.coordinator.scheduler.PlanInputs;
 import io.wharf.coordinator.scheduler.Scheduler;
 import io.wharf.coordinator.transaction.WriteResult;
-import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.schema.Field;
-import io.wharf.schema.TableDefinition;
-import io.wharf.schema.TableKeys;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.collection.Lists;
 import io.wharf.sql.plan.DistributedPlan;
@@ -21,21 +14,14 @@ import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.file.DataFile;
-import io.wharf.storage.file.FileVersion;
-import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
-import io.wharf.table.commit.Transaction;
-import io.wharf.table.model.Change;
 import io.wharf.table.model.ScanRead;
 import io.wharf.worker.LocalInputs;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -112,7 +112,8 @@ final class Reservations {
    * Returns whether the statement changes each row of its only scan, by that row's values alone,
    * and returns none. It may then scan the table in several passes.
    */
-  private static boolean isRowLocal(LogicalStatement.Modification modification, DistributedPlan plan) {
+  private static boolean isRowLocal(
+      LogicalStatement.Modification modification, DistributedPlan plan) {
     PlanNode root = plan.fragments().getFirst().root();
     return plan.reads().size() == 1
         && plan.reads().getFirst().coveredByDeletes()

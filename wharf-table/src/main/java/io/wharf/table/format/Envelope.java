@@ -17,9 +17,9 @@ import java.util.zip.CRC32C;
 
 /** The frame of every stored message: magic, format version, message, CRC-32C of all before it. */
 public enum Envelope {
-  ENTRY("WLOG", 3),
-  CHECKPOINT("WCKP", 3),
-  MANIFEST("WMAN", 2),
+  ENTRY("WLOG", 4),
+  CHECKPOINT("WCKP", 4),
+  MANIFEST("WMAN", 3),
   POSITION_MAP("WMAP", 1),
   KEY_SET("WKEY", 1),
   LOG_SUMMARY("WSUM", 1),

@@ -9,27 +9,41 @@ import io.wharf.type.Intervals;
 import io.wharf.type.TypeKind;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Reads one interval in PostgreSQL's, the SQL standard's or ISO 8601's notation. */
 public final class IntervalParser {
-  private static final String NUMBER = "[+-]?\\s*(?:\\d{1,30}(?:\\.\\d{0,30})?|\\.\\d{1,30})";
+  private static final String NUMBER = "(?:\\d{1,30}(?:\\.\\d{0,30})?|\\.\\d{1,30})";
+
+  /** Splits the text where PostgreSQL does, so a token is not necessarily a valid field. */
   private static final Pattern TOKEN =
       Pattern.compile(
-          "(?<separator>[\\s,@]+)|(?<ago>ago$)"
-              + "|(?<sign>[+-]?)(?:(?<clock>\\d{1,18}:\\d{1,9}(?::\\d{1,9})?(?:\\.\\d{0,30})?)|(?<years>\\d{1,18})-(?<months>\\d{1,9}|(?!\\S)))"
-              + "|(?<number>"
-              + NUMBER
-              + ")(?![\\d.])\\s*(?!ago$)(?<unit>[a-z]*)");
+          "(?<separator>[\\s\\p{Punct}&&[^-+.]]+)"
+              + "|\\d++:[\\d:.]*"
+              + "|\\d++(?:-\\d++(?:-[\\d-]*)?|\\.\\d++(?:\\.[\\d.]*)?|-[a-z\\d-]*|\\.[a-z\\d.]*|/)?"
+              + "|\\.\\d*"
+              + "|[+-]\\s*\\d[\\d:.-]*"
+              // Only these units may directly precede a number.
+              + "|(?:[dhmsy]|mon|dec)(?=[+\\d])"
+              + "|[a-z]++[-+/.\\d]?");
+
+  private static final Pattern QUANTITY = Pattern.compile("[+-]?" + NUMBER);
+  private static final Pattern CLOCK =
+      Pattern.compile("([+-]?)(\\d{1,30}:\\d{0,30}(?::\\d{0,30})?(?:\\.\\d{0,30})?)");
+  private static final Pattern YEARS_AND_MONTHS =
+      Pattern.compile("([+-]?)(\\d{1,30})-(-?\\d{1,30})?");
   private static final Pattern ISO_8601 =
       Pattern.compile(
           "p(?=.)(?:(#)y)?(?:(#)m)?(?:(#)w)?(?:(#)d)?(?:t(?:(#)h)?(?:(#)m)?(?:(#)s)?)?"
-              .replace("#", NUMBER));
+              .replace("#", "-?" + NUMBER));
   private static final List<TimeUnitName> ISO_UNITS =
       List.of(
           TimeUnitName.YEAR,
@@ -39,6 +53,11 @@ public final class IntervalParser {
           TimeUnitName.HOUR,
           TimeUnitName.MINUTE,
           TimeUnitName.SECOND);
+  private static final List<TimeUnitName> SUBSECOND_UNITS =
+      List.of(TimeUnitName.MILLISECOND, TimeUnitName.MICROSECOND);
+
+  /** A number and a name for each of the 12 units, and "ago". */
+  private static final int MAX_TOKEN_COUNT = 25;
 
   private final String text;
   private final Set<TimeUnitName> seenUnits = EnumSet.noneOf(TimeUnitName.class);
@@ -61,26 +80,16 @@ public final class IntervalParser {
     }
   }
 
-  /**
-   * Returns {@code text} with {@code unit} after a last number that has no unit.
-   *
-   * @throws WharfException if an earlier number has no unit and does not count days
-   */
+  /** Returns {@code text} with {@code unit} after a last number that has no unit. */
   public static String applyDefaultUnit(String text, String unit) {
     String lowerCase = text.strip().toLowerCase(Locale.ROOT);
-    Matcher token = TOKEN.matcher(lowerCase);
-    int numberEnd = -1;
-    for (; token.lookingAt(); token.region(token.end(), token.regionEnd())) {
-      if (token.group("separator") == null && numberEnd >= 0) {
-        throw new IntervalParser(text).createSyntaxError();
-      }
-      if ("".equals(token.group("unit")) && !precedesHours(lowerCase, token.end())) {
-        numberEnd = token.end("number");
-      }
+    if (ISO_8601.matcher(lowerCase).matches()) {
+      return text;
     }
-    return numberEnd < 0
-        ? text
-        : lowerCase.substring(0, numberEnd) + " " + unit + lowerCase.substring(numberEnd);
+    List<String> tokens = new IntervalParser(text).splitTokens(lowerCase);
+    return !tokens.isEmpty() && QUANTITY.matcher(tokens.getLast()).matches()
+        ? text + " " + unit
+        : text;
   }
 
   private void parseInto(Int128 result) {
@@ -105,76 +114,107 @@ public final class IntervalParser {
     }
   }
 
-  /** Returns whether the text ends with "ago". */
-  private boolean parseTokens(String lowerCase) {
+  private List<String> splitTokens(String lowerCase) {
+    List<String> tokens = new ArrayList<>();
     Matcher token = TOKEN.matcher(lowerCase);
     while (token.regionStart() < token.regionEnd()) {
-      if (!token.lookingAt()) {
+      if (!token.lookingAt() || tokens.size() > MAX_TOKEN_COUNT) {
         throw createSyntaxError();
       }
-      if (token.group("ago") != null) {
-        return true;
-      } else if (token.group("clock") != null) {
-        addClock(token.group("sign"), List.of(token.group("clock").split(":")));
-      } else if (token.group("years") != null) {
-        String monthCount = "0" + token.group("months"); // "4-" is 4 years, as in PostgreSQL.
-        requireBelow(monthCount, 12);
-        // As in PostgreSQL, this token occupies only the month field, so years may be added to it.
-        addRoundedMonths(new BigDecimal(token.group("sign") + token.group("years")), 12);
-        addField(token.group("sign") + monthCount, TimeUnitName.MONTH);
-      } else if (token.group("number") != null) {
-        // A number without a unit counts days before a clock time or hours, and else seconds.
-        TimeUnitName unit =
-            !token.group("unit").isEmpty()
-                ? TimeUnitName.find(token.group("unit"))
-                : precedesHours(lowerCase, token.end()) ? TimeUnitName.DAY : TimeUnitName.SECOND;
-        if (unit == null) {
-          throw createSyntaxError();
-        }
-        addField(token.group("number"), unit);
+      if (token.group("separator") == null) {
+        // White space can follow only a sign.
+        tokens.add(token.group().charAt(0) + token.group().substring(1).stripLeading());
       }
       token.region(token.end(), token.regionEnd());
     }
-    return false;
+    return tokens;
   }
 
-  private static boolean precedesHours(String lowerCase, int index) {
-    return lowerCase.indexOf(':', index) >= 0 || startsWithHours(lowerCase.substring(index));
-  }
-
-  private static boolean startsWithHours(String remainder) {
-    Matcher token = TOKEN.matcher(remainder.replaceFirst("^[\\s,@]+", ""));
-    return token.lookingAt()
-        && token.group("unit") != null
-        && TimeUnitName.find(token.group("unit")) == TimeUnitName.HOUR;
-  }
-
-  private void addClock(String sign, List<String> parts) {
-    boolean startsWithMinutes = parts.size() == 2 && parts.getLast().contains(".");
-    int unitIndex = ISO_UNITS.indexOf(startsWithMinutes ? TimeUnitName.MINUTE : TimeUnitName.HOUR);
-    if (startsWithMinutes) {
-      addField("0", TimeUnitName.HOUR); // As in PostgreSQL, a clock time excludes other hours.
-    }
-    for (String part : parts) {
-      TimeUnitName unit = ISO_UNITS.get(unitIndex++);
-      if (unit != TimeUnitName.HOUR) {
-        requireBelow(part, unit == TimeUnitName.SECOND ? 61 : 60);
+  /**
+   * Reads the tokens from last to first, because what follows a number decides its unit. Returns
+   * whether the text ends with "ago".
+   */
+  private boolean parseTokens(String lowerCase) {
+    List<String> tokens = splitTokens(lowerCase);
+    boolean ago = !tokens.isEmpty() && tokens.getLast().equals("ago");
+    // The unit of the next number, or null if a number is invalid there.
+    TimeUnitName unit = ago ? null : TimeUnitName.SECOND;
+    boolean needsNumber = false;
+    for (String token : tokens.subList(0, tokens.size() - (ago ? 1 : 0)).reversed()) {
+      boolean isUnitName = Character.isLetter(token.charAt(0));
+      unit = isUnitName ? TimeUnitName.find(token) : addNumericToken(token, unit);
+      if (isUnitName && (unit == null || needsNumber)) {
+        throw createSyntaxError();
       }
-      addField(sign + part, unit);
+      needsNumber = isUnitName;
+    }
+    if (needsNumber) {
+      throw createSyntaxError();
+    }
+    return ago;
+  }
+
+  /** Returns the unit of a number before {@code token}: days before hours, and otherwise null. */
+  private @Nullable TimeUnitName addNumericToken(String token, @Nullable TimeUnitName unit) {
+    if (unit != null && QUANTITY.matcher(token).matches()) {
+      addField(token, unit);
+      if (unit == TimeUnitName.SECOND && new BigDecimal(token).stripTrailingZeros().scale() > 0) {
+        reserveUnits(SUBSECOND_UNITS);
+      }
+      return unit == TimeUnitName.HOUR ? TimeUnitName.DAY : null;
+    }
+    Matcher clock = CLOCK.matcher(token);
+    if (clock.matches()) {
+      addClock(clock.group(1), clock.group(2));
+      return TimeUnitName.DAY;
+    }
+    Matcher yearsAndMonths = YEARS_AND_MONTHS.matcher(token);
+    if (!yearsAndMonths.matches()) {
+      throw createSyntaxError();
+    }
+    String sign = yearsAndMonths.group(1);
+    // "4-" is 4 years, as in PostgreSQL.
+    String monthCount = Objects.requireNonNullElse(yearsAndMonths.group(3), "0");
+    requireBelow(monthCount, 12);
+    // As in PostgreSQL, this token occupies only the month field, so years may be added to it.
+    addRoundedMonths(new BigDecimal(sign + yearsAndMonths.group(2)), 12);
+    addField(sign + Integer.parseInt(monthCount), TimeUnitName.MONTH);
+    return null;
+  }
+
+  /** A clock time excludes every other field below a day. Two parts with a fraction lack hours. */
+  private void addClock(String sign, String clock) {
+    List<String> parts = new ArrayList<>(List.of(clock.split(":", -1)));
+    if (parts.size() == 2) {
+      parts.add(clock.contains(".") ? 0 : 2, "0");
+    }
+    parts.replaceAll(part -> "0" + part);
+    requireBelow(parts.get(1), 60);
+    requireBelow(parts.get(2), 61);
+    addField(sign + parts.get(0), TimeUnitName.HOUR);
+    addField(sign + parts.get(1), TimeUnitName.MINUTE);
+    addField(sign + parts.get(2), TimeUnitName.SECOND);
+    reserveUnits(SUBSECOND_UNITS);
+  }
+
+  private void reserveUnits(List<TimeUnitName> units) {
+    for (TimeUnitName unit : units) {
+      if (!seenUnits.add(unit)) {
+        throw createSyntaxError();
+      }
     }
   }
 
   private static void requireBelow(String number, int limit) {
-    if (Double.parseDouble(number) >= limit) {
-      throw new ArithmeticException(number + " is not below " + limit);
+    double value = Double.parseDouble(number);
+    if (value < 0 || value >= limit) {
+      throw new ArithmeticException(number + " is negative or not below " + limit);
     }
   }
 
   private void addField(String number, TimeUnitName unit) {
-    if (!seenUnits.add(unit)) {
-      throw createSyntaxError();
-    }
-    BigDecimal quantity = new BigDecimal(number.replaceAll("\\s", ""));
+    reserveUnits(List.of(unit));
+    BigDecimal quantity = new BigDecimal(number);
     switch (unit) {
       case MILLENNIUM -> addRoundedMonths(quantity, 12_000);
       case CENTURY -> addRoundedMonths(quantity, 1200);

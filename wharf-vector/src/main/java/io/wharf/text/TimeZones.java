@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 public final class TimeZones {
   private static final Pattern POSIX_OFFSET =
       Pattern.compile("(?:[a-z]*|<[^>]*>)([+-]?)(\\d{1,2})(?::(\\d\\d)(?::(\\d\\d))?)?");
+  private static final Pattern ISO_OFFSET =
+      Pattern.compile("[+-](\\d{1,9})(?::(\\d{0,9})(?::(\\d{0,9}))?)?");
+  private static final int MAX_ISO_OFFSET_HOURS = 15;
   private static final Pattern GREENWICH_ID = Pattern.compile("(Etc/)?(GMT([+-]?0)?|Greenwich)");
   private static final String ABBREVIATIONS =
       "z=Z utc=Z ut=Z gmt=Z wet=Z west=+01 bst=+01 cet=+01 cest=+02 eet=+02 eest=+03 msk=Europe/Moscow sast=+02 sgt=Asia/Singapore hkt=+08 jst=+09 kst=+09"
@@ -82,9 +85,9 @@ public final class TimeZones {
       return null;
     }
     int seconds =
-        Integer.parseInt(offset.group(2)) * 3600
-            + (offset.group(3) == null ? 0 : Integer.parseInt(offset.group(3)) * 60)
-            + (offset.group(4) == null ? 0 : Integer.parseInt(offset.group(4)));
+        parseOffsetField(offset.group(2)) * 3600
+            + parseOffsetField(offset.group(3)) * 60
+            + parseOffsetField(offset.group(4));
     return createOffset(offset.group(1).equals("-") ? seconds : -seconds);
   }
 
@@ -104,6 +107,38 @@ public final class TimeZones {
     return name.equalsIgnoreCase("msk")
         ? new ZoneConverter(zone, MOSCOW_STANDARD_TIME)
         : new ZoneConverter(zone);
+  }
+
+  /**
+   * Like {@link #createConverter}, but a numeric {@code name} is an ISO 8601 offset such as {@code
+   * +0530}: it needs a sign, and is east of Greenwich if positive.
+   */
+  public static ZoneConverter createIsoConverter(String name) {
+    if (!name.isEmpty() && Character.isDigit(name.charAt(0))) {
+      throw WharfException.format(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "numeric time zone \"%s\" must start with + or -",
+          name);
+    }
+    Matcher offset = ISO_OFFSET.matcher(name);
+    if (!offset.matches()) {
+      return createConverter(name);
+    }
+    int firstField = parseOffsetField(offset.group(1));
+    boolean isCompact = offset.group(2) == null && offset.group(1).length() > 2;
+    int hours = isCompact ? firstField / 100 : firstField;
+    int minutes = isCompact ? firstField % 100 : parseOffsetField(offset.group(2));
+    int seconds = parseOffsetField(offset.group(3));
+    if (hours > MAX_ISO_OFFSET_HOURS || minutes > 59 || seconds > 59) {
+      throw WharfException.format(
+          SqlState.INVALID_PARAMETER_VALUE, "numeric time zone \"%s\" out of range", name);
+    }
+    int totalSeconds = hours * 3600 + minutes * 60 + seconds;
+    return new ZoneConverter(createOffset(name.startsWith("-") ? -totalSeconds : totalSeconds));
+  }
+
+  private static int parseOffsetField(@Nullable String digits) {
+    return digits == null || digits.isEmpty() ? 0 : Integer.parseInt(digits);
   }
 
   /**

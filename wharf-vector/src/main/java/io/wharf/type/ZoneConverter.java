@@ -22,6 +22,7 @@ public final class ZoneConverter {
   private final @Nullable DateTimeZone override;
 
   private final long overrideStartSecond;
+  private final boolean isAbbreviation;
   private long periodStart;
   private long periodEnd;
   private long periodOffset;
@@ -30,13 +31,15 @@ public final class ZoneConverter {
     this.zone = zone;
     override = zone instanceof ZoneOffset ? null : BundledZoneRules.findRules(zone);
     overrideStartSecond = override == null ? Long.MAX_VALUE : BundledZoneRules.START_SECOND;
+    isAbbreviation = false;
   }
 
-  /** Uses {@code rules} at all times, instead of those of {@code zone}. */
+  /** Converts for an abbreviation of {@code zone}, whose offsets at all times are {@code rules}. */
   public ZoneConverter(ZoneId zone, DateTimeZone rules) {
     this.zone = zone;
     override = rules;
     overrideStartSecond = Long.MIN_VALUE;
+    isAbbreviation = true;
   }
 
   /** Returns null if the JDK's rules apply at {@code epochSecond}. */
@@ -63,14 +66,16 @@ public final class ZoneConverter {
 
   /**
    * As in PostgreSQL, a skipped local time takes the offset before its transition, and a repeated
-   * one the offset after it.
+   * one the offset after it. An abbreviation then takes its offset at the resulting instant.
    */
   public long toUtc(long localTimestamp) {
     long laterOffset = getOffset(localTimestamp + MICROSECONDS_PER_DAY);
     boolean followsTransition = getOffset(localTimestamp - laterOffset) == laterOffset;
-    return DateTimes.requireTimestamp(
+    long instant =
         localTimestamp
-            - (followsTransition ? laterOffset : getOffset(localTimestamp - MICROSECONDS_PER_DAY)));
+            - (followsTransition ? laterOffset : getOffset(localTimestamp - MICROSECONDS_PER_DAY));
+    return DateTimes.requireTimestamp(
+        isAbbreviation ? localTimestamp - getOffset(instant) : instant);
   }
 
   private void loadPeriod(long second) {

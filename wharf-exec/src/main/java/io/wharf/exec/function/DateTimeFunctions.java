@@ -68,15 +68,7 @@ final class DateTimeFunctions {
   }
 
   static RowFunction createMakeTimestamptz() {
-    // Unlike AT TIME ZONE, this function reads a bare offset as east of Greenwich.
-    ParsedArgument<ZoneConverter> zone =
-        new ParsedArgument<>(
-            6,
-            name ->
-                TimeZones.createConverter(
-                    name.startsWith("+")
-                        ? "-" + name.substring(1)
-                        : name.startsWith("-") ? name.substring(1) : name));
+    ParsedArgument<ZoneConverter> zone = new ParsedArgument<>(6, TimeZones::createIsoConverter);
     return call ->
         call.returnLong(
             (call.getArgumentCount() == 7 ? zone.getValue(call) : call.getZone())

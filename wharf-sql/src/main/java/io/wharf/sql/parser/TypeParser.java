@@ -11,6 +11,16 @@ final class TypeParser {
   private static final List<String> INTERVAL_FIELDS =
       List.of("year", "month", "day", "hour", "minute", "second");
   private static final Pattern PLAIN_NUMBER = Pattern.compile("\\s*[-+]?[0-9]+(\\.[0-9]*)?\\s*");
+  private static final List<String> INTERVAL_RANGES =
+      List.of(
+          "year to month",
+          "day to hour",
+          "day to minute",
+          "day to second",
+          "hour to minute",
+          "hour to second",
+          "minute to second");
+  private static final Pattern TWO_PART_CLOCK = Pattern.compile("(?<![\\d:])\\d++:\\d*+(?![:.])");
   private static final int MAX_REAL_BITS = 24;
 
   private final TokenStream tokens;
@@ -112,14 +122,18 @@ final class TypeParser {
     String firstField = tokens.next().text();
     String lastField = firstField;
     if (tokens.accept("to")) {
-      tokens.require(isAtIntervalField());
+      tokens.require(
+          isAtIntervalField()
+              && INTERVAL_RANGES.contains(firstField + " to " + tokens.peek().text()));
       lastField = tokens.next().text();
-      if (firstField.equals("minute")) {
-        throw tokens.createUnsupportedError("MINUTE TO SECOND");
-      }
     }
     boolean plainNumber = PLAIN_NUMBER.matcher(text).matches();
-    Expr interval = createCast(IntervalParser.applyDefaultUnit(text, lastField), type, position);
+    // With a fraction, a clock time of two parts is minutes and seconds.
+    String fields =
+        firstField.equals("minute") && lastField.equals("second")
+            ? TWO_PART_CLOCK.matcher(text).replaceFirst("$0.0")
+            : text;
+    Expr interval = createCast(IntervalParser.applyDefaultUnit(fields, lastField), type, position);
     if (lastField.equals("second") || (plainNumber && !text.contains("."))) {
       return interval;
     }

@@ -244,7 +244,7 @@ final class WindowChunk {
             boundaries,
             row ->
                 unit == WindowCall.Unit.RANGE
-                    ? searchBoundary(offsets, row, direction, isEnd)
+                    ? searchBoundary(offsets, row, isEnd)
                     : moveBoundary(
                         unit, row, direction * readOffset(offsets, row) + (isEnd ? 1 : 0)));
       }
@@ -265,17 +265,13 @@ final class WindowChunk {
   }
 
   /** Returns the first row that does not precede, or for an end follows, the boundary value. */
-  private int searchBoundary(ColumnVector boundaryValues, int row, int direction, boolean isEnd) {
+  private int searchBoundary(ColumnVector boundaryValues, int row, boolean isEnd) {
     SortColumn key = ordering.getFirst();
     ColumnVector values = rows.getColumn(key.index());
     if (values.isNull(row)) {
       return isEnd ? peers.getEnd(row) : peers.getStart(row);
     }
     requireOffset(boundaryValues, row);
-    if (Integer.signum(RowComparator.compare(key, values, row, boundaryValues, row)) == direction) {
-      throw new WharfException(
-          SqlState.INVALID_PRECEDING_OR_FOLLOWING_SIZE, "RANGE frame offset must not be negative");
-    }
     int low = partitions.getStart(row);
     int high = partitions.getEnd(row);
     while (low < high) {

@@ -27,7 +27,10 @@ final class AggregateBinder {
   private AggregateBinder() {}
 
   static Expression bindAggregate(AggregateFunction function, Expr.FunctionCall call, Scope scope) {
-    return addAggregate(bindCall(function, call, scope.withClause(Clause.AGGREGATE)), scope);
+    BoundAggregate aggregate = bindCall(function, call, scope.withClause(Clause.AGGREGATE));
+    return addAggregate(
+        function == AggregateFunction.STRING_AGG ? aggregate.sortDistinctArguments() : aggregate,
+        scope);
   }
 
   static Expression addAggregate(BoundAggregate aggregate, Scope scope) {

@@ -61,19 +61,26 @@ record BoundAggregate(
    * in PostgreSQL.
    */
   BoundAggregate toStringAggregate(Expression text, String delimiter) {
-    List<SortExpression> keys = new ArrayList<>(ordering);
-    for (Expression argument : distinct ? arguments : List.<Expression>of()) {
-      if (keys.stream().noneMatch(key -> key.expression().equals(argument))) {
-        keys.add(new SortExpression(ComparisonKeys.requireComparable(argument), false, false));
-      }
-    }
     return new BoundAggregate(
         AggregateFunction.STRING_AGG,
         List.of(text, PlanBuilders.createText(delimiter)),
         distinct,
         filter,
-        keys,
+        sortDistinctArguments().ordering,
         Type.TEXT);
+  }
+
+  /** With DISTINCT, appends to the sort keys each argument that is neither one nor a constant. */
+  BoundAggregate sortDistinctArguments() {
+    List<SortExpression> keys = new ArrayList<>(ordering);
+    for (Expression argument : distinct ? arguments : List.<Expression>of()) {
+      Expression comparable = ComparisonKeys.requireComparable(argument);
+      if (!(argument instanceof Expression.Constant)
+          && keys.stream().noneMatch(key -> key.expression().equals(argument))) {
+        keys.add(new SortExpression(comparable, false, false));
+      }
+    }
+    return new BoundAggregate(function, arguments, distinct, filter, keys, resultType);
   }
 
   /**

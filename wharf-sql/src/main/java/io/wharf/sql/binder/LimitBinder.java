@@ -42,6 +42,8 @@ final class LimitBinder {
       return new PlanNode.Limit(input, count, offset);
     }
     List<SortKey> keys = input instanceof PlanNode.Sort sort ? sort.keys() : List.of();
+    // Keys beyond those of ORDER BY order the rows of a set-returning function, which are ties.
+    int peerKeyCount = query.withTies() ? query.orderBy().size() : keys.size();
     List<WindowCall> calls = new ArrayList<>();
     Variable rowNumber = addCall(WindowFunction.ROW_NUMBER, calls, state);
     Variable rank = query.withTies() ? addCall(WindowFunction.RANK, calls, state) : rowNumber;
@@ -64,8 +66,8 @@ final class LimitBinder {
         new PlanNode.Window(
             input instanceof PlanNode.Sort sort ? sort.input() : input,
             List.of(),
-            keys,
-            /* tieBreakers= */ List.of(),
+            keys.subList(0, peerKeyCount),
+            /* tieBreakers= */ keys.subList(peerKeyCount, keys.size()),
             calls,
             /* rankLimit= */ 0);
     PlanNode kept = PlanBuilders.createFilter(ranked, isInRange, state);

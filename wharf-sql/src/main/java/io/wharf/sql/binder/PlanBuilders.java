@@ -110,12 +110,18 @@ final class PlanBuilders {
   static PlanNode keepFirstRows(
       PlanNode input, List<Variable> keys, List<SortKey> ordering, BindState state) {
     Variable rowNumber = state.allocateVariable("row_number", Type.BIGINT);
+    return new PlanNode.Filter(
+        numberRows(input, keys, ordering, rowNumber),
+        compareWith(rowNumber, ComparisonOperator.EQUAL, 1));
+  }
+
+  /** Adds the column {@code rowNumber}, which counts the rows with equal {@code keys} from 1. */
+  static PlanNode numberRows(
+      PlanNode input, List<Variable> keys, List<SortKey> ordering, Variable rowNumber) {
     WindowCall call =
         new WindowCall.Builtin(
             rowNumber, WindowFunction.ROW_NUMBER, List.of(), WindowCall.Frame.DEFAULT);
-    return new PlanNode.Filter(
-        new PlanNode.Window(
-            input, keys, ordering, /* tieBreakers= */ List.of(), List.of(call), /* rankLimit= */ 0),
-        compareWith(rowNumber, ComparisonOperator.EQUAL, 1));
+    return new PlanNode.Window(
+        input, keys, ordering, /* tieBreakers= */ List.of(), List.of(call), /* rankLimit= */ 0);
   }
 }

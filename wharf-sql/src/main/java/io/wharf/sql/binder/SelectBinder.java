@@ -11,6 +11,7 @@ import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.Variable;
+import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -116,27 +117,86 @@ final class SelectBinder {
       plan = aggregation.filterGroups(having);
     }
     plan = BoundWindowCall.createPlan(plan, calls.getWindowCalls(), rewriter, state);
-    if (!calls.groupsBySeries()) {
-      plan = expandSeries(plan, rewriter);
-    }
     List<Expression> values = Lists.mapAll(NamedValue.getValues(outputs), rewriter);
-    BoundQuery result = new BoundQuery(plan, NamedValue.zip(NamedValue.getNames(outputs), values));
-    if (select.distinct() || !distinctOn.isEmpty() || !ordering.isEmpty()) {
-      result =
-          deduplicateAndSort(
-              result,
-              Lists.mapAll(distinctOn, rewriter),
-              SortExpression.mapAll(ordering, rewriter));
-    }
+    BoundQuery result =
+        expandAndSort(
+            new BoundQuery(plan, NamedValue.zip(NamedValue.getNames(outputs), values)),
+            Lists.mapAll(distinctOn, rewriter),
+            SortExpression.mapAll(ordering, rewriter),
+            rewriter);
     return new BoundQuery(LimitBinder.bind(result.plan(), query, scope), result.columns());
   }
 
-  private PlanNode expandSeries(PlanNode input, UnaryOperator<Expression> rewriter) {
-    PlanNode plan = input;
-    for (Map.Entry<SeriesCall, Variable> series : calls.getSeries().entrySet()) {
-      plan = series.getKey().mapArguments(rewriter).createPlan(plan, series.getValue(), state);
+  /** Applies the set-returning function, DISTINCT and ORDER BY, in PostgreSQL's order. */
+  private BoundQuery expandAndSort(
+      BoundQuery input,
+      List<Expression> distinctOn,
+      List<SortExpression> ordering,
+      UnaryOperator<Expression> rewriter) {
+    BoundQuery expanded = input;
+    if (!calls.getSeries().isEmpty() && !calls.groupsBySeries()) {
+      List<Expression> keys =
+          Lists.concatenate(
+              select.distinct() ? NamedValue.getValues(input.columns()) : distinctOn,
+              Lists.mapAll(ordering, SortExpression::expression));
+      Set<Variable> keyInputs = new HashSet<>();
+      keys.forEach(key -> state.getSharedOperands().collectColumns(key, keyInputs));
+      if (!ordering.isEmpty() && Collections.disjoint(keyInputs, calls.getSeries().values())) {
+        return expandAfterKeys(input, distinctOn, ordering, rewriter);
+      }
+      expanded = new BoundQuery(expandSeries(input.plan(), rewriter), input.columns());
     }
-    return plan;
+    return select.distinct() || !distinctOn.isEmpty() || !ordering.isEmpty()
+        ? deduplicateAndSort(expanded, distinctOn, ordering)
+        : expanded;
+  }
+
+  /**
+   * Evaluates the keys and DISTINCT ON before the expansion. The Sort remains the root, where
+   * LIMIT, ARRAY and decorrelation look for it. Its further keys keep the elements of each input
+   * row adjacent and in order.
+   */
+  private BoundQuery expandAfterKeys(
+      BoundQuery input,
+      List<Expression> distinctOn,
+      List<SortExpression> ordering,
+      UnaryOperator<Expression> rewriter) {
+    Projection projection = Projection.extend(input.plan(), state);
+    List<Variable> distinctKeys = projection.defineAll(distinctOn).stream().distinct().toList();
+    List<SortKey> sortKeys = projection.defineOrdering(ordering);
+    List<SortExpression> totalOrdering =
+        new ArrayList<>(SortExpression.mapAll(ordering, projection::define));
+    // An output that is a key must not be evaluated again, because it may be volatile.
+    List<Expression> keys =
+        Lists.concatenate(distinctOn, Lists.mapAll(ordering, SortExpression::expression));
+    List<NamedValue> columns =
+        Lists.mapAll(
+            input.columns(),
+            column ->
+                keys.contains(column.value())
+                    ? new NamedValue(column.name(), projection.define(column.value()))
+                    : column);
+    PlanNode plan = applyDistinctOn(projection.build(), distinctKeys, sortKeys);
+    List<Variable> sortColumns = sortKeys.stream().map(SortKey::variable).distinct().toList();
+    if (distinctKeys.isEmpty() || !sortColumns.containsAll(distinctKeys)) {
+      Variable peerNumber = state.allocateVariable("row_number", Type.BIGINT);
+      plan = PlanBuilders.numberRows(plan, sortColumns, List.of(), peerNumber);
+      totalOrdering.add(new SortExpression(peerNumber, false, false));
+    }
+    PlanNode.Series series = expandSeries(plan, rewriter);
+    totalOrdering.addAll(getSeriesEntry().getKey().createOrdering(series));
+    return deduplicateAndSort(new BoundQuery(series, columns), List.of(), totalOrdering);
+  }
+
+  private Map.Entry<SeriesCall, Variable> getSeriesEntry() {
+    return calls.getSeries().entrySet().iterator().next();
+  }
+
+  private PlanNode.Series expandSeries(PlanNode input, UnaryOperator<Expression> rewriter) {
+    SeriesCall call = getSeriesEntry().getKey().mapArguments(rewriter);
+    // The length and the elements of an array must come from one evaluation of it.
+    PlanNode plan = state.getSharedOperands().defineUsed(input, call.stop());
+    return call.createPlan(plan, getSeriesEntry().getValue(), state);
   }
 
   /**
@@ -228,14 +288,19 @@ final class SelectBinder {
     }
     List<Variable> distinctKeys = projection.defineAll(distinctOn).stream().distinct().toList();
     List<SortKey> sortKeys = projection.defineOrdering(ordering);
-    PlanNode plan = projection.build();
-    if (select.distinct()) {
-      plan = PlanBuilders.removeDuplicates(plan);
-    } else if (!distinctKeys.isEmpty()) {
-      List<SortKey> tieBreakers =
-          sortKeys.stream().filter(key -> !distinctKeys.contains(key.variable())).toList();
-      plan = PlanBuilders.keepFirstRows(plan, distinctKeys, tieBreakers, state);
-    }
+    PlanNode plan =
+        select.distinct()
+            ? PlanBuilders.removeDuplicates(projection.build())
+            : applyDistinctOn(projection.build(), distinctKeys, sortKeys);
     return new BoundQuery(sortKeys.isEmpty() ? plan : new PlanNode.Sort(plan, sortKeys), columns);
+  }
+
+  private PlanNode applyDistinctOn(
+      PlanNode input, List<Variable> distinctKeys, List<SortKey> sortKeys) {
+    List<SortKey> tieBreakers =
+        sortKeys.stream().filter(key -> !distinctKeys.contains(key.variable())).toList();
+    return distinctKeys.isEmpty()
+        ? input
+        : PlanBuilders.keepFirstRows(input, distinctKeys, tieBreakers, state);
   }
 }

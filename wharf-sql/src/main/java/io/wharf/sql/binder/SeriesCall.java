@@ -4,6 +4,7 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.collection.Lists;
+import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.Variable;
@@ -79,8 +80,26 @@ record SeriesCall(Expression start, Expression stop, Expression step) {
     return new SeriesCall(mapper.apply(start), mapper.apply(stop), mapper.apply(step));
   }
 
+  /**
+   * Returns the keys that sort one input row's values in the order that {@code plan} gives them.
+   */
+  List<SortExpression> createOrdering(PlanNode.Series plan) {
+    if (step.equals(PlanBuilders.createInteger(1))) {
+      return List.of(new SortExpression(plan.value(), false, false));
+    }
+    Expression ascends =
+        new Expression.Comparison(ComparisonOperator.LESS, plan.start(), plan.stop());
+    Expression ascendingValue =
+        PlanBuilders.createCase(
+            List.of(new Expression.When(ascends, plan.value())),
+            PlanBuilders.createNull(plan.value().type()));
+    return List.of(
+        new SortExpression(ascendingValue, false, false),
+        new SortExpression(plan.value(), true, false));
+  }
+
   /** Repeats each row of {@code input} for each element of the series, which is {@code value}. */
-  PlanNode createPlan(PlanNode input, Variable value, BindState state) {
+  PlanNode.Series createPlan(PlanNode input, Variable value, BindState state) {
     Projection projection = Projection.extend(input, state);
     Variable startColumn = projection.append("start", start);
     Variable stopColumn = projection.append("stop", stop);

@@ -132,14 +132,14 @@ final class WindowBinder {
             "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column");
       }
       SortExpression key = ordering.getFirst();
-      key = key.withExpression(state.getSharedOperands().share(key.expression(), 3));
+      key = key.withExpression(state.getSharedOperands().share(key.expression(), 5));
       List<Expression> values =
           Coercions.coerceComparisonOperands(
               "<",
               List.of(
                   key.expression(),
-                  bindBoundary(frame.start(), key),
-                  bindBoundary(frame.end(), key)));
+                  bindBoundary(frame.start(), key, false),
+                  bindBoundary(frame.end(), key, true)));
       ordering = List.of(key.withExpression(values.getFirst()));
       start = new Edge(frame.start().kind(), frame.start().offset() == null ? null : values.get(1));
       end = new Edge(frame.end().kind(), frame.end().offset() == null ? null : values.get(2));
@@ -163,7 +163,7 @@ final class WindowBinder {
   }
 
   /** Returns the value of the sort key at a RANGE bound; the key itself if it has no offset. */
-  private Expression bindBoundary(FrameBound bound, SortExpression key) {
+  private Expression bindBoundary(FrameBound bound, SortExpression key, boolean isEnd) {
     Expression value = key.expression();
     if (bound.offset() == null) {
       return value;
@@ -191,19 +191,49 @@ final class WindowBinder {
             : Coercions.coerce(offset, offsetType, CastContext.IMPLICIT);
     state.getParameters().inferFrom(offset);
     boolean subtracts = (bound.kind() == BoundKind.PRECEDING) != key.descending();
-    return FunctionCatalog.resolveOperator(
-        subtracts ? "-" : "+", List.of(value, checkOffset(offset)));
+    Expression checked = checkOffset(offset);
+    Expression boundary =
+        FunctionCatalog.resolveOperator(subtracts ? "-" : "+", List.of(value, checked));
+    if (!offsetType.equals(Type.DOUBLE)) {
+      return boundary;
+    }
+    // The sum of opposite infinities is NaN. As in PostgreSQL, such a bound excludes no number.
+    Expression hasOppositeInfinities =
+        new Expression.And(
+            List.of(
+                compareWithLiteral(checked, ComparisonOperator.EQUAL, "Infinity"),
+                compareWithLiteral(
+                    value, ComparisonOperator.EQUAL, subtracts ? "Infinity" : "-Infinity")));
+    double outermost =
+        isEnd == key.descending() ? Double.NEGATIVE_INFINITY : Double.POSITIVE_INFINITY;
+    return PlanBuilders.createCase(
+        List.of(
+            new Expression.When(
+                hasOppositeInfinities,
+                new Expression.Constant(Type.DOUBLE, new Value.DoubleValue(outermost)))),
+        boundary);
   }
 
-  /** Returns {@code offset}, guarded against NULL and negative values. */
+  private static Expression compareWithLiteral(
+      Expression value, ComparisonOperator operator, String literal) {
+    return FunctionCatalog.resolveComparison(
+        operator, value, new Expression.Constant(Type.UNKNOWN, Value.of(literal)));
+  }
+
+  /** Returns {@code offset}, guarded against NULL, NaN and negative values. */
   private Expression checkOffset(Expression unchecked) {
     if (scope.namespace().definesAny(Expressions.collectVariables(unchecked))) {
       throw new WharfException(
           SqlState.INVALID_COLUMN_REFERENCE, "a frame offset must not contain variables");
     }
-    Expression offset = state.getSharedOperands().share(unchecked, 3);
+    Expression offset = state.getSharedOperands().share(unchecked, 8);
     Type type = offset.type();
-    Expression zero = new Expression.Constant(Type.UNKNOWN, Value.of("0"));
+    Expression isInvalid = compareWithLiteral(offset, ComparisonOperator.LESS, "0");
+    if (type.equals(Type.DOUBLE)) {
+      isInvalid =
+          new Expression.Or(
+              List.of(isInvalid, compareWithLiteral(offset, ComparisonOperator.EQUAL, "NaN")));
+    }
     return PlanBuilders.createCase(
         List.of(
             new Expression.When(
@@ -211,10 +241,10 @@ final class WindowBinder {
                 new Expression.Fail(
                     SqlState.NULL_VALUE_NOT_ALLOWED, "frame offset must not be null", type)),
             new Expression.When(
-                FunctionCatalog.resolveComparison(ComparisonOperator.LESS, offset, zero),
+                isInvalid,
                 new Expression.Fail(
                     SqlState.INVALID_PRECEDING_OR_FOLLOWING_SIZE,
-                    "frame offset must not be negative",
+                    "frame offset must not be negative or NaN",
                     type))),
         offset);
   }

@@ -34,14 +34,6 @@ final class IndexBinder {
   /** Returns whether a relation or an index in the schema of {@code table} has {@code name}. */
   boolean isNameTaken(TableDefinition table, String name) {
     catalog.recordIndexLookup(table.schemaName(), name);
-    return isGeneratedNameTaken(table, name);
-  }
-
-  /**
-   * Does not have the commit validate index names: tables with long names can have equal generated
-   * ones, and must not conflict for that.
-   */
-  private boolean isGeneratedNameTaken(TableDefinition table, String name) {
     return name.equals(table.name())
         || catalog.findRelation(table.schemaName(), name) != null
         || findIndex(table, name) != null
@@ -75,7 +67,7 @@ final class IndexBinder {
     TableIndex index =
         added.name() == null
             ? TableIndex.createWithGeneratedName(
-                table, added.kind(), fieldIds, name -> isGeneratedNameTaken(table, name))
+                table, added.kind(), fieldIds, name -> isNameTaken(table, name))
             : new TableIndex(added.name(), added.kind(), fieldIds);
     definition.setIndexes(
         Lists.concatenate(TableIndex.listAll(table), List.of(index)),
@@ -97,7 +89,7 @@ final class IndexBinder {
               Lists.mapAll(
                   index.fieldIds(), id -> definition.resolveKeyFieldId(source.getField(id).name())),
               name ->
-                  isGeneratedNameTaken(withoutIndexes, name)
+                  isNameTaken(withoutIndexes, name)
                       || copies.stream().anyMatch(copy -> copy.name().equals(name))));
     }
     definition.setIndexes(copies, table.indexFieldIds());

@@ -29,6 +29,11 @@ class CatalogReadValidationTest extends InProcessClusterTest {
   @ParameterizedTest
   @CsvSource({
     "READ COMMITTED,CREATE INDEX j ON t (id),CREATE INDEX j ON u (id)",
+    "READ COMMITTED,CREATE INDEX ON t (id),CREATE INDEX t_id_idx ON u (id)",
+    "READ COMMITTED,CREATE INDEX t_id_idx ON u (id),CREATE INDEX ON t (id)",
+    "READ COMMITTED,CREATE TABLE v (id integer PRIMARY KEY),CREATE INDEX v_pkey ON u (id)",
+    "READ COMMITTED,CREATE TABLE v (a_b integer UNIQUE),CREATE TABLE v_a (b integer UNIQUE)",
+    "READ COMMITTED,CREATE TABLE v (LIKE t INCLUDING ALL),CREATE INDEX v_id_idx ON u (id)",
     "SERIALIZABLE,DROP INDEX IF EXISTS j,CREATE INDEX j ON u (id)",
     "SERIALIZABLE,CREATE INDEX IF NOT EXISTS existing ON u (id),DROP INDEX existing",
     "READ COMMITTED,CREATE TABLE report (id integer),DROP OWNED BY $_leaver",

@@ -20,7 +20,7 @@ public record ViewDefinition(
     String queryText,
     @Nullable List<Source> sources,
     int dialectVersion) {
-  public static final int CURRENT_DIALECT_VERSION = 1;
+  public static final int CURRENT_DIALECT_VERSION = 2;
 
   public boolean isTemporary() {
     return TableDefinition.isTemporarySchema(schemaName);

@@ -46,6 +46,24 @@ final class ArrayBinder {
     return ArrayCalls.getElement(operand, PlanBuilders.createInteger(index + 1));
   }
 
+  static Expression bindConstructor(Expr.ArrayConstructor constructor, Scope scope) {
+    List<Expression> elements = scope.bindAll(constructor.elements());
+    return isCharacterElement(Coercions.getCommonType("ARRAY", elements), scope)
+        ? Coercions.coerce(
+            ArrayCalls.construct(
+                Lists.mapAll(
+                    Coercions.coerceToCommonType("ARRAY", elements), BlankPadding::padToLength)),
+            BlankPadding.MIXED_ARRAY,
+            CastContext.EXPLICIT)
+        : ArrayCalls.construct(elements);
+  }
+
+  /** Returns whether an array of {@code elementType} is a {@code bpchar[]}. */
+  private static boolean isCharacterElement(Type elementType, Scope scope) {
+    return BlankPadding.toStoredType(elementType).isBlankPadded()
+        && scope.state().getRelations().hasDialectVersion(2);
+  }
+
   /** Binds {@code ARRAY[...]::type}, which casts each element without a common type between. */
   static Expression bindTypedConstructor(
       Expr.ArrayConstructor constructor, TypeName typeName, Scope scope) {
@@ -125,12 +143,11 @@ final class ArrayBinder {
         Lists.mapAll(
             ordered instanceof PlanNode.Sort sort ? sort.keys() : List.<SortKey>of(),
             key -> new SortExpression(key.variable(), key.descending(), key.nullsFirst()));
-    Expression element =
-        BlankPadding.removePadding(state.resolveUnknown(rows.columns().getFirst().value()));
+    Expression element = state.resolveUnknown(rows.columns().getFirst().value());
     Projection inputs = new Projection(rows.plan(), state);
     Variable joined = state.allocateVariable("array", Type.TEXT);
     AggregateCall call =
-        joinElements(element, false, null, ordering).createCall(joined, inputs::define);
+        joinElements(element, false, null, ordering, scope).createCall(joined, inputs::define);
     Expression text =
         ExpressionBinder.createScalar(
             scope.internSubquery(
@@ -138,7 +155,8 @@ final class ArrayBinder {
                     inputs.build(), List.of(), List.of(call), PlanNode.Step.SINGLE)));
     return encloseElements(
         new Expression.Coalesce(List.of(text, PlanBuilders.createText("")), Type.TEXT),
-        element.type());
+        element.type(),
+        scope);
   }
 
   /** The first element of an ordered {@code array_agg} is found without building the array. */
@@ -148,9 +166,7 @@ final class ArrayBinder {
       return operands.getFirst().type().kind() == TypeKind.JSONB
           ? FunctionCatalog.resolveFunction(
               "jsonb_extract_path",
-              List.of(
-                  operands.getFirst(),
-                  Coercions.coerce(operands.getLast(), Type.TEXT, CastContext.ASSIGNMENT)))
+              List.of(operands.getFirst(), convertJsonSubscript(operands.getLast(), scope)))
           : ArrayCalls.getElement(
               operands.getFirst(),
               scope
@@ -162,6 +178,7 @@ final class ArrayBinder {
     Expression index = scope.bind(subscript.subscript());
     if (elements.distinct()
         || elements.ordering().isEmpty()
+        || BlankPadding.toStoredType(elements.resultType()).isBlankPadded()
         || !index.equals(PlanBuilders.createInteger(1))) {
       return ArrayCalls.getElement(addArrayAggregate(elements, scope), index);
     }
@@ -178,6 +195,21 @@ final class ArrayBinder {
         AggregateBinder.addAggregate(first, scope), type.getArrayType().getElementType(), true);
   }
 
+  /** Unlike PostgreSQL, this accepts {@code bigint}, the type of WITH ORDINALITY. */
+  private static Expression convertJsonSubscript(Expression subscript, Scope scope) {
+    Type type = subscript.type();
+    if (!type.isInteger()
+        && !type.isString()
+        && type.kind() != TypeKind.UNKNOWN
+        && scope.state().getRelations().hasDialectVersion(2)) {
+      throw WharfException.format(
+          SqlState.DATATYPE_MISMATCH,
+          "a jsonb subscript must be an integer or text, but has type %s",
+          type.kind().getSqlName());
+    }
+    return Coercions.coerce(subscript, Type.TEXT, CastContext.ASSIGNMENT);
+  }
+
   /** Binds {@code array_agg} to a {@code string_agg} of the elements' texts. */
   static Expression bindAggregate(Expr.FunctionCall call, Scope scope) {
     return addArrayAggregate(bindElements(call, scope), scope);
@@ -191,7 +223,8 @@ final class ArrayBinder {
     }
     return AggregateBinder.bindCall(
             AggregateFunction.ANY_VALUE, call, scope.withClause(Clause.AGGREGATE))
-        .mapInputs(BlankPadding::removePadding)
+        // DISTINCT compares the elements' texts, so mixed lengths must lose their padding.
+        .mapInputs(input -> call.distinct() ? BlankPadding.removePadding(input) : input)
         .shareDistinctArguments(scope.state());
   }
 
@@ -199,20 +232,26 @@ final class ArrayBinder {
     Expression element = elements.arguments().getFirst();
     Expression joined =
         AggregateBinder.addAggregate(
-            joinElements(element, elements.distinct(), elements.filter(), elements.ordering()),
+            joinElements(
+                element, elements.distinct(), elements.filter(), elements.ordering(), scope),
             scope);
     return scope.state().getCatalogColumns().isOid(element)
         ? PlanBuilders.encloseText("{", joined, "}", Type.OID_ARRAY)
-        : encloseElements(joined, element.type());
+        : encloseElements(joined, element.type(), scope);
   }
 
   private static BoundAggregate joinElements(
       Expression element,
       boolean distinct,
       @Nullable Expression filter,
-      List<SortExpression> ordering) {
+      List<SortExpression> ordering,
+      Scope scope) {
+    Expression stored =
+        isCharacterElement(element.type(), scope)
+            ? BlankPadding.padToLength(element)
+            : BlankPadding.removePadding(element);
     Expression text =
-        new Expression.Call(ScalarFunction.FORMAT_ARRAY_ELEMENT, List.of(element), Type.TEXT);
+        new Expression.Call(ScalarFunction.FORMAT_ARRAY_ELEMENT, List.of(stored), Type.TEXT);
     return new BoundAggregate(
             AggregateFunction.ANY_VALUE,
             List.of(element),
@@ -223,7 +262,13 @@ final class ArrayBinder {
         .toStringAggregate(text, ",");
   }
 
-  private static Expression encloseElements(Expression joined, Type elementType) {
-    return PlanBuilders.encloseText("{", joined, "}", elementType.getArrayType());
+  private static Expression encloseElements(Expression joined, Type elementType, Scope scope) {
+    return PlanBuilders.encloseText(
+        "{",
+        joined,
+        "}",
+        isCharacterElement(elementType, scope)
+            ? BlankPadding.MIXED_ARRAY
+            : elementType.getArrayType());
   }
 }

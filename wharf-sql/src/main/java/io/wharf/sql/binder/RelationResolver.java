@@ -144,7 +144,12 @@ final class RelationResolver {
 
   /** Returns whether the text being bound is that of a view of dialect version 0. */
   boolean isInInitialDialect() {
-    return viewSources != null && viewSources.getDialectVersion() == 0;
+    return !hasDialectVersion(1);
+  }
+
+  /** Returns false only if the text being bound is that of a view below {@code minimumVersion}. */
+  boolean hasDialectVersion(int minimumVersion) {
+    return viewSources == null || viewSources.getDialectVersion() >= minimumVersion;
   }
 
   /**

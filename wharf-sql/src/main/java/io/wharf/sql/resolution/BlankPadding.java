@@ -11,7 +11,7 @@ import java.util.List;
  * until they are compared or converted.
  */
 public final class BlankPadding {
-  /** The type of a cast to {@code bpchar[]}. Other arrays hold {@code char(n)} without padding. */
+  /** {@code bpchar[]}, whose elements keep their padding. */
   public static final Type MIXED_ARRAY = Type.MIXED_CHARACTER.getListType();
 
   private BlankPadding() {}

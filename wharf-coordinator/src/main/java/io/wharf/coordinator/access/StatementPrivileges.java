@@ -62,6 +62,7 @@ public final class StatementPrivileges {
           truncate.tables().forEach(table -> user.requirePrivilege(table, Privilege.TRUNCATE));
       case BoundStatement.Optimize optimize ->
           checkMaintenance(optimize.table(), optimize.purge(), user);
+      case BoundStatement.ForgetFiles _ -> user.requireAdministrator("FORGET FILES");
       case BoundStatement.Vacuum vacuum -> {
         if (vacuum.tables().isEmpty()) {
           user.requireAdministrator("VACUUM all tables");

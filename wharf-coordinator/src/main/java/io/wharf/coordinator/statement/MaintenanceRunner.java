@@ -2,7 +2,10 @@ package io.wharf.coordinator.statement;
 
 import io.wharf.coordinator.erasure.Purger;
 import io.wharf.coordinator.maintenance.Compactor;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.sql.binder.BoundStatement;
+import io.wharf.storage.ExternalFiles;
 import io.wharf.table.gc.CollectionReport;
 import io.wharf.table.gc.GarbageCollector;
 import java.time.Duration;
@@ -50,6 +53,17 @@ public final class MaintenanceRunner {
                       report.getByteCount()));
     }
     return Results.ofTag("VACUUM");
+  }
+
+  Results runForgetFiles(StatementScope scope, BoundStatement.ForgetFiles forget) {
+    prepareMaintenance(scope, "FORGET FILES");
+    if (!ExternalFiles.isLocation(forget.location())) {
+      throw WharfException.format(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "invalid location \"%s\": expected an absolute path or an s3:// URI, as in system.residual_copies",
+          forget.location());
+    }
+    return Results.ofTag("FORGET FILES " + purger.forgetOriginals(forget.location()));
   }
 
   /** Maintenance commits by itself, so it cannot be part of a transaction that has changes. */

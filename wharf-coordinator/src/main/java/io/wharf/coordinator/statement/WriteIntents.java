@@ -247,6 +247,7 @@ final class WriteIntents {
           BoundStatement.Execute _,
           BoundStatement.Optimize _,
           BoundStatement.Vacuum _,
+          BoundStatement.ForgetFiles _,
           BoundStatement.Session _ ->
           null;
     };

@@ -61,4 +61,7 @@ public sealed interface Command extends Statement {
 
   /** ANALYZE. */
   record Analyze(List<QualifiedName> tables) implements Command {}
+
+  /** FORGET FILES. */
+  record ForgetFiles(String location) implements Command {}
 }

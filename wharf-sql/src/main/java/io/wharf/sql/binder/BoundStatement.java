@@ -290,4 +290,7 @@ public sealed interface BoundStatement {
         .mapToObj(index -> new ResultColumn(names.get(index), variables.get(index).type()))
         .toList();
   }
+
+  /** FORGET FILES. {@code location} is that of a file or a directory. */
+  record ForgetFiles(String location) implements BoundStatement {}
 }

@@ -66,6 +66,7 @@ final class CommandBinder {
               resolveTables(vacuum.tables()),
               vacuum.retention() == null ? null : evaluateRetention(vacuum.retention()),
               vacuum.dryRun());
+      case Command.ForgetFiles forget -> new BoundStatement.ForgetFiles(forget.location());
       case Command.Analyze analyze -> {
         List<TableDefinition> _ = resolveTables(analyze.tables());
         yield new BoundStatement.NoOperation("ANALYZE");

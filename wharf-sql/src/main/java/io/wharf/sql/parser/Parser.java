@@ -110,6 +110,11 @@ public final class Parser {
       case "execute" -> parseExecute();
       case "truncate" -> parseTruncate();
       case "vacuum" -> parseVacuum();
+      case "forget" -> {
+        tokens.next();
+        tokens.expect("files");
+        yield new Command.ForgetFiles(tokens.expectLocation());
+      }
       case "optimize" -> {
         tokens.next();
         tokens.accept("table");

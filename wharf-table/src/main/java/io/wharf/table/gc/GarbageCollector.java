@@ -106,8 +106,7 @@ public final class GarbageCollector {
     }
     if (!dryRun) {
       long horizon = watermarked.getWarehouseWatermark().snapshotSequence();
-      expireLog(horizon, tableId.isEmpty());
-      deleteObjects(environment, garbage);
+      expireAndDelete(horizon, tableId.isEmpty(), garbage);
       environment.store().removeAbandonedWrites(MAX_STATEMENT_AGE);
       if (tableId.isEmpty()) {
         completeCollection(horizon, environment.clockMillis().getAsLong());
@@ -320,6 +319,23 @@ public final class GarbageCollector {
     environment
         .store()
         .put(PROGRESS_NAME, List.of(ByteBuffer.wrap(Envelope.COLLECTION_PROGRESS.wrap(progress))));
+  }
+
+  /** In a full store, the deletions make space for the checkpoint, whose replay needs manifests. */
+  private void expireAndDelete(
+      long horizon, boolean writesStubs, List<ObjectStore.ObjectInfo> garbage) throws IOException {
+    try {
+      expireLog(horizon, writesStubs);
+    } catch (WharfException e) {
+      if (e.getSqlState() != SqlState.DISK_FULL) {
+        throw e;
+      }
+      deleteObjects(
+          environment,
+          garbage.stream().filter(object -> !LateObjectSweeper.isManifest(object)).toList());
+      expireLog(horizon, writesStubs);
+    }
+    deleteObjects(environment, garbage);
   }
 
   /** The checkpoint replaces the older entries and their manifests. */

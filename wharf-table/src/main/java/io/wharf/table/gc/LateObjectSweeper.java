@@ -116,7 +116,7 @@ public final class LateObjectSweeper {
     return name != null && name.startSequence() < sequence;
   }
 
-  private static boolean isManifest(ObjectInfo object) {
+  static boolean isManifest(ObjectInfo object) {
     ObjectNames.ParsedName name = ObjectNames.parse(object.name());
     return name != null && name.kind() == ObjectNames.Kind.MANIFEST;
   }

@@ -1,5 +1,6 @@
 package io.wharf.table.log;
 
+import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
@@ -106,7 +107,14 @@ public final class LogSummaries {
       long last = Math.min(end, Math.ceilDiv(first, segmentEntries) * segmentEntries);
       LogSummary summary = summarizeEntries(first, last);
       if (storesSummaries && last % segmentEntries == 0) {
-        writeSummary(first, last, summary);
+        try {
+          writeSummary(first, last, summary);
+        } catch (WharfException e) {
+          // A summary only saves work, and a collection must be able to free a full store.
+          if (e.getSqlState() != SqlState.DISK_FULL) {
+            throw e;
+          }
+        }
       }
       visitor.accept(summary);
       first = last + 1;

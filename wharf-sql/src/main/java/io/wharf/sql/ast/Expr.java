@@ -12,7 +12,9 @@ public sealed interface Expr {
     NULL,
     BOOLEAN,
     NUMBER,
-    STRING
+    STRING,
+    /** {@code N'...'}. */
+    NATIONAL_STRING
   }
 
   /** A constant. A number's text is decimal, without underscores, and may have a sign. */

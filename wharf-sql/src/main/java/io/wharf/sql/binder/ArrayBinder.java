@@ -49,12 +49,7 @@ final class ArrayBinder {
   static Expression bindConstructor(Expr.ArrayConstructor constructor, Scope scope) {
     List<Expression> elements = scope.bindAll(constructor.elements());
     return isCharacterElement(Coercions.getCommonType("ARRAY", elements), scope)
-        ? Coercions.coerce(
-            ArrayCalls.construct(
-                Lists.mapAll(
-                    Coercions.coerceToCommonType("ARRAY", elements), BlankPadding::padToLength)),
-            BlankPadding.MIXED_ARRAY,
-            CastContext.EXPLICIT)
+        ? ArrayCalls.constructCharacterArray(elements)
         : ArrayCalls.construct(elements);
   }
 

@@ -14,7 +14,6 @@ import io.wharf.sql.plan.Expression.SubqueryKind;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.Variable;
-import io.wharf.sql.resolution.ArrayCalls;
 import io.wharf.sql.resolution.CastContext;
 import io.wharf.sql.resolution.Coercions;
 import io.wharf.sql.resolution.FunctionCatalog;
@@ -86,7 +85,7 @@ final class ExpressionBinder {
 
   private static Expression bindNode(Expr expression, Scope scope) {
     return switch (expression) {
-      case Expr.Literal literal -> bindLiteral(scope.state().resolveLiteral(literal));
+      case Expr.Literal literal -> bindLiteral(scope.state().resolveLiteral(literal), scope);
       case Expr.ColumnReference column -> scope.resolveColumn(column.qualifiers(), column.name());
       case Expr.ParameterReference parameter ->
           scope.state().getParameters().getParameter(parameter.number() - 1);
@@ -121,8 +120,7 @@ final class ExpressionBinder {
       case Expr.Row _, Expr.Star _ ->
           throw new WharfException(
               SqlState.FEATURE_NOT_SUPPORTED, "row values are supported only in comparisons");
-      case Expr.ArrayConstructor constructor ->
-          ArrayCalls.construct(scope.bindAll(constructor.elements()));
+      case Expr.ArrayConstructor constructor -> ArrayBinder.bindConstructor(constructor, scope);
       case Expr.ArraySubquery subquery -> ArrayBinder.bindSubquery(subquery.query(), scope);
       case Expr.Subscript subscript -> ArrayBinder.bindSubscript(subscript, scope);
       case Expr.FieldSelection selection -> ArrayBinder.bindField(selection, scope);
@@ -192,13 +190,22 @@ final class ExpressionBinder {
     return new Expression.Subquery(SubqueryKind.SCALAR, subquery, null, outputs.getFirst().type());
   }
 
-  private static Expression bindLiteral(Expr.Literal literal) {
+  private static Expression bindLiteral(Expr.Literal literal, Scope scope) {
     return switch (literal.kind()) {
       case NULL -> PlanBuilders.createNull(Type.UNKNOWN);
       case BOOLEAN -> literal.text().equals("true") ? Expression.TRUE : Expression.FALSE;
       case STRING -> new Constant(Type.UNKNOWN, Value.of(literal.text()));
+      case NATIONAL_STRING -> bindNationalString(literal.text(), scope);
       case NUMBER -> bindNumber(literal.text());
     };
+  }
+
+  /** A stored default has no dialect version, so the literal remains untyped in a constant. */
+  private static Expression bindNationalString(String text, Scope scope) {
+    Expression literal = new Constant(Type.UNKNOWN, Value.of(text));
+    return scope.clause() != Clause.CONSTANT && scope.state().getRelations().hasDialectVersion(2)
+        ? Coercions.coerce(literal, Type.MIXED_CHARACTER, CastContext.EXPLICIT)
+        : literal;
   }
 
   /** A whole number is the narrowest of integer, bigint and numeric that holds it. */
@@ -234,7 +241,7 @@ final class ExpressionBinder {
     return test.expected().kind() == Expr.LiteralKind.NULL
         ? new Expression.IsNull(operand)
         : new Expression.Comparison(
-            ComparisonOperator.NOT_DISTINCT, operand, bindLiteral(test.expected()));
+            ComparisonOperator.NOT_DISTINCT, operand, bindLiteral(test.expected(), scope));
   }
 
   private static Expression bindCase(Expr.Case conditional, Scope scope) {

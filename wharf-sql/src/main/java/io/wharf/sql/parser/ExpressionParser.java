@@ -304,7 +304,7 @@ final class ExpressionParser {
     Token token = tokens.peek();
     return switch (token.kind()) {
       case NUMBER -> parseLiteral(LiteralKind.NUMBER);
-      case STRING -> parseLiteral(LiteralKind.STRING);
+      case STRING -> parseString();
       case PARAMETER -> parseParameter();
       case OPERATOR -> parsePrefixOperator();
       case WORD -> parseKeywordOrName();
@@ -316,6 +316,15 @@ final class ExpressionParser {
   private Literal parseLiteral(LiteralKind kind) {
     Token token = tokens.next();
     return new Literal(kind, token.text(), token.position());
+  }
+
+  private Literal parseString() {
+    Token token = tokens.next();
+    boolean isNational = Character.toLowerCase(tokens.getTextFrom(token).charAt(0)) == 'n';
+    return new Literal(
+        isNational ? LiteralKind.NATIONAL_STRING : LiteralKind.STRING,
+        token.text(),
+        token.position());
   }
 
   private Expr parseParameter() {

@@ -96,11 +96,11 @@ public final class ArrayCalls {
       boolean takesElementType =
           array.type().isArray() && element.type().kind() == TypeKind.UNKNOWN;
       arrays.add(
-          construct(
-              List.of(
-                  takesElementType
-                      ? coerceLiteral(element, array.type().getElementType().kind())
-                      : element)));
+          wrapElement(
+              takesElementType
+                  ? coerceLiteral(element, array.type().getElementType().kind())
+                  : element,
+              arguments));
     }
     return Coercions.coerceToCommonType(name, Coercions.promoteComparisonOperands(name, arrays));
   }
@@ -132,6 +132,25 @@ public final class ArrayCalls {
     return new Call(ScalarFunction.ARRAY, coerced, elementType.getArrayType());
   }
 
+  /** Returns the {@code bpchar[]} of {@code elements}, which keep their padding. */
+  public static Expression constructCharacterArray(List<Expression> elements) {
+    return Coercions.coerce(
+        construct(
+            Lists.mapAll(
+                Coercions.coerceToCommonType("ARRAY", elements), BlankPadding::padToLength)),
+        BlankPadding.MIXED_ARRAY,
+        CastContext.EXPLICIT);
+  }
+
+  /** Returns an array of {@code element}, to be combined with the array among {@code operands}. */
+  private static Expression wrapElement(Expression element, List<Expression> operands) {
+    return BlankPadding.toStoredType(element.type()).isBlankPadded()
+            && operands.stream()
+                .anyMatch(operand -> operand.type().equals(BlankPadding.MIXED_ARRAY))
+        ? constructCharacterArray(List.of(element))
+        : construct(List.of(element));
+  }
+
   public static Expression countElements(Expression array) {
     return new Call(ScalarFunction.CARDINALITY, List.of(requireArray(array)), Type.INTEGER);
   }
@@ -157,7 +176,7 @@ public final class ArrayCalls {
                 operand ->
                     operand.type().isArray() || operand.type().kind() == TypeKind.UNKNOWN
                         ? operand
-                        : construct(List.of(operand))));
+                        : wrapElement(operand, operands)));
     return new Call(ScalarFunction.ARRAY_CAT, arrays, arrays.getFirst().type());
   }
 

@@ -21,24 +21,7 @@ class ViewDialectTest extends InProcessClusterTest {
         "CREATE TABLE t AS SELECT DATE '2024-01-01' AS day, TIMESTAMP '2024-01-02' AS at",
         "CREATE VIEW stored AS " + QUERY,
         "CREATE VIEW recreated AS " + QUERY);
-    Snapshot snapshot = cluster.getCommits().getFreshSnapshot();
-    ViewDefinition view = requireNonNull(snapshot.findView(getSchemaName(), "stored"));
-    ViewDefinition initial =
-        new ViewDefinition(
-            view.schemaName(),
-            view.name(),
-            view.columnNames(),
-            view.queryText(),
-            view.sources(),
-            0);
-    cluster
-        .getCommits()
-        .commit(
-            CommitRequest.of(
-                snapshot.getSequence(),
-                "CREATE VIEW",
-                new Change.ReplaceView(view.name(), initial)),
-            Duration.ZERO);
+    setDialectVersion("stored", 0);
 
     second.execute(
         "CREATE VIEW dependent AS TABLE stored",
@@ -50,5 +33,44 @@ class ViewDialectTest extends InProcessClusterTest {
     assertDurableResult(columns + "dependent", "2024-01-01 00:00:00 false false");
     assertDurableResult(columns + "recreated", "2024-01-01 true true");
     assertThat(first.query("SELECT day::text FROM (" + QUERY + ") q")).isEqualTo("2024-01-01");
+  }
+
+  @Test
+  void viewOfDialectOneKeepsUntypedLiteralsAndVarcharArrays() {
+    String query =
+        """
+        SELECT concat(label = N'a', label = ANY (ARRAY(SELECT code FROM t)), ARRAY[code],
+          (SELECT array_agg(code) FROM t)) AS result FROM t""";
+    first.execute(
+        "CREATE TABLE t (code char(2), label varchar(9))",
+        "INSERT INTO t VALUES ('a', 'a ')",
+        "CREATE VIEW stored AS " + query,
+        "CREATE VIEW recreated AS " + query);
+
+    setDialectVersion("stored", 1);
+
+    assertDurableResult("SELECT result FROM stored", "ff{a}{a}");
+    assertDurableResult("SELECT result FROM recreated", "tt{\"a \"}{\"a \"}");
+  }
+
+  private void setDialectVersion(String viewName, int dialectVersion) {
+    Snapshot snapshot = cluster.getCommits().getFreshSnapshot();
+    ViewDefinition view = requireNonNull(snapshot.findView(getSchemaName(), viewName));
+    ViewDefinition replacement =
+        new ViewDefinition(
+            view.schemaName(),
+            view.name(),
+            view.columnNames(),
+            view.queryText(),
+            view.sources(),
+            dialectVersion);
+    cluster
+        .getCommits()
+        .commit(
+            CommitRequest.of(
+                snapshot.getSequence(),
+                "CREATE VIEW",
+                new Change.ReplaceView(view.name(), replacement)),
+            Duration.ZERO);
   }
 }

@@ -61,7 +61,7 @@ class ArchitectureTest {
    * in the log.
    */
   private static final Set<String> SELF_INVALIDATING_CACHES =
-      Set.of("DeleteResolver", "DictionaryInterner", "PushedPages", "PublicationService");
+      Set.of("DeleteResolver", "DictionaryInterner", "ExchangeClient", "PublicationService");
 
   private final JavaClasses productClasses =
       new ClassFileImporter()

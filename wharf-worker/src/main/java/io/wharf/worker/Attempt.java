@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -49,9 +50,10 @@ final class Attempt implements TaskContext {
   private final MemoryPool memoryPool;
   private final Path spillDirectory;
   private final SpillQuotas spillQuotas;
-  private final PageStore pageStore;
+  private final PageSpiller spiller;
+  private final Map<Integer, PageBuffer> exchangeBuffers = new ConcurrentHashMap<>();
   private final ProducerLosses producerLosses = new ProducerLosses();
-  private final ResultStream results = new ResultStream();
+  private final PageBuffer results = PageBuffer.createForClient();
   private final BiFunction<PlanNode, Attempt, BatchSource> sourceFactory;
   private final List<TableScan> scans = new CopyOnWriteArrayList<>();
   private final List<ExchangeSource> exchangeInputs = new CopyOnWriteArrayList<>();
@@ -78,7 +80,7 @@ final class Attempt implements TaskContext {
       MemoryPool memoryPool,
       Path spillDirectory,
       SpillQuotas spillQuotas,
-      PageStore pageStore,
+      PageSpiller spiller,
       BiFunction<PlanNode, Attempt, BatchSource> sourceFactory) {
     this.statement = statement;
     this.taskIndex = taskIndex;
@@ -86,7 +88,7 @@ final class Attempt implements TaskContext {
     this.memoryPool = memoryPool;
     this.spillDirectory = spillDirectory;
     this.spillQuotas = spillQuotas;
-    this.pageStore = pageStore;
+    this.spiller = spiller;
     this.sourceFactory = sourceFactory;
   }
 
@@ -94,15 +96,15 @@ final class Attempt implements TaskContext {
     return statement;
   }
 
-  PageStore getPageStore() {
-    return pageStore;
+  PageBuffer getExchangeBuffer(int exchangeId) {
+    return exchangeBuffers.computeIfAbsent(exchangeId, _ -> PageBuffer.createForExchange(spiller));
   }
 
   ProducerLosses getProducerLosses() {
     return producerLosses;
   }
 
-  ResultStream getResults() {
+  PageBuffer getResults() {
     return results;
   }
 
@@ -247,7 +249,7 @@ final class Attempt implements TaskContext {
   void release() {
     cancel();
     results.finish(new CancellationException());
-    pageStore.close();
+    spiller.close();
   }
 
   @Override

@@ -1,9 +1,13 @@
 package io.wharf.worker;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Scheduler;
 import io.wharf.error.Completions;
 import io.wharf.error.WharfException;
 import io.wharf.protocol.task.FetchPages;
 import io.wharf.protocol.task.ProbePeer;
+import io.wharf.protocol.task.PushPages;
 import io.wharf.protocol.task.RelayPages;
 import io.wharf.rpc.Acknowledgement;
 import io.wharf.rpc.Clock;
@@ -20,6 +24,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches exchange pages from their producers, or through the statement's coordinator while a
@@ -30,6 +35,7 @@ final class ExchangeClient implements AutoCloseable {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
   private static final int MAX_RELAYS_PER_PRODUCER = 4;
+  private static final Duration PUSH_RETENTION = Duration.ofSeconds(2);
 
   private final Transport transport;
   private final Clock clock;
@@ -37,15 +43,36 @@ final class ExchangeClient implements AutoCloseable {
   private final Set<NodeAddress> probedPeers = ConcurrentHashMap.newKeySet();
   private final Set<NodeAddress> unreachablePeers = ConcurrentHashMap.newKeySet();
   private final Map<NodeAddress, Semaphore> relayPermits = new ConcurrentHashMap<>();
+  private final Cache<FetchPages, List<byte[]>> pushedReplies;
   private volatile boolean closed;
 
   /** Registers the handlers that the other nodes' clients call. */
-  ExchangeClient(Transport transport, Clock clock) {
+  ExchangeClient(Transport transport, Clock clock, long maxPushedBytes) {
     this.transport = transport;
     this.clock = clock;
+    this.pushedReplies =
+        Caffeine.newBuilder()
+            .maximumWeight(maxPushedBytes)
+            .<FetchPages, List<byte[]>>weigher(
+                (_, pages) -> pages.stream().mapToInt(page -> page.length).sum())
+            .expireAfterWrite(PUSH_RETENTION)
+            .scheduler(Scheduler.systemScheduler())
+            .executor(Runnable::run)
+            .build();
+    transport.registerNonBlocking(
+        PushPages.class,
+        push -> {
+          pushedReplies.put(push.request(), push.pages());
+          return Acknowledgement.INSTANCE;
+        });
     transport.registerNonBlocking(ProbePeer.class, _ -> Acknowledgement.INSTANCE);
     transport.register(RelayPages.class, this::handleRelay);
     clock.repeat(CHECK_INTERVAL, this::checkDirectFetches);
+  }
+
+  /** Removes and returns the reply to {@code request}, or returns null if it was not pushed. */
+  @Nullable List<byte[]> takePushedPages(FetchPages request) {
+    return pushedReplies.asMap().remove(request);
   }
 
   CompletableFuture<List<byte[]>> fetchPages(

@@ -28,7 +28,7 @@ public final class ExchangeOutputBuilder {
 
   private final Exchange exchange;
   private final RunTask task;
-  private final PageStore store;
+  private final PageBuffer buffer;
   private final int bucketCount;
 
   @GuardedBy("this")
@@ -38,10 +38,10 @@ public final class ExchangeOutputBuilder {
   @GuardedBy("this")
   private long remainingBytes;
 
-  ExchangeOutputBuilder(Exchange exchange, RunTask task, PageStore store) {
+  ExchangeOutputBuilder(Exchange exchange, RunTask task, PageBuffer buffer) {
     this.exchange = exchange;
     this.task = task;
-    this.store = store;
+    this.buffer = buffer;
     this.bucketCount = exchange.kind() == Exchange.Kind.BROADCAST ? 1 : task.bucketCount();
     boolean defersDivision =
         exchange.kind() == Exchange.Kind.HASH
@@ -54,7 +54,7 @@ public final class ExchangeOutputBuilder {
   /** Returns a sink for one thread. */
   BatchSink createSink() {
     return new StreamingSink(
-        new LazySink(() -> ExchangeWriter.create(exchange, task, bucketCount, store))) {
+        new LazySink(() -> ExchangeWriter.create(exchange, task, bucketCount, buffer))) {
       @Override
       public boolean accept(Batch batch) {
         return tryDeferRows(batch) || downstream.accept(batch);
@@ -76,12 +76,12 @@ public final class ExchangeOutputBuilder {
     boolean isDivided = remainingBytes < 0;
     int writtenBucketCount = isDivided ? bucketCount : 1;
     if (!undividedRows.isEmpty()) {
-      BatchSink writer = ExchangeWriter.create(exchange, task, writtenBucketCount, store);
+      BatchSink writer = ExchangeWriter.create(exchange, task, writtenBucketCount, buffer);
       undividedRows.forEach(writer::accept);
       writer.finish();
     }
-    return store.describe(
-        exchange.id(), writtenBucketCount, isDivided ? task.inlineBytes() : Integer.MAX_VALUE);
+    return buffer.finishExchange(
+        writtenBucketCount, isDivided ? task.inlineBytes() : Integer.MAX_VALUE);
   }
 
   /** Returns the pages of each bucket of an output that was left undivided. */

@@ -97,8 +97,7 @@ final class ExchangeSource implements BatchSource {
       int exchangeId,
       ExchangeClient client,
       ProducerLosses losses,
-      FetchBudget budget,
-      PushedPages pushedPages) {
+      FetchBudget budget) {
     this.budget = budget;
     this.client = client;
     this.losses = losses;
@@ -115,7 +114,7 @@ final class ExchangeSource implements BatchSource {
           new AttemptId(task.statement().statementId(), input.attemptNumbers()[index]);
       int endPage = input.endPages()[index];
       List<byte[]> pushed =
-          pushedPages.takePages(
+          client.takePushedPages(
               new FetchPages(attempt, exchangeId, input.firstPages()[index], endPage, false));
       if (pushed != null) {
         inlinePages.addAll(pushed);

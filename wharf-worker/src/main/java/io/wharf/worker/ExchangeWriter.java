@@ -65,7 +65,8 @@ final class ExchangeWriter implements BatchSink {
   }
 
   /** Returns a writer of the rows of the task's root. */
-  static ExchangeWriter create(Exchange exchange, RunTask task, int bucketCount, PageStore store) {
+  static ExchangeWriter create(
+      Exchange exchange, RunTask task, int bucketCount, PageBuffer buffer) {
     List<Variable> inputs = task.fragment().root().outputs();
     RowFilter filter =
         exchange.filter().equals(Expression.TRUE)
@@ -78,7 +79,7 @@ final class ExchangeWriter implements BatchSink {
         task.taskIndex(),
         filter,
         bucketCount,
-        (page, bucket) -> store.addPage(exchange.id(), bucket, page));
+        (page, bucket) -> buffer.addPage(bucket, page));
   }
 
   /** Returns a writer of rows that another writer of the HASH {@code exchange} has written. */

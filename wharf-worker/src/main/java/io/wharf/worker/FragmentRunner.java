@@ -92,7 +92,8 @@ final class FragmentRunner {
     Map<Integer, ExchangeOutputBuilder> exchanges = new HashMap<>();
     for (Exchange exchange : destination.exchanges()) {
       exchanges.put(
-          exchange.id(), new ExchangeOutputBuilder(exchange, task, attempt.getPageStore()));
+          exchange.id(),
+          new ExchangeOutputBuilder(exchange, task, attempt.getExchangeBuffer(exchange.id())));
     }
     try {
       destination
@@ -120,19 +121,22 @@ final class FragmentRunner {
   }
 
   private TaskOutput startResultStream() {
-    ResultStream results = attempt.getResults();
+    PageBuffer results = attempt.getResults();
     List<Type> types = Expressions.getTypes(columns);
     // The executor starts on its caller's thread, which blocks when the stream is full.
     Thread.startVirtualThread(
         () -> {
           try {
-            execute(() -> List.of(new PageWriter(types, new BatchCodec(), results::addPage)));
+            execute(
+                () ->
+                    List.of(
+                        new PageWriter(types, new BatchCodec(), page -> results.addPage(0, page))));
             results.finish(null);
           } catch (RuntimeException | Error e) {
             results.finish(e);
           }
         });
-    return results.takePages();
+    return results.readNextPages(0);
   }
 
   private void execute(Supplier<List<BatchSink>> sinkFactory) {

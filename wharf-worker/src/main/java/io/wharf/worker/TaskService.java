@@ -38,8 +38,6 @@ import io.wharf.protocol.task.AbandonProducer;
 import io.wharf.protocol.task.AttemptId;
 import io.wharf.protocol.task.FetchDeletedPositions;
 import io.wharf.protocol.task.FetchFiles;
-import io.wharf.protocol.task.FetchPages;
-import io.wharf.protocol.task.FetchResults;
 import io.wharf.protocol.task.FetchScanProgress;
 import io.wharf.protocol.task.FileDescriptor;
 import io.wharf.protocol.task.FileImport;
@@ -93,7 +91,7 @@ public final class TaskService implements AutoCloseable {
   private final MemoryPool operatorMemory;
   private final TaskMemory taskMemory;
   private final FetchBudget fetchBudget;
-  private final PushedPages pushedPages;
+  private final PageServer pageServer;
   private final ExchangeClient exchangeClient;
   private final MemoryPool exchangeMemory;
   private final CacheRegistry caches;
@@ -135,8 +133,8 @@ public final class TaskService implements AutoCloseable {
     this.operatorMemory =
         new MemoryPool("node", configuration.queryMemoryBytes() - exchangeMemory.getLimitBytes());
     this.fetchBudget = new FetchBudget(configuration.queryMemoryBytes() / 8);
-    this.pushedPages = new PushedPages(rpc, configuration.queryMemoryBytes() / 32);
-    this.exchangeClient = new ExchangeClient(rpc, SystemClock.INSTANCE);
+    this.exchangeClient =
+        new ExchangeClient(rpc, SystemClock.INSTANCE, configuration.queryMemoryBytes() / 32);
     this.taskMemory = new TaskMemory(operatorMemory, rpc.getAddress());
     this.fileDirectory =
         new FileDirectory(Runtime.getRuntime().maxMemory() / FILE_DIRECTORY_HEAP_RATIO);
@@ -148,6 +146,7 @@ public final class TaskService implements AutoCloseable {
     caches.registerTaskCache(fileDirectory);
     caches.registerTaskCache(storedKeySets);
     this.attempts = new AttemptRegistry(rpc);
+    this.pageServer = new PageServer(rpc, attempts);
     this.spillQuotas = new SpillQuotas(spillDirectory);
     this.reclaimableMemory = new ReclaimableMemory(caches, attempts);
     HeapGuard.addNode(reclaimableMemory);
@@ -177,11 +176,6 @@ public final class TaskService implements AutoCloseable {
           attempts.get(request.reader()).getProducerLosses().markLost(request.producer());
           return Acknowledgement.INSTANCE;
         });
-    rpc.register(
-        FetchPages.class,
-        request -> attempts.get(request.attempt()).getPageStore().readPages(request));
-    rpc.register(
-        FetchResults.class, request -> attempts.get(request.attempt()).getResults().takePages());
     rpc.registerNonBlocking(
         ReleaseAttempts.class,
         request -> {
@@ -313,8 +307,7 @@ public final class TaskService implements AutoCloseable {
                           input.exchangeId(),
                           exchangeClient,
                           context.getProducerLosses(),
-                          fetchBudget,
-                          pushedPages);
+                          fetchBudget);
                   case PlanNode.ExternalInput input ->
                       selectColumns(
                           input.distributed()
@@ -338,7 +331,7 @@ public final class TaskService implements AutoCloseable {
         throw new TaskPreemptedException();
       }
       if (output instanceof TaskOutput.Exchanged exchanged) {
-        pushedPages.pushOutput(task, exchanged, attempt.getPageStore());
+        pageServer.pushOutput(task, attempt, exchanged);
       }
       retainsOutput = output.isRetained();
       return new TaskReply.Succeeded(
@@ -464,7 +457,7 @@ public final class TaskService implements AutoCloseable {
             memory,
             spillDirectory,
             spillQuotas,
-            new PageStore(
+            new PageSpiller(
                 exchangeMemory,
                 new SpillFile(() -> spillDirectory, () -> spillQuotas.getQuota(statement))),
             sourceFactory);

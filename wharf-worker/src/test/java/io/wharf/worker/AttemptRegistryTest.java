@@ -93,7 +93,7 @@ class AttemptRegistryTest {
   private void assertIsReleased(Attempt attempt) throws InterruptedException {
     Polling.waitUntil(Duration.ofSeconds(20), () -> !registry.listAttempts().contains(attempt));
     assertThat(registry.listAttempts()).doesNotContain(attempt);
-    assertThatThrownBy(attempt.getResults()::takePages)
+    assertThatThrownBy(() -> attempt.getResults().readNextPages(0))
         .hasFieldOrPropertyWithValue("sqlState", SqlState.QUERY_CANCELED);
   }
 
@@ -115,8 +115,8 @@ class AttemptRegistryTest {
             null);
     MemoryPool memory = new MemoryPool("test", 0);
     SpillQuotas quotas = new SpillQuotas(directory);
-    PageStore pages =
-        new PageStore(memory, new SpillFile(() -> directory, () -> quotas.getQuota(statement)));
+    PageSpiller pages =
+        new PageSpiller(memory, new SpillFile(() -> directory, () -> quotas.getQuota(statement)));
     Attempt attempt = new Attempt(statement, 0, 1, memory, directory, quotas, pages, null);
     registry.add(id, attempt);
     return attempt;

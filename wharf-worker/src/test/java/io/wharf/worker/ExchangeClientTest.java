@@ -78,7 +78,7 @@ class ExchangeClientTest {
   private ExchangeClient startNode(NodeAddress address) {
     Transport transport = new FakeTransport(address);
     transport.register(FetchPages.class, _ -> PAGES);
-    return new ExchangeClient(transport, SystemClock.INSTANCE);
+    return new ExchangeClient(transport, SystemClock.INSTANCE, 1 << 20);
   }
 
   private final class FakeTransport implements Transport {

@@ -1,7 +1,9 @@
 package io.wharf.coordinator.scheduler;
 
+import io.wharf.error.WharfException;
 import io.wharf.protocol.task.FetchResults;
 import io.wharf.protocol.task.TaskOutput;
+import io.wharf.rpc.NodeUnreachableException;
 import io.wharf.rpc.Transport;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchCodec;
@@ -29,7 +31,8 @@ public final class ResultCursor {
    */
   private @Nullable Fetch pendingFetch;
 
-  private record Fetch(Task.Result source, CompletableFuture<TaskOutput.Results> reply) {}
+  private record Fetch(
+      Task.Result source, long firstPage, CompletableFuture<TaskOutput.Results> reply) {}
 
   ResultCursor(Transport rpc, List<Task.Result> results, Cancellation cancellation) {
     this.rpc = rpc;
@@ -55,10 +58,13 @@ public final class ResultCursor {
     while (!pages.hasNext()) {
       if (pendingFetch != null) {
         cancellation.throwIfRequested();
-        startReading(pendingFetch.source(), cancellation.await(pendingFetch.reply()));
+        startReading(
+            pendingFetch.source(),
+            pendingFetch.firstPage(),
+            cancellation.await(pendingFetch.reply()));
       } else if (remainingResults.hasNext()) {
         Task.Result result = remainingResults.next();
-        startReading(result, (TaskOutput.Results) result.reply().output());
+        startReading(result, 0, (TaskOutput.Results) result.reply().output());
       } else {
         return null;
       }
@@ -66,11 +72,24 @@ public final class ResultCursor {
     return BatchCodec.decode(pages.next());
   }
 
-  private void startReading(Task.Result source, TaskOutput.Results results) {
+  private void startReading(Task.Result source, long firstPage, TaskOutput.Results results) {
     pages = results.pages().iterator();
     pendingFetch =
-        results.finished()
-            ? null
-            : new Fetch(source, rpc.call(source.node(), new FetchResults(source.attemptId())));
+        results.finished() ? null : startFetch(source, firstPage + results.pages().size());
+  }
+
+  /** The node retains unacknowledged pages, so a fetch whose connection breaks is sent again. */
+  private Fetch startFetch(Task.Result source, long firstPage) {
+    FetchResults request = new FetchResults(source.attemptId(), firstPage);
+    return new Fetch(
+        source,
+        firstPage,
+        rpc.call(source.node(), request)
+            .exceptionallyCompose(
+                failure ->
+                    WharfException.from(failure) instanceof NodeUnreachableException unreachable
+                            && unreachable.isDisconnection()
+                        ? rpc.call(source.node(), request)
+                        : CompletableFuture.failedFuture(failure)));
   }
 }

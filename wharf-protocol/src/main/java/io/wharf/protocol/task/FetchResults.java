@@ -2,5 +2,9 @@ package io.wharf.protocol.task;
 
 import io.wharf.rpc.Request;
 
-/** Waits for the next rows of an attempt that sends its rows to the client. */
-public record FetchResults(AttemptId attempt) implements Request<TaskOutput.Results> {}
+/**
+ * Waits for an attempt's rows for the client, from the page {@code firstPage} on, and acknowledges
+ * the earlier pages. It may be repeated.
+ */
+public record FetchResults(AttemptId attempt, long firstPage)
+    implements Request<TaskOutput.Results> {}

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.type.DecimalFloat;
 import io.wharf.type.Int128;
 import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
@@ -212,6 +213,13 @@ public final class TextCodec {
     switch (type.kind()) {
       case INTERVAL -> DateTimeWriter.writeInterval(high, low, output);
       case UUID -> output.append(new UUID(high, low).toString());
+      case DECFLOAT ->
+          output.append(
+              new DecimalFloat()
+                  .set(high, low, type)
+                  .toBigDecimal()
+                  .stripTrailingZeros()
+                  .toPlainString());
       default -> numberFormatter.formatDecimal(high, low, type, output);
     }
   }

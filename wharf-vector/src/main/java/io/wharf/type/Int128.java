@@ -46,6 +46,15 @@ public final class Int128 {
 
   private int divisorUseCount;
 
+  /** Returns the high word of 10 to the power of {@code exponent}, which is between 0 and 38. */
+  public static long getPowerHigh(int exponent) {
+    return POWER_HIGHS[exponent];
+  }
+
+  public static long getPowerLow(int exponent) {
+    return POWER_LOWS[exponent];
+  }
+
   public long getHigh() {
     return high;
   }
@@ -216,6 +225,21 @@ public final class Int128 {
     return requirePrecision(type);
   }
 
+  /**
+   * Divides a sum of {@code scale} by {@code count}, and sets the unscaled value or the encoding of
+   * that mean in the DECIMAL or DECFLOAT {@code type}.
+   */
+  @CanIgnoreReturnValue
+  public Int128 divideSum(int scale, long count, Type type) {
+    if (!type.isDecimalFloat()) {
+      return divideChecked(type.scale() - scale, 0, count, type);
+    }
+    return new DecimalFloat()
+        .setUnscaled(high, low, scale)
+        .divide(new DecimalFloat().setUnscaled(0, count, 0))
+        .encode(this);
+  }
+
   /** Returns whether the value has fewer than {@link Decimals#MIN_SIGNIFICANT_DIGITS} digits. */
   public boolean mayUnderflow() {
     long limit = POWER_LOWS[Decimals.MIN_SIGNIFICANT_DIGITS - 1];
@@ -322,7 +346,7 @@ public final class Int128 {
   }
 
   /** Returns the high word of a product modulo 2^128. */
-  private static long multiplyWrapping(long leftHigh, long leftLow, long rightHigh, long rightLow) {
+  static long multiplyWrapping(long leftHigh, long leftLow, long rightHigh, long rightLow) {
     return Math.unsignedMultiplyHigh(leftLow, rightLow) + leftHigh * rightLow + leftLow * rightHigh;
   }
 
@@ -440,7 +464,7 @@ public final class Int128 {
    * Returns 1 if {@code left} is less than {@code right} as unsigned numbers, else 0, without a
    * branch.
    */
-  private static long getBorrow(long left, long right) {
+  public static long getBorrow(long left, long right) {
     return ((~left & right) | (~(left ^ right) & (left - right))) >>> 63;
   }
 

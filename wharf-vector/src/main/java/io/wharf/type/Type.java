@@ -24,14 +24,10 @@ public record Type(TypeKind kind, int precision, int scale, Variant variant, Lis
     /** A DECIMAL whose precision and scale were derived from a literal or from operands. */
     DERIVED,
     /**
-     * A derived DECIMAL that is already rounded, such as a quotient, and may be rounded further.
+     * A derived DECIMAL that may lack digits of its value, such as a quotient. Rounding a value to
+     * it must leave {@link Decimals#MIN_SIGNIFICANT_DIGITS} digits.
      */
     INEXACT,
-    /**
-     * An inexact DECIMAL that a statement returns or stores. It keeps {@link
-     * Decimals#MIN_SIGNIFICANT_DIGITS} digits even as a product, a power or a cast. Never stored.
-     */
-    INEXACT_RESULT,
     /**
      * Plain {@code numeric}. It refuses input that exceeds the scale, and prints no trailing zeros.
      */
@@ -90,6 +86,10 @@ public record Type(TypeKind kind, int precision, int scale, Variant variant, Lis
 
   public static final Type MIXED_CHARACTER = VARCHAR.withVariant(Variant.MIXED_CHARACTER);
 
+  /** Its scale is that of no DECIMAL, so that no check finds them to have one representation. */
+  public static final Type DECFLOAT =
+      new Type(TypeKind.DECFLOAT, 0, -1, Variant.DECLARED, List.of());
+
   public static Type of(TypeKind kind) {
     return new Type(kind, 0, 0, Variant.DECLARED, List.of());
   }
@@ -138,7 +138,11 @@ public record Type(TypeKind kind, int precision, int scale, Variant variant, Lis
   }
 
   public boolean isInexact() {
-    return variant == Variant.INEXACT || variant == Variant.INEXACT_RESULT;
+    return variant == Variant.INEXACT;
+  }
+
+  public boolean isDecimalFloat() {
+    return kind == TypeKind.DECFLOAT;
   }
 
   public boolean isUnconstrained() {

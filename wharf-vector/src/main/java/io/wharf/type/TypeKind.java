@@ -1,5 +1,7 @@
 package io.wharf.type;
 
+import java.util.Arrays;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +59,13 @@ public enum TypeKind {
   INTERVAL_ARRAY(INTERVAL),
   UUID_ARRAY(UUID),
   JSON_ARRAY(JSON),
-  JSONB_ARRAY(JSONB);
+  JSONB_ARRAY(JSONB),
+
+  /**
+   * An inexact numeric within an optimized plan: see {@link DecimalFloat}. It is never bound,
+   * returned or stored.
+   */
+  DECFLOAT("decfloat", PhysicalType.INT128);
 
   private final String sqlName;
   private final PhysicalType physicalType;
@@ -73,6 +81,11 @@ public enum TypeKind {
     this.sqlName = elementKind.sqlName + "[]";
     this.physicalType = PhysicalType.BYTES;
     this.elementKind = elementKind;
+  }
+
+  /** Returns the kinds that SQL statements and clients can see. */
+  public static List<TypeKind> listVisibleKinds() {
+    return Arrays.stream(values()).filter(kind -> kind != DECFLOAT).toList();
   }
 
   /** Returns null unless this is the kind of an array. */

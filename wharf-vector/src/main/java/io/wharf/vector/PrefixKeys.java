@@ -63,6 +63,7 @@ public final class PrefixKeys {
   private static long computeInt128Key(Type type, long high, long low) {
     return switch (type.kind()) {
       case UUID -> high ^ Long.MIN_VALUE;
+      case DECFLOAT -> high;
       case INTERVAL -> Intervals.normalizeHigh(high, low);
       default -> high == low >> 63 ? low : high < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
     };

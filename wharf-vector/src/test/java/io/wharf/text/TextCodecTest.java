@@ -118,7 +118,7 @@ class TextCodecTest {
               .ints(random.nextInt(7), 0, fragments.size())
               .mapToObj(fragments::get)
               .collect(Collectors.joining());
-      for (TypeKind kind : TypeKind.values()) {
+      for (TypeKind kind : TypeKind.listVisibleKinds()) {
         try {
           assertThat(
                   codec

@@ -180,7 +180,7 @@ final class CatalogTables {
                 Column.ofBoolean("with_hold", SessionCommand.DeclareCursor::withHold))),
         new SystemTable<TypeKind>(
             "system.types",
-            _ -> List.of(TypeKind.values()),
+            _ -> TypeKind.listVisibleKinds(),
             List.of(
                 Column.ofBigint("oid", kind -> PostgresType.of(kind).oid()),
                 Column.ofText("name", kind -> PostgresType.of(kind).name()),

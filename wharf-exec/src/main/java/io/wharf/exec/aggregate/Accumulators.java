@@ -51,6 +51,8 @@ public final class Accumulators {
     if (type.kind() == TypeKind.DECIMAL) {
       result.requirePrecision(type);
       output.appendInt128(result.getHigh(), result.getLow());
+    } else if (type.isDecimalFloat()) {
+      output.appendInt128(result.getHigh(), result.getLow());
     } else if (result.fitsLong()) {
       output.appendLong(result.getLow());
     } else {
@@ -75,11 +77,17 @@ public final class Accumulators {
             getInputTypes(call),
             SortColumn.resolve(call.ordering(), getInputs(call)),
             call.isDistinctByOrdering())
-        : createUnordered(call.function(), call.argumentTypes());
+        : createUnordered(call);
   }
 
-  private static Accumulator createUnordered(AggregateFunction function, List<Type> types) {
-    Type resultType = function.resolve(types).resultType();
+  private static Accumulator createUnordered(AggregateCall call) {
+    AggregateFunction function = call.function();
+    List<Type> types = call.argumentTypes();
+    // A mean of exact values is a DECFLOAT if the plan computes with it.
+    Type resultType =
+        call.output().type().isDecimalFloat()
+            ? Type.DECFLOAT
+            : function.resolve(types).resultType();
     return switch (function) {
       case COUNT, REGR_COUNT -> new CountAccumulator();
       case SUM, AVG -> {
@@ -87,6 +95,9 @@ public final class Accumulators {
         Type type = types.getFirst();
         if (type.kind() == TypeKind.INTERVAL) {
           yield new IntervalSumAccumulator(average);
+        }
+        if (type.isDecimalFloat()) {
+          yield new DecimalFloatSumAccumulator(average);
         }
         yield type.getPhysicalType() == PhysicalType.DOUBLE
             ? new DoubleSumAccumulator(average, resultType)
@@ -116,7 +127,7 @@ public final class Accumulators {
           REGR_R2 ->
           resultType.equals(Type.DOUBLE)
               ? new MomentsAccumulator(function)
-              : new ExactVarianceAccumulator(function, types.getFirst().scale(), resultType);
+              : new ExactVarianceAccumulator(function, types.getFirst(), resultType);
       case STRING_AGG -> new StringAggAccumulator();
       case MIN_BY, MAX_BY -> new KeyedExtremeAccumulator(function, types);
       case APPROX_PERCENTILE -> new DigestAccumulator();

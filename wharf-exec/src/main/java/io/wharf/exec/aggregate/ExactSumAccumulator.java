@@ -134,7 +134,7 @@ final class ExactSumAccumulator implements InvertibleAccumulator {
     }
     Int128 result = new Int128().set(getHigh(offset), words[offset + LOW]);
     if (average) {
-      result.divideChecked(resultType.scale() - inputScale, 0, words[offset + COUNT], resultType);
+      result.divideSum(inputScale, words[offset + COUNT], resultType);
     }
     Accumulators.appendExactResult(result, resultType, output);
   }

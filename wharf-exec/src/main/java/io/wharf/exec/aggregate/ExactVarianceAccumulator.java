@@ -1,7 +1,7 @@
 package io.wharf.exec.aggregate;
 
 import io.wharf.sql.function.AggregateFunction;
-import io.wharf.type.Decimals;
+import io.wharf.type.DecimalFloat;
 import io.wharf.type.Int128;
 import io.wharf.type.Type;
 import io.wharf.vector.Batch;
@@ -12,11 +12,8 @@ import io.wharf.vector.Int128Column;
 import io.wharf.vector.LongColumn;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.math.MathContext;
-import java.util.Arrays;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import java.nio.ByteBuffer;
 
 /**
  * Variances and standard deviations of integers and decimals, from the exact count, sum and sum of
@@ -28,33 +25,26 @@ final class ExactVarianceAccumulator implements Accumulator {
   private static final int SQUARES = 2;
   private static final int WIDTH = 3;
 
-  /** The size of a BigInteger of 320 bits, which holds any sum of squares. */
-  private static final int OVERFLOW_BYTES = 96;
-
   private static final MathContext PRECISION = new MathContext(2 * Type.MAX_DECIMAL_PRECISION);
 
   private final AggregateFunction function;
-  private final int inputScale;
+  private final Type inputType;
   private final Type resultType;
 
-  /** Each total is its entry here plus its entry, if any, in {@link #overflows}. */
+  /** Each total is its entry here plus its entry in {@link #overflows}. */
   private long[] totals = {};
 
-  private @Nullable BigInteger[] overflows = {};
-  private long overflowCount;
+  private final DecimalTotals overflows = new DecimalTotals();
 
-  ExactVarianceAccumulator(AggregateFunction function, int inputScale, Type resultType) {
+  ExactVarianceAccumulator(AggregateFunction function, Type inputType, Type resultType) {
     this.function = function;
-    this.inputScale = inputScale;
+    this.inputType = inputType;
     this.resultType = resultType;
   }
 
   @Override
   public void reserveGroups(int groupCount) {
     totals = States.grow(totals, (long) WIDTH * groupCount);
-    if (overflows.length < totals.length) {
-      overflows = Arrays.copyOf(overflows, totals.length);
-    }
   }
 
   @Override
@@ -67,13 +57,16 @@ final class ExactVarianceAccumulator implements Accumulator {
       long low = lows[row];
       long high = column instanceof Int128Column wide ? wide.high()[row] : low >> 63;
       totals[offset + COUNT]++;
-      if (low == (int) low && high == low >> 63) {
+      if (low == (int) low && high == low >> 63 && !inputType.isDecimalFloat()) {
         addLong(offset + SUM, low);
         addLong(offset + SQUARES, low * low);
       } else {
-        BigInteger value = Int128.toBigInteger(high, low);
-        addOverflow(offset + SUM, value);
-        addOverflow(offset + SQUARES, value.multiply(value));
+        BigDecimal value =
+            inputType.isDecimalFloat()
+                ? new DecimalFloat().set(high, low, inputType).toBigDecimal()
+                : new Int128().set(high, low).toBigDecimal(0);
+        overflows.addTerm(offset + SUM, value);
+        overflows.addTerm(offset + SQUARES, value.multiply(value));
       }
     }
   }
@@ -83,23 +76,18 @@ final class ExactVarianceAccumulator implements Accumulator {
     int[] ids = groups.getIds();
     BytesColumn bytes = (BytesColumn) states;
     for (int row = 0; row < groups.getRowCount(); row++) {
-      int position = bytes.getStart(row);
+      ByteBuffer state = ByteBuffer.wrap(bytes.data()).position(bytes.getStart(row));
       for (int i = 0; i < WIDTH; i++) {
-        int length = bytes.data()[position++];
-        addOverflow(WIDTH * ids[row] + i, new BigInteger(bytes.data(), position, length));
-        position += length;
+        overflows.addTerm(WIDTH * ids[row] + i, DecimalTotals.decodeTotal(state));
       }
     }
   }
 
-  /** A state has each total as a length byte and its two's complement. */
   @Override
   public void appendState(int group, ColumnBuilder output) {
     ByteArrayOutputStream state = new ByteArrayOutputStream();
     for (int i = 0; i < WIDTH; i++) {
-      byte[] total = getTotal(WIDTH * group + i).toByteArray();
-      state.write(total.length);
-      state.writeBytes(total);
+      state.writeBytes(DecimalTotals.encodeTotal(getTotal(WIDTH * group + i)));
     }
     output.appendBytes(state.toByteArray(), 0, state.size());
   }
@@ -107,47 +95,44 @@ final class ExactVarianceAccumulator implements Accumulator {
   @Override
   public void appendResult(int group, ColumnBuilder output) {
     int offset = WIDTH * group;
-    BigInteger count = getTotal(offset + COUNT);
+    BigDecimal count = getTotal(offset + COUNT);
     boolean sample =
         function == AggregateFunction.VAR_SAMP || function == AggregateFunction.STDDEV_SAMP;
-    BigInteger divisor = count.multiply(sample ? count.subtract(BigInteger.ONE) : count);
+    BigDecimal divisor = count.multiply(sample ? count.subtract(BigDecimal.ONE) : count);
     if (divisor.signum() == 0) {
       output.appendNull();
       return;
     }
-    BigInteger dividend =
+    BigDecimal dividend =
         count.multiply(getTotal(offset + SQUARES)).subtract(getTotal(offset + SUM).pow(2));
-    BigDecimal variance =
-        new BigDecimal(dividend, 2 * inputScale).divide(new BigDecimal(divisor), PRECISION);
+    int inputScale = inputType.isDecimalFloat() ? 0 : inputType.scale();
+    BigDecimal variance = dividend.scaleByPowerOfTen(-2 * inputScale).divide(divisor, PRECISION);
     boolean deviation =
         function == AggregateFunction.STDDEV_POP || function == AggregateFunction.STDDEV_SAMP;
     BigDecimal result = deviation ? variance.sqrt(PRECISION) : variance;
-    Decimals.checkUnderflow(result, resultType);
-    output.appendValue(Decimals.toValue(resultType, result));
+    Accumulators.appendExactResult(
+        resultType.isDecimalFloat()
+            ? new DecimalFloat().set(result).encode(new Int128())
+            : new Int128().setSignificant(result, resultType),
+        resultType,
+        output);
   }
 
   @Override
   public long getRetainedBytes() {
-    return 16L * totals.length + OVERFLOW_BYTES * overflowCount;
+    return 8L * totals.length + overflows.getRetainedBytes();
   }
 
   private void addLong(int index, long addend) {
     long total = totals[index] + addend;
     if (((totals[index] ^ total) & (addend ^ total)) < 0) {
-      addOverflow(index, BigInteger.valueOf(totals[index]));
+      overflows.addTerm(index, BigDecimal.valueOf(totals[index]));
       total = addend;
     }
     totals[index] = total;
   }
 
-  private void addOverflow(int index, BigInteger addend) {
-    BigInteger previous = overflows[index];
-    overflowCount += previous == null ? 1 : 0;
-    overflows[index] = previous == null ? addend : previous.add(addend);
-  }
-
-  private BigInteger getTotal(int index) {
-    return Objects.requireNonNullElse(overflows[index], BigInteger.ZERO)
-        .add(BigInteger.valueOf(totals[index]));
+  private BigDecimal getTotal(int index) {
+    return overflows.getTotal(index).add(BigDecimal.valueOf(totals[index]));
   }
 }

@@ -44,7 +44,8 @@ final class RowStates {
   private static boolean isSupported(AggregateCall call) {
     return !call.distinct()
         && switch (call.function()) {
-          case COUNT, SUM, MIN, MAX, ANY_VALUE, BOOL_AND, BOOL_OR, BIT_AND, BIT_OR, BIT_XOR -> true;
+          case SUM -> !call.argumentTypes().getFirst().isDecimalFloat();
+          case COUNT, MIN, MAX, ANY_VALUE, BOOL_AND, BOOL_OR, BIT_AND, BIT_OR, BIT_XOR -> true;
           default -> false;
         };
   }

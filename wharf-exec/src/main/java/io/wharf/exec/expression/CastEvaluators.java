@@ -30,6 +30,10 @@ final class CastEvaluators {
         && cast.type().kind() == TypeKind.DECIMAL) {
       return DecimalEvaluators.createFloatCast(cast, operand, checkedKernel);
     }
+    Evaluator decimalFloatEvaluator = DecimalFloatEvaluator.findForCast(cast, operand);
+    if (decimalFloatEvaluator != null) {
+      return decimalFloatEvaluator;
+    }
     if (!isVectorized(cast)) {
       return batch -> checkedKernel.apply(batch.rowCount(), operand.evaluate(batch));
     }

@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.wharf.exec.function.RowKernel;
 import io.wharf.sql.function.ScalarFunction;
+import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expression.Call;
 import io.wharf.sql.plan.Expression.Cast;
 import io.wharf.sql.plan.Expression.Constant;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.type.Decimals;
 import io.wharf.type.Int128;
 import io.wharf.type.PhysicalType;
@@ -50,14 +52,14 @@ final class DecimalEvaluators {
 
   /**
    * Returns the unscaled width if {@code call} is {@code floor(x / width)} of a decimal x and a
-   * constant width, and equals the floor of the unrounded quotient. Otherwise returns 0.
+   * constant width. Otherwise returns 0.
    */
   static long findBucketWidth(Call call) {
     if (call.function() != ScalarFunction.FLOOR
         || call.type().kind() != TypeKind.DECIMAL
         || call.type().scale() != 0
         || !(call.arguments().getFirst() instanceof Call quotient
-            && quotient.function() == ScalarFunction.DIVIDE
+            && dividesExactOperands(quotient)
             && quotient.arguments().getLast() instanceof Constant(Type divisorType, Value divisor)
             && !divisor.isNull())) {
       return 0;
@@ -65,14 +67,58 @@ final class DecimalEvaluators {
     BigDecimal width =
         Decimals.toBigDecimal(divisorType, divisor)
             .movePointRight(quotient.arguments().getFirst().type().scale());
-    // A quotient's fraction is at most 1 - 1 / width, which its scale must not round up to 1.
-    long maxWidth =
-        Decimals.getPowerOfTen(Math.min(quotient.type().scale(), Type.MAX_LONG_DECIMAL_PRECISION));
+    long maxWidth = Decimals.getPowerOfTen(Type.MAX_LONG_DECIMAL_PRECISION);
     return width.signum() > 0
             && width.scale() == 0
             && width.compareTo(BigDecimal.valueOf(maxWidth)) <= 0
         ? width.longValueExact()
         : 0;
+  }
+
+  /**
+   * Returns the fixed-point division that equals {@code expression}, or null unless that only
+   * rounds a floating-point quotient of exact operands to its own scale.
+   */
+  static @Nullable Call findRoundedDivision(Expression expression) {
+    Type type = expression.type();
+    boolean rounds =
+        expression instanceof Call call
+            ? call.function() == ScalarFunction.ROUND && keepsScale(call)
+            : expression instanceof Cast;
+    if (!rounds
+        || type.kind() != TypeKind.DECIMAL
+        || !(Expressions.getChildren(expression).getFirst() instanceof Call quotient)
+        || !dividesExactOperands(quotient)) {
+      return null;
+    }
+    // Unlike a cast, round does not underflow.
+    Call division =
+        new Call(
+            ScalarFunction.DIVIDE,
+            quotient.arguments(),
+            expression instanceof Cast ? type : type.withVariant(Type.Variant.DECLARED));
+    return getDividendShift(division) >= 0 ? division : null;
+  }
+
+  private static boolean dividesExactOperands(Call call) {
+    return call.function() == ScalarFunction.DIVIDE
+        && call.type().isDecimalFloat()
+        && call.arguments().stream().noneMatch(operand -> operand.type().isDecimalFloat());
+  }
+
+  /** Returns the power of ten by which a fixed-point division multiplies its dividend. */
+  private static int getDividendShift(Call division) {
+    return division.type().scale()
+        - division.arguments().getFirst().type().scale()
+        + division.arguments().getLast().type().scale();
+  }
+
+  /** Returns whether {@code rounding} keeps exactly the fractional digits of its type. */
+  private static boolean keepsScale(Call rounding) {
+    return rounding.arguments().size() == 1
+        ? rounding.type().scale() == 0
+        : rounding.arguments().getLast() instanceof Constant digits
+            && digits.value().equals(Value.of(rounding.type().scale()));
   }
 
   /** Evaluates a call that has a {@link #findBucketWidth}. */
@@ -89,10 +135,9 @@ final class DecimalEvaluators {
               }
             },
             call.type());
-    Evaluator ofWideValues =
-        requireNonNull(
-            findRounding(
-                call, createDivision(quotient, input, widenOperand(divisor)), RoundingMode.FLOOR));
+    Evaluator division =
+        requireNonNull(DecimalFloatEvaluator.findForCall(quotient, input, divisor));
+    Evaluator ofWideValues = requireNonNull(DecimalFloatEvaluator.findForCall(call, division));
     return batch -> {
       ColumnVector column = dividend.evaluate(batch);
       LongColumn longs =
@@ -107,10 +152,7 @@ final class DecimalEvaluators {
   private static Evaluator createDivision(
       Call call, Evaluator leftOperand, Evaluator rightOperand) {
     Type type = call.type();
-    int exponent =
-        type.scale()
-            - call.arguments().getFirst().type().scale()
-            + call.arguments().getLast().type().scale();
+    int exponent = getDividendShift(call);
     ResultBuffers buffers = new ResultBuffers();
     Evaluator widening = widenOperand(batch -> batch.getColumn(0));
     return batch -> {
@@ -235,12 +277,7 @@ final class DecimalEvaluators {
   private static @Nullable Evaluator findRounding(Call call, Evaluator operand, RoundingMode mode) {
     Type type = call.type();
     int droppedCount = call.arguments().getFirst().type().scale() - type.scale();
-    boolean keepsScale =
-        call.arguments().size() == 1
-            ? type.scale() == 0
-            : call.arguments().getLast() instanceof Constant digits
-                && digits.value().equals(Value.of(type.scale()));
-    if (!keepsScale || droppedCount < 0) {
+    if (!keepsScale(call) || droppedCount < 0) {
       return null;
     }
     Evaluator wideOperand = widenOperand(operand);
@@ -313,7 +350,7 @@ final class DecimalEvaluators {
     };
   }
 
-  private static ColumnVector createColumn(
+  static ColumnVector createColumn(
       Type type, long[] highs, long[] lows, boolean @Nullable [] nulls) {
     return type.getPhysicalType() == PhysicalType.LONG
         ? LongColumn.ofUnbounded(lows, nulls)

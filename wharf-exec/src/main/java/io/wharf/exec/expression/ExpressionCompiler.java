@@ -177,8 +177,16 @@ public final class ExpressionCompiler {
       return DecimalEvaluators.createBucketing(
           call, bucketWidth, compile(operands.getFirst()), compile(operands.getLast()));
     }
+    Call roundedDivision = DecimalEvaluators.findRoundedDivision(call);
+    if (roundedDivision != null) {
+      return compileCall(roundedDivision);
+    }
     Evaluator[] arguments = new Evaluator[call.arguments().size()];
     Arrays.setAll(arguments, i -> compile(call.arguments().get(i)));
+    Evaluator decimalFloatEvaluator = DecimalFloatEvaluator.findForCall(call, arguments);
+    if (decimalFloatEvaluator != null) {
+      return decimalFloatEvaluator;
+    }
     RowKernel kernel = RowKernel.createForCall(call, context);
     if (ExactArithmeticEvaluator.supports(call)) {
       return new ExactArithmeticEvaluator(call, arguments[0], arguments[1], kernel);
@@ -238,6 +246,10 @@ public final class ExpressionCompiler {
   }
 
   private Evaluator compileCast(Cast cast) {
+    Call division = DecimalEvaluators.findRoundedDivision(cast);
+    if (division != null) {
+      return compileCall(division);
+    }
     Evaluator operand = compile(cast.operand());
     return ExpressionTraits.isIdentity(cast)
         ? operand

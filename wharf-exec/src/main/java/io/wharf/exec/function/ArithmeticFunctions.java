@@ -101,7 +101,7 @@ final class ArithmeticFunctions {
               ? call ->
                   call.returnExact(
                       call.loadAccumulator(0).multiply(call.getHigh(1), call.getLow(1)))
-              : call -> call.returnTerm(call.getBigDecimal(0).multiply(call.getBigDecimal(1)));
+              : call -> call.returnDecimal(call.getBigDecimal(0).multiply(call.getBigDecimal(1)));
     };
   }
 
@@ -143,7 +143,7 @@ final class ArithmeticFunctions {
   }
 
   static RowFunction createModulo(Type type) {
-    if (type.kind() == TypeKind.DECIMAL) {
+    if (!type.isInteger()) {
       return call -> call.returnDecimal(call.getBigDecimal(0).remainder(getDivisor(call)));
     }
     return call -> {

@@ -9,6 +9,7 @@ import io.wharf.text.TextBuffer;
 import io.wharf.text.TextCodec;
 import io.wharf.text.Utf8;
 import io.wharf.type.DateTimes;
+import io.wharf.type.DecimalFloat;
 import io.wharf.type.Decimals;
 import io.wharf.type.Int128;
 import io.wharf.type.PhysicalType;
@@ -39,6 +40,16 @@ final class CastFunctions {
         || source.kind() == TypeKind.UNKNOWN) {
       return CastFunctions::parseString;
     }
+    if (source.isDecimalFloat()) {
+      return switch (target.kind()) {
+        case REAL -> call -> returnApproximation(call, call.getBigDecimal(0).floatValue());
+        case DOUBLE -> call -> returnApproximation(call, call.getBigDecimal(0).doubleValue());
+        default ->
+            call ->
+                call.returnExact(
+                    call.loadDecimalFloat(0).roundToType(target, call.getAccumulator()));
+      };
+    }
     boolean fromFloat = source.getPhysicalType() == PhysicalType.DOUBLE;
     if (target.isUnconstrained() && source.scale() > target.scale()) {
       return call -> call.returnExact(call.getAccumulator().set(call.getBigDecimal(0), target));
@@ -48,7 +59,7 @@ final class CastFunctions {
     }
     return switch (target.kind()) {
       case BOOLEAN -> call -> call.returnBoolean(call.getLong(0) != 0);
-      case SMALLINT, INTEGER, BIGINT, DECIMAL ->
+      case SMALLINT, INTEGER, BIGINT, DECIMAL, DECFLOAT ->
           fromFloat
               ? CastFunctions::convertFloatToExact
               : call ->
@@ -152,11 +163,15 @@ final class CastFunctions {
             today + List.of("yesterday", "today", "tomorrow").indexOf(name) - 1, 0));
   }
 
+  private static void returnApproximation(Invocation call, double value) {
+    call.returnFloat(value, /* infinityAllowed= */ false, /* zeroAllowed= */ call.getHigh(0) == 0);
+  }
+
   private static void roundUnlessUnderflow(Invocation call) {
     Int128 value =
         call.loadAccumulator(0).rescale(call.getResultType().scale() - call.getType(0).scale());
     if (value.mayUnderflow()) {
-      call.returnTerm(call.getBigDecimal(0));
+      call.returnDecimal(call.getBigDecimal(0));
     } else {
       call.returnExact(value);
     }
@@ -171,7 +186,10 @@ final class CastFunctions {
       call.returnLong((long) Math.rint(value));
     } else if (Double.isFinite(value)) {
       int digits = Decimals.getSignificantDigits(call.getType(0));
-      call.returnExact(call.getAccumulator().setDouble(value, digits, call.getResultType()));
+      call.returnExact(
+          call.getResultType().isDecimalFloat()
+              ? new DecimalFloat().setDouble(value, digits).encode(call.getAccumulator())
+              : call.getAccumulator().setDouble(value, digits, call.getResultType()));
     } else {
       throw WharfException.format(
           SqlState.FEATURE_NOT_SUPPORTED, "cannot convert %s to numeric", value);

@@ -10,6 +10,7 @@ import io.wharf.text.TextBuffer;
 import io.wharf.text.TextCodec;
 import io.wharf.text.Utf8;
 import io.wharf.type.DateTimes;
+import io.wharf.type.DecimalFloat;
 import io.wharf.type.Int128;
 import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
@@ -46,6 +47,7 @@ final class Invocation {
   private final TextBuffer buffer = new TextBuffer();
   private final Int128 accumulator = new Int128();
   private final Int128 operand = new Int128();
+  private final DecimalFloat decimalFloat = new DecimalFloat();
 
   /** Null until its first use. */
   private @Nullable TextCodec codec;
@@ -183,7 +185,14 @@ final class Invocation {
   }
 
   BigDecimal getBigDecimal(int index) {
-    return loadOperand(index).toBigDecimal(getType(index).scale());
+    return getType(index).isDecimalFloat()
+        ? loadDecimalFloat(index).toBigDecimal()
+        : loadOperand(index).toBigDecimal(getType(index).scale());
+  }
+
+  /** Returns a reused decimal floating-point value, set to an argument. */
+  DecimalFloat loadDecimalFloat(int index) {
+    return decimalFloat.set(getHigh(index), getLow(index), getType(index));
   }
 
   byte[] getData(int index) {
@@ -271,23 +280,13 @@ final class Invocation {
 
   /** Rounds {@code value} to the decimal result type. */
   void returnDecimal(BigDecimal value) {
-    returnExact(accumulator.setSignificant(value, resultType));
+    returnExact(
+        resultType.isDecimalFloat()
+            ? decimalFloat.set(value).encode(accumulator)
+            : accumulator.setSignificant(value, resultType));
   }
 
-  /**
-   * Like {@link #returnDecimal} for a product, a power or a cast. Unless it is a statement's
-   * result, it underflows only if it rounds to zero, since the terms of a sum may be very small.
-   */
-  void returnTerm(BigDecimal value) {
-    if (resultType.variant() == Type.Variant.INEXACT_RESULT
-        || accumulator.set(value, resultType).getSign() == 0) {
-      returnDecimal(value);
-    } else {
-      returnExact(accumulator);
-    }
-  }
-
-  /** Returns an interval or a UUID. */
+  /** Returns an interval, a UUID or the encoding of a DECFLOAT. */
   void returnWords(Int128 value) {
     output.appendInt128(value.getHigh(), value.getLow());
   }

@@ -3,6 +3,7 @@ package io.wharf.exec.function;
 import ch.obermuhlner.math.big.BigDecimalMath;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.type.DecimalFloat;
 import io.wharf.type.Decimals;
 import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
@@ -20,11 +21,8 @@ final class MathFunctions {
   /** More digits than any decimal holds. */
   private static final MathContext PRECISION = new MathContext(Type.MAX_DECIMAL_PRECISION + 2);
 
-  /**
-   * A number whose natural logarithm has a larger magnitude overflows every decimal or rounds to
-   * zero.
-   */
-  private static final double MAX_LOGARITHM = 100;
+  /** A number whose natural logarithm has a larger magnitude is outside the range of a DECFLOAT. */
+  private static final double MAX_LOGARITHM = DecimalFloat.MAX_EXPONENT * Math.log(10);
 
   private MathFunctions() {}
 
@@ -118,7 +116,7 @@ final class MathFunctions {
     if (isDecimal(call)) {
       returnBounded(
           call,
-          Math.log(Math.abs(base)) * exponent,
+          estimateLogarithm(call.getBigDecimal(0).abs()) * exponent,
           () -> BigDecimalMath.pow(call.getBigDecimal(0), call.getBigDecimal(1), PRECISION));
     } else {
       boolean infinite = ArithmeticFunctions.hasInfiniteOperand(call);
@@ -136,14 +134,23 @@ final class MathFunctions {
   private static void returnBounded(
       Invocation call, double logarithm, Supplier<BigDecimal> result) {
     if (logarithm > MAX_LOGARITHM) {
-      throw Decimals.createOverflowError(call.getResultType());
+      throw DecimalFloat.createOverflowError();
     }
     if (logarithm < -MAX_LOGARITHM
         && Double.isFinite(logarithm)
         && call.getResultType().isInexact()) {
       throw Decimals.createUnderflowError(call.getResultType());
     }
-    call.returnTerm(logarithm < -MAX_LOGARITHM ? BigDecimal.ZERO : result.get());
+    call.returnDecimal(logarithm < -MAX_LOGARITHM ? BigDecimal.ZERO : result.get());
+  }
+
+  /** {@code magnitude} may be outside the range of a double, or too close to 1 for one. */
+  private static double estimateLogarithm(BigDecimal magnitude) {
+    double excess = magnitude.subtract(BigDecimal.ONE, MathContext.DECIMAL64).doubleValue();
+    int exponent = magnitude.precision() - magnitude.scale();
+    return Math.abs(excess) < 0.5
+        ? Math.log1p(excess)
+        : Math.log(magnitude.scaleByPowerOfTen(-exponent).doubleValue()) + exponent * Math.log(10);
   }
 
   static RowFunction createLogarithm(
@@ -242,10 +249,16 @@ final class MathFunctions {
   }
 
   private static boolean isDecimal(Invocation call) {
-    return call.getType(0).kind() == TypeKind.DECIMAL;
+    return call.getType(0).kind() == TypeKind.DECIMAL || call.getType(0).isDecimalFloat();
   }
 
+  /** Returns a value with the argument's sign, which is finite unless the argument is a float. */
   private static double getApproximation(Invocation call, int index) {
+    if (call.getType(index).isDecimalFloat()) {
+      BigDecimal value = call.getBigDecimal(index);
+      return value.signum()
+          * Math.clamp(Math.abs(value.doubleValue()), Double.MIN_NORMAL, Double.MAX_VALUE);
+    }
     return isDecimal(call)
         ? call.loadOperand(index).toDouble(call.getType(index).scale())
         : call.getDouble(index);

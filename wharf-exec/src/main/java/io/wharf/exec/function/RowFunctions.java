@@ -61,6 +61,8 @@ final class RowFunctions {
               type, value -> value < 0 ? Math.ceil(value) : Math.floor(value), RoundingMode.DOWN);
       case CEIL -> MathFunctions.createRounding(type, Math::ceil, RoundingMode.CEILING);
       case FLOOR -> MathFunctions.createRounding(type, Math::floor, RoundingMode.FLOOR);
+      case ROUND_UNLESS_UNDERFLOW ->
+          throw new IllegalArgumentException("DecimalFloatEvaluator evaluates " + expression);
       case DIV ->
           call ->
               call.returnDecimal(

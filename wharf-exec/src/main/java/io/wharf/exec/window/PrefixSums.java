@@ -123,7 +123,7 @@ final class PrefixSums {
             .subtract(excluded >> 63, excluded)
             .add(outerSum.getHigh(), outerSum.getLow());
         if (call.function() == AggregateFunction.AVG) {
-          sum.divideChecked(type.scale() - inputScale, 0, count, type);
+          sum.divideSum(inputScale, count, type);
         }
         Accumulators.appendExactResult(sum, type, output);
       }

@@ -6,7 +6,6 @@ import io.wharf.type.Decimals;
 import io.wharf.type.PostgresType;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
-import java.util.Arrays;
 import java.util.Map;
 import java.util.stream.Collectors;
 
@@ -21,7 +20,7 @@ final class TypeOids {
   private static final int NAME = 19;
 
   private static final Map<Integer, TypeKind> KINDS_BY_OID =
-      Arrays.stream(TypeKind.values())
+      TypeKind.listVisibleKinds().stream()
           .collect(Collectors.toMap(kind -> getOid(Type.of(kind)), kind -> kind));
 
   private TypeOids() {}

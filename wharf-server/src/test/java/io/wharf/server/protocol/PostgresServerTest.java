@@ -382,7 +382,9 @@ class PostgresServerTest {
   void survivesSeededRandomInput() throws Exception {
     Random random = new Random(1);
     int[] oids =
-        Arrays.stream(TypeKind.values()).mapToInt(kind -> TypeOids.getOid(Type.of(kind))).toArray();
+        TypeKind.listVisibleKinds().stream()
+            .mapToInt(kind -> TypeOids.getOid(Type.of(kind)))
+            .toArray();
     try (RawClient client = RawClient.connect(server.getPort())) {
       for (int i = 0; i < 1500; i++) {
         byte[] value = new byte[2 * random.nextInt(9)];

@@ -6,6 +6,7 @@ import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
 import io.wharf.sql.ast.Definition;
 import io.wharf.sql.ast.Expr;
+import io.wharf.sql.optimizer.InexactExpressionRewriter;
 import io.wharf.sql.parser.Parser;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
@@ -109,7 +110,10 @@ final class ColumnEvolution {
     Value value =
         bound instanceof Expression.Constant constant
             ? constant.value()
-            : state.getContext().getConstantEvaluator().evaluate(bound);
+            : state
+                .getContext()
+                .getConstantEvaluator()
+                .evaluate(InexactExpressionRewriter.rewriteConstant(bound));
     if (field.type().isNested() && !value.isNull()) {
       throw createDefaultError(field, "is an array, a row or a map");
     }

@@ -69,9 +69,7 @@ final class TargetColumns {
     Expression rounded =
         field.type().isUnconstrained() && value.type().isInexact() && !isConvertedFloat
             ? state.coerce(
-                value,
-                field.type().withVariant(Type.Variant.INEXACT_RESULT),
-                CastContext.ASSIGNMENT)
+                value, field.type().withVariant(Type.Variant.INEXACT), CastContext.ASSIGNMENT)
             : value;
     return LiteralConversions.fold(state.coerce(rounded, field.type(), CastContext.ASSIGNMENT));
   }

@@ -128,7 +128,7 @@ final class ExpressionPrinter {
   private static String quote(Type type, String text) {
     return switch (type.kind()) {
       case BOOLEAN -> String.valueOf(text.equals("t"));
-      case SMALLINT, INTEGER, BIGINT, DECIMAL, REAL, DOUBLE -> text;
+      case SMALLINT, INTEGER, BIGINT, DECIMAL, DECFLOAT, REAL, DOUBLE -> text;
       default -> "'" + text.replace("'", "''") + "'";
     };
   }

@@ -76,6 +76,14 @@ public enum AggregateFunction {
     return this == PERCENTILE_CONT || this == PERCENTILE_DISC || this == MODE;
   }
 
+  /** Returns whether the result is a quotient, which is inexact even for exact arguments. */
+  public boolean dividesByCount() {
+    return switch (this) {
+      case AVG, VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP -> true;
+      default -> false;
+    };
+  }
+
   public boolean usesSketch() {
     return this == APPROX_COUNT_DISTINCT || this == APPROX_PERCENTILE;
   }
@@ -116,7 +124,11 @@ public enum AggregateFunction {
           yield Decimals.inheritVariant(
               Decimals.createType(Type.MAX_DECIMAL_PRECISION, argument.scale()), argument);
         }
-        yield argument.kind() == TypeKind.REAL ? Type.DOUBLE : argument;
+        yield switch (argument.kind()) {
+          case REAL -> Type.DOUBLE;
+          case DECFLOAT -> Type.BYTEA;
+          default -> argument;
+        };
       }
       default -> Type.BYTEA;
     };
@@ -155,7 +167,7 @@ public enum AggregateFunction {
                 case BIGINT, DECIMAL ->
                     Decimals.inheritVariant(
                         Decimals.createType(Type.MAX_DECIMAL_PRECISION, type.scale()), type);
-                case REAL, DOUBLE, INTERVAL -> type;
+                case REAL, DOUBLE, DECFLOAT, INTERVAL -> type;
                 default -> null;
               };
           case AVG -> type.kind() == TypeKind.INTERVAL ? type : findQuotientType(type);
@@ -208,6 +220,9 @@ public enum AggregateFunction {
 
   /** Returns the type of a mean of values of {@code type}, or null if the type is not numeric. */
   private static @Nullable Type findQuotientType(Type type) {
+    if (type.isDecimalFloat()) {
+      return type;
+    }
     if (!isExact(type)) {
       return type.getPhysicalType() == PhysicalType.DOUBLE ? Type.DOUBLE : null;
     }

@@ -45,6 +45,8 @@ public enum ScalarFunction {
   TRUNC("trunc", "float8 -> float8; numeric -> numeric; numeric int4 -> numeric"),
   CEIL("ceil ceiling", "float8 -> float8; numeric -> numeric"),
   FLOOR("floor", "float8 -> float8; numeric -> numeric"),
+  /** Rounds a DECFLOAT to a scale, unless that would leave too few digits for a result. */
+  ROUND_UNLESS_UNDERFLOW("round_unless_underflow", ""),
   DIV("div", "numeric numeric -> numeric"),
   GCD("gcd", "int4 int4 -> int4; int8 int8 -> int8"),
   POWER("^ power pow", "float8 float8 -> float8; numeric numeric -> numeric"),

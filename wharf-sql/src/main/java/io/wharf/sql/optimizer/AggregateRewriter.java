@@ -153,6 +153,7 @@ final class AggregateRewriter {
     List<SortKey> ordering = function.isOrderSensitive() ? source.ordering() : List.of();
     for (AggregateCall call : calls) {
       if (call.function() == function
+          && call.output().type().equals(output.type())
           && call.arguments().equals(arguments)
           && call.distinct() == distinct
           && Objects.equals(call.filter(), source.filter())

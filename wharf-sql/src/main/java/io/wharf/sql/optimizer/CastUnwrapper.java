@@ -12,6 +12,7 @@ import io.wharf.sql.plan.Expression.InList;
 import io.wharf.sql.plan.Expression.IsNull;
 import io.wharf.sql.plan.Expression.Not;
 import io.wharf.sql.plan.Variable;
+import io.wharf.type.DecimalFloat;
 import io.wharf.type.Intervals;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
@@ -60,6 +61,8 @@ final class CastUnwrapper {
           source.kind() == TypeKind.REAL
               || (isExact(source)
                   && getIntegerDigits(source) + source.scale() <= MAX_EXACT_DOUBLE_DIGITS);
+      case DECFLOAT ->
+          isExact(source) && getIntegerDigits(source) + source.scale() <= DecimalFloat.PRECISION;
       case TIMESTAMP, TIMESTAMPTZ -> source.kind() == TypeKind.DATE;
       case TEXT, VARCHAR -> source.isString() && target.holdsAnyString();
       default -> false;

@@ -86,7 +86,7 @@ public final class ExpressionSimplifier {
   }
 
   Expression simplify(Expression expression) {
-    return switch (UnderflowChecks.removeFromOperand(expression)) {
+    return switch (expression) {
       case Variable _, Constant _, Fail _ -> expression;
       case Parameter parameter -> bindParameter(parameter);
       case Subquery(var kind, var plan, var test, var type) ->

@@ -71,7 +71,9 @@ record MonotonicExpression(Expression expression, Variable column, long toleranc
   }
 
   private static boolean isNumber(Type type) {
-    return CastUnwrapper.isExact(type) || type.getPhysicalType() == PhysicalType.DOUBLE;
+    return CastUnwrapper.isExact(type)
+        || type.isDecimalFloat()
+        || type.getPhysicalType() == PhysicalType.DOUBLE;
   }
 
   /** Returns null unless {@code node} increases with its only operand that is not constant. */

@@ -20,16 +20,12 @@ public final class Optimizer {
   /**
    * Returns a plan without parameters or subqueries, whose joins have keys and a build side.
    *
-   * @param outputs the columns that the result must have; a query's may be renamed
+   * @param outputs the columns that the result must have
    */
   public static PlanNode optimize(
       LogicalStatement statement, List<Variable> outputs, OptimizerContext context) {
-    if (statement instanceof LogicalStatement.Query) {
-      PlanNode root = ResultDigitChecks.rewriteQuery(statement.root(), context);
-      return new Optimizer(context).runPasses(statement, root, root.outputs());
-    }
-    return new Optimizer(context)
-        .runPasses(statement, ResultDigitChecks.rewrite(statement.root(), outputs), outputs);
+    PlanNode root = InexactPlanRewriter.rewrite(statement.root(), outputs, context);
+    return new Optimizer(context).runPasses(statement, root, outputs);
   }
 
   /**

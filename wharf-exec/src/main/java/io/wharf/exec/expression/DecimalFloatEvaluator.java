@@ -1,0 +1,145 @@
+package io.wharf.exec.expression;
+
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expression.Call;
+import io.wharf.sql.plan.Expression.Cast;
+import io.wharf.type.DecimalFloat;
+import io.wharf.type.Int128;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
+import io.wharf.vector.Batch;
+import io.wharf.vector.ColumnVector;
+import io.wharf.vector.Int128Column;
+import io.wharf.vector.LongColumn;
+import java.math.RoundingMode;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Arithmetic, rounding and casts in decimal floating point. Each operand is an integer, a DECIMAL
+ * or a DECFLOAT, and the result is a DECIMAL or a DECFLOAT.
+ */
+final class DecimalFloatEvaluator implements Evaluator {
+  private enum Operation {
+    CAST,
+    ADD,
+    SUBTRACT,
+    MULTIPLY,
+    DIVIDE,
+    ROUND,
+    TRUNC,
+    FLOOR,
+    CEIL,
+    ROUND_UNLESS_UNDERFLOW
+  }
+
+  private final Operation operation;
+  private final Evaluator[] operands;
+  private final Type leftType;
+  private final Type rightType;
+  private final Type resultType;
+  private final ResultBuffers buffers = new ResultBuffers();
+  private final DecimalFloat value = new DecimalFloat();
+  private final DecimalFloat operand = new DecimalFloat();
+  private final Int128 result = new Int128();
+
+  private DecimalFloatEvaluator(
+      Operation operation, List<Expression> arguments, Evaluator[] operands, Type resultType) {
+    this.operation = operation;
+    this.operands = operands;
+    this.leftType = arguments.getFirst().type();
+    this.rightType = arguments.getLast().type();
+    this.resultType = resultType;
+  }
+
+  /** Returns null if {@code call}, whose compiled operands are {@code operands}, has no loop. */
+  static @Nullable Evaluator findForCall(Call call, Evaluator... operands) {
+    Operation operation =
+        switch (call.function()) {
+          case ADD -> Operation.ADD;
+          case SUBTRACT -> Operation.SUBTRACT;
+          case MULTIPLY -> Operation.MULTIPLY;
+          case DIVIDE -> Operation.DIVIDE;
+          case ROUND -> Operation.ROUND;
+          case TRUNC -> Operation.TRUNC;
+          case FLOOR -> Operation.FLOOR;
+          case CEIL -> Operation.CEIL;
+          case ROUND_UNLESS_UNDERFLOW -> Operation.ROUND_UNLESS_UNDERFLOW;
+          default -> null;
+        };
+    if (operation == null
+        || !(call.type().isDecimalFloat() || call.arguments().getFirst().type().isDecimalFloat())) {
+      return null;
+    }
+    // An explicit rounding does not underflow.
+    return new DecimalFloatEvaluator(
+        operation, call.arguments(), operands, call.type().withVariant(Type.Variant.DECLARED));
+  }
+
+  /** Returns null if {@code cast} has no loop. */
+  static @Nullable Evaluator findForCast(Cast cast, Evaluator operand) {
+    Type source = cast.operand().type();
+    boolean isSupported =
+        source.isDecimalFloat()
+            ? cast.type().kind() == TypeKind.DECIMAL
+            : cast.type().isDecimalFloat() && ExactVectors.isExactNumber(source);
+    return isSupported
+        ? new DecimalFloatEvaluator(
+            Operation.CAST, List.of(cast.operand()), new Evaluator[] {operand}, cast.type())
+        : null;
+  }
+
+  @Override
+  public ColumnVector evaluate(Batch batch) {
+    int rowCount = batch.rowCount();
+    ColumnVector left = operands[0].evaluate(batch);
+    ColumnVector right = operands.length == 1 ? left : operands[1].evaluate(batch);
+    boolean[] nulls = buffers.mergeNulls(left, right, rowCount);
+    long[] highs = buffers.getHighs(rowCount);
+    long[] lows = buffers.getLongs(rowCount);
+    for (int row = 0; row < rowCount; row++) {
+      if (nulls != null && nulls[row]) {
+        result.set(0);
+      } else if (resultType.isDecimalFloat()) {
+        computeRow(left, right, row).encode(result);
+      } else {
+        computeRow(left, right, row).roundToType(resultType, result);
+      }
+      highs[row] = result.getHigh();
+      lows[row] = result.getLow();
+    }
+    return DecimalEvaluators.createColumn(resultType, highs, lows, nulls);
+  }
+
+  private DecimalFloat computeRow(ColumnVector left, ColumnVector right, int row) {
+    DecimalFloat first = loadRow(left, leftType, row, value);
+    return switch (operation) {
+      case CAST -> first;
+      case ADD -> first.add(loadRow(right, rightType, row, operand));
+      case SUBTRACT -> first.add(loadRow(right, rightType, row, operand).negate());
+      case MULTIPLY -> first.multiply(loadRow(right, rightType, row, operand));
+      case DIVIDE -> first.divide(loadRow(right, rightType, row, operand));
+      case ROUND -> first.round(getScale(right, row), RoundingMode.HALF_UP);
+      case TRUNC -> first.round(getScale(right, row), RoundingMode.DOWN);
+      case FLOOR -> first.round(0, RoundingMode.FLOOR);
+      case CEIL -> first.round(0, RoundingMode.CEILING);
+      case ROUND_UNLESS_UNDERFLOW ->
+          first.mayUnderflow(getScale(right, row))
+              ? first
+              : first.round(getScale(right, row), RoundingMode.HALF_UP);
+    };
+  }
+
+  private int getScale(ColumnVector scales, int row) {
+    return operands.length == 1 ? 0 : (int) ((LongColumn) scales).values()[row];
+  }
+
+  private static DecimalFloat loadRow(
+      ColumnVector column, Type type, int row, DecimalFloat target) {
+    if (column instanceof Int128Column wide) {
+      return target.set(wide.high()[row], wide.low()[row], type);
+    }
+    long narrow = ((LongColumn) column).values()[row];
+    return target.set(narrow >> 63, narrow, type);
+  }
+}

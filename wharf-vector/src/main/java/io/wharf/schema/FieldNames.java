@@ -3,6 +3,7 @@ package io.wharf.schema;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -92,6 +93,25 @@ public final class FieldNames {
         table.sortFieldIds(),
         table.indexFieldIds(),
         Map.copyOf(properties));
+  }
+
+  /**
+   * Returns {@code unknown_former_names} for a table that is created LIKE this one. It is empty
+   * until ADD FILES or a user has settled the option. A name that two columns had is not copied
+   * whole.
+   */
+  public Optional<Boolean> describeCopiedNames() {
+    if (table.properties().keySet().stream()
+        .anyMatch(key -> key.startsWith(LATER_HOLDERS_PREFIX))) {
+      return Optional.of(true);
+    }
+    return isOptionSettled() ? Optional.of(hasUnknownFormerNames()) : Optional.empty();
+  }
+
+  /** Returns whether {@code unknown_former_names} is set, or a file's names have been mapped. */
+  public boolean isOptionSettled() {
+    return table.properties().containsKey(TableProperty.UNKNOWN_FORMER_NAMES.name())
+        || !NameMapping.getFieldIdsByName(table).isEmpty();
   }
 
   public boolean hasUnknownFormerNames() {

@@ -29,6 +29,7 @@ import io.wharf.protocol.admin.NodeReport;
 import io.wharf.protocol.cache.WarmFiles;
 import io.wharf.protocol.maintenance.AdoptFiles;
 import io.wharf.protocol.maintenance.CompactDeletionVectors;
+import io.wharf.protocol.maintenance.IdentifyFiles;
 import io.wharf.protocol.maintenance.IndexFiles;
 import io.wharf.protocol.maintenance.MergeIndexes;
 import io.wharf.protocol.maintenance.MergeKeyRuns;
@@ -58,6 +59,7 @@ import io.wharf.sql.plan.PlanNode;
 import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.ObjectStore;
 import io.wharf.storage.file.FileVersion;
+import io.wharf.storage.parquet.ParquetIdentity;
 import io.wharf.table.format.FileCodec;
 import io.wharf.vector.BatchSource;
 import java.io.Reader;
@@ -238,6 +240,15 @@ public final class TaskService implements AutoCloseable {
                             StatisticsVerifier.verifyFile(
                                 request.table(), request.file().toVersion().file(), context))
                         .toByteArray()));
+    rpc.register(
+        IdentifyFiles.class,
+        request ->
+            runMaintenance(
+                request.statement(),
+                0,
+                _ ->
+                    new IdentifyFiles.Result(
+                        ParquetIdentity.readAll(externalFiles, request.files()))));
     rpc.register(
         AdoptFiles.class,
         request ->

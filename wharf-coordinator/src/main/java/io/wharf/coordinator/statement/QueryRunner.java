@@ -98,7 +98,12 @@ public final class QueryRunner {
           output -> {
             BatchSink writer =
                 CopyWriter.open(
-                    output, columns, options, scope.session().getSettings().timeZone, writerMemory);
+                    output,
+                    columns,
+                    options,
+                    scope.session().getSettings().timeZone,
+                    scope.catalog().getSnapshot().getWarehouseId(),
+                    writerMemory);
             rowCount.set(rows.drain(writer::accept));
             writer.finish();
           };

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Consumer;
 
 /** Writes the output of COPY TO. */
@@ -40,6 +41,7 @@ public final class CopyWriter {
       List<ResultColumn> columns,
       CopyOptions options,
       ZoneId timeZone,
+      UUID warehouseId,
       MemoryReservation memory) {
     if (options.header() == CopyOptions.Header.MATCH
         || options.rejectLimit() > 0
@@ -50,12 +52,12 @@ public final class CopyWriter {
           "HEADER match, ON_ERROR, FORCE_NULL and FORCE_NOT_NULL cannot be used with COPY TO");
     }
     return options.format() == CopyOptions.Format.PARQUET
-        ? openParquet(output, columns, memory)
+        ? openParquet(output, columns, warehouseId, memory)
         : new RecordWriter(output, columns, options, timeZone);
   }
 
   private static BatchSink openParquet(
-      OutputStream output, List<ResultColumn> columns, MemoryReservation memory) {
+      OutputStream output, List<ResultColumn> columns, UUID warehouseId, MemoryReservation memory) {
     Set<String> names = new HashSet<>();
     List<Field> fields = new ArrayList<>();
     int lastFieldId = 0;
@@ -70,7 +72,7 @@ public final class CopyWriter {
       fields.add(Field.create(lastFieldId + 1, column.name(), type, true));
       lastFieldId += 1 + type.countDescendants();
     }
-    ParquetWriter writer = ParquetWriter.createForExport(fields);
+    ParquetWriter writer = ParquetWriter.createForExport(fields, warehouseId);
     WritableByteChannel channel = Channels.newChannel(output);
     Consumer<ByteBuffer> partWriter =
         part -> {

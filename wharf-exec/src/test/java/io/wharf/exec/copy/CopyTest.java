@@ -32,6 +32,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -298,6 +299,7 @@ class CopyTest {
                 fields.stream().map(field -> new ResultColumn(field.name(), field.type())).toList(),
                 parseOptions(options),
                 ZoneOffset.UTC,
+                new UUID(1, 2),
                 memory);
         for (int i = 0; i < 5000; i++) {
           Value text =

@@ -71,7 +71,8 @@ public sealed interface Definition extends Statement {
       implements Definition {}
 
   /** ALTER TABLE ... ADD FILES. */
-  record AddFiles(QualifiedName name, boolean ifExists, String pattern) implements Definition {}
+  record AddFiles(QualifiedName name, boolean ifExists, String pattern, Map<String, String> options)
+      implements Definition {}
 
   /** CREATE TABLE ... FROM ICEBERG. */
   record ImportTable(TableHeader header, String location) implements Definition {}

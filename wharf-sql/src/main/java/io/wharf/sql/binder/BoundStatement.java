@@ -181,7 +181,8 @@ public sealed interface BoundStatement {
   record DropIndexes(List<TableDefinition> tables) implements BoundStatement {}
 
   /** ALTER TABLE ... ADD FILES. */
-  record AddFiles(TableDefinition table, String pattern) implements BoundStatement {}
+  record AddFiles(TableDefinition table, String pattern, Map<String, String> options)
+      implements BoundStatement {}
 
   /** CREATE TABLE ... FROM ICEBERG. {@code target} has an id and a name, but no columns. */
   record ImportTable(TableDefinition target, String location) implements BoundStatement {}

@@ -64,7 +64,8 @@ final class DefinitionBinder {
       case Definition.AddFiles add ->
           add.ifExists() && relations.findRelation(add.name(), catalog) == null
               ? new BoundStatement.NoOperation("ALTER TABLE")
-              : new BoundStatement.AddFiles(relations.resolveTable(add.name()), add.pattern());
+              : new BoundStatement.AddFiles(
+                  relations.resolveTable(add.name()), add.pattern(), add.options());
       case Definition.ImportTable create -> {
         TableDefinitionBuilder target = startTable(create.header());
         yield target == null

@@ -115,7 +115,11 @@ final class DefinitionParser {
     if (!view && tokens.isAt("add", "files") && tokens.peek(2).kind() == Token.Kind.STRING) {
       tokens.next();
       tokens.next();
-      return new Definition.AddFiles(name, ifExists, tokens.expectLocation());
+      return new Definition.AddFiles(
+          name,
+          ifExists,
+          tokens.expectLocation(),
+          tokens.accept("with") ? parseOptions() : Map.of());
     }
     List<Alteration> alterations = new ArrayList<>();
     do {

@@ -2,12 +2,14 @@ package io.wharf.storage.parquet;
 
 import static java.util.Objects.requireNonNull;
 
+import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.RangeReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.stream.Gatherers;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.KeyValue;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,16 @@ public record ParquetIdentity(
 
   private static final int MIN_DIGESTED_BYTES = 64 << 10;
   private static final int TRAILER_BYTES = 8;
+  private static final int CONCURRENT_FILE_COUNT = 16;
+
+  /** Returns the identities of {@code files}, in their order. */
+  public static List<ParquetIdentity> readAll(
+      ExternalFiles externalFiles, List<ExternalFiles.ExternalFile> files) {
+    return files.stream()
+        .gather(
+            Gatherers.mapConcurrent(CONCURRENT_FILE_COUNT, file -> read(externalFiles.open(file))))
+        .toList();
+  }
 
   /** Reads the end of {@code input}, with one range read unless its footer exceeds 64 KiB. */
   public static ParquetIdentity read(RangeReader input) {

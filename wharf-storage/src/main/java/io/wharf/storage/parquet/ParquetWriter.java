@@ -13,10 +13,12 @@ import io.wharf.vector.BatchSplitter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.parquet.format.ColumnOrder;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.TypeDefinedOrder;
 import org.apache.parquet.format.Util;
@@ -97,11 +99,18 @@ public final class ParquetWriter {
     file.append(magic.toArray());
   }
 
-  /** Creates a writer for a file that other engines read, and that belongs to no table. */
-  public static ParquetWriter createForExport(List<Field> fields) {
+  /**
+   * Creates a writer for a file that other engines read, and that belongs to no table. Its footer
+   * has {@code warehouseId}, by which ADD FILES recognizes it.
+   */
+  public static ParquetWriter createForExport(List<Field> fields, UUID warehouseId) {
     // The vectorized reader of Spark 3.5 fails on some pages in DELTA_LENGTH_BYTE_ARRAY.
-    return new ParquetWriter(
-        fields, ColumnFormat::ofExport, new PageEncoder(/* usesPlainStrings= */ true));
+    ParquetWriter writer =
+        new ParquetWriter(
+            fields, ColumnFormat::ofExport, new PageEncoder(/* usesPlainStrings= */ true));
+    writer.metadata.addToKey_value_metadata(
+        new KeyValue(ParquetIdentity.EXPORTER_KEY).setValue(warehouseId.toString()));
+    return writer;
   }
 
   /** Appends any number of rows. A NULL in a field that is not nullable fails with 23502. */

@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.apache.parquet.column.ParquetProperties.WriterVersion;
 import org.apache.parquet.format.Encoding;
@@ -214,7 +215,8 @@ class ParquetInteroperabilityTest {
     ColumnBuilder strings = new ColumnBuilder(Type.TEXT);
     IntStream.range(0, 1000).forEach(index -> strings.appendValue(Value.of("value " + index)));
     ParquetWriter writer =
-        ParquetWriter.createForExport(List.of(Field.create(1, "c", Type.TEXT, true)));
+        ParquetWriter.createForExport(
+            List.of(Field.create(1, "c", Type.TEXT, true)), new UUID(1, 2));
     writer.append(new Batch(1000, strings.getView()));
     ParquetFooter footer = ParquetFooter.read(ParquetAssertions.load(writer.finish()));
     LeafChunk chunk = (LeafChunk) footer.getRowGroups().getFirst().getChunk(footer.findColumn("c"));

@@ -66,6 +66,8 @@ public final class CheckpointCodec {
       checkpoint.addResidualCopies(
           ErasureCodec.encodeCopies(added.tableId(), added.sequence(), added.copies()));
     }
+    snapshot.erasureGuards.forEach(
+        (tableId, guard) -> checkpoint.addErasureGuards(ErasureCodec.encodeGuard(tableId, guard)));
     snapshot.keyReassignments.forEach(
         (tableId, ranges) ->
             checkpoint
@@ -137,6 +139,9 @@ public final class CheckpointCodec {
         editor.warehouseWatermark = watermark;
       }
     }
+    checkpoint
+        .getErasureGuardsList()
+        .forEach(stored -> editor.setErasureGuard(ErasureCodec.decodeGuard(stored)));
     for (Stored.Checkpoint.KeyReassignments stored : checkpoint.getKeyReassignmentsList()) {
       editor.keyReassignments =
           editor.keyReassignments.plus(

@@ -83,6 +83,7 @@ public final class ObjectReferences {
           Change.RaiseWatermark _,
           Change.ReassignEraseKey _,
           Change.Erase _,
+          Change.SetErasureGuard _,
           Change.AdvancePurge _,
           Change.LedgerChange _,
           Change.AddResidualCopies _,

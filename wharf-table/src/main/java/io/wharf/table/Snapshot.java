@@ -1,13 +1,17 @@
 package io.wharf.table;
 
+import static java.util.Objects.requireNonNull;
+
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.schema.TableDefinition;
 import io.wharf.schema.ViewDefinition;
 import io.wharf.storage.file.FileVersion;
 import io.wharf.table.access.AccessControl;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.Coordinators;
 import io.wharf.table.model.ErasureBatch;
+import io.wharf.table.model.ErasureGuard;
 import io.wharf.table.model.GcWatermark;
 import io.wharf.table.model.IdempotencyKeys;
 import io.wharf.table.model.LogTime;
@@ -42,6 +46,7 @@ public final class Snapshot {
   final PMap<Long, GcWatermark> tableWatermarks;
   final Coordinators coordinators;
   final PMap<Long, List<ErasureBatch>> erasures;
+  final PMap<Long, ErasureGuard> erasureGuards;
   final ResidualCopies residualCopies;
   final FileLedger fileLedger;
   final FormerNames formerNames;
@@ -66,6 +71,7 @@ public final class Snapshot {
     tableWatermarks = TreePMap.empty();
     coordinators = Coordinators.NONE;
     erasures = TreePMap.empty();
+    erasureGuards = TreePMap.empty();
     residualCopies = ResidualCopies.EMPTY;
     fileLedger = FileLedger.EMPTY;
     formerNames = FormerNames.EMPTY;
@@ -86,6 +92,7 @@ public final class Snapshot {
     tableWatermarks = editor.tableWatermarks;
     coordinators = editor.coordinators;
     erasures = editor.erasures;
+    erasureGuards = editor.erasureGuards;
     residualCopies = editor.residualCopies;
     fileLedger = editor.fileLedger;
     formerNames = editor.formerNames;
@@ -243,6 +250,30 @@ public final class Snapshot {
     return fileLedger;
   }
 
+  public ErasureGuard getErasureGuard(long tableId) {
+    return erasureGuards.getOrDefault(tableId, ErasureGuard.DEFAULT);
+  }
+
+  /** Returns the tables whose {@link ErasureGuard} reserves the name, in ascending order. */
+  public List<Long> listReservingTables(String schemaName, String name) {
+    return erasureGuards.keySet().stream()
+        .filter(id -> getErasureGuard(id).reservedNames().contains(name))
+        .filter(id -> requireNonNull(tables.get(id)).definition.schemaName().equals(schemaName))
+        .toList();
+  }
+
+  public boolean hasRelation(String schemaName, String name) {
+    return findTable(schemaName, name) != null || findView(schemaName, name) != null;
+  }
+
+  /** Returns this snapshot as if all sessions had ended. */
+  public Snapshot removeTemporaryRelations() {
+    SnapshotEditor editor = new SnapshotEditor(this);
+    planRelationDrops(TableDefinition::isTemporarySchema)
+        .forEach(change -> editor.applyChange(change, sequence, new HashMap<>()));
+    return editor.build();
+  }
+
   public ResidualCopies getResidualCopies() {
     return residualCopies;
   }
@@ -267,7 +298,10 @@ public final class Snapshot {
     }
   }
 
-  /** Returns this snapshot with uncommitted {@code changes} on top, or throws their error. */
+  /**
+   * Returns this snapshot with uncommitted {@code changes} on top, or throws their error. The
+   * tombstones of a table that they drop stay readable, so that its successor can take them.
+   */
   public Snapshot overlay(List<Change> changes) {
     SnapshotEditor editor = new SnapshotEditor(this);
     changes.forEach(change -> editor.applyChange(change, FileVersion.UNASSIGNED, new HashMap<>()));

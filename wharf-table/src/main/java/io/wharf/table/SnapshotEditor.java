@@ -17,6 +17,7 @@ import io.wharf.table.model.CommitOutcome;
 import io.wharf.table.model.CommitRecord;
 import io.wharf.table.model.Coordinators;
 import io.wharf.table.model.ErasureBatch;
+import io.wharf.table.model.ErasureGuard;
 import io.wharf.table.model.GcWatermark;
 import io.wharf.table.model.IdempotencyKeys;
 import io.wharf.table.model.LogTime;
@@ -54,6 +55,7 @@ public final class SnapshotEditor {
   PMap<Long, GcWatermark> tableWatermarks;
   Coordinators coordinators;
   PMap<Long, List<ErasureBatch>> erasures;
+  PMap<Long, ErasureGuard> erasureGuards;
   ResidualCopies residualCopies;
   FileLedger fileLedger;
   FormerNames formerNames;
@@ -77,6 +79,7 @@ public final class SnapshotEditor {
     tableWatermarks = base.tableWatermarks;
     coordinators = base.coordinators;
     erasures = base.erasures;
+    erasureGuards = base.erasureGuards;
     residualCopies = base.residualCopies;
     fileLedger = base.fileLedger;
     formerNames = base.formerNames;
@@ -215,8 +218,18 @@ public final class SnapshotEditor {
       }
       case Change.CreateTable(TableDefinition definition) -> addTable(createEmptyTable(definition));
       case Change.AlterTable(TableDefinition definition) -> alterTable(definition);
-      case Change.DropTable(long tableId) -> dropTable(tableId);
+      case Change.DropTable(long tableId) -> {
+        TableDefinition dropped = getTable(tableId).definition;
+        dropTable(tableId);
+        if (dataSequence != FileVersion.UNASSIGNED) {
+          removeTombstoneTables(dropped);
+        }
+      }
+      case Change.SetErasureGuard set -> setErasureGuard(set);
       case Change.Erase erase -> {
+        if (ErasureGuard.RELEASED.equals(erasureGuards.get(erase.tableId()))) {
+          erasureGuards = erasureGuards.minus(erase.tableId());
+        }
         if (dataSequence != FileVersion.UNASSIGNED) {
           addErasure(erase);
         }
@@ -326,12 +339,37 @@ public final class SnapshotEditor {
   }
 
   private void addTombstoneTables(TableDefinition owner) {
-    for (TableKind kind : TableKind.TOMBSTONE_KINDS) {
-      if (TableKeys.findEraseKey(owner) != null
-          && !tables.containsKey(kind.getTableId(owner.id()))) {
-        putTable(createEmptyTable(kind.describeTable(owner.id())));
+    for (TableDefinition tombstones : listTombstoneTables(owner)) {
+      if (!tables.containsKey(tombstones.id())) {
+        putTable(createEmptyTable(tombstones));
       }
     }
+  }
+
+  /** A set of tombstones ends with the last table that uses it. */
+  private void removeTombstoneTables(TableDefinition dropped) {
+    for (TableDefinition tombstones : listTombstoneTables(dropped)) {
+      if (tables.values().stream()
+          .noneMatch(other -> listTombstoneTables(other.definition).contains(tombstones))) {
+        tables = tables.minus(tombstones.id());
+      }
+    }
+  }
+
+  private static List<TableDefinition> listTombstoneTables(TableDefinition owner) {
+    return TableKeys.findEraseKey(owner) == null
+        ? List.of()
+        : List.of(
+            TableKeys.describeTombstones(owner),
+            TableKind.ROW_TOMBSTONES.describeTable(owner.id()));
+  }
+
+  void setErasureGuard(Change.SetErasureGuard change) {
+    long tableId = getTable(change.tableId()).definition.id();
+    erasureGuards =
+        change.guard().equals(ErasureGuard.DEFAULT)
+            ? erasureGuards.minus(tableId)
+            : erasureGuards.plus(tableId, change.guard());
   }
 
   /** Without its tombstones, the history of a table with erased rows must not be readable. */
@@ -345,9 +383,7 @@ public final class SnapshotEditor {
         residualCopies.addDroppedOriginals(table, tables.values(), fileLedger, sequence);
     keyReassignments = keyReassignments.minus(tableId);
     access = access.removeObject(Securable.ofTable(tableId));
-    if (TableKeys.findEraseKey(definition) != null) {
-      TableKind.TOMBSTONE_KINDS.forEach(kind -> tables = tables.minus(kind.getTableId(tableId)));
-    }
+    erasureGuards = erasureGuards.minus(tableId);
     if (erasures.containsKey(tableId)) {
       addOriginals(tableId, table.getFiles().stream());
       tableWatermarks = tableWatermarks.plus(tableId, new GcWatermark(sequence, sequence));

@@ -21,7 +21,20 @@ public final class TableKeys {
   public static final Field KEY_HASH =
       new Field(1, "key_hash", Type.UUID, false, null, Value.NULL, List.of(), List.of());
 
+  /**
+   * The id of the table's set of key tombstones, if it is not the table's own id. Tables that name
+   * one set share it, and must have the same {@link #ERASE_SECRET}.
+   */
+  public static final String TOMBSTONE_SET_ID = "tombstone_set_id";
+
   private TableKeys() {}
+
+  /** Returns the table that holds the key tombstones of {@code table}. */
+  public static TableDefinition describeTombstones(TableDefinition table) {
+    String setId = table.properties().get(TOMBSTONE_SET_ID);
+    return TableKind.KEY_TOMBSTONES.describeTable(
+        setId == null ? table.id() : Long.parseLong(setId));
+  }
 
   /** Returns no fields if {@code table} has no unique key. */
   public static List<Field> getUniqueKey(TableDefinition table) {

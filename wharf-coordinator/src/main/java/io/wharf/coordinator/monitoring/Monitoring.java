@@ -124,6 +124,7 @@ public record Monitoring(
           Change.DropView _,
           Change.WriteRows _,
           Change.Truncate _,
+          Change.SetErasureGuard _,
           Change.ReassignEraseKey _,
           Change.Erase _ ->
           true;

@@ -75,6 +75,8 @@ public record Setting(
       new Setting("wharf.report_versions", "off", false, Setting::normalizeBoolean);
   public static final Setting LOAD_SHEDDING =
       new Setting("wharf.load_shedding", "on", false, Setting::normalizeBoolean);
+  public static final Setting IGNORE_ERASURES =
+      new Setting("wharf.ignore_erasures", "off", false, Setting::normalizeBoolean);
   public static final Setting RESULT_CACHE =
       new Setting("wharf.result_cache", "on", false, Setting::normalizeBoolean);
 
@@ -100,6 +102,7 @@ public record Setting(
           REPORT_VERSIONS,
           LOAD_SHEDDING,
           RESULT_CACHE,
+          IGNORE_ERASURES,
           PROGRESS_INTERVAL,
           new Setting("application_name", "", true, text -> text),
           new Setting("bytea_output", "hex", false, choose("hex")),

@@ -8,13 +8,13 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
-import io.wharf.schema.TableKind;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.binder.EraseSteps;
 import io.wharf.sql.plan.DistributedPlan;
 import io.wharf.table.TableState;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.ErasureBatch;
+import io.wharf.table.model.ErasureGuard;
 import io.wharf.table.model.ScanRead;
 import io.wharf.type.Value;
 import java.util.ArrayList;
@@ -87,9 +87,43 @@ public final class EraseRunner {
     if (copy.createsTable()) {
       initialScope.transactions().recordChanges(List.of(), List.of(new Change.CreateTable(table)));
       long _ = copyTombstones(initialScope.refreshSnapshot(), copy);
-      recordChange(initialScope, Change.Erase.of(table.id(), 0));
+      recordCopiedTombstones(initialScope, table);
       return Results.ofWrite(new WriteResult("CREATE TABLE", 0));
     }
+    long rowCount = repeatErasures(initialScope, copy);
+    return Results.ofWrite(new WriteResult("ERASE " + rowCount, rowCount));
+  }
+
+  /** The tombstones of a new table hide no row, and may be dropped with it. */
+  private static void recordCopiedTombstones(StatementScope scope, TableDefinition table) {
+    recordChange(scope, Change.Erase.of(table.id(), 0));
+    recordChange(scope, new Change.SetErasureGuard(table.id(), ErasureGuard.RELEASED));
+  }
+
+  /**
+   * Returns whether {@code table} has every tombstone of {@code source}. If so, a later ERASE on
+   * the source conflicts.
+   */
+  boolean hasAllTombstones(StatementScope scope, TableDefinition table, TableDefinition source) {
+    DistributedPlan plan =
+        scope.plan(
+            EraseSteps.bindCopiedSequences(
+                new BoundStatement.CopyErasures(table, source, false), scope.binding()));
+    try (Execution execution = executor.executeQuery(scope, plan)) {
+      if (Results.ofExecution(List.of(), execution, _ -> "").drain(_ -> {}) > 0) {
+        return false;
+      }
+    }
+    scope
+        .transactions()
+        .getTransaction()
+        .record(List.of(ScanRead.ofWholeTable(TableKeys.describeTombstones(source))), List.of());
+    return true;
+  }
+
+  /** Runs {@code ERASE ... LIKE}, and returns the deleted row count. */
+  long repeatErasures(StatementScope initialScope, BoundStatement.CopyErasures copy) {
+    TableDefinition table = copy.table();
     replaceSecret(initialScope, copy);
     StatementScope scope = initialScope.refreshSnapshot();
     long rowCount =
@@ -106,7 +140,7 @@ public final class EraseRunner {
     }
     recordChange(scope, describeCopiedErasures(deleted, copy, keyCount, originSequence));
     InheritedAdoptions.recordErasure(scope, table);
-    return Results.ofWrite(new WriteResult("ERASE " + rowCount, rowCount));
+    return rowCount;
   }
 
   /**
@@ -144,7 +178,8 @@ public final class EraseRunner {
             .filter(batch -> batch.state() != ErasureBatch.State.PURGED)
             .mapToLong(ErasureBatch::firstMillis)
             .min()
-            .orElse(0));
+            .orElse(0),
+        copy.source().id());
   }
 
   /** Copies the rows and the key tombstones of a dropped table. */
@@ -164,7 +199,7 @@ public final class EraseRunner {
       long _ =
           runPart(
               scope.refreshSnapshot(), EraseSteps.bindRestoredTombstones(restore, scope.binding()));
-      recordChange(scope, Change.Erase.of(restore.getTable().id(), 0));
+      recordCopiedTombstones(scope, restore.getTable());
     }
     return Results.ofWrite(new WriteResult("RESTORE " + rowCount, rowCount));
   }
@@ -183,10 +218,7 @@ public final class EraseRunner {
     }
     TableState tombstones =
         requireNonNull(
-            scope
-                .catalog()
-                .getSnapshot()
-                .findTable(TableKind.KEY_TOMBSTONES.getTableId(table.id())));
+            scope.catalog().getSnapshot().findTable(TableKeys.describeTombstones(table).id()));
     if (tombstones.getLiveRowCount() > 0) {
       throw WharfException.format(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,

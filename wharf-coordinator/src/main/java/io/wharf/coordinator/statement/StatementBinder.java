@@ -85,22 +85,8 @@ final class StatementBinder {
       freshnessFailure = e;
       snapshot = transactions.beginStatement(false);
     }
-    session
-        .user()
-        .beginStatement(
-            snapshot,
-            transactions.getTransaction(),
-            session.getSettings().get(Setting.ROLE),
-            session.objects().getTemporarySchemaName());
-    CatalogLookups lookups =
-        new CatalogLookups(
-            transactions.getTransaction().getBase(), transactions.getTransaction()::listChanges);
-    BindScope scope =
-        new BindScope(
-            session,
-            source,
-            startMicroseconds,
-            new SnapshotCatalog(catalogSources, snapshot, lookups));
+    BindScope scope = createScope(source, startMicroseconds, snapshot);
+    CatalogLookups lookups = scope.catalog().getLookups();
     try {
       BoundStatement bound =
           session
@@ -135,6 +121,21 @@ final class StatementBinder {
     if (isWrite) {
       transaction.recordCatalogReads(session.user().listAccessReads());
     }
+  }
+
+  BindScope createScope(SourceStatement source, long startMicroseconds, Snapshot snapshot) {
+    session
+        .user()
+        .beginStatement(
+            snapshot,
+            transactions.getTransaction(),
+            session.getSettings().get(Setting.ROLE),
+            session.objects().getTemporarySchemaName());
+    CatalogLookups lookups =
+        new CatalogLookups(
+            transactions.getTransaction().getBase(), transactions.getTransaction()::listChanges);
+    return new BindScope(
+        session, source, startMicroseconds, new SnapshotCatalog(catalogSources, snapshot, lookups));
   }
 
   private Snapshot beginFreshStatement() {

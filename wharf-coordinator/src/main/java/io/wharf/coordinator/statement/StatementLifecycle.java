@@ -13,12 +13,14 @@ import io.wharf.coordinator.workload.AdmissionQueue;
 import io.wharf.coordinator.workload.SessionAdmission;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.sql.ast.SessionCommand;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.binder.ResultColumn;
 import io.wharf.sql.parser.SourceStatement;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.table.commit.Transaction;
+import io.wharf.table.model.Change;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.time.Duration;
@@ -50,6 +52,37 @@ public final class StatementLifecycle {
     this.binder = new StatementBinder(session, catalogSources);
     this.admission = admission;
     this.runner = runner;
+    session.transactions().setCommitPreparation(this::prepareCommit);
+  }
+
+  /** Adds the changes that depend on which relations have which names at the transaction's end. */
+  private void prepareCommit(Cancellation commitCancellation) {
+    Transaction transaction = session.transactions().getTransaction();
+    if (transaction.listChanges().stream().noneMatch(StatementLifecycle::mayChangeName)) {
+      return;
+    }
+    transaction.setCancellationCheck(commitCancellation::throwIfRequested);
+    try (MemoryAccount _ = session.objects().getStatementMemory()) {
+      runner.prepareCommit(
+          transaction,
+          () ->
+              new StatementScope(
+                  binder.createScope(
+                      new SourceStatement(new SessionCommand.Commit(), "COMMIT", null),
+                      getStartMicroseconds(),
+                      session.transactions().beginStatement(true)),
+                  List.of(),
+                  commitCancellation,
+                  false));
+    }
+  }
+
+  private static boolean mayChangeName(Change change) {
+    return change instanceof Change.CreateTable
+        || change instanceof Change.AlterTable
+        || change instanceof Change.DropTable
+        || change instanceof Change.CreateView
+        || change instanceof Change.ReplaceView;
   }
 
   /** Returns the cancellation of the latest statement. */

@@ -9,11 +9,13 @@ import io.wharf.error.WharfException;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.explain.PlanPrinter;
 import io.wharf.sql.plan.DistributedPlan;
+import io.wharf.table.commit.Transaction;
 import io.wharf.table.model.Change;
 import io.wharf.type.Value;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Supplier;
 
 /** Passes a bound statement to the runner of its family. Thread-safe. */
 public final class StatementRunner {
@@ -62,6 +64,11 @@ public final class StatementRunner {
       }
       throw e;
     }
+  }
+
+  /** Passes the state of the tables that {@code transaction} replaces to their successors. */
+  void prepareCommit(Transaction transaction, Supplier<StatementScope> scopeFactory) {
+    ErasureTransfer.prepareCommit(transaction, erasures, scopeFactory);
   }
 
   private Results dispatch(StatementScope scope, BoundStatement statement) {

@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -77,6 +78,7 @@ public final class TransactionController {
   /** Null unless the transaction has reserved rows. */
   private @Nullable ReservationLease lease;
 
+  private Consumer<Cancellation> commitPreparation = _ -> {};
   private int maxSavepointCount;
   private long startMicroseconds;
   private boolean isRetryingAfterConflict;
@@ -116,6 +118,11 @@ public final class TransactionController {
       keyScope.setKey(user.getRole(), value == null ? "" : value, local, isExplicit());
     }
     updateSettings(previous -> previous.with(setting, value, local || isKey));
+  }
+
+  /** Sets the last step of a transaction that has written. It may add changes, or throw. */
+  public void setCommitPreparation(Consumer<Cancellation> preparation) {
+    commitPreparation = preparation;
   }
 
   public Cursors getCursors() {
@@ -337,6 +344,7 @@ public final class TransactionController {
     try {
       keyScope.requireKeyUsed(keyState, getCurrentKeyName());
       if (lastWrite != null) {
+        commitPreparation.accept(cancellation);
         commitWrites(lastWrite, cancellation);
       } else if (hasChanges()) {
         throw new IllegalStateException(

@@ -39,17 +39,11 @@ final class EraseBinder {
     return field;
   }
 
-  /** The table takes the source's secret, because a tombstone cannot be hashed again. */
   static BoundStatement bind(Command.EraseLike erase, BindState state) {
     TableDefinition table = state.getRelations().resolveTable(erase.table());
     TableDefinition source = state.getRelations().resolveTable(erase.source());
     requireEraseKey(table);
-    requireEraseKey(source);
-    TableDefinitionBuilder builder = new TableDefinitionBuilder(table);
-    builder.copyEraseSecret(source);
-    TableDefinition altered = builder.build();
-    return new BoundStatement.CopyErasures(
-        altered.properties().equals(table.properties()) ? table : altered, source, false);
+    return EraseSteps.bindRepetition(table, source);
   }
 
   static BoundStatement bind(Command.Erase erase, BindState state) {

@@ -1,7 +1,10 @@
 package io.wharf.sql.binder;
 
+import static java.util.Objects.requireNonNull;
+
 import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TableKeys;
 import io.wharf.schema.TableKind;
 import io.wharf.sql.collection.Lists;
 import io.wharf.sql.plan.Expression;
@@ -40,6 +43,23 @@ public final class EraseSteps {
         });
   }
 
+  /**
+   * Returns {@code ERASE FROM table LIKE source}. The table takes the source's secret, because a
+   * tombstone cannot be hashed again. If it has no erase key, its column of that name becomes one.
+   */
+  public static BoundStatement.CopyErasures bindRepetition(
+      TableDefinition table, TableDefinition source) {
+    TableDefinitionBuilder builder = new TableDefinitionBuilder(table);
+    String keyName = EraseBinder.requireEraseKey(source).name();
+    if (TableKeys.findEraseKey(table) == null) {
+      builder.setEraseKey(List.of(requireNonNull(table.findField(keyName)).id()));
+    }
+    builder.copyEraseSecret(source);
+    TableDefinition altered = builder.build();
+    return new BoundStatement.CopyErasures(
+        altered.properties().equals(table.properties()) ? table : altered, source, false);
+  }
+
   /** Like {@link #bindDeletion}, for the keys that {@code source} has erased. */
   public static BoundStatement bindCopiedDeletion(
       TableDefinition table, TableDefinition source, BindContext context) {
@@ -65,7 +85,7 @@ public final class EraseSteps {
     PlanNode rows =
         listValues(EraseBinder.getKeyType(EraseBinder.requireEraseKey(table)), keys, state);
     return bindInsertion(
-        TableKind.KEY_TOMBSTONES.describeTable(table.id()),
+        TableKeys.describeTombstones(table),
         rows,
         KeyLookups.hashKey(table, rows.outputs().getFirst()),
         state);
@@ -89,7 +109,7 @@ public final class EraseSteps {
         copy.createsTable() ? new ScanVersion.Unvalidated() : PlanNode.Scan.CURRENT_VERSION;
     PlanNode hashes = KeyLookups.scanTombstones(copy.source(), version, state);
     return bindInsertion(
-        TableKind.KEY_TOMBSTONES.describeTable(copy.table().id()),
+        TableKeys.describeTombstones(copy.table()),
         removeExistingTombstones(hashes, copy.table(), state),
         hashes.outputs().getFirst(),
         state);
@@ -103,10 +123,7 @@ public final class EraseSteps {
         PlanBuilders.removeDuplicates(
             KeyLookups.scanTombstones(copy.source(), new ScanVersion.Unvalidated(), state));
     return bindInsertion(
-        TableKind.KEY_TOMBSTONES.describeTable(copy.table().id()),
-        hashes,
-        hashes.outputs().getFirst(),
-        state);
+        TableKeys.describeTombstones(copy.table()), hashes, hashes.outputs().getFirst(), state);
   }
 
   /** Returns the query of the versions that wrote what {@link #bindCopiedTombstones} copies. */
@@ -116,7 +133,7 @@ public final class EraseSteps {
     Field field = Field.LAST_UPDATED_SEQUENCE;
     PlanNode.Scan hashes =
         RelationBinder.createScan(
-            TableKind.KEY_TOMBSTONES.describeTable(copy.source().id()),
+            TableKeys.describeTombstones(copy.source()),
             new ScanVersion.Unvalidated(),
             List.of(field),
             state);
@@ -147,7 +164,7 @@ public final class EraseSteps {
         KeyLookups.scanTombstones(
             restore.source(), new ScanVersion.Past(restore.sequence()), state);
     return bindInsertion(
-        TableKind.KEY_TOMBSTONES.describeTable(restore.getTable().id()),
+        TableKeys.describeTombstones(restore.getTable()),
         hashes,
         hashes.outputs().getFirst(),
         state);

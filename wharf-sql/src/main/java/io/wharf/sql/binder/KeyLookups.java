@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
-import io.wharf.schema.TableKind;
 import io.wharf.sql.collection.Lists;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.function.ScalarFunction;
@@ -141,7 +140,7 @@ public final class KeyLookups {
 
   static PlanNode.Scan scanTombstones(TableDefinition table, ScanVersion version, BindState state) {
     return RelationBinder.createScan(
-        TableKind.KEY_TOMBSTONES.describeTable(table.id()), version, List.of(), state);
+        TableKeys.describeTombstones(table), version, List.of(), state);
   }
 
   /** Returns the tombstone of {@code key}, which is a keyed hash of its text. */

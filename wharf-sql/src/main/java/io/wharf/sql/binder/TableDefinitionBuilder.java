@@ -313,7 +313,7 @@ final class TableDefinitionBuilder {
         fieldIds.stream().map(String::valueOf).collect(Collectors.joining(",")));
   }
 
-  private void setEraseKey(List<Integer> fieldIds) {
+  void setEraseKey(List<Integer> fieldIds) {
     Field existing = TableKeys.findEraseKey(build());
     if (existing != null && !fieldIds.equals(List.of(existing.id()))) {
       throw WharfException.format(

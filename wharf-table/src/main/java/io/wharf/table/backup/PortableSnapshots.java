@@ -1,6 +1,5 @@
 package io.wharf.table.backup;
 
-import io.wharf.schema.TableDefinition;
 import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
@@ -43,9 +42,12 @@ final class PortableSnapshots {
    * @param locationsByName receives the location of each renamed file
    */
   static Snapshot detach(Snapshot snapshot, Map<String, String> locationsByName) {
-    List<Change> drops = snapshot.planRelationDrops(TableDefinition::isTemporarySchema);
+
     Stored.Checkpoint.Builder checkpoint =
-        toBuilder(snapshot.overlay(drops)).clearCommitter().clearCoordinators().clearReservations();
+        toBuilder(snapshot.removeTemporaryRelations())
+            .clearCommitter()
+            .clearCoordinators()
+            .clearReservations();
     for (Stored.Checkpoint.Table.Builder table : checkpoint.getTablesBuilderList()) {
       List<ResidualCopy> originals = new ArrayList<>();
       for (Stored.Checkpoint.File.Builder file : table.getFilesBuilderList()) {

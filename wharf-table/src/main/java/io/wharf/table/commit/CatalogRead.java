@@ -13,6 +13,7 @@ import io.wharf.table.TableState;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.DigestBuilder;
 import io.wharf.table.model.ErasureBatch;
+import io.wharf.table.model.ErasureGuard;
 import io.wharf.table.model.Role;
 import io.wharf.table.model.Securable;
 import java.util.Collection;
@@ -142,6 +143,36 @@ public sealed interface CatalogRead {
     @Override
     public String describeViolation() {
       return "the schemas that the transaction listed were changed";
+    }
+  }
+
+  /** The guard of a table's erasures. */
+  record Guard(long tableId, ErasureGuard guard) implements CatalogRead {
+    @Override
+    public boolean holdsIn(Snapshot snapshot) {
+      return guard.equals(snapshot.getErasureGuard(tableId));
+    }
+
+    @Override
+    public String describeViolation() {
+      return "the erasures or the name of the table with id %d were changed".formatted(tableId);
+    }
+  }
+
+  /** The erased tables that reserve a name. */
+  record ReservedName(String schemaName, String name, List<Long> tableIds) implements CatalogRead {
+    public static ReservedName of(String schemaName, String name, Snapshot snapshot) {
+      return new ReservedName(schemaName, name, snapshot.listReservingTables(schemaName, name));
+    }
+
+    @Override
+    public boolean holdsIn(Snapshot snapshot) {
+      return equals(of(schemaName, name, snapshot));
+    }
+
+    @Override
+    public String describeViolation() {
+      return "an erased table named \"%s.%s\" was renamed".formatted(schemaName, name);
     }
   }
 

@@ -77,8 +77,11 @@ public final class ChangeCodec {
                       .setTableId(erase.tableId())
                       .setKeyCount(erase.keyCount())
                       .setOriginSequence(erase.originSequence())
-                      .setOriginMillis(erase.originMillis()));
+                      .setOriginMillis(erase.originMillis())
+                      .setSourceId(erase.sourceId()));
           case Change.AdvancePurge step -> stored.setAdvancePurge(ErasureCodec.encodeStep(step));
+          case Change.SetErasureGuard set ->
+              stored.setSetErasureGuard(ErasureCodec.encodeGuard(set.tableId(), set.guard()));
           case Change.ReassignEraseKey(long tableId) -> stored.setReassignEraseKey(tableId);
           case Change.LedgerChange ledgerChange -> LedgerChangeCodec.encode(ledgerChange);
           case Change.AddResidualCopies added ->
@@ -154,10 +157,12 @@ public final class ChangeCodec {
               stored.getErase().getTableId(),
               stored.getErase().getKeyCount(),
               stored.getErase().getOriginSequence(),
-              stored.getErase().getOriginMillis());
+              stored.getErase().getOriginMillis(),
+              stored.getErase().getSourceId());
       case ADVANCE_PURGE -> ErasureCodec.decodeStep(stored.getAdvancePurge());
       case IDEMPOTENCY ->
           throw new IllegalArgumentException("the caller must skip an idempotency change");
+      case SET_ERASURE_GUARD -> ErasureCodec.decodeGuard(stored.getSetErasureGuard());
       case REASSIGN_ERASE_KEY -> new Change.ReassignEraseKey(stored.getReassignEraseKey());
       case RECORD_ADOPTION -> LedgerChangeCodec.decodeAdoption(stored.getRecordAdoption());
       case EDIT_ADOPTIONS -> LedgerChangeCodec.decodeEdit(stored.getEditAdoptions());

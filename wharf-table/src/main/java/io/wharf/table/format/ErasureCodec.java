@@ -2,6 +2,7 @@ package io.wharf.table.format;
 
 import io.wharf.table.model.Change;
 import io.wharf.table.model.ErasureBatch;
+import io.wharf.table.model.ErasureGuard;
 import io.wharf.table.model.ResidualCopy;
 import java.util.List;
 import java.util.Set;
@@ -65,6 +66,19 @@ public final class ErasureCodec {
                             ? Set.copyOf(batch.getPredecessors().getIdsList())
                             : predecessorFinder.apply(batch)))
         .toList();
+  }
+
+  public static Stored.ErasureGuard encodeGuard(long tableId, ErasureGuard guard) {
+    return Stored.ErasureGuard.newBuilder()
+        .setTableId(tableId)
+        .setReleased(guard.isReleased())
+        .addAllReservedNames(guard.reservedNames())
+        .build();
+  }
+
+  public static Change.SetErasureGuard decodeGuard(Stored.ErasureGuard stored) {
+    return new Change.SetErasureGuard(
+        stored.getTableId(), new ErasureGuard(stored.getReleased(), stored.getReservedNamesList()));
   }
 
   public static Stored.ResidualCopies encodeCopies(

@@ -381,6 +381,7 @@ public final class LogRedactor {
           ERASE,
           IDEMPOTENCY,
           REASSIGN_ERASE_KEY,
+          SET_ERASURE_GUARD,
           RECORD_ADOPTION,
           EDIT_ADOPTIONS,
           ADD_LEDGER_DIGESTS,

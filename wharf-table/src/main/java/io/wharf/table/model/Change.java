@@ -151,13 +151,17 @@ public sealed interface Change {
    * @param keyCount 0 if they hide no row, as in a new table, so that no purge is needed
    * @param originSequence of the first ERASE on another table that this one repeats, or 0
    * @param originMillis the time from which the deadline of those counts, or 0 if they have none
+   * @param sourceId the table after LIKE in an ERASE, or 0
    */
-  record Erase(long tableId, long keyCount, long originSequence, long originMillis)
+  record Erase(long tableId, long keyCount, long originSequence, long originMillis, long sourceId)
       implements Change {
     public static Erase of(long tableId, long keyCount) {
-      return new Erase(tableId, keyCount, 0, 0);
+      return new Erase(tableId, keyCount, 0, 0, 0);
     }
   }
+
+  /** Replaces the guard of a table's erasures. */
+  record SetErasureGuard(long tableId, ErasureGuard guard) implements Change {}
 
   /**
    * Moves the table's erasure batches that end by {@code lastSequence} to {@code state}.

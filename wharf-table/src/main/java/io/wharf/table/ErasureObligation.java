@@ -1,0 +1,120 @@
+package io.wharf.table;
+
+import static java.util.Objects.requireNonNull;
+
+import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TableKeys;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.Securable;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * An erased permanent table that a transaction drops or renames, or whose reserved name it uses.
+ *
+ * @param table its last definition
+ * @param lostNames the names that its erasures apply to, and that it does not have at the end
+ * @param heirIds the permanent tables that survive, and ran {@code ERASE ... LIKE} on it
+ */
+public record ErasureObligation(
+    TableDefinition table, String ownerName, Set<String> lostNames, List<Long> heirIds) {
+  /** Returns the obligations of the transaction that applies {@code changes} to {@code base}. */
+  public static List<ErasureObligation> listAll(Snapshot base, List<Change> changes) {
+    return new Finder(base, base.overlay(changes)).listObligations(changes);
+  }
+
+  private static final class Finder {
+    private final Snapshot base;
+    private final Snapshot end;
+    private final Map<Long, TableDefinition> definitions = new HashMap<>();
+    private final Map<Securable, String> ownerNames = new HashMap<>();
+    private final Map<Long, Set<String>> erasedNames = new TreeMap<>();
+    private final Map<Long, List<Long>> heirIds = new HashMap<>();
+
+    Finder(Snapshot base, Snapshot end) {
+      this.base = base;
+      this.end = end;
+    }
+
+    List<ErasureObligation> listObligations(List<Change> changes) {
+      base.erasureGuards.keySet().forEach(this::addCommittedTable);
+      changes.forEach(this::addChange);
+      List<ErasureObligation> obligations = new ArrayList<>();
+      erasedNames.forEach(
+          (tableId, names) -> {
+            TableDefinition table = requireNonNull(definitions.get(tableId));
+            boolean isLive = end.findTable(tableId) != null;
+            if (isLive) {
+              names.remove(table.name());
+            }
+            if (!isLive
+                || !List.copyOf(names).equals(base.getErasureGuard(tableId).reservedNames())
+                || names.stream().anyMatch(name -> end.hasRelation(table.schemaName(), name))) {
+              Securable object = Securable.ofTable(tableId);
+              obligations.add(
+                  new ErasureObligation(
+                      table,
+                      ownerNames.getOrDefault(object, base.access.getList(object).ownerName()),
+                      names,
+                      heirIds.getOrDefault(tableId, List.of())));
+            }
+          });
+      return obligations;
+    }
+
+    private void addChange(Change change) {
+      if (change instanceof Change.CreateTable(TableDefinition table)) {
+        definitions.put(table.id(), table);
+      } else if (change instanceof Change.AlterTable(TableDefinition table)) {
+        addCommittedTable(table.id());
+        definitions.put(table.id(), table);
+      } else if (change instanceof Change.DropTable(long tableId)) {
+        addCommittedTable(tableId);
+      } else if (change instanceof Change.SetOwner(Securable object, String ownerName)) {
+        ownerNames.put(object, ownerName);
+      } else if (change instanceof Change.Erase erase
+          && (erase.keyCount() > 0 || erase.sourceId() != 0)) {
+        addErasure(erase);
+      }
+    }
+
+    private void addErasure(Change.Erase erase) {
+      addCommittedTable(erase.tableId());
+      addCommittedTable(erase.sourceId());
+      TableDefinition table = requireNonNull(definitions.get(erase.tableId()));
+      if (TableDefinition.isTemporarySchema(table.schemaName())) {
+        return;
+      }
+      TableState last = end.findTable(table.id());
+      if (last != null && erase.sourceId() != 0 && erase.sourceId() != table.id()) {
+        heirIds.computeIfAbsent(erase.sourceId(), _ -> new ArrayList<>()).add(table.id());
+        if (erasedNames.getOrDefault(erase.sourceId(), Set.of()).contains(last.definition.name())) {
+          // The table replaces its source, so the erasures do not concern its staging name.
+          return;
+        }
+      }
+      erasedNames.computeIfAbsent(table.id(), _ -> new TreeSet<>()).add(table.name());
+    }
+
+    private void addCommittedTable(long tableId) {
+      TableState state = base.findTable(tableId);
+      if (state == null || definitions.putIfAbsent(tableId, state.definition) != null) {
+        return;
+      }
+      TableState tombstones = base.findTable(TableKeys.describeTombstones(state.definition).id());
+      if (tombstones != null
+          && tombstones.getLiveRowCount() > 0
+          && !base.getErasureGuard(tableId).isReleased()
+          && !TableDefinition.isTemporarySchema(state.definition.schemaName())) {
+        Set<String> names = new TreeSet<>(base.getErasureGuard(tableId).reservedNames());
+        names.add(state.definition.name());
+        erasedNames.put(tableId, names);
+      }
+    }
+  }
+}

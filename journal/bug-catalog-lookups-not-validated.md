@@ -13,7 +13,8 @@
 **Cost.** A validation of an explicit index name visits the schema's tables. The first version parsed the indexes of each, so an independent model-run test saw a COMMIT of 500 indexes beside 3,000 tables take 69 s.
 It now takes 0.9 s, but the whole transaction still takes 87 s against 10 s without the validation (one run each, on a busy machine). These statements can now get 40001.
 
-**Open.** A generated index name is not validated, so it can equal a concurrent one (`generated_index_name_duplicated.py`). Recording those lookups was rejected without a trial: creations of different
-tables would conflict whenever their generated names coincide. A fix would choose the name at commit.
+**Generated names** were at first not validated, for fear that creations of different tables would conflict, so one could equal a concurrent name. They are now recorded like explicit ones.
+Names are never truncated, so a conflict needs a real collision, such as `t (a_b)` and `t_a (b)`. In 20 such races one statement committed and the other got 40001.
+Choosing the name at commit was rejected without a trial, because the transaction may already have read or used it. A generated name now costs the validation above, which was not timed again.
 
 **Test:** `CatalogReadValidationTest`.

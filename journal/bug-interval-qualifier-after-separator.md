@@ -9,4 +9,8 @@
   Now only the last number takes the unit, an earlier one that does not count days fails with 22007, hours beside a clock time do too, and years may be added to `years-months`, as in PostgreSQL.
 - **Cost:** a stored view with such a literal changes its result, or fails if PostgreSQL refuses the literal.
 - **Test:** `conversions.sql`, "the last number of an interval takes the unit of its qualifier" and the two cases after it.
-- **Open:** `'1 2' DAY TO HOUR` is refused, and malformed literals such as `'100 2 mons'` without a qualifier are read. No fix was tried. `interval_syntax_differs.py` is expected to fail.
+- **Later fix:** `'1 2' DAY TO HOUR` was still refused, and `'100 2 mons'` read, because the parser guessed a number's unit by searching ahead for a colon or hours.
+  It now splits the text into tokens first and reads them from last to first, so that each token decides the unit of the number before it (`time-syntax.sql`).
+  Of 8,000 generated literals, PostgreSQL 18.6 read 2,135, and Wharf read none of the others. In that run Wharf refused 142 that PostgreSQL read: 141 in which a lone `.` counts as zero,
+  which stay refused, and `'1.5:' MINUTE TO SECOND`, which was then fixed. For 39 the error was 22007 instead of 22015 or the reverse.
+  Three values differ, because PostgreSQL discards the fraction of days that follow a clock time, as in `'1:2 1.5 d'`. Wharf keeps it.

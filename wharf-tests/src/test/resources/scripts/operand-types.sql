@@ -41,3 +41,10 @@ SELECT ('[10,20]'::jsonb)[1::bigint]; -- rows: 20
 CREATE TABLE t (day date DEFAULT N'2026-01-02', label varchar(5) DEFAULT N'a ');
 INSERT INTO t DEFAULT VALUES;
 SELECT day, length(label) FROM t; -- rows: 2026-01-02|2
+
+-- Wharf-only case: ERASE selects the rows that a national literal matches in a query
+CREATE TEMPORARY TABLE customers (name text) WITH (erase_key = 'name');
+INSERT INTO customers VALUES ('a'), ('a ');
+SELECT length(name) FROM customers WHERE name = N'a '; -- rows: 1
+ERASE FROM customers WHERE name = N'a ';
+SELECT length(name) FROM customers; -- rows: 2

@@ -20,7 +20,7 @@ final class TypeParser {
           "hour to minute",
           "hour to second",
           "minute to second");
-  private static final Pattern TWO_PART_CLOCK = Pattern.compile("(?<![\\d:])\\d++:\\d*+(?![:.])");
+  private static final Pattern TWO_PART_CLOCK = Pattern.compile("(?<![\\d:.])\\d++:\\d*+(?![:.])");
   private static final int MAX_REAL_BITS = 24;
 
   private final TokenStream tokens;

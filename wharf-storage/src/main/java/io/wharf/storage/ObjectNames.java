@@ -30,6 +30,7 @@ public final class ObjectNames {
     PUFFIN,
     MAP,
     KEYS,
+    IDEMPOTENCY,
     MANIFEST;
 
     private final String suffix = name().toLowerCase(Locale.ROOT);

@@ -59,7 +59,7 @@ public final class CheckpointCodec {
         (tableId, watermark) ->
             checkpoint.addFences(
                 ChangeCodec.encodeWatermark(new Change.RaiseWatermark(tableId, watermark))));
-    checkpoint.addAllResults(IdempotencyCodec.encodeKeys(snapshot.idempotencyKeys));
+    IdempotencyCodec.encodeKeys(snapshot.idempotencyKeys, checkpoint);
     snapshot.erasures.forEach(
         (tableId, batches) -> checkpoint.addErasures(ErasureCodec.encodeBatches(tableId, batches)));
     for (Change.AddResidualCopies added : snapshot.residualCopies.describeAsChanges()) {
@@ -174,8 +174,7 @@ public final class CheckpointCodec {
                                       .stream())
                           .collect(Collectors.toSet())));
     }
-    editor.idempotencyKeys =
-        IdempotencyCodec.decodeKeys(checkpoint.getResultsList(), checkpoint.getTimestampMillis());
+    editor.idempotencyKeys = IdempotencyCodec.decodeKeys(checkpoint);
     return editor.build();
   }
 

@@ -60,6 +60,7 @@ public final class ObjectReferences {
             .forEach(positionDeletes -> visitPositions(positionDeletes, visitor));
         visitor.accept(rewrite.positionMapName());
       }
+      case Change.ArchiveKeys archive -> archive.added().listPartNames().forEach(visitor);
       case Change.Fold fold -> visitor.acceptVector(fold.vector());
       case Change.ReplaceIndexes replace -> visitIndex(replace.added(), visitor);
       case Change.Reserve(Reservation reservation) ->

@@ -23,7 +23,6 @@ import io.wharf.table.model.IdempotencyKeys;
 import io.wharf.table.model.LogTime;
 import io.wharf.table.model.PositionDeleteDigest;
 import io.wharf.table.model.Reservation;
-import io.wharf.table.model.Role;
 import io.wharf.table.model.Securable;
 import io.wharf.table.model.SequenceRanges;
 import io.wharf.table.model.StatementSummary;
@@ -102,10 +101,6 @@ public final class SnapshotEditor {
     if (stepMillis < 0) {
       editor.limitDeadlines();
     }
-    editor.idempotencyKeys =
-        stepMillis < 0
-            ? previous.idempotencyKeys.restartAging(reading.timestampMillis())
-            : previous.idempotencyKeys.limitAging(stepMillis);
     editor.committer = committer;
     return editor;
   }
@@ -150,11 +145,8 @@ public final class SnapshotEditor {
       CommitOutcome.Committed result =
           new CommitOutcome.Committed(sequence, position, summary.commandTag(), summary.rowCount());
       idempotencyKeys =
-          idempotencyKeys
-              .addEntry(
-                  new IdempotencyKeys.Entry(
-                      summary.idempotencyKey(), result, time.timestampMillis()))
-              .removeExpired(time.timestampMillis());
+          idempotencyKeys.addEntry(
+              new IdempotencyKeys.Entry(summary.idempotencyKey(), result, time.runningMillis()));
     }
     return new CommitRecord(
         sequence,
@@ -209,13 +201,8 @@ public final class SnapshotEditor {
         access =
             access.renameObject(Securable.ofView(view.schemaName(), name), Securable.ofView(view));
       }
-      case Change.AccessChange step -> {
-        Role dropped = step instanceof Change.DropRole(String name) ? access.findRole(name) : null;
-        access = access.apply(step, this::hasObject);
-        if (dropped != null) {
-          idempotencyKeys = idempotencyKeys.removeDigests(dropped);
-        }
-      }
+      case Change.AccessChange step -> access = access.apply(step, this::hasObject);
+      case Change.ArchiveKeys archive -> idempotencyKeys = idempotencyKeys.addRun(archive);
       case Change.CreateTable(TableDefinition definition) -> addTable(createEmptyTable(definition));
       case Change.AlterTable(TableDefinition definition) -> alterTable(definition);
       case Change.DropTable(long tableId) -> {
@@ -583,6 +570,6 @@ public final class SnapshotEditor {
         tableWatermarks = tableWatermarks.minus(entry.getKey());
       }
     }
-    idempotencyKeys = idempotencyKeys.removeExpired(time.timestampMillis());
+    idempotencyKeys = idempotencyKeys.removeExpired(time.runningMillis());
   }
 }

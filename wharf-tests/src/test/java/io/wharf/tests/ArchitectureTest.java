@@ -30,6 +30,7 @@ class ArchitectureTest {
           "FileListEncoder",
           "FrameHandler",
           "HedgingPolicy",
+          "KeyFinder",
           "HotFields",
           "LoadShedder",
           "NodeMonitor",

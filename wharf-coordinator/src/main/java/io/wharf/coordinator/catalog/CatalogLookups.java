@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  */
 public final class CatalogLookups {
   /** The name of a table or view, which need not exist. */
-  public record RelationName(String schemaName, String name) {}
+  private record RelationName(String schemaName, String name) {}
 
   /** The system tables on which pg_catalog and information_schema describe users' relations. */
   private static final Set<String> DEFINITION_TABLE_NAMES =
@@ -35,7 +35,6 @@ public final class CatalogLookups {
   private volatile boolean requiresFreshSnapshot;
   private volatile boolean listsDefinitions;
   private volatile boolean listsSchemas;
-  private volatile boolean countsRows;
 
   /** The changes of the statement's transaction. */
   private final Supplier<List<Change>> uncommittedChanges;
@@ -43,10 +42,6 @@ public final class CatalogLookups {
   public CatalogLookups(Snapshot committed, Supplier<List<Change>> uncommittedChanges) {
     this.committed = committed;
     this.uncommittedChanges = uncommittedChanges;
-  }
-
-  public Snapshot getCommittedSnapshot() {
-    return committed;
   }
 
   public List<CatalogRead> listCatalogReads() {
@@ -80,15 +75,6 @@ public final class CatalogLookups {
     return requiresFreshSnapshot;
   }
 
-  /** Returns whether the statement queries a system table that has every table's row count. */
-  public boolean countsRows() {
-    return countsRows;
-  }
-
-  public List<RelationName> listRelationNames() {
-    return List.copyOf(relationNames);
-  }
-
   /** Returns the names of the settings that the statement reads, in ascending order. */
   public List<String> listSettingNames() {
     return settingNames.stream().sorted().toList();
@@ -107,8 +93,6 @@ public final class CatalogLookups {
       listsDefinitions = true;
     } else if (schemaName.equals("system") && name.equals("schemas")) {
       listsSchemas = true;
-    } else if (schemaName.equals("system") && (name.equals("tables") || name.equals("files"))) {
-      countsRows = true;
     }
   }
 

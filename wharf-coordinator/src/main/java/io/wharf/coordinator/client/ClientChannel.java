@@ -9,6 +9,7 @@ import java.io.OutputStream;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,8 +72,11 @@ public interface ClientChannel {
   /** Starts COPY FROM STDIN and returns its bytes. Reading throws if the client aborts the copy. */
   InputStream beginCopyIn(int columnCount, boolean isBinary);
 
-  /** Starts a binary COPY FROM STDIN, and returns its rows in the text format. */
-  default InputStream beginBinaryCopyIn(List<Type> columnTypes) {
+  /**
+   * Starts a binary COPY FROM STDIN, and returns its rows in the text format. The client's bytes
+   * pass through {@code filter}.
+   */
+  default InputStream beginBinaryCopyIn(List<Type> columnTypes, UnaryOperator<InputStream> filter) {
     throw new UnsupportedOperationException("the channel has no binary COPY");
   }
 

@@ -22,6 +22,8 @@ import io.wharf.table.commit.Validator;
 import io.wharf.table.gc.CollectionReport;
 import io.wharf.table.gc.GarbageCollector;
 import io.wharf.table.gc.LateObjectSweeper;
+import io.wharf.table.idempotency.KeyArchiver;
+import io.wharf.table.idempotency.KeyFinder;
 import io.wharf.table.log.AppliedEntry;
 import io.wharf.table.log.Checkpointer;
 import io.wharf.table.log.CommitLog;
@@ -74,6 +76,7 @@ public final class CommitService implements ManagedCache, AutoCloseable {
   private final PastSnapshotMemory pastSnapshots;
   private final List<PeriodicTask> tasks = new CopyOnWriteArrayList<>();
   private final Checkpointer checkpointer;
+  private final KeyArchiver keyArchiver;
   private Deadline nextCollection;
 
   /** The first collection runs early, and only if the earlier committers have left it overdue. */
@@ -97,6 +100,12 @@ public final class CommitService implements ManagedCache, AutoCloseable {
     summaries = new LogSummaries(log, LogSummaries.DEFAULT_SEGMENT_ENTRIES);
     collector = new GarbageCollector(log, summaries, router::commit);
     checkpointer = new Checkpointer(log);
+    keyArchiver =
+        new KeyArchiver(
+            log,
+            change ->
+                router.commit(
+                    CommitRequest.of(log.getLatest().getSequence(), "ARCHIVE KEYS", change)));
     nextCollection = Deadline.after(runtime.clock(), FIRST_COLLECTION_DELAY);
     oldSnapshots =
         Caffeine.newBuilder()
@@ -263,6 +272,10 @@ public final class CommitService implements ManagedCache, AutoCloseable {
   /** See {@link CommitLog#requireKnownTime}. */
   public void requireKnownTime(Instant time) {
     log.requireKnownTime(log.getLatest(), time);
+  }
+
+  public KeyFinder getKeyFinder() {
+    return validator.getKeyFinder();
   }
 
   /** Begins a transaction, which holds no resources. */
@@ -459,6 +472,7 @@ public final class CommitService implements ManagedCache, AutoCloseable {
         "reservation renewal", PredicateLockManager.TICK_INTERVAL, reservations::renewAndExpire);
     startTask("log probe", HOUSEKEEPING_INTERVAL, this::probeLog);
     startTask("store timeout", LogFollower.HEARTBEAT_INTERVAL, readBarrier::advanceTick);
+    startTask("idempotency key archive", HOUSEKEEPING_INTERVAL, this::maintainKeyArchive);
     startTask("checkpoint", HOUSEKEEPING_INTERVAL, this::writeCheckpointIfDue);
     startTask("garbage collection", HOUSEKEEPING_INTERVAL, this::collectIfDue);
   }
@@ -477,6 +491,19 @@ public final class CommitService implements ManagedCache, AutoCloseable {
       throw WharfException.from(e);
     }
     runtime.clock().join(readBarrier.probeStore());
+  }
+
+  private void maintainKeyArchive() {
+    try {
+      if (isCommitter()) {
+        log.requireVerifiedTail();
+        keyArchiver.archiveIfDue();
+      }
+    } catch (IOException e) {
+      throw WharfException.from(e);
+    } finally {
+      getKeyFinder().prefetchIndexes();
+    }
   }
 
   private void writeCheckpointIfDue() {

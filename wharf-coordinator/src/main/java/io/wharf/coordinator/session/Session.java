@@ -92,6 +92,10 @@ final class Session implements ClientSession, SessionDirectory.Member {
       activity.recordFailure(statement, text, e);
       throw e;
     }
+    if (bound == null) {
+      return new Prepared(
+          statement, text, declaredTypes, null, false, transactions.getSettings().getConventions());
+    }
     return new Prepared(
         statement,
         text,

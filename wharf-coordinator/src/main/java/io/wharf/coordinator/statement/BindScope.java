@@ -4,10 +4,10 @@ import io.wharf.coordinator.access.Authorizer;
 import io.wharf.coordinator.catalog.SnapshotCatalog;
 import io.wharf.coordinator.progress.StatementProgress;
 import io.wharf.coordinator.settings.Setting;
+import io.wharf.coordinator.settings.Settings;
 import io.wharf.coordinator.system.SessionView;
 import io.wharf.exec.copy.RejectedRow;
 import io.wharf.exec.expression.ExpressionCompiler;
-import io.wharf.schema.TableDefinition;
 import io.wharf.sql.ast.SessionCommand;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.binder.Catalog;
@@ -15,7 +15,6 @@ import io.wharf.sql.parser.SourceStatement;
 import io.wharf.sql.plan.ConstantEvaluator;
 import io.wharf.sql.plan.EvaluationContext.Conventions;
 import io.wharf.table.Snapshot;
-import io.wharf.table.TableState;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -72,27 +71,6 @@ record BindScope(
     return catalog.getSnapshot();
   }
 
-  /** The retry of a keyed transaction commits only its writes to temporary tables. */
-  @Override
-  public long countLiveRows(TableState table) {
-    Snapshot committed = catalog.getLookups().getCommittedSnapshot();
-    TableDefinition definition = table.getDefinition();
-    if (!session.transactions().isKeyCommitted(committed)
-        || TableDefinition.isTemporarySchema(definition.schemaName())) {
-      return table.getLiveRowCount();
-    }
-    // A table that each run replaces has another id in the retry.
-    TableState committedTable = committed.findTable(definition.schemaName(), definition.name());
-    // The retry's own DROP has removed that table's privileges from the transaction's snapshot.
-    Authorizer user = getAccessPolicy();
-    Authorizer committedUser =
-        new Authorizer(user.role(), committed, user.temporarySchemaName(), _ -> {});
-    if (committedTable == null || !committedUser.canSelect(committedTable.getDefinition())) {
-      committedTable = committed.findTable(definition.id());
-    }
-    return (committedTable == null ? table : committedTable).getLiveRowCount();
-  }
-
   @Override
   public Map<String, String> listSettings() {
     return Setting.ALL.stream()
@@ -139,10 +117,13 @@ record BindScope(
   @Override
   public @Nullable String findSetting(String name) {
     catalog.getLookups().addSetting(name);
+    return findSetting(session.getSettings(), name);
+  }
+
+  /** Returns null if {@code settings} do not define {@code name}. */
+  static @Nullable String findSetting(Settings settings, String name) {
     Setting setting = Setting.find(name);
-    return setting == null || !session.getSettings().isDefined(setting)
-        ? null
-        : session.getSettings().get(setting);
+    return setting == null || !settings.isDefined(setting) ? null : settings.get(setting);
   }
 
   @Override

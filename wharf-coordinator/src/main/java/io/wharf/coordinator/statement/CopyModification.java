@@ -15,6 +15,7 @@ import io.wharf.table.model.DigestBuilder;
 import io.wharf.worker.LocalInputs;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -34,6 +35,7 @@ final class CopyModification implements ModificationKind {
   private final DigestBuilder clientRowsDigest = new DigestBuilder();
   private final CopyOptions options;
   private final List<RejectedRow> rejectedRows = new ArrayList<>();
+  private InputStream clientBytes = InputStream.nullInputStream();
 
   CopyModification(
       BoundStatement.CopyFrom copy, SessionContext session, ExternalFiles externalFiles) {
@@ -54,6 +56,32 @@ final class CopyModification implements ModificationKind {
     return "COPY";
   }
 
+  /** Reads the data of a COPY FROM STDIN that a retry skips, for its digest. */
+  static void skipClientRows(SessionContext session, Map<String, String> options, int columnCount) {
+    boolean isBinary =
+        CopyOptions.isBinaryFormat(options)
+            || CopyOptions.parse(options).format() == CopyOptions.Format.PARQUET;
+    DigestBuilder digest = new DigestBuilder();
+    recordClientRows(
+        session, digest.wrapStream(session.channel().beginCopyIn(columnCount, isBinary)), digest);
+  }
+
+  /** Reads {@code input} to its end, so that the digest does not depend on a parser. */
+  private static void recordClientRows(
+      SessionContext session, InputStream input, DigestBuilder digest) {
+    try {
+      input.transferTo(OutputStream.nullOutputStream());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    session.transactions().recordClientRows(digest.build());
+  }
+
+  private InputStream wrapClientBytes(InputStream input) {
+    clientBytes = clientRowsDigest.wrapStream(input);
+    return clientBytes;
+  }
+
   private boolean readsClientRows() {
     return copy.location() == null;
   }
@@ -69,12 +97,13 @@ final class CopyModification implements ModificationKind {
     session.objects().setRejectedRows(List.of());
     if (copy.location() == null) {
       InputStream input =
-          clientRowsDigest.wrapStream(
-              isBinary
-                  ? session
-                      .channel()
-                      .beginBinaryCopyIn(copy.fields().stream().map(Field::type).toList())
-                  : session
+          isBinary
+              ? session
+                  .channel()
+                  .beginBinaryCopyIn(
+                      copy.fields().stream().map(Field::type).toList(), this::wrapClientBytes)
+              : wrapClientBytes(
+                  session
                       .channel()
                       .beginCopyIn(
                           copy.fields().size(), options.format() == CopyOptions.Format.PARQUET));
@@ -110,7 +139,7 @@ final class CopyModification implements ModificationKind {
     rejectedRows.removeIf(row -> !row.isInvalid());
     session.objects().setRejectedRows(rejectedRows);
     if (readsClientRows()) {
-      session.transactions().recordClientRows(clientRowsDigest.build());
+      recordClientRows(session, clientBytes, clientRowsDigest);
     }
     if (!rejectedRows.isEmpty()) {
       session

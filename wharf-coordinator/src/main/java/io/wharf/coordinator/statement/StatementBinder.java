@@ -63,6 +63,12 @@ final class StatementBinder {
     isMessagePastReadBarrier = null;
   }
 
+  /** Gives a write its snapshot and checks its role, without binding it. */
+  void beginUnboundWrite(Cancellation cancellation) {
+    updateUser(
+        CancellationScope.callWithCheck(cancellation::throwIfRequested, this::beginFreshStatement));
+  }
+
   /**
    * Without a read barrier, only a query that reads no current snapshot of a table can be answered.
    */
@@ -123,7 +129,7 @@ final class StatementBinder {
     }
   }
 
-  BindScope createScope(SourceStatement source, long startMicroseconds, Snapshot snapshot) {
+  private void updateUser(Snapshot snapshot) {
     session
         .user()
         .beginStatement(
@@ -131,6 +137,10 @@ final class StatementBinder {
             transactions.getTransaction(),
             session.getSettings().get(Setting.ROLE),
             session.objects().getTemporarySchemaName());
+  }
+
+  BindScope createScope(SourceStatement source, long startMicroseconds, Snapshot snapshot) {
+    updateUser(snapshot);
     CatalogLookups lookups =
         new CatalogLookups(
             transactions.getTransaction().getBase(), transactions.getTransaction()::listChanges);

@@ -1,5 +1,7 @@
 package io.wharf.coordinator.statement;
 
+import static java.util.Objects.requireNonNull;
+
 import io.wharf.coordinator.access.StatementPrivileges;
 import io.wharf.coordinator.catalog.CatalogSources;
 import io.wharf.coordinator.client.MemoryAccount;
@@ -90,8 +92,12 @@ public final class StatementLifecycle {
     return cancellation;
   }
 
-  /** Binds a statement without running it. */
-  public BoundStatement describeStatement(SourceStatement source, List<Type> declaredTypes) {
+  /**
+   * Binds a statement without running it. Returns null for a write of a keyed retry that no longer
+   * binds; it has {@code declaredTypes} and no result columns.
+   */
+  public @Nullable BoundStatement describeStatement(
+      SourceStatement source, List<Type> declaredTypes) {
     cancellation = new Cancellation(session.getSettings().statementTimeout);
     session.transactions().getTransaction().setCancellationCheck(cancellation::throwIfRequested);
     try (MemoryAccount _ = session.objects().getStatementMemory()) {
@@ -102,6 +108,13 @@ public final class StatementLifecycle {
                     source, declaredTypes, getStartMicroseconds(), cancellation);
               })
           .statement();
+    } catch (WharfException e) {
+      KeyedStatement keyed = KeyedStatement.tryCreate(session, source, List.of());
+      if (keyed == null) {
+        throw e;
+      }
+      keyed.handleDescriptionFailure(e, source, declaredTypes);
+      return null;
     }
   }
 
@@ -125,15 +138,23 @@ public final class StatementLifecycle {
     cancellation = own;
     long startMicroseconds = getStartMicroseconds();
     session.transactions().getTransaction().setCancellationCheck(own::throwIfRequested);
+    KeyedStatement keyed = KeyedStatement.tryCreate(session, source, parameters);
     try {
       Supplier<StatementBinder.Bound> binding =
           () -> bindForExecution(source, parameters, expectedColumns, startMicroseconds);
+      if (keyed != null) {
+        binder.beginUnboundWrite(own);
+        Results stored = keyed.tryReplay(() -> callWithViewMemory(binding));
+        if (stored != null) {
+          return stored;
+        }
+      }
       Results results =
           callWithViewMemory(
               () -> {
                 StatementBinder.Bound first = binding.get();
                 Supplier<Results> execution =
-                    () -> admitAndRun(first, binding, bound -> runOnce(bound, parameters));
+                    () -> admitAndRun(first, binding, bound -> runBound(bound, parameters, keyed));
                 return isSheddable(first)
                     ? admission.runSheddableQuery(source.computeFingerprint(), own, execution)
                     : execution.get();
@@ -146,6 +167,11 @@ public final class StatementLifecycle {
                 own.restartTimeout();
                 cancellation = own;
               });
+    } catch (RuntimeException e) {
+      if (keyed != null) {
+        keyed.recordFailure(e);
+      }
+      throw e;
     } finally {
       binder.resetReadBarrier();
       session.objects().getStatementMemory().close();
@@ -195,22 +221,25 @@ public final class StatementLifecycle {
     }
   }
 
-  /** Runs the statement, unless its idempotency key shows that it has been applied. */
-  private Results runOnce(StatementBinder.Bound bound, List<Expression.Constant> parameters) {
+  /** {@code keyed} is null unless the statement is a write of a transaction with a key. */
+  private Results runBound(
+      StatementBinder.Bound bound,
+      List<Expression.Constant> parameters,
+      @Nullable KeyedStatement keyed) {
     TransactionController transactions = session.transactions();
-    WriteIntent intent = WriteIntents.describeWrite(bound.scope(), bound.statement(), parameters);
+    WriteIntent intent = WriteIntents.describeWrite(bound.statement());
     if (isQuery(bound.statement())) {
       transactions.endBatch();
     }
-    if (intent == null && transactions.hasWritten() && !isOnlyPlanned(bound.statement())) {
-      transactions.beginQuery(WriteIntents.listReadTableIds(bound.scope()));
+    if (intent != null) {
+      transactions.beginWrite(intent);
     }
-    WriteResult firstResult = intent == null ? null : transactions.beginWrite(intent);
     List<Value> values = parameters.stream().map(Expression.Constant::value).toList();
-    Results results =
-        firstResult != null
-            ? StatementRunner.describeRepeatedWrite(bound.statement(), firstResult)
-            : runValidated(bound, values, intent != null);
+    Results results = runValidated(bound, values, intent != null);
+    if (intent != null && transactions.findKeyedTransaction() != null) {
+      requireNonNull(keyed, "WriteIntents.findWrite lacks this statement")
+          .recordResult(bound, intent, results);
+    }
     WriteResult write = results.getWrite();
     if (write != null) {
       transactions.completeWrite(write);
@@ -287,11 +316,6 @@ public final class StatementLifecycle {
         && (bound.statement() instanceof BoundStatement.SignalSessions
             || bound.statement() instanceof BoundStatement.ChangeAccess
             || bound.readsOnlySystemTables());
-  }
-
-  private static boolean isOnlyPlanned(BoundStatement statement) {
-    return statement instanceof BoundStatement.Prepare
-        || (statement instanceof BoundStatement.Explain explain && !explain.analyze());
   }
 
   private static boolean isQuery(BoundStatement statement) {

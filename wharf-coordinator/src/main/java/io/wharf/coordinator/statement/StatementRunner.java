@@ -202,18 +202,6 @@ public final class StatementRunner {
     return toResults(explain, lines).withWrite(write);
   }
 
-  /** Returns the result of a write that is skipped, because its idempotency key is committed. */
-  static Results describeRepeatedWrite(BoundStatement statement, WriteResult firstResult) {
-    return statement instanceof BoundStatement.Explain explain
-        ? toResults(
-                explain,
-                List.of(
-                    "Not executed: the idempotency key is already committed, with "
-                        + firstResult.commandTag()))
-            .withWrite(firstResult)
-        : Results.ofWrite(firstResult);
-  }
-
   private static Results toResults(BoundStatement.Explain explain, List<String> lines) {
     return Results.ofRows(
         explain.resultColumns(),

@@ -1,192 +1,82 @@
 package io.wharf.coordinator.statement;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
-
-import io.wharf.coordinator.catalog.CatalogLookups;
-import io.wharf.coordinator.transaction.TransactionController;
 import io.wharf.coordinator.transaction.WriteIntent;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.ViewDefinition;
+import io.wharf.sql.ast.AccessCommand;
 import io.wharf.sql.ast.Command;
+import io.wharf.sql.ast.DataChange;
+import io.wharf.sql.ast.Definition;
+import io.wharf.sql.ast.Query;
+import io.wharf.sql.ast.SessionCommand;
 import io.wharf.sql.ast.Statement;
 import io.wharf.sql.binder.BoundStatement;
-import io.wharf.sql.plan.Expression;
-import io.wharf.table.Snapshot;
-import io.wharf.table.model.DigestBuilder;
-import io.wharf.text.TextCodec;
-import io.wharf.type.TypeKind;
-import io.wharf.type.Value;
-import java.time.ZoneOffset;
-import java.util.HexFormat;
+import io.wharf.table.model.StoredWrites.Effect;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Describes the statements that write, for idempotency keys. The log stores the digests, so a
- * change to their input refuses the retries of transactions that were committed before it.
- */
+/** Tells which statements write, and what they change. */
 final class WriteIntents {
-  private static final int HEX_CHUNK_BYTES = 8192;
-
   private WriteIntents() {}
 
+  /** Returns the write that {@code statement} is or executes, or null. It binds no name. */
+  static @Nullable Statement findWrite(Statement statement, SessionObjects objects) {
+    return switch (statement) {
+      case DataChange _,
+          Definition _,
+          AccessCommand _,
+          Command.CopyFrom _,
+          Command.Truncate _,
+          Command.Erase _,
+          Command.EraseLike _,
+          Command.Restore _,
+          Command.Analyze _ ->
+          statement;
+      case Command.Explain explain ->
+          explain.analyze() ? findWrite(explain.statement(), objects) : null;
+      case Command.Execute execute -> {
+        SessionObjects.Prepared prepared = objects.findPrepared(execute.name());
+        yield prepared == null ? null : findWrite(prepared.statement().statement(), objects);
+      }
+      case Query _,
+          SessionCommand _,
+          Command.CopyTo _,
+          Command.Prepare _,
+          Command.Optimize _,
+          Command.ForgetFiles _,
+          Command.Vacuum _ ->
+          null;
+    };
+  }
+
   /** Returns null if {@code statement} records no changes in its transaction. */
-  static @Nullable WriteIntent describeWrite(
-      BindScope scope, BoundStatement statement, List<Expression.Constant> parameters) {
+  static @Nullable WriteIntent describeWrite(BoundStatement statement) {
     BoundStatement executed = findExecutedStatement(statement);
     List<TableDefinition> targets = listTargets(executed);
     if (targets == null) {
       return null;
     }
-    List<TableDefinition> durableTargets =
+    Set<Long> permanentIds =
         targets.stream()
             .filter(table -> !TableDefinition.isTemporarySchema(table.schemaName()))
-            .toList();
-    boolean hasOnlyTemporaryTargets = !targets.isEmpty() && durableTargets.isEmpty();
-    Function<@Nullable String, WriteIntent> describe =
-        identity ->
-            createIntent(
-                scope, executed, parameters, durableTargets, identity, hasOnlyTemporaryTargets);
-    if (durableTargets.isEmpty() || !changesExistingTableRows(executed)) {
-      return describe.apply(null);
-    }
-    // A table that replaced its namesake lacks the first run's rows. One that the transaction
-    // itself may have created has another id in each run.
-    TableDefinition target = durableTargets.getFirst();
-    TransactionController transactions = scope.session().transactions();
-    return transactions.hasWritten()
-        ? describe.apply(target.schemaName())
-        : transactions.describeFirstWrite(target.id(), id -> describe.apply(Long.toString(id)));
-  }
-
-  /** {@code targetIdentity} is null unless the statement changes the rows of a permanent table. */
-  private static WriteIntent createIntent(
-      BindScope scope,
-      BoundStatement executed,
-      List<Expression.Constant> parameters,
-      List<TableDefinition> durableTargets,
-      @Nullable String targetIdentity,
-      boolean hasOnlyTemporaryTargets) {
-    DigestBuilder arguments = new DigestBuilder();
-    if (targetIdentity != null) {
-      arguments.addText(targetIdentity);
-    }
-    parameters.forEach(parameter -> addParameter(parameter, arguments));
-    Snapshot snapshot = scope.getSnapshot();
-    Map<Boolean, Set<Long>> targetIdsByExistence =
-        durableTargets.stream()
             .map(TableDefinition::id)
-            .collect(
-                Collectors.partitioningBy(
-                    id -> snapshot.findTable(id) != null, Collectors.toSet()));
+            .collect(Collectors.toUnmodifiableSet());
     return new WriteIntent(
-        computeTextDigest(scope),
-        arguments.build(),
-        computeContextDigest(scope, executed),
-        requireNonNull(targetIdsByExistence.get(true)),
-        requireNonNull(targetIdsByExistence.get(false)),
-        listReadTableIds(scope),
-        getEffect(executed, hasOnlyTemporaryTargets),
-        executed instanceof BoundStatement.CopyFrom copy && copy.location() == null,
-        executed instanceof BoundStatement.Modify && !executed.resultColumns().isEmpty());
+        getEffect(executed, !targets.isEmpty() && permanentIds.isEmpty()), permanentIds);
   }
 
-  /** Returns the tables that the statement which was bound in {@code scope} may read. */
-  static Set<Long> listReadTableIds(BindScope scope) {
-    Snapshot snapshot = scope.getSnapshot();
-    CatalogLookups lookups = scope.catalog().getLookups();
-    return (lookups.countsRows()
-            ? snapshot.getTables().stream()
-            : lookups.listRelationNames().stream()
-                .map(name -> snapshot.findTable(name.schemaName(), name.name()))
-                .filter(Objects::nonNull))
-        .map(table -> table.getDefinition().id())
-        .collect(Collectors.toSet());
-  }
-
-  private static WriteIntent.Effect getEffect(
-      BoundStatement statement, boolean hasOnlyTemporaryTargets) {
-    if (statement instanceof BoundStatement.NoOperation) {
-      return WriteIntent.Effect.NONE;
+  private static Effect getEffect(BoundStatement statement, boolean hasOnlyTemporaryTargets) {
+    if (statement instanceof BoundStatement.NoOperation
+        || (statement instanceof BoundStatement.DropTables drop && drop.tables().isEmpty())
+        || (statement instanceof BoundStatement.DropIndexes indexes && indexes.tables().isEmpty())
+        || (statement instanceof BoundStatement.DropViews views && views.views().isEmpty())) {
+      return Effect.NONE;
     }
     return hasOnlyTemporaryTargets || changesOnlyTemporaryMetadata(statement)
-        ? WriteIntent.Effect.TEMPORARY
-        : WriteIntent.Effect.DURABLE;
-  }
-
-  /** Adds the text form of {@code parameter}, without a copy of a wide value. */
-  private static void addParameter(Expression.Constant parameter, DigestBuilder digest) {
-    TypeKind kind = parameter.type().kind();
-    if (parameter.value() instanceof Value.BytesValue(byte[] bytes)
-        && kind != TypeKind.TIMESTAMPTZ_ARRAY) {
-      digest.addTextPart((kind == TypeKind.BYTEA ? "=\\x" : "=").getBytes(UTF_8));
-      if (kind == TypeKind.BYTEA) {
-        for (int start = 0; start < bytes.length; start += HEX_CHUNK_BYTES) {
-          int end = Math.min(bytes.length, start + HEX_CHUNK_BYTES);
-          digest.addTextPart(HexFormat.of().formatHex(bytes, start, end).getBytes(UTF_8));
-        }
-      } else {
-        digest.addTextPart(bytes);
-      }
-      digest.addText("");
-    } else {
-      digest.addText(
-          parameter.value().isNull()
-              ? ""
-              : "=" + new TextCodec(ZoneOffset.UTC).format(parameter.type(), parameter.value()));
-    }
-  }
-
-  /**
-   * DDL finds other relations in a retry than in its first run, as with IF NOT EXISTS, so the
-   * search path stands for its names.
-   */
-  private static String computeContextDigest(BindScope scope, BoundStatement statement) {
-    DigestBuilder digest = new DigestBuilder();
-    digest.addText(scope.getUserName());
-    CatalogLookups lookups = scope.catalog().getLookups();
-    if (changesExistingTableRows(statement)) {
-      Snapshot snapshot = scope.getSnapshot();
-      lookups.listRelationNames().stream()
-          .filter(
-              name ->
-                  snapshot.findTable(name.schemaName(), name.name()) != null
-                      || snapshot.findView(name.schemaName(), name.name()) != null)
-          .map(
-              name ->
-                  (TableDefinition.isTemporarySchema(name.schemaName()) ? "" : name.schemaName())
-                      + "."
-                      + name.name())
-          .sorted()
-          .forEach(digest::addText);
-    } else {
-      scope.getSearchPath().forEach(digest::addText);
-    }
-    lookups
-        .listSettingNames()
-        .forEach(
-            name -> digest.addText(name + "=" + Objects.toString(scope.findSetting(name), "")));
-    return digest.build();
-  }
-
-  /** The text of EXECUTE includes that of its PREPARE. */
-  private static String computeTextDigest(BindScope scope) {
-    DigestBuilder digest = new DigestBuilder();
-    scope.source().visitTokens(digest::addText);
-    Statement outer = scope.source().statement();
-    Statement inner = outer instanceof Command.Explain explain ? explain.statement() : outer;
-    if (inner instanceof Command.Execute execute) {
-      requireNonNull(scope.session().objects().findPrepared(execute.name()))
-          .source()
-          .visitTokens(digest::addText);
-    }
-    return digest.build();
+        ? Effect.TEMPORARY
+        : Effect.PERMANENT;
   }
 
   private static BoundStatement findExecutedStatement(BoundStatement statement) {
@@ -205,12 +95,6 @@ final class WriteIntents {
         || (statement instanceof BoundStatement.Comment comment
             && comment.schemaName() != null
             && TableDefinition.isTemporarySchema(comment.schemaName()));
-  }
-
-  private static boolean changesExistingTableRows(BoundStatement statement) {
-    return statement instanceof BoundStatement.Modify
-        || statement instanceof BoundStatement.CopyFrom
-        || statement instanceof BoundStatement.Erase;
   }
 
   /** Returns the tables that {@code statement} changes, or null if it is no write. */

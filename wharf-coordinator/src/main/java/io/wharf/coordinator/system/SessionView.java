@@ -21,8 +21,9 @@ public interface SessionView extends BindContext {
     return getAccessPolicy().role().isAdministrator();
   }
 
-  /** Returns the row count of {@code table}, without writes that the commit will discard. */
-  long countLiveRows(TableState table);
+  default long countLiveRows(TableState table) {
+    return table.getLiveRowCount();
+  }
 
   /** Tells the client about the statement's result. */
   void sendNotice(String message);

@@ -5,6 +5,8 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.table.model.IdempotencyKey;
 import io.wharf.table.model.Role;
+import io.wharf.table.model.StoredWrites.Effect;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -59,6 +61,12 @@ public final class IdempotencyKeyScope {
     isKeyLost = false;
     isSetWithoutLocal = !local;
     endBatch();
+  }
+
+  /** Returns the error for a key that follows a write, which a retry would have executed again. */
+  WharfException refuseLateKey() {
+    return terminateConnection(
+        createScopeError("wharf.idempotency_key must precede the first write of its transaction"));
   }
 
   void markKeyRolledBack() {
@@ -116,23 +124,26 @@ public final class IdempotencyKeyScope {
   }
 
   /**
-   * Throws 55000 unless the transaction may commit the writes of {@code state}.
+   * Throws 55000 unless a transaction whose writes have {@code effects} may commit.
    *
-   * @param currentKeyName the qualified value of the setting, or empty
+   * @param isKeySet whether the setting has a value, which a RESET after a write removes
    */
-  void requireKeyUsed(IdempotencyKeyState state, String currentKeyName) {
-    String keyName = state.resolveKeyName(currentKeyName);
+  void requireKeyUsed(Set<Effect> effects, boolean hasKey, boolean isKeySet) {
     // Without LOCAL, the client may expect the key to last until a later durable write.
-    boolean hasWrite = isSetWithoutLocal ? state.hasPermanentTarget() : hasAttemptedWrite;
-    if (!currentKeyName.isEmpty() && !(hasWrite && keyName.equals(currentKeyName))) {
+    if (isKeySet && !(isSetWithoutLocal ? usesKey(effects) : hasAttemptedWrite)) {
       throw terminateConnection(
           createScopeError(
               "wharf.idempotency_key was set in a transaction that has no write for it"));
     }
-    if (isKeyLost && keyName.isEmpty() && state.digest().durableCount() > 0) {
+    if (isKeyLost && !hasKey && effects.contains(Effect.PERMANENT)) {
       throw createScopeError(
           "this transaction is not applied, because ROLLBACK TO SAVEPOINT undid the SET of its idempotency key");
     }
+  }
+
+  /** Returns whether writes with {@code effects} commit their transaction's key. */
+  static boolean usesKey(Set<Effect> effects) {
+    return effects.contains(Effect.PERMANENT) || effects.contains(Effect.NONE);
   }
 
   void endTransaction() {

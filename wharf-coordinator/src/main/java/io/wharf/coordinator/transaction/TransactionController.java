@@ -21,18 +21,19 @@ import io.wharf.table.commit.Transaction;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.CommitOutcome;
 import io.wharf.table.model.IdempotencyKey;
-import io.wharf.table.model.IdempotencyKeys;
 import io.wharf.table.model.Reservation;
 import io.wharf.table.model.ScanRead;
+import io.wharf.table.model.StoredWrites.Effect;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.pcollections.HashTreePSet;
+import org.pcollections.PSet;
 
 /**
  * A session's transaction and its settings, which are committed and rolled back together. Outside
@@ -44,7 +45,9 @@ public final class TransactionController {
   /** All that a rollback restores besides the changes. */
   private record RestorePoint(
       SessionSettings settings,
-      IdempotencyKeyState keyState,
+      PSet<Effect> writeEffects,
+      @Nullable KeyedTransaction keyed,
+      int keyedWriteCount,
       @Nullable WriteResult lastWrite,
       long cursorDeclarationCount) {}
 
@@ -64,7 +67,10 @@ public final class TransactionController {
 
   private volatile TransactionStatus status = TransactionStatus.IDLE;
   private volatile SessionSettings settings;
-  private IdempotencyKeyState keyState = IdempotencyKeyState.EMPTY;
+  private PSet<Effect> writeEffects = HashTreePSet.empty();
+
+  /** Null unless the transaction has an idempotency key. */
+  private @Nullable KeyedTransaction keyed;
 
   /** Null until a statement of the transaction has written. */
   private @Nullable WriteResult lastWrite;
@@ -115,7 +121,7 @@ public final class TransactionController {
     }
     boolean isKey = setting.equals(Setting.IDEMPOTENCY_KEY);
     if (isKey) {
-      keyScope.setKey(user.getRole(), value == null ? "" : value, local, isExplicit());
+      changeKey(value == null ? "" : value, local);
     }
     updateSettings(previous -> previous.with(setting, value, local || isKey));
   }
@@ -123,6 +129,26 @@ public final class TransactionController {
   /** Sets the last step of a transaction that has written. It may add changes, or throw. */
   public void setCommitPreparation(Consumer<Cancellation> preparation) {
     commitPreparation = preparation;
+  }
+
+  /** After the first write, the transaction keeps its key even if the setting is reset. */
+  private void changeKey(String key, boolean local) {
+    keyScope.setKey(user.getRole(), key, local, isExplicit());
+    String keyName = IdempotencyKey.qualifyName(user.getRole(), key);
+    if (keyed != null && keyed.getKeyName().equals(keyName)) {
+      return;
+    }
+    if (!hasWritten()) {
+      keyed =
+          key.isEmpty() ? null : new KeyedTransaction(user.getRole(), keyName, memory::addBytes);
+    } else if (!key.isEmpty()) {
+      throw keyScope.refuseLateKey();
+    }
+  }
+
+  /** Returns null unless the transaction has an idempotency key. */
+  public @Nullable KeyedTransaction findKeyedTransaction() {
+    return keyed;
   }
 
   public Cursors getCursors() {
@@ -150,7 +176,7 @@ public final class TransactionController {
    * Returns whether the transaction has run a statement that writes, even if it changed nothing.
    */
   public boolean hasWritten() {
-    return !keyState.equals(IdempotencyKeyState.EMPTY);
+    return !writeEffects.isEmpty();
   }
 
   public boolean hasChanges() {
@@ -219,11 +245,12 @@ public final class TransactionController {
    */
   public Snapshot beginStatement(boolean requiresFreshSnapshot) {
     boolean fresh = requiresFreshSnapshot && getSettings().readsFreshSnapshots();
-    return trackConflict(
-        () ->
-            getTransaction()
-                .beginStatement(
-                    fresh ? commits.getFreshSnapshot() : commits.getLastKnownSnapshot()));
+    Snapshot newest = fresh ? commits.getFreshSnapshot() : commits.getLastKnownSnapshot();
+    Snapshot snapshot = trackConflict(() -> getTransaction().beginStatement(newest));
+    if (keyed != null) {
+      keyed.checkKey(commits.getKeyFinder(), newest, getTransaction().getBase());
+    }
+    return snapshot;
   }
 
   /** The reservation of a transaction that stays idle expires. */
@@ -265,53 +292,25 @@ public final class TransactionController {
     lease.pauseRenewalWhile(channel::isStalled);
   }
 
-  /**
-   * Returns null if {@code write} must run, or the result of its first run if it must be skipped.
-   *
-   * @throws WharfException 55000 if the write could not be applied exactly once
-   */
-  public @Nullable WriteResult beginWrite(WriteIntent write) {
-    keyScope.markWriteAttempted();
-    IdempotencyKeys committedKeys = commits.getLastKnownSnapshot().getIdempotencyKeys();
-    keyState = keyState.addWrite(write, getCurrentKeyName(), committedKeys, !savepoints.isEmpty());
-    if (!write.isDurable()) {
-      return null;
+  /** Called before {@code write} runs. Throws 55000 if it could not be applied exactly once. */
+  public void beginWrite(WriteIntent write) {
+    recordWriteEffect(write.effect());
+    if (write.effect() != Effect.PERMANENT) {
+      return;
+    }
+    if (keyed != null && keyed.isRetry()) {
+      throw keyed.getFirstRun().createReuseError();
     }
     keyScope.requireNoRepeatedBatch();
-    if (!write.existingTargetIds().isEmpty() || !write.createdTargetIds().isEmpty()) {
+    if (!write.targetIds().isEmpty()) {
       getTransaction().beginDurableWrite();
     }
-    IdempotencyKeys.Entry repeated = keyState.repeated();
-    return repeated != null && keyState.digest().durableCount() == 1
-        ? new WriteResult(repeated.result().commandTag(), repeated.result().rowCount())
-        : null;
   }
 
-  /**
-   * Returns the transaction's first write as the key's first run saw it, if that run has since
-   * replaced the target {@code tableId}.
-   *
-   * @param describeWrite describes the write, given the id to hash for its target
-   */
-  public WriteIntent describeFirstWrite(long tableId, LongFunction<WriteIntent> describeWrite) {
-    IdempotencyKeys.Entry earlier =
-        commits.getLastKnownSnapshot().getIdempotencyKeys().findEntry(getCurrentKeyName());
-    if (earlier != null) {
-      for (long predecessorId : earlier.listPossiblePredecessors(tableId)) {
-        WriteIntent write = describeWrite.apply(predecessorId);
-        if (WriteDigest.EMPTY.addWrite(write).mayMatch(earlier.key())) {
-          return write;
-        }
-      }
-    }
-    return describeWrite.apply(tableId);
-  }
-
-  /** Throws 55000 if a query of {@code tableIds} would see the writes of a retry twice. */
-  public void beginQuery(Set<Long> tableIds) {
-    keyState =
-        keyState.addQuery(
-            tableIds, getCurrentKeyName(), commits.getLastKnownSnapshot().getIdempotencyKeys());
+  /** Notes a write that runs, or that a retry skips. */
+  public void recordWriteEffect(Effect effect) {
+    keyScope.markWriteAttempted();
+    writeEffects = writeEffects.plus(effect);
   }
 
   /** Records what the current statement read and changed. */
@@ -322,7 +321,9 @@ public final class TransactionController {
 
   /** Binds the idempotency key to the rows that the current statement got from the client. */
   public void recordClientRows(String rowsDigest) {
-    keyState = keyState.addClientRows(rowsDigest);
+    if (keyed != null) {
+      keyed.recordClientRows(rowsDigest);
+    }
   }
 
   public void completeWrite(WriteResult result) {
@@ -342,8 +343,11 @@ public final class TransactionController {
    */
   public void commit(Cancellation cancellation) {
     try {
-      keyScope.requireKeyUsed(keyState, getCurrentKeyName());
-      if (lastWrite != null) {
+      keyScope.requireKeyUsed(
+          writeEffects, hasKey(), !getSettings().get(Setting.IDEMPOTENCY_KEY).isEmpty());
+      if (keyed != null && keyed.isRetry() && hasWritten()) {
+        commitRetry(keyed, cancellation);
+      } else if (lastWrite != null) {
         commitPreparation.accept(cancellation);
         commitWrites(lastWrite, cancellation);
       } else if (hasChanges()) {
@@ -432,33 +436,35 @@ public final class TransactionController {
     return committer.resolveKey(IdempotencyKey.qualifyName(user.getRole(), key));
   }
 
-  /** Returns whether {@code snapshot} has a commit with the transaction's idempotency key. */
-  public boolean isKeyCommitted(Snapshot snapshot) {
-    String keyName = keyState.resolveKeyName(getCurrentKeyName());
-    return !keyName.isEmpty() && snapshot.getIdempotencyKeys().findEntry(keyName) != null;
-  }
-
   private boolean hasKey() {
-    return !keyState.resolveKeyName(getCurrentKeyName()).isEmpty();
+    return keyed != null;
   }
 
   private void commitWrites(WriteResult write, Cancellation cancellation) {
     isRetryingAfterConflict = false;
-    IdempotencyKey key = keyState.findCommitKey(getCurrentKeyName());
+    IdempotencyKey key =
+        keyed != null && IdempotencyKeyScope.usesKey(writeEffects)
+            ? keyed.toKey(getTransaction().listChanges())
+            : null;
     if (key == null && !hasChanges()) {
       return;
     }
     CommitRequest request = getTransaction().toRequest(write.commandTag(), write.rowCount(), key);
-    boolean wasRepeated =
-        trackConflict(() -> committer.commit(request, keyState, getSettings(), cancellation));
-    if (wasRepeated && !isExplicit()) {
-      keyScope.beginRepeatedBatch();
-    }
+    committer.reportVersion(
+        trackConflict(() -> committer.commit(request, getSettings(), cancellation)), getSettings());
   }
 
-  private String getCurrentKeyName() {
-    String key = getSettings().get(Setting.IDEMPOTENCY_KEY);
-    return key.isEmpty() ? "" : IdempotencyKey.qualifyName(user.getRole(), key);
+  private void commitRetry(KeyedTransaction retry, Cancellation cancellation) {
+    isRetryingAfterConflict = false;
+    retry.requireCompleteRetry();
+    committer.commitRetry(
+        getTransaction().toRequest("COMMIT", 0, null),
+        retry.getFirstRun(),
+        getSettings(),
+        cancellation);
+    if (!isExplicit()) {
+      keyScope.beginRepeatedBatch();
+    }
   }
 
   private <T> T trackConflict(Supplier<T> action) {
@@ -476,12 +482,22 @@ public final class TransactionController {
   }
 
   private RestorePoint captureState() {
-    return new RestorePoint(settings, keyState, lastWrite, cursors.getDeclarationCount());
+    return new RestorePoint(
+        settings,
+        writeEffects,
+        keyed,
+        keyed == null ? 0 : keyed.getWriteCount(),
+        lastWrite,
+        cursors.getDeclarationCount());
   }
 
   private void restoreState(RestorePoint state) {
     settings = state.settings();
-    keyState = state.keyState();
+    writeEffects = state.writeEffects();
+    keyed = state.keyed();
+    if (keyed != null) {
+      keyed.rollBackTo(state.keyedWriteCount());
+    }
     lastWrite = state.lastWrite();
     cursors.closeDeclaredSince(state.cursorDeclarationCount());
   }
@@ -494,7 +510,8 @@ public final class TransactionController {
     transaction = null;
     initialState = null;
     lastWrite = null;
-    keyState = IdempotencyKeyState.EMPTY;
+    writeEffects = HashTreePSet.empty();
+    keyed = null;
     savepoints.clear();
     maxSavepointCount = 0;
     memory.close();

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -153,8 +154,8 @@ final class SessionChannel implements ClientChannel {
   }
 
   @Override
-  public InputStream beginBinaryCopyIn(List<Type> columnTypes) {
-    return new BinaryCopyReader(beginCopyIn(columnTypes.size(), true), columnTypes);
+  public InputStream beginBinaryCopyIn(List<Type> columnTypes, UnaryOperator<InputStream> filter) {
+    return new BinaryCopyReader(filter.apply(beginCopyIn(columnTypes.size(), true)), columnTypes);
   }
 
   @Override

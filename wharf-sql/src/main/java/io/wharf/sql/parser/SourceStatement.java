@@ -36,6 +36,19 @@ public record SourceStatement(
     return hash;
   }
 
+  /** Returns the highest number of a parameter in the text, or 0. */
+  public int countParameters() {
+    int count = 0;
+    TokenStream tokens = new TokenStream(text);
+    while (!tokens.isAt(Token.Kind.END)) {
+      Token token = tokens.next();
+      if (token.kind() == Token.Kind.PARAMETER) {
+        count = Math.max(count, Integer.parseInt(token.text()));
+      }
+    }
+    return count;
+  }
+
   /** Passes each token's kind and text to {@code visitor}, without white space and comments. */
   public void visitTokens(Consumer<String> visitor) {
     TokenStream tokens = new TokenStream(text);

@@ -24,6 +24,7 @@ import io.wharf.table.PositionMap;
 import io.wharf.table.Snapshot;
 import io.wharf.table.format.Envelope;
 import io.wharf.table.gc.RetainedObjects;
+import io.wharf.table.idempotency.KeyPart;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -61,6 +62,8 @@ final class ReachableObjects implements ObjectReferences.Visitor {
     }
     if (kind == ObjectNames.Kind.MAP) {
       addCheck(name, content -> PositionMap.deserialize(name, readAll(content)));
+    } else if (kind == ObjectNames.Kind.IDEMPOTENCY) {
+      addCheck(name, content -> KeyPart.decodeKeys(name, readAll(content)));
     } else if (kind == ObjectNames.Kind.KEYS) {
       addCheck(name, content -> checkKeySet(name, readAll(content)));
     }

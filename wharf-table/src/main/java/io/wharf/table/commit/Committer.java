@@ -65,6 +65,9 @@ public final class Committer {
     List<Submission> submissions = new ArrayList<>();
     for (Submission submission : batch) {
       submission.deferred = true;
+      if (submission.needsArchivedKeys(base)) {
+        continue;
+      }
       try {
         validator.advanceTo(submission, base, getLoader(submission));
         if (submission.outcome == null) {
@@ -99,7 +102,7 @@ public final class Committer {
     Set<UUID> statementIds = new HashSet<>();
     for (Submission submission : submissions) {
       if (!statementIds.add(submission.summary.id())
-          || submission.findEarlierResult(entry.getSnapshot()) != null) {
+          || submission.hasRecentKey(entry.getSnapshot())) {
         continue;
       }
       if (submission.refusal != null) {

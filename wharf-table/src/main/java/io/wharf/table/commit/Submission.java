@@ -8,6 +8,7 @@ import io.wharf.table.ObjectReferences;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.format.Stored;
+import io.wharf.table.idempotency.KeyFinder;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.CommitOutcome;
 import io.wharf.table.model.IdempotencyKey;
@@ -58,6 +59,9 @@ public final class Submission {
 
   long sequence;
   boolean deferred;
+
+  /** The newest version that is known to lack the request's idempotency key, or -1. */
+  private long keyCheckedSequence = -1;
 
   /** How often the critical section exceeded its bound. */
   int deferralCount;
@@ -166,12 +170,18 @@ public final class Submission {
         });
   }
 
-  /** Returns the outcome that the request's idempotency key already decides, or null if none. */
-  @Nullable CommitOutcome findEarlierResult(Snapshot snapshot) {
+  /**
+   * Returns the outcome that the request's idempotency key already decides, or null if none. It may
+   * read the store.
+   */
+  @Nullable CommitOutcome findEarlierResult(Snapshot snapshot, KeyFinder finder) {
     IdempotencyKey key = summary.idempotencyKey();
-    IdempotencyKeys.Entry earlier =
-        key == null ? null : snapshot.getIdempotencyKeys().findEntry(key.name());
-    if (key == null || earlier == null) {
+    if (key == null) {
+      return null;
+    }
+    IdempotencyKeys.Entry earlier = finder.findEntry(snapshot, key.name(), keyCheckedSequence);
+    if (earlier == null) {
+      keyCheckedSequence = snapshot.getSequence();
       return null;
     }
     return key.aborted() || earlier.isRepeatedBy(key.digest())
@@ -179,12 +189,24 @@ public final class Submission {
         : CommitOutcome.Aborted.from(earlier.createReuseError());
   }
 
+  /** Returns whether {@link #findEarlierResult} may read the store. */
+  boolean needsArchivedKeys(Snapshot snapshot) {
+    return summary.idempotencyKey() != null
+        && !snapshot.getIdempotencyKeys().listRunsAfter(keyCheckedSequence).isEmpty();
+  }
+
+  /** Returns whether the request's idempotency key is among the recent ones of {@code snapshot}. */
+  boolean hasRecentKey(Snapshot snapshot) {
+    IdempotencyKey key = summary.idempotencyKey();
+    return key != null
+        && snapshot.getIdempotencyKeys().findRecentEntry(key.name(), snapshot.getRunningMillis())
+            != null;
+  }
+
   /** Throws 53400 if {@code snapshot} cannot retain the request's idempotency key. */
   void requireKeyCapacity(Snapshot snapshot) {
     if (summary.idempotencyKey() != null) {
-      snapshot
-          .getIdempotencyKeys()
-          .requireCapacity(summary.idempotencyKey(), snapshot.getTimestampMillis());
+      snapshot.getIdempotencyKeys().requireCapacity();
     }
   }
 

@@ -11,6 +11,7 @@ import io.wharf.table.TableState;
 import io.wharf.table.format.ChangeCodec;
 import io.wharf.table.format.Envelope;
 import io.wharf.table.format.Stored;
+import io.wharf.table.idempotency.KeyFinder;
 import io.wharf.table.log.CommitLog;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.CommitOutcome;
@@ -46,6 +47,7 @@ public final class Validator {
   final CommitLog log;
   final PositionLoader loader;
   final RowChecker checker;
+  private final KeyFinder keyFinder;
   private final Consumer<String> manifestListener;
 
   /**
@@ -58,6 +60,11 @@ public final class Validator {
     this.manifestListener = manifestListener;
     loader = new PositionLoader(log.getEnvironment());
     checker = new RowChecker(evaluator, loader, log.getEnvironment().executor());
+    keyFinder = new KeyFinder(log, KeyFinder.DEFAULT_CACHE_BYTES);
+  }
+
+  public KeyFinder getKeyFinder() {
+    return keyFinder;
   }
 
   /** Returns the rows of {@code included} whose positions are not live in {@code excluded}. */
@@ -178,7 +185,11 @@ public final class Validator {
    * submission} is unchanged.
    */
   void advanceTo(Submission submission, Snapshot snapshot, PositionLoader positionLoader) {
-    submission.outcome = submission.findEarlierResult(snapshot);
+    try {
+      submission.outcome = submission.findEarlierResult(snapshot, keyFinder);
+    } catch (WharfException e) {
+      failToReadHistory(submission, e);
+    }
     if (submission.outcome != null) {
       return;
     }

@@ -82,6 +82,8 @@ public final class ChangeCodec {
           case Change.AdvancePurge step -> stored.setAdvancePurge(ErasureCodec.encodeStep(step));
           case Change.SetErasureGuard set ->
               stored.setSetErasureGuard(ErasureCodec.encodeGuard(set.tableId(), set.guard()));
+          case Change.ArchiveKeys archive ->
+              stored.setArchiveKeys(IdempotencyCodec.encodeChange(archive));
           case Change.ReassignEraseKey(long tableId) -> stored.setReassignEraseKey(tableId);
           case Change.LedgerChange ledgerChange -> LedgerChangeCodec.encode(ledgerChange);
           case Change.AddResidualCopies added ->
@@ -160,6 +162,7 @@ public final class ChangeCodec {
               stored.getErase().getOriginMillis(),
               stored.getErase().getSourceId());
       case ADVANCE_PURGE -> ErasureCodec.decodeStep(stored.getAdvancePurge());
+      case ARCHIVE_KEYS -> IdempotencyCodec.decodeChange(stored.getArchiveKeys());
       case IDEMPOTENCY ->
           throw new IllegalArgumentException("the caller must skip an idempotency change");
       case SET_ERASURE_GUARD -> ErasureCodec.decodeGuard(stored.getSetErasureGuard());

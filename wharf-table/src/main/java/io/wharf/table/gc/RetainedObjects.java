@@ -10,6 +10,7 @@ import io.wharf.table.TableState;
 import io.wharf.table.log.CommitLog;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.CommitRecord;
+import io.wharf.table.model.KeyRun;
 import io.wharf.table.model.Reservation;
 import java.io.IOException;
 
@@ -17,9 +18,12 @@ import java.io.IOException;
 public final class RetainedObjects {
   private RetainedObjects() {}
 
-  /** Visits the objects of the tables and live reservations of {@code snapshot}. */
+  /**
+   * Visits the objects of the tables, idempotency keys and live reservations of {@code snapshot}.
+   */
   public static void visitCurrent(Snapshot snapshot, ObjectReferences.Visitor visitor) {
     snapshot.getTables().forEach(table -> ObjectReferences.visitTable(table, visitor));
+    snapshot.getIdempotencyKeys().listObjectNames().forEach(visitor);
     for (Reservation reservation : snapshot.getReservations()) {
       reservation.reads().forEach(read -> ObjectReferences.visitRead(read, visitor));
     }
@@ -73,6 +77,9 @@ public final class RetainedObjects {
 
   static void visitTablesAtWatermark(
       Snapshot snapshot, Snapshot watermarked, ObjectReferences.Visitor visitor) {
+    if (watermarked.getWatermark(KeyRun.TABLE_ID).snapshotSequence() == snapshot.getSequence()) {
+      snapshot.getIdempotencyKeys().listObjectNames().forEach(visitor);
+    }
     for (TableState table : snapshot.getTables()) {
       if (watermarked.getWatermark(table.getDefinition().id()).snapshotSequence()
           == snapshot.getSequence()) {

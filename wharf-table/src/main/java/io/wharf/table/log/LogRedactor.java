@@ -380,6 +380,7 @@ public final class LogRedactor {
           ACCESS,
           ERASE,
           IDEMPOTENCY,
+          ARCHIVE_KEYS,
           REASSIGN_ERASE_KEY,
           SET_ERASURE_GUARD,
           RECORD_ADOPTION,

@@ -236,6 +236,14 @@ public sealed interface Change {
     }
   }
 
+  /**
+   * Adds a run of idempotency keys. It has no effect if one of {@code replacedIds} is gone.
+   *
+   * @param replacedIds the merged runs; empty if {@code added} holds the recent keys up to its last
+   *     sequence
+   */
+  record ArchiveKeys(KeyRun added, List<Long> replacedIds) implements Change {}
+
   /** Declares that the statement has given an existing row of a table another erase key. */
   record ReassignEraseKey(long tableId) implements Change {}
 

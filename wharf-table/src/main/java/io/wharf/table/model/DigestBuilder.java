@@ -30,6 +30,11 @@ public final class DigestBuilder {
     return builder.build();
   }
 
+  /** Returns the SHA-256 of the UTF-8 of {@code text}. */
+  public static byte[] computeBytes(String text) {
+    return new DigestBuilder().digest.digest(text.getBytes(UTF_8));
+  }
+
   /** The byte 0xFF ends {@code text}, since UTF-8 never contains it. */
   public void addText(String text) {
     digest.update(text.getBytes(UTF_8));

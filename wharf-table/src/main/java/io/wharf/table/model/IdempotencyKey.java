@@ -6,16 +6,18 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A client's name for one transaction, bound to what the transaction wrote.
  *
  * @param name unique in the warehouse: see {@link #qualifyName}
- * @param digest an encoded {@link TransactionDigest}; empty if the key was stored without one, is
- *     aborted, or its role was dropped
+ * @param digest identifies the committed writes; empty if the key is aborted or of log format 1
  * @param aborted whether the key records that no transaction has committed with it, or ever will
+ * @param writes null if the key is aborted, precedes log format 4, or has too many results
  */
-public record IdempotencyKey(String name, String digest, boolean aborted) {
+public record IdempotencyKey(
+    String name, String digest, boolean aborted, @Nullable StoredWrites writes) {
   private static final int MAX_NAME_BYTES = 256;
   private static final Pattern OWNER_PREFIX = Pattern.compile("(?:\"[^\"]*+\")++\\.");
 
@@ -46,20 +48,7 @@ public record IdempotencyKey(String name, String digest, boolean aborted) {
     return getOwnerPrefix().equals(qualifyName(role, ""));
   }
 
-  /**
-   * Returns the error for a retry that needs rows of the first run, whose commit is {@code result}.
-   */
-  public WharfException createLostResultError(CommitOutcome.Committed result) {
-    return WharfException.format(
-        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-        "the transaction with idempotency key \"%s\" is already committed at version %d with result \"%s\", and was not applied again:"
-            + " the rows that it gave to a query, to RETURNING or to a temporary table are not stored, so query the table in another transaction",
-        getUnqualifiedName(),
-        result.sequence(),
-        result.commandTag());
-  }
-
-  String getOwnerPrefix() {
+  private String getOwnerPrefix() {
     Matcher prefix = OWNER_PREFIX.matcher(name);
     return prefix.lookingAt() ? prefix.group() : "";
   }

@@ -1,56 +1,43 @@
 package io.wharf.table.model;
 
-import static java.util.Objects.requireNonNull;
-
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PMap;
 import org.pcollections.TreePMap;
-import org.pcollections.TreePSet;
 
 /**
- * The retained idempotency keys of a snapshot. Immutable and thread-safe.
+ * The idempotency keys of a snapshot: the recent ones, and the runs in the store that hold all
+ * others. Immutable and thread-safe.
  *
- * <p>A key is retained for {@link #RETENTION} of log time, whatever garbage collection expires.
- * Above {@link #MAX_COUNT} keys, the user with the most loses their oldest, but none that is
- * younger than {@link #MIN_RETENTION}: that user's new keys are refused instead.
+ * <p>Invariant: for {@link #RETENTION} of running time after its commit, a key is recent, or is in
+ * a run whose last sequence is at least that of the commit.
  */
 public final class IdempotencyKeys {
-  static final Duration RETENTION = Duration.ofDays(7);
-  static final Duration MIN_RETENTION = Duration.ofHours(1);
-  private static final Duration MAX_CLOCK_STEP = Duration.ofDays(1);
-  static final int MAX_COUNT = 200_000;
+  public static final Duration RETENTION = Duration.ofDays(7);
 
-  public static final IdempotencyKeys EMPTY =
-      new IdempotencyKeys(TreePMap.empty(), TreePMap.empty());
+  /** Reached only while no run can be written. */
+  static final int MAX_RECENT_BYTES = 16 << 20;
 
-  private static final TreePSet<Entry> NO_ENTRIES =
-      TreePSet.empty(
-          Comparator.comparingLong(Entry::timestampMillis)
-              .thenComparingLong(entry -> entry.result().sequence())
-              .thenComparing(entry -> entry.key().name()));
+  private static final int ENTRY_OVERHEAD_BYTES = 32;
 
-  /** A key, and the commit that stored it. */
-  public record Entry(IdempotencyKey key, CommitOutcome.Committed result, long timestampMillis) {
-    /**
-     * Returns whether a transaction with {@code digest} provably repeats this one, which it never
-     * does if the key was stored without a digest.
-     */
-    public boolean isRepeatedBy(String digest) {
-      return !key.digest().isEmpty()
-          && TransactionDigest.decode(key.digest()).isRepeatedBy(TransactionDigest.decode(digest));
+  public static final IdempotencyKeys EMPTY = ofRuns(List.of());
+
+  /** A key, and the commit that stored it at the running time {@code runningMillis}. */
+  public record Entry(IdempotencyKey key, CommitOutcome.Committed result, long runningMillis) {
+    public boolean isRetainedAt(long nowMillis) {
+      return isRetained(runningMillis, nowMillis);
     }
 
-    /** Returns the tables that this transaction may have replaced with {@code tableId}. */
-    public List<Long> listPossiblePredecessors(long tableId) {
-      return TransactionDigest.decode(key.digest()).listPossiblePredecessors(tableId);
+    /** Returns whether a transaction with {@code digest} has the same writes as this one. */
+    public boolean isRepeatedBy(String digest) {
+      return !digest.isEmpty() && key.digest().equals(digest);
     }
 
     /** Returns the error for a transaction that has this key, but does not repeat this one. */
@@ -62,136 +49,134 @@ public final class IdempotencyKeys {
             key.getUnqualifiedName(),
             result.sequence());
       }
-      // A true retry can differ too, so this must not advise a new key.
+      return createRetryError(
+          key.writes() == null
+              ? "the results of its statements are not stored, because an earlier release ran them or they exceed %d bytes"
+                  .formatted(StoredWrites.MAX_BYTES)
+              : "with different statements, parameters, tables, roles, settings or data");
+    }
+
+    /** A true retry can get this error too, so it must not advise a new key. */
+    public WharfException createRetryError(String cause) {
       return WharfException.format(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "idempotency key \"%s\" was committed at version %d with result \"%s\", but %s: this transaction is not applied."
+          "idempotency key \"%s\" is already committed at version %d with result \"%s\", but %s: this transaction is not applied."
               + " If it is a retry, its first run is committed, as RESOLVE IDEMPOTENCY KEY shows",
           key.getUnqualifiedName(),
           result.sequence(),
           result.commandTag(),
-          key.digest().isEmpty()
-              ? "by a dropped role or without a digest of its statements"
-              : "with different statements, parameters, tables, settings or data");
+          cause);
+    }
+
+    /** Returns the approximate length of the stored form. */
+    private int estimateBytes() {
+      return ENTRY_OVERHEAD_BYTES
+          + key.name().length()
+          + key.digest().length()
+          + result.commandTag().length()
+          + (key.writes() == null ? 0 : key.writes().estimateBytes());
     }
   }
 
-  private final PMap<String, Entry> entriesByName;
+  private final PMap<String, Entry> recentEntries;
+  private final long recentBytes;
 
-  /** No set is empty. */
-  private final PMap<String, TreePSet<Entry>> entriesByOwner;
+  /** In ascending order of their last sequences. */
+  private final List<KeyRun> runs;
 
-  private IdempotencyKeys(
-      PMap<String, Entry> entriesByName, PMap<String, TreePSet<Entry>> entriesByOwner) {
-    this.entriesByName = entriesByName;
-    this.entriesByOwner = entriesByOwner;
+  private IdempotencyKeys(PMap<String, Entry> recentEntries, long recentBytes, List<KeyRun> runs) {
+    this.recentEntries = recentEntries;
+    this.recentBytes = recentBytes;
+    this.runs = runs;
   }
 
-  /** Returns null if no retained key has the qualified {@code name}. */
-  public @Nullable Entry findEntry(String name) {
-    return entriesByName.get(name);
+  public static IdempotencyKeys ofRuns(List<KeyRun> runs) {
+    return new IdempotencyKeys(TreePMap.empty(), 0, runs);
   }
 
-  public Collection<Entry> getEntries() {
-    return entriesByName.values();
+  /** Returns null if no recent key has the qualified {@code name}; a run may still hold it. */
+  public @Nullable Entry findRecentEntry(String name, long runningMillis) {
+    Entry entry = recentEntries.get(name);
+    return entry != null && entry.isRetainedAt(runningMillis) ? entry : null;
   }
 
-  /** Throws 53400 if the new {@code key} cannot be retained. */
-  public void requireCapacity(IdempotencyKey key, long nowMillis) {
-    if (entriesByName.size() >= MAX_COUNT) {
-      Entry candidate = getEvictionCandidate();
-      if (!isOlder(candidate, MIN_RETENTION, nowMillis)
-          && candidate.key().getOwnerPrefix().equals(key.getOwnerPrefix())) {
-        throw WharfException.format(
-            SqlState.CONFIGURATION_LIMIT_EXCEEDED,
-            "too many idempotency keys: the warehouse retains %d, and this user's are all younger than %d minutes",
-            entriesByName.size(),
-            MIN_RETENTION.toMinutes());
-      }
+  public Collection<Entry> getRecentEntries() {
+    return recentEntries.values();
+  }
+
+  /** Returns the approximate stored size of the recent keys. */
+  public long getRecentBytes() {
+    return recentBytes;
+  }
+
+  public List<KeyRun> getRuns() {
+    return runs;
+  }
+
+  /** Returns the runs that may hold a key that was committed after {@code sequence}. */
+  public List<KeyRun> listRunsAfter(long sequence) {
+    int start = runs.size();
+    while (start > 0 && runs.get(start - 1).lastSequence() > sequence) {
+      start--;
+    }
+    return runs.subList(start, runs.size());
+  }
+
+  public List<String> listObjectNames() {
+    return runs.stream().flatMap(run -> run.listPartNames().stream()).toList();
+  }
+
+  /** Throws 53400 if no further key fits into the snapshot. */
+  public void requireCapacity() {
+    if (recentBytes >= MAX_RECENT_BYTES) {
+      throw WharfException.format(
+          SqlState.CONFIGURATION_LIMIT_EXCEEDED,
+          "%d idempotency keys wait to be archived in the store: retry, or see the coordinator's log for the cause",
+          recentEntries.size());
     }
   }
 
-  /** Adds {@code entry}, which replaces any of the same name. */
+  /** Adds {@code entry}, which replaces an expired one of the same name. */
   public IdempotencyKeys addEntry(Entry entry) {
-    Entry replaced = findEntry(entry.key().name());
-    if (replaced != null) {
-      return removeEntry(replaced).addEntry(entry);
-    }
-    String owner = entry.key().getOwnerPrefix();
+    Entry replaced = recentEntries.get(entry.key().name());
     return new IdempotencyKeys(
-        entriesByName.plus(entry.key().name(), entry),
-        entriesByOwner.plus(owner, entriesByOwner.getOrDefault(owner, NO_ENTRIES).plus(entry)));
+        recentEntries.plus(entry.key().name(), entry),
+        recentBytes + entry.estimateBytes() - (replaced == null ? 0 : replaced.estimateBytes()),
+        runs);
   }
 
-  /** Makes the keys of the dropped role {@code owner} refuse every write of a later namesake. */
-  public IdempotencyKeys removeDigests(Role owner) {
-    IdempotencyKeys keys = this;
-    for (Entry entry :
-        entriesByOwner.getOrDefault(IdempotencyKey.qualifyName(owner, ""), NO_ENTRIES)) {
-      IdempotencyKey key = new IdempotencyKey(entry.key().name(), "", entry.key().aborted());
-      keys = keys.addEntry(new Entry(key, entry.result(), entry.timestampMillis()));
-    }
-    return keys;
-  }
-
-  /**
-   * Accounts for {@code stepMillis} between two log entries. A long step may be a jump of the
-   * clock, so keys age by at most {@link #MAX_CLOCK_STEP}.
-   */
-  public IdempotencyKeys limitAging(long stepMillis) {
-    long excessMillis = stepMillis - MAX_CLOCK_STEP.toMillis();
-    if (excessMillis <= 0) {
+  /** Concurrent archivers can add runs with the same keys, which is harmless. */
+  public IdempotencyKeys addRun(Change.ArchiveKeys change) {
+    List<KeyRun> next = new ArrayList<>(runs);
+    next.removeIf(run -> change.replacedIds().contains(run.id()));
+    if (runs.size() - next.size() < change.replacedIds().size()) {
       return this;
     }
-    return mapTimestamps(millis -> millis + excessMillis);
+    next.add(change.added());
+    next.sort(Comparator.comparingLong(KeyRun::lastSequence));
+    return removeEntries(
+        entry -> entry.result().sequence() <= change.added().lastSequence(), List.copyOf(next));
   }
 
-  /** After a correction of the clock, the keys' ages are unknown, so they count from it. */
-  public IdempotencyKeys restartAging(long nowMillis) {
-    return mapTimestamps(_ -> nowMillis);
+  public IdempotencyKeys removeExpired(long runningMillis) {
+    return removeEntries(
+        entry -> !entry.isRetainedAt(runningMillis),
+        runs.stream().filter(run -> isRetained(run.newestMillis(), runningMillis)).toList());
   }
 
-  private IdempotencyKeys mapTimestamps(LongUnaryOperator mapper) {
-    IdempotencyKeys keys = EMPTY;
-    for (Entry entry : getEntries()) {
-      keys =
-          keys.addEntry(
-              new Entry(entry.key(), entry.result(), mapper.applyAsLong(entry.timestampMillis())));
-    }
-    return keys;
-  }
-
-  public IdempotencyKeys removeExpired(long nowMillis) {
-    IdempotencyKeys keys = this;
-    for (TreePSet<Entry> entries : entriesByOwner.values()) {
-      for (Entry entry : entries) {
-        if (!isOlder(entry, RETENTION, nowMillis)) {
-          break;
-        }
-        keys = keys.removeEntry(entry);
+  private IdempotencyKeys removeEntries(Predicate<Entry> filter, List<KeyRun> nextRuns) {
+    PMap<String, Entry> remaining = recentEntries;
+    long byteCount = recentBytes;
+    for (Entry entry : recentEntries.values()) {
+      if (filter.test(entry)) {
+        remaining = remaining.minus(entry.key().name());
+        byteCount -= entry.estimateBytes();
       }
     }
-    while (keys.entriesByName.size() > MAX_COUNT
-        && isOlder(keys.getEvictionCandidate(), MIN_RETENTION, nowMillis)) {
-      keys = keys.removeEntry(keys.getEvictionCandidate());
-    }
-    return keys;
+    return new IdempotencyKeys(remaining, byteCount, nextRuns);
   }
 
-  private Entry getEvictionCandidate() {
-    return Collections.max(entriesByOwner.values(), Comparator.comparingInt(TreePSet::size))
-        .first();
-  }
-
-  private IdempotencyKeys removeEntry(Entry entry) {
-    String owner = entry.key().getOwnerPrefix();
-    TreePSet<Entry> remaining = requireNonNull(entriesByOwner.get(owner)).minus(entry);
-    return new IdempotencyKeys(
-        entriesByName.minus(entry.key().name()),
-        remaining.isEmpty() ? entriesByOwner.minus(owner) : entriesByOwner.plus(owner, remaining));
-  }
-
-  private static boolean isOlder(Entry entry, Duration age, long nowMillis) {
-    return nowMillis - entry.timestampMillis() > age.toMillis();
+  private static boolean isRetained(long commitMillis, long nowMillis) {
+    return nowMillis - commitMillis <= RETENTION.toMillis();
   }
 }

@@ -337,7 +337,7 @@ class ValidationTest {
             request.summary().id(),
             "MERGE",
             rowCount,
-            new IdempotencyKey("nightly", "digest", false)),
+            new IdempotencyKey("nightly", "digest", false, null)),
         request.snapshotSequence(),
         request.reads(),
         request.catalogReads(),

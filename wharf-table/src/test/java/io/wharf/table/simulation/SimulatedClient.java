@@ -152,7 +152,7 @@ final class SimulatedClient {
       }
       IdempotencyKey key =
           random.nextInt(10) == 0
-              ? new IdempotencyKey("job" + random.nextInt(2), "digest", false)
+              ? new IdempotencyKey("job" + random.nextInt(2), "digest", false, null)
               : null;
       if (commit(transaction.toRequest("TEST", random.nextInt(100), key))
           instanceof CommitOutcome.Aborted refused) {

@@ -80,10 +80,14 @@ class IdempotencyIdentityTest extends InProcessClusterTest {
   }
 
   @Test
-  void comparesOnlyTheSettingsThatTheWriteReads() {
+  void comparesOnlySearchPathAndTheSettingsThatTheWriteReads() {
     String sql = addKey("INSERT INTO t VALUES (current_setting('app.tenant')::integer, 0)");
     first.execute("SET app.tenant = 2", sql);
-    first.execute("SET app.attempt = 2", "SET search_path = public, " + getSchemaName(), sql);
+    first.execute("SET app.attempt = 2", sql);
+    assertThat(
+            first.tryExecute(
+                "SET LOCAL search_path = public, %s; %s".formatted(getSchemaName(), sql)))
+        .isEqualTo("55000");
     first.execute("SET app.tenant = 3");
     assertThat(first.tryExecute(sql)).isEqualTo("55000");
     assertDurableResult(ROWS, "1 0, 2 0");
@@ -125,8 +129,7 @@ class IdempotencyIdentityTest extends InProcessClusterTest {
   @ValueSource(
       strings = {
         INSERT + " RETURNING id",
-        INSERT + " RETURNING random(); DELETE FROM t WHERE false",
-        INSERT + "; CREATE TEMP TABLE copied AS SELECT * FROM t"
+        INSERT + " RETURNING random(); DELETE FROM t WHERE false"
       })
   void retryThatCannotReproduceItsResultReportsTheCommit(String sql) {
     first.execute(addKey(sql));

@@ -122,8 +122,9 @@ class IdempotencyTest extends InProcessClusterTest {
   void refusesRetryWithMoreOrFewerWrites() {
     first.execute("BEGIN", setKey(), INCREMENT, INCREMENT, "COMMIT");
     assertThat(first.tryExecute(addKey(INCREMENT))).isEqualTo("55000");
-    first.execute("BEGIN", setKey(), INCREMENT, INCREMENT, "DELETE FROM t");
-    assertThat(first.tryExecute("COMMIT")).isEqualTo("55000");
+    first.execute("BEGIN", setKey(), INCREMENT, INCREMENT);
+    assertThat(first.tryExecute("DELETE FROM t")).isEqualTo("55000");
+    first.execute("ROLLBACK");
     assertDurableResult(ROWS, "1 2, 2 0, 3 0");
   }
 
@@ -209,7 +210,8 @@ class IdempotencyTest extends InProcessClusterTest {
             observer.queryLong("SELECT count(*) FROM system.queries WHERE phase = 'committing'")
                 == 2);
     pause.resume();
-    assertThat(List.of(firstRun.join(), retry.join())).containsExactly(SqlClient.SUCCESS, "55000");
+    assertThat(List.of(firstRun.join(), retry.join())).containsExactly(SqlClient.SUCCESS, "40001");
+    assertThat(second.tryExecute(addKey(INSERT + " RETURNING random()"))).isEqualTo("55000");
     assertDurableResult(ROWS, "1 0, 2 0, 3 0, 4 0");
   }
 
@@ -272,17 +274,19 @@ class IdempotencyTest extends InProcessClusterTest {
       strings = {
         "SELECT count(*) FROM t",
         "SELECT count(*) FROM t_view",
-        "SELECT sum(live_row_count) FROM system.tables",
-        "DECLARE report CURSOR WITH HOLD FOR SELECT id FROM t"
+        "SELECT sum(live_row_count) FROM system.tables WHERE schema_name = current_schema()",
+        "FETCH ALL FROM report"
       })
-  void retryCannotReadTheWritesThatItsCommitDiscards(String query) {
+  void retryReadsTheWritesOfItsFirstRunOnce(String query) {
     first.execute("CREATE VIEW t_view AS SELECT * FROM t");
-    first.execute("BEGIN", setKey(), INSERT, "INSERT INTO t VALUES (5, 0)", query, "COMMIT");
+    String declare = "DECLARE report CURSOR WITH HOLD FOR SELECT count(*) FROM t";
+    first.execute(
+        "BEGIN", setKey(), INSERT, "INSERT INTO t VALUES (5, 0)", declare, query, "COMMIT");
 
-    second.execute("BEGIN", setKey(), INSERT, "INSERT INTO t VALUES (5, 0)", "SELECT 1");
+    second.execute("BEGIN", setKey(), INSERT, "INSERT INTO t VALUES (5, 0)", declare);
     second.execute("EXPLAIN SELECT * FROM t", "PREPARE planned AS SELECT * FROM t");
-    assertThat(second.tryExecute(query)).isEqualTo("55000");
-    second.execute("ROLLBACK");
+    assertThat(second.query(query)).isEqualTo("5");
+    second.execute("COMMIT");
     assertDurableResult("SELECT count(*) FROM t", "5");
   }
 
@@ -333,7 +337,7 @@ class IdempotencyTest extends InProcessClusterTest {
   void overlappingRetryThatReadItsWritesIsNotAcknowledged() {
     second.execute("BEGIN", setKey(), INSERT, "SELECT count(*) FROM t");
     first.execute("BEGIN", setKey(), INSERT, "SELECT count(*) FROM t", "COMMIT");
-    assertThat(second.tryExecute("COMMIT")).isEqualTo("55000");
+    assertThat(second.tryExecute("COMMIT")).isEqualTo("40001");
 
     second.execute("BEGIN", setKey(), INSERT);
     assertThat(second.query("SELECT count(*) FROM t")).as("after a skipped write").isEqualTo("4");

@@ -71,7 +71,7 @@ class ReleasedFormatTwoTest {
   private static void assertWholeWarehouse(InProcessCluster cluster) throws Exception {
     SqlClient client = cluster.connect(0);
     assertCurrentState(cluster);
-    // However old the store is, the step to today's first entry ages its keys by at most a day.
+    // However old the store is, the retention of its keys starts at the upgrade.
     for (String key : new String[] {"job-1", "job-2", "job-3"}) {
       assertThat(client.query("RESOLVE IDEMPOTENCY KEY '" + key + "'")).startsWith("t ");
     }
@@ -79,8 +79,10 @@ class ReleasedFormatTwoTest {
             client.tryExecute(
                 "SET LOCAL wharf.idempotency_key = 'aborted'; INSERT INTO sales.parcels (id) VALUES (0)"))
         .isEqualTo("55000");
-    client.execute(
-        "SET LOCAL wharf.idempotency_key = 'job-3'; INSERT INTO sales.parcels (id, customer_id) VALUES (10003, 3)");
+    assertThat(
+            client.tryExecute(
+                "SET LOCAL wharf.idempotency_key = 'job-3'; INSERT INTO sales.parcels (id, customer_id) VALUES (10003, 3)"))
+        .isEqualTo("55000");
     assertThat(client.tryExecute("INSERT INTO sales.parcels (id) VALUES (2)")).isEqualTo("23505");
     assertThat(client.execute("INSERT INTO sales.parcels (id, customer_id) VALUES (42, 42)"))
         .isZero();

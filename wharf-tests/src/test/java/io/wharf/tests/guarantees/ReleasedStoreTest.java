@@ -54,14 +54,19 @@ class ReleasedStoreTest {
   }
 
   @Test
-  void replaysKeyAnnouncementsAndRecognizesRetriesOfStoredKeys(@TempDir Path directory)
+  void replaysKeyAnnouncementsAndRefusesRetriesOfStoredKeys(@TempDir Path directory)
       throws Exception {
     try (ObjectStore store = unpackStore("keys.tar.gz", directory);
         InProcessCluster cluster = new InProcessCluster(directory, store)) {
       SqlClient client = cluster.connect(0);
-      client.execute(
-          "SET LOCAL wharf.idempotency_key = 'announced'; INSERT INTO events (id) VALUES (1)",
-          "SET LOCAL wharf.idempotency_key = 'several'; INSERT INTO events (id) VALUES (2); UPDATE events SET id = id + 10");
+      for (String retry :
+          new String[] {
+            "SET LOCAL wharf.idempotency_key = 'announced'; INSERT INTO events (id) VALUES (1)",
+            "SET LOCAL wharf.idempotency_key = 'several'; INSERT INTO events (id) VALUES (2); UPDATE events SET id = id + 10"
+          }) {
+        assertThatThrownBy(() -> client.execute(retry))
+            .hasMessageContainingAll("SQLSTATE 55000", "is already committed at version");
+      }
       try (PreparedStatement insert =
           client
               .getConnection()
@@ -70,7 +75,7 @@ class ReleasedStoreTest {
         insert.setInt(1, 3);
         insert.setString(2, "Zürich");
         insert.setBytes(3, "z".repeat(10_000).getBytes(UTF_8));
-        insert.execute();
+        assertThatThrownBy(insert::execute).hasMessageContaining("is already committed at version");
       }
       assertThatThrownBy(
               () ->

@@ -134,7 +134,7 @@ class TransactionTest extends InProcessClusterTest {
   void idempotencyKeyCoversExplicitTransaction() {
     first.execute("BEGIN", setKey(), INCREMENT, "INSERT INTO t VALUES (4, 0)");
     second.execute("BEGIN", setKey(), INCREMENT, "INSERT INTO t VALUES (4, 0)", "COMMIT");
-    first.execute("COMMIT");
+    assertThat(first.tryExecute("COMMIT")).isEqualTo("40001");
     second.execute("BEGIN", setKey(), INCREMENT, "INSERT INTO t VALUES (4, 0)", "COMMIT");
     assertDurableResult(ROWS, "1 1, 2 0, 3 0, 4 0");
   }
@@ -153,7 +153,8 @@ class TransactionTest extends InProcessClusterTest {
   void keyOfFailedRerunDoesNotDiscardNextWrite() {
     String create = "CREATE TABLE copied AS SELECT * FROM t";
     first.execute(setKey() + "; " + create);
-    assertThat(first.tryExecute(setKey() + "; " + create)).isEqualTo("42P07");
+    assertThat(first.tryExecute(setKey() + "; " + create)).isEqualTo(SqlClient.SUCCESS);
+    assertThat(first.tryExecute(setKey() + "; " + create + " LIMIT 1")).isEqualTo("55000");
     first.execute(INCREMENT);
     assertDurableResult(ROWS, "1 1, 2 0, 3 0");
   }

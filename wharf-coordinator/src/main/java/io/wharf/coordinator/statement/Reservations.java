@@ -14,13 +14,13 @@ import io.wharf.sql.plan.PlanNodes;
 import io.wharf.statistics.Domain;
 import io.wharf.table.commit.Transaction;
 import io.wharf.table.model.ScanRead;
+import io.wharf.tuning.FastPath;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
 /** Decides which writes reserve their read set, and logs their reservations. */
 final class Reservations {
-  private static final long MIN_LONG_SCAN_ROWS = 1_000_000;
 
   /**
    * Each source row of a join can match a target row anywhere, so fewer of them make a statement
@@ -104,8 +104,11 @@ final class Reservations {
         rowCount += catalog.estimateRowCount(read.scan(), domains);
       }
     }
-    return rowCount >= (joinsByKey ? MIN_LONG_SOURCE_ROWS : MIN_LONG_SCAN_ROWS)
-        || (joinsUserTable && plan.generatedRowCount() >= MIN_LONG_SOURCE_ROWS);
+    long minSourceRowCount = FastPath.RESERVATION.scaleLimit(MIN_LONG_SOURCE_ROWS);
+    return FastPath.RESERVATION.recordUseIf(
+        FastPath.RESERVATION.admits(rowCount)
+            || (joinsByKey && rowCount >= minSourceRowCount)
+            || (joinsUserTable && plan.generatedRowCount() >= minSourceRowCount));
   }
 
   /**

@@ -7,20 +7,20 @@ import java.util.stream.Stream;
 /**
  * Generates INSERT, UPDATE, DELETE and MERGE statements whose effect does not depend on the plan.
  */
-final class ChangeGenerator {
+public final class ChangeGenerator {
   private static final List<Column> TARGET = Column.qualifyAll("target", Table.COLUMNS);
 
   private final Choices choices;
   private final QueryGenerator queries;
   private final ExpressionGenerator expressions;
 
-  ChangeGenerator(Choices choices, QueryGenerator queries) {
+  public ChangeGenerator(Choices choices, QueryGenerator queries) {
     this.choices = choices;
     this.queries = queries;
     this.expressions = queries.expressions;
   }
 
-  String generateChange(Table table) {
+  public String generateChange(Table table) {
     String target = table.name() + " AS target";
     String guard = table.formatGuard("target");
     // Deletions take a fraction of the rows, so that the table does not become empty.
@@ -98,6 +98,24 @@ final class ChangeGenerator {
       }
       default -> generateMerge(target, guard, fraction, table.rowCount());
     };
+  }
+
+  public String generateAlteration(Table table) {
+    return choices
+        .pickText(
+            "ADD COLUMN extra int",
+            "DROP COLUMN extra",
+            "ALTER COLUMN i SET DEFAULT 5",
+            "ALTER COLUMN i DROP DEFAULT",
+            "DROP IF EXISTS price, DROP IF EXISTS counter, DROP IF EXISTS ratio, DROP IF EXISTS code, ADD price numeric(12,2) DEFAULT -1.5, ADD counter int2 NOT NULL DEFAULT 3, ADD ratio real DEFAULT 0.1, ADD code varchar(3) DEFAULT 'new'; UPDATE TABLE_NAME SET price = n, ratio = r, code = left(t, 3) WHERE id % 3 = 0 AND NOT is_padding",
+            "ALTER price TYPE numeric(30,2), ALTER counter TYPE int8, ALTER ratio TYPE float8, ALTER code TYPE text",
+            "ALTER price SET NOT NULL",
+            "ALTER counter DROP NOT NULL; ALTER TABLE TABLE_NAME ALTER counter SET NOT NULL",
+            "RENAME COLUMN extra TO renamed",
+            "DROP COLUMN IF EXISTS renamed",
+            "ADD COLUMN fresh text; UPDATE TABLE_NAME SET fresh = t WHERE id % 2 = 0 AND NOT is_padding; ALTER TABLE TABLE_NAME DROP COLUMN IF EXISTS copied; ALTER TABLE TABLE_NAME RENAME fresh TO copied")
+        .transform(
+            action -> ("ALTER TABLE TABLE_NAME " + action).replace("TABLE_NAME", table.name()));
   }
 
   private String generateMerge(String target, String guard, String fraction, int rowCount) {

@@ -6,48 +6,59 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** The seeded source of every random choice of one run. */
-final class Choices {
+public final class Choices {
   private final SplittableRandom random;
   private int nameCount;
 
-  Choices(long seed) {
+  public Choices(long seed) {
     random = new SplittableRandom(seed);
   }
 
-  int nextInt(int bound) {
+  public int nextInt(int bound) {
     return random.nextInt(bound);
   }
 
-  boolean nextChance(int percent) {
+  public boolean nextChance(int percent) {
     return random.nextInt(100) < percent;
   }
 
-  <T> T pickElement(List<T> elements) {
+  public <T> T pickElement(List<T> elements) {
     return elements.get(random.nextInt(elements.size()));
   }
 
-  String pickText(String... texts) {
+  public String pickText(String... texts) {
     return texts[random.nextInt(texts.length)];
   }
 
   /**
    * Returns the supplied text with a probability of {@code percent}, and otherwise an empty string.
    */
-  String generateOptional(int percent, Supplier<String> text) {
+  public String generateOptional(int percent, Supplier<String> text) {
     return nextChance(percent) ? text.get() : "";
   }
 
   /** Returns 1 to {@code maxCount} elements. */
-  <T> List<T> generateList(int maxCount, Supplier<T> element) {
+  public <T> List<T> generateList(int maxCount, Supplier<T> element) {
     return Stream.generate(element).limit(1 + random.nextInt(maxCount)).toList();
   }
 
   /** Favors integers, so that columns of different relations can often be compared. */
-  SqlType pickType() {
+  public SqlType pickType() {
     return nextChance(35) ? SqlType.INTEGER : pickElement(List.of(SqlType.values()));
   }
 
-  String createName(String prefix) {
+  public String pickTimeZone() {
+    return pickText(
+        "America/New_York",
+        "UTC",
+        "CET",
+        "Pacific/Apia",
+        "Australia/Lord_Howe",
+        "America/Havana",
+        "Asia/Kathmandu");
+  }
+
+  public String createName(String prefix) {
     return prefix + nameCount++;
   }
 }

@@ -6,8 +6,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A column reference, or an expression that a query groups by. */
-record Column(String sql, SqlType type) {
-  static List<Column> qualifyAll(String alias, List<Column> columns) {
+public record Column(String sql, SqlType type) {
+  public static List<Column> qualifyAll(String alias, List<Column> columns) {
     return columns.stream()
         .map(column -> new Column(alias + "." + column.sql, column.type))
         .toList();
@@ -20,11 +20,11 @@ record Column(String sql, SqlType type) {
         .toList();
   }
 
-  static List<Column> concatenateLists(List<Column> first, List<Column> second) {
+  public static List<Column> concatenateLists(List<Column> first, List<Column> second) {
     return Stream.concat(first.stream(), second.stream()).toList();
   }
 
-  static String formatList(List<Column> columns) {
+  public static String formatList(List<Column> columns) {
     return columns.stream().map(Column::sql).collect(Collectors.joining(", "));
   }
 }

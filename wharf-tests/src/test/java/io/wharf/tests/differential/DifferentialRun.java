@@ -1,5 +1,7 @@
 package io.wharf.tests.differential;
 
+import static io.wharf.tests.differential.Outcome.executeRequired;
+
 import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,8 +10,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -18,16 +18,9 @@ import java.util.stream.Stream;
  * differences.
  */
 final class DifferentialRun {
-  private static final String QUERY_CANCELED = "57014";
-  private static final String UNSUPPORTED = "0A000";
-  private static final String INTERNAL_ERROR = "XX000";
   private static final String DIVISION_BY_ZERO = "22012";
-  private static final List<String> DOCUMENTED_REFUSALS =
-      List.of("subquery that is evaluated twice", "an outer join condition cannot have");
   private static final int INSERT_COUNT = 3;
   private static final int REPEATED_QUERY_COUNT = 6;
-  private static final Pattern REPLACEABLE_CONSTANT =
-      Pattern.compile("(?<!LIMIT |OFFSET )«(.).*?»");
   private static final Table EDGE_VALUES =
       new Table("edge_values", "auto_compaction = false", 200, 0);
 
@@ -58,7 +51,7 @@ final class DifferentialRun {
         List.of(
             new Table("tiny", "auto_compaction = false", 8, 0),
             new Table("small", "auto_compaction = true", 40, 0),
-            new Table("partitioned", generatePartitioning(), 120, 0),
+            new Table("partitioned", Table.generatePartitioning(choices), 120, 0),
             new Table(
                 "sorted",
                 "sorted_by = '%c, id', target_file_rows = 60, auto_compaction = false"
@@ -144,18 +137,7 @@ final class DifferentialRun {
   }
 
   void changeTimeZone() {
-    compareStatement(
-        "SET TIME ZONE '%s'"
-            .formatted(
-                choices.pickText(
-                    "America/New_York",
-                    "UTC",
-                    "CET",
-                    "Pacific/Apia",
-                    "Australia/Lord_Howe",
-                    "America/Havana",
-                    "Asia/Kathmandu")),
-        false);
+    compareStatement("SET TIME ZONE '" + choices.pickTimeZone() + "'", false);
   }
 
   /** Creates a table from a query and a view on it, and reads both after changes around them. */
@@ -207,18 +189,7 @@ final class DifferentialRun {
     // A generator of its own keeps the later statements independent of which queries timed out.
     Choices replacements = new Choices(choices.nextInt(Integer.MAX_VALUE));
     int percent = choices.nextChance(30) ? 50 : 0;
-    compareStatement(
-        REPLACEABLE_CONSTANT
-            .matcher(sql)
-            .replaceAll(
-                match -> {
-                  SqlType type = SqlType.fromLetter(match.group(1).charAt(0));
-                  return Matcher.quoteReplacement(
-                      replacements.nextChance(percent)
-                          ? type.formatConstant(replacements.pickElement(type.listOrdinaryValues()))
-                          : match.group());
-                }),
-        false);
+    compareStatement(ExpressionGenerator.replaceConstants(sql, replacements, percent), false);
   }
 
   /** Changes a table, alone or in a transaction with savepoints, and compares all its rows. */
@@ -231,10 +202,11 @@ final class DifferentialRun {
       compareTransaction(table);
     }
     if (choices.nextChance(10)) {
-      compareStatement(generateAlteration(table), false);
+      compareStatement(changes.generateAlteration(table), false);
     }
     if (table.name().equals("partitioned") && choices.nextChance(30)) {
-      executeRequired(wharf, "ALTER TABLE partitioned SET (" + generatePartitioning() + ")");
+      executeRequired(
+          wharf, "ALTER TABLE partitioned SET (" + Table.generatePartitioning(choices) + ")");
     }
     if (table.paddingRowCount() == 0 && choices.nextChance(15)) {
       executeRequired(wharf, "OPTIMIZE " + table.name());
@@ -253,23 +225,6 @@ final class DifferentialRun {
     }
   }
 
-  private String generatePartitioning() {
-    return "partitioning = '%s'"
-        .formatted(
-            choices.pickText(
-                "b, year(d)",
-                "s",
-                "month(z)",
-                "r",
-                "u",
-                "day(d)",
-                "",
-                "hour(z)",
-                "bucket(i, 4), bucket(t, 3)",
-                "bucket(n, 3), bucket(u, 2)",
-                "bucket(w, 3), bucket(d, 2)"));
-  }
-
   private void compareTransaction(Table table) {
     compareStatement("BEGIN; SAVEPOINT a", false);
     for (int step = choices.nextInt(6); step >= 0; step--) {
@@ -278,7 +233,7 @@ final class DifferentialRun {
             case 0 ->
                 choices.pickText("SAVEPOINT a", "ROLLBACK TO a", "ROLLBACK TO a; SELECT 1 / 0");
             case 1 -> queries.generateQuery(List.of(choices.pickType()), List.of(), 1);
-            case 2 -> generateAlteration(table);
+            case 2 -> changes.generateAlteration(table);
             default -> changes.generateChange(table);
           };
       if (!compareStatement(sql, false)) {
@@ -287,25 +242,6 @@ final class DifferentialRun {
       }
     }
     compareStatement(choices.pickText("COMMIT", "COMMIT", "ROLLBACK"), false);
-  }
-
-  /** The columns {@code y} and {@code m} are in no table option, so they can be replaced. */
-  private String generateAlteration(Table table) {
-    return choices
-        .pickText(
-            "ADD COLUMN extra int",
-            "DROP COLUMN extra",
-            "ALTER COLUMN i SET DEFAULT 5",
-            "ALTER COLUMN i DROP DEFAULT",
-            "DROP IF EXISTS price, DROP IF EXISTS counter, DROP IF EXISTS ratio, DROP IF EXISTS code, ADD price numeric(12,2) DEFAULT -1.5, ADD counter int2 NOT NULL DEFAULT 3, ADD ratio real DEFAULT 0.1, ADD code varchar(3) DEFAULT 'new'; UPDATE TABLE_NAME SET price = n, ratio = r, code = left(t, 3) WHERE id % 3 = 0 AND NOT is_padding",
-            "ALTER price TYPE numeric(30,2), ALTER counter TYPE int8, ALTER ratio TYPE float8, ALTER code TYPE text",
-            "ALTER price SET NOT NULL",
-            "ALTER counter DROP NOT NULL; ALTER TABLE TABLE_NAME ALTER counter SET NOT NULL",
-            "RENAME COLUMN extra TO renamed",
-            "DROP COLUMN IF EXISTS renamed",
-            "ADD COLUMN fresh text; UPDATE TABLE_NAME SET fresh = t WHERE id % 2 = 0 AND NOT is_padding; ALTER TABLE TABLE_NAME DROP COLUMN IF EXISTS copied; ALTER TABLE TABLE_NAME RENAME fresh TO copied")
-        .transform(
-            action -> ("ALTER TABLE TABLE_NAME " + action).replace("TABLE_NAME", table.name()));
   }
 
   /**
@@ -323,18 +259,12 @@ final class DifferentialRun {
         sql.matches("(?s)(SELECT|WITH|INSERT|UPDATE|DELETE|MERGE|\\().*(\\(SELECT|random).*")
             ? Outcome.execute(wharf, "EXPLAIN " + sql, usesParameters)
             : null;
-    if (plan != null
-        && plan.sqlState().equals(UNSUPPORTED)
-        && DOCUMENTED_REFUSALS.stream().anyMatch(plan.message()::contains)) {
+    if (plan != null && plan.isDocumentedRefusal()) {
       statementCounts.merge("refused", 1, Integer::sum);
       return false;
     }
     Outcome expected = Outcome.execute(postgres, sql, usesParameters);
-    if (expected.sqlState().equals(QUERY_CANCELED)
-        || expected.sqlState().equals(UNSUPPORTED)
-        || expected.sqlState().equals(INTERNAL_ERROR)
-        || skippedSqlStates.contains(expected.sqlState())
-        || expected.rows().size() == Outcome.MAX_ROW_COUNT) {
+    if (expected.isInconclusive() || skippedSqlStates.contains(expected.sqlState())) {
       statementCounts.merge("skipped", 1, Integer::sum);
       return false;
     }
@@ -373,12 +303,5 @@ final class DifferentialRun {
           postgres, insert.apply(first + ", " + table.rowCount() + ", " + INSERT_COUNT));
     }
     executeRequired(postgres, "ANALYZE " + table.name());
-  }
-
-  private static void executeRequired(Connection connection, String sql) {
-    Outcome outcome = Outcome.execute(connection, sql);
-    if (!outcome.isSuccess()) {
-      throw new AssertionError(sql + " failed: " + outcome.message());
-    }
   }
 }

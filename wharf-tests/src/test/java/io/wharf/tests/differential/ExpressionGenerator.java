@@ -1,10 +1,15 @@
 package io.wharf.tests.differential;
 
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Generates expressions that cannot fail, and whose value does not depend on the plan. */
-final class ExpressionGenerator {
+public final class ExpressionGenerator {
+  private static final Pattern REPLACEABLE_CONSTANT =
+      Pattern.compile("(?<!LIMIT |OFFSET )«(.).*?»");
+
   private final Choices choices;
   private final QueryGenerator queries;
 
@@ -13,12 +18,26 @@ final class ExpressionGenerator {
     this.queries = queries;
   }
 
+  /** Gives {@code percent} of the constants in {@code sql} another value of their type. */
+  public static String replaceConstants(String sql, Choices choices, int percent) {
+    return REPLACEABLE_CONSTANT
+        .matcher(sql)
+        .replaceAll(
+            match -> {
+              SqlType type = SqlType.fromLetter(match.group(1).charAt(0));
+              return Matcher.quoteReplacement(
+                  choices.nextChance(percent)
+                      ? type.formatConstant(choices.pickElement(type.listOrdinaryValues()))
+                      : match.group());
+            });
+  }
+
   /** Subqueries nest at most {@code depth} levels. */
-  String generateExpression(SqlType type, List<Column> scope, int depth) {
+  public String generateExpression(SqlType type, List<Column> scope, int depth) {
     return generateNested(type, scope, choices.nextInt(3), depth);
   }
 
-  String generatePredicate(List<Column> scope, int depth) {
+  public String generatePredicate(List<Column> scope, int depth) {
     if (depth > 0 && choices.nextChance(30)) {
       return generateSubqueryPredicate(scope, depth - 1);
     }
@@ -56,7 +75,7 @@ final class ExpressionGenerator {
   }
 
   /** Returns an equality between columns of the two sides, if they have comparable ones. */
-  String generateJoinKey(List<Column> left, List<Column> right) {
+  public String generateJoinKey(List<Column> left, List<Column> right) {
     for (int attempt = 0; attempt < 10; attempt++) {
       Column column = choices.nextChance(40) ? right.getFirst() : choices.pickElement(right);
       List<Column> candidates = findColumns(left, pickComparableType(column.type()));
@@ -70,7 +89,7 @@ final class ExpressionGenerator {
   }
 
   /** Returns an aggregate call that can also take an OVER clause. */
-  String generateAggregate(List<String> templates, List<Column> scope) {
+  public String generateAggregate(List<String> templates, List<Column> scope) {
     return Templates.expandTemplate(
             choices.pickElement(templates),
             choices,
@@ -80,7 +99,7 @@ final class ExpressionGenerator {
         + choices.generateOptional(20, () -> " FILTER (WHERE " + generatePredicate(scope, 0) + ")");
   }
 
-  String generateConstant(SqlType type) {
+  public String generateConstant(SqlType type) {
     return choices.nextChance(5)
         ? "NULL::" + type.getColumnType()
         : type.formatConstant(choices.pickElement(type.listOrdinaryValues()));

@@ -28,35 +28,47 @@ import org.postgresql.jdbc.PgResultSet;
  * @param columns the name and type of each result column
  * @param updateCount -1 if the statement returns rows
  */
-record Outcome(
+public record Outcome(
     String sqlState,
     String message,
     List<String> columns,
     List<List<String>> rows,
     long updateCount) {
-  static final String SUCCESS = "00000";
+  public static final String SUCCESS = "00000";
   static final String NULL = "NULL";
   static final int MAX_ROW_COUNT = 100_000;
 
+  private static final String QUERY_CANCELED = "57014";
+  private static final String UNSUPPORTED = "0A000";
+  private static final String INTERNAL_ERROR = "XX000";
+  private static final List<String> DOCUMENTED_REFUSALS =
+      List.of("subquery that is evaluated twice", "an outer join condition cannot have");
   private static final Pattern CONSTANT = Pattern.compile("«(.)(.*?)»");
 
   /** Replaces the constants of {@link SqlType#formatConstant} with literals. */
-  static String inlineConstants(String sql) {
+  public static String inlineConstants(String sql) {
     return CONSTANT
         .matcher(sql)
         .replaceAll(
             match -> Matcher.quoteReplacement(getType(match).formatLiteral(match.group(2))));
   }
 
-  static Outcome execute(Connection connection, String sql) {
+  public static Outcome execute(Connection connection, String sql) {
     return execute(connection, sql, false);
+  }
+
+  public static void executeRequired(Connection connection, String sql) {
+    Outcome outcome = execute(connection, sql);
+    if (!outcome.isSuccess()) {
+      throw new AssertionError(sql + " failed: " + outcome.message());
+    }
   }
 
   /**
    * With {@code usesParameters}, constants are sent as parameters, and results are requested in
    * binary format.
    */
-  static Outcome execute(Connection connection, String sql, boolean usesParameters) {
+  public static Outcome execute(Connection connection, String sql, boolean usesParameters) {
     try (PreparedStatement statement =
         connection.prepareStatement(
             usesParameters
@@ -84,15 +96,26 @@ record Outcome(
     }
   }
 
-  boolean isSuccess() {
+  public boolean isSuccess() {
     return sqlState.equals(SUCCESS);
+  }
+
+  /** Returns whether PostgreSQL timed out, refused, failed internally or returned too many rows. */
+  public boolean isInconclusive() {
+    return List.of(QUERY_CANCELED, UNSUPPORTED, INTERNAL_ERROR).contains(sqlState)
+        || rows.size() == MAX_ROW_COUNT;
+  }
+
+  /** Returns whether Wharf refused a construct that its manual lists as unsupported. */
+  public boolean isDocumentedRefusal() {
+    return sqlState.equals(UNSUPPORTED) && DOCUMENTED_REFUSALS.stream().anyMatch(message::contains);
   }
 
   /**
    * Describes how {@code actual} differs from this outcome. Rows are compared as multisets unless
    * {@code isOrdered}.
    */
-  Optional<String> findDifference(Outcome actual, boolean isOrdered) {
+  public Optional<String> findDifference(Outcome actual, boolean isOrdered) {
     if (!sqlState.equals(actual.sqlState)) {
       return Optional.of(
           "expected SQLSTATE %s %s, actual %s %s"

@@ -11,27 +11,27 @@ import java.util.stream.Stream;
  * Generates queries with exactly one right answer. Their columns are named as {@link
  * Column#nameOutputs} says.
  */
-final class QueryGenerator {
+public final class QueryGenerator {
   /** A FROM entry, or a WITH query, and its columns. */
   record Relation(String sql, List<Column> columns) {}
 
   /** PostgreSQL runs a correlated subquery once for each row, so those read no larger table. */
   private static final int MAX_CORRELATED_ROW_COUNT = 500;
 
-  final ExpressionGenerator expressions;
+  public final ExpressionGenerator expressions;
 
   private final Choices choices;
   private final List<Table> tables;
   private final List<Relation> visibleCtes = new ArrayList<>();
 
-  QueryGenerator(Choices choices, List<Table> tables) {
+  public QueryGenerator(Choices choices, List<Table> tables) {
     this.choices = choices;
     this.tables = tables;
     this.expressions = new ExpressionGenerator(choices, this);
   }
 
   /** The query may refer to {@code outer}, and nests at most {@code depth} levels. */
-  String generateQuery(List<SqlType> types, List<Column> outer, int depth) {
+  public String generateQuery(List<SqlType> types, List<Column> outer, int depth) {
     int form = choices.nextInt(depth > 0 ? 100 : 72);
     if (form < 40) {
       Relation from = generateFilteredFrom(outer, depth);
@@ -80,7 +80,7 @@ final class QueryGenerator {
               " OFFSET 3",
               " FETCH FIRST 100 ROWS ONLY",
               " OFFSET 1 FETCH FIRST 3 ROWS WITH TIES",
-              " LIMIT (SELECT count(*) FROM tiny) % 7",
+              " LIMIT (SELECT count(*) FROM " + tables.getFirst().name() + ") % 7",
               " LIMIT abs(" + expressions.generateLeaf(SqlType.INTEGER, outer) + ")");
     }
     if (form < 93) {
@@ -130,7 +130,7 @@ final class QueryGenerator {
             Column.formatList(Column.nameOutputs(types)));
   }
 
-  String generateOrderedQuery(List<SqlType> types, List<Column> outer, int depth) {
+  public String generateOrderedQuery(List<SqlType> types, List<Column> outer, int depth) {
     return "SELECT * FROM ("
         + generateQuery(types, outer, depth)
         + ") o ORDER BY "
@@ -145,7 +145,7 @@ final class QueryGenerator {
   }
 
   /** Returns a query whose result is rounded, and so cannot be an input of another. */
-  String generateInexactQuery() {
+  public String generateInexactQuery() {
     Relation from = generateFilteredFrom(List.of(), 1);
     String key = choices.pickElement(from.columns()).sql();
     String call = expressions.generateAggregate(Templates.INEXACT_AGGREGATES, from.columns());

@@ -7,7 +7,7 @@ import java.util.List;
  * The types of generated expressions. A type's letter names its column in every table, and its
  * placeholder in templates.
  */
-enum SqlType {
+public enum SqlType {
   BOOLEAN('b', "bool", "true|false", "true|false"),
   SMALLINT('s', "int2", "0|1|2|3|-1|7", "32767|-32768|15|16|-100"),
   INTEGER(
@@ -88,7 +88,7 @@ null|true|2|10|-1.5|"a"|[]|[1, "a", null]|[[1], {"a": 2}]|{}|{"a": 2}|{"a": {"b"
 """
 {"NULL"}|{"\\\\","\\"",","}|{-1}|{a,b,-9}|{2,5}""");
 
-  final char letter;
+  public final char letter;
   final String sqlName;
 
   private final String ordinaryValues;
@@ -102,7 +102,7 @@ null|true|2|10|-1.5|"a"|[]|[1, "a", null]|[[1], {"a": 2}]|{}|{"a": 2}|{"a": {"b"
   }
 
   /** Returns values on which no total template fails, and whose sums are exact in any order. */
-  List<String> listOrdinaryValues() {
+  public List<String> listOrdinaryValues() {
     return List.of(ordinaryValues.split("\\|"));
   }
 
@@ -111,11 +111,11 @@ null|true|2|10|-1.5|"a"|[]|[1, "a", null]|[[1], {"a": 2}]|{}|{"a": 2}|{"a": {"b"
     return List.of((ordinaryValues + "|" + edgeValues).split("\\|"));
   }
 
-  static SqlType fromLetter(char letter) {
+  public static SqlType fromLetter(char letter) {
     return Arrays.stream(values()).filter(type -> type.letter == letter).findFirst().orElseThrow();
   }
 
-  boolean canBeKey() {
+  public boolean canBeKey() {
     return "jax".indexOf(letter) < 0;
   }
 
@@ -123,7 +123,7 @@ null|true|2|10|-1.5|"a"|[]|[1, "a", null]|[[1], {"a": 2}]|{}|{"a": 2}|{"a": {"b"
     return "silrfnw".indexOf(letter) >= 0;
   }
 
-  String getColumnType() {
+  public String getColumnType() {
     return switch (this) {
       case NUMERIC -> "numeric(12,2)";
       case WIDE_NUMERIC -> "numeric(30,4)";
@@ -132,11 +132,11 @@ null|true|2|10|-1.5|"a"|[]|[1, "a", null]|[[1], {"a": 2}]|{}|{"a": 2}|{"a": {"b"
   }
 
   /** Returns a constant that {@link Outcome} sends as a literal or as a parameter. */
-  String formatConstant(String value) {
+  public String formatConstant(String value) {
     return "«" + letter + value + "»";
   }
 
-  String formatLiteral(String value) {
+  public String formatLiteral(String value) {
     return switch (this) {
       case BOOLEAN -> value;
       case INTEGER, NUMERIC, WIDE_NUMERIC -> "(" + value + ")";

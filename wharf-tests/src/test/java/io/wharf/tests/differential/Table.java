@@ -14,15 +14,32 @@ import java.util.stream.Stream;
  *     make the planner choose the plans of large tables, and spread the other rows over pages and
  *     row groups, while PostgreSQL answers quickly.
  */
-record Table(String name, String options, int rowCount, int paddingRowCount) {
-  static final List<Column> COLUMNS =
+public record Table(String name, String options, int rowCount, int paddingRowCount) {
+  public static final List<Column> COLUMNS =
       Stream.concat(
               Stream.of(new Column("id", SqlType.INTEGER)),
               Arrays.stream(SqlType.values())
                   .map(type -> new Column(String.valueOf(type.letter), type)))
           .toList();
 
-  String formatCreate() {
+  public static String generatePartitioning(Choices choices) {
+    return "partitioning = '%s'"
+        .formatted(
+            choices.pickText(
+                "b, year(d)",
+                "s",
+                "month(z)",
+                "r",
+                "u",
+                "day(d)",
+                "",
+                "hour(z)",
+                "bucket(i, 4), bucket(t, 3)",
+                "bucket(n, 3), bucket(u, 2)",
+                "bucket(w, 3), bucket(d, 2)"));
+  }
+
+  public String formatCreate() {
     return Arrays.stream(SqlType.values())
         .map(type -> type.letter + " " + type.getColumnType())
         .collect(
@@ -70,19 +87,7 @@ record Table(String name, String options, int rowCount, int paddingRowCount) {
   }
 
   /** Mixes the type's values, NULL, and for some types values that are almost unique. */
-  private static String formatValue(Choices choices, SqlType type, List<String> values) {
-    String distinctValue =
-        switch (type) {
-          case INTEGER -> "g * 37 % 20011";
-          case BIGINT -> "g::int8 * 3";
-          case DOUBLE -> "g::float8 / 4";
-          case NUMERIC -> "g * 0.25";
-          case JSONB -> "jsonb_build_object('a', g)";
-          case INTEGER_ARRAY -> "ARRAY[g % 3, g]";
-          case TEXT -> "'k' || g";
-          case TIMESTAMP -> "timestamp '2024-01-01' + g * interval '1 hour'";
-          default -> type.formatLiteral(values.getFirst());
-        };
+  public static String formatValue(Choices choices, SqlType type, List<String> values) {
     StringBuilder sql =
         new StringBuilder(
             "CASE g::int8 * %d %% 1009 %% %d"
@@ -93,6 +98,21 @@ record Table(String name, String options, int rowCount, int paddingRowCount) {
           .append(" THEN ")
           .append(type.formatLiteral(values.get(index)));
     }
-    return sql + " WHEN " + values.size() + " THEN NULL ELSE " + distinctValue + " END";
+    return sql + " WHEN " + values.size() + " THEN NULL ELSE " + formatDistinctValue(type) + " END";
+  }
+
+  /** Returns an expression of {@code g} that is almost unique, or else the type's first value. */
+  public static String formatDistinctValue(SqlType type) {
+    return switch (type) {
+      case INTEGER -> "g * 37 % 20011";
+      case BIGINT -> "g::int8 * 3";
+      case DOUBLE -> "g::float8 / 4";
+      case NUMERIC -> "g * 0.25";
+      case JSONB -> "jsonb_build_object('a', g)";
+      case INTEGER_ARRAY -> "ARRAY[g % 3, g]";
+      case TEXT -> "'k' || g";
+      case TIMESTAMP -> "timestamp '2024-01-01' + g * interval '1 hour'";
+      default -> type.formatLiteral(type.listOrdinaryValues().getFirst());
+    };
   }
 }

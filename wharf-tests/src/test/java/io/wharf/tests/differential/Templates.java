@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
  * with that letter; {@code {ilf}} is one of any of those types; {@code {*}} has the template's own
  * type; and all {@code {=}} of a template have one random type.
  */
-final class Templates {
+public final class Templates {
   private static final Pattern PLACEHOLDER = Pattern.compile("\\{([a-z*=]+)}");
 
   /**
@@ -55,7 +55,7 @@ final class Templates {
       """);
 
   /** By result type: exact aggregates whose result does not depend on the order of their input. */
-  static final Map<SqlType, List<String>> AGGREGATES =
+  public static final Map<SqlType, List<String>> AGGREGATES =
       groupByType(
           """
       b bool_and({b}); bool_or({b})
@@ -109,7 +109,7 @@ final class Templates {
   private Templates() {}
 
   /** Replaces each placeholder with an operand of its type. */
-  static String expandTemplate(
+  public static String expandTemplate(
       String template,
       Choices choices,
       SqlType ownType,

@@ -87,10 +87,10 @@ public final class InProcessCluster implements AutoCloseable {
     int drain(Duration gracePeriod, Duration timeout) throws InterruptedException;
   }
 
-  final ObjectStore store;
+  ObjectStore store;
   private final Map<String, DrainAction> drainActions = new ConcurrentHashMap<>();
 
-  private final Path directory;
+  private Path directory;
   private final long queryMemoryBytes;
   private final long diskCacheBytes;
   private final Coordinator[] coordinators = new Coordinator[COORDINATOR_COUNT];
@@ -102,7 +102,7 @@ public final class InProcessCluster implements AutoCloseable {
   private volatile Interceptor interceptor = NO_FAULT;
   private Set<Long> earlierTableIds = Set.of();
 
-  InProcessCluster(Path directory) throws IOException {
+  public InProcessCluster(Path directory) throws IOException {
     this(directory, 400 << 20);
   }
 
@@ -114,7 +114,7 @@ public final class InProcessCluster implements AutoCloseable {
     this(directory, queryMemoryBytes, diskCacheBytes, new MemoryObjectStore(), WORKER_COUNT);
   }
 
-  public InProcessCluster(Path directory, ObjectStore store) throws IOException {
+  InProcessCluster(Path directory, ObjectStore store) throws IOException {
     this(directory, 400 << 20, 0, store, WORKER_COUNT);
   }
 
@@ -229,7 +229,7 @@ public final class InProcessCluster implements AutoCloseable {
   }
 
   /** Ends a test: closes its connections, removes its faults and restarts the nodes it killed. */
-  public void reset() throws IOException {
+  void reset() throws IOException {
     clients.forEach(SqlClient::close);
     clients.clear();
     earlierTableIds =
@@ -237,6 +237,18 @@ public final class InProcessCluster implements AutoCloseable {
             .map(object -> requireNonNull(ObjectNames.parse(object.name())).tableId())
             .collect(Collectors.toSet());
     removeInterceptor();
+    restartNodes();
+  }
+
+  /**
+   * Stops all nodes, and starts them on a new store with local directories in {@code newDirectory}.
+   */
+  public void replaceWarehouse(Path newDirectory) throws IOException {
+    clients.forEach(SqlClient::close);
+    clients.clear();
+    close();
+    store = new MemoryObjectStore();
+    directory = newDirectory;
     restartNodes();
   }
 
@@ -345,6 +357,7 @@ public final class InProcessCluster implements AutoCloseable {
 
   private ObjectStore createStoreView(String nodeName) {
     AtomicBoolean closed = new AtomicBoolean();
+    ObjectStore target = store;
     return (ObjectStore)
         Proxy.newProxyInstance(
             getClass().getClassLoader(),
@@ -354,7 +367,7 @@ public final class InProcessCluster implements AutoCloseable {
                 return closed.getAndSet(true);
               }
               if (method.getName().equals("isThrottled")) {
-                return store.isThrottled();
+                return target.isThrottled();
               }
               if (closed.get()) {
                 throw new IOException(nodeName + " was killed");
@@ -365,7 +378,7 @@ public final class InProcessCluster implements AutoCloseable {
                         nodeName,
                         method.getName(),
                         String.valueOf(arguments[0]),
-                        () -> method.invoke(store, arguments)));
+                        () -> method.invoke(target, arguments)));
               } catch (InvocationTargetException e) {
                 throw e.getCause();
               }

@@ -1,0 +1,53 @@
+package io.wharf.tests.differential.combination;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A query of one of the shapes for which Wharf has fast paths. Random queries rarely have them. */
+final class DashboardQuery implements Operation {
+  private static final String SHAPES =
+      """
+      SELECT $CALLS_a FROM $A WHERE $FILTER_a
+      SELECT $KEY_a, $CALLS_a FROM $A WHERE $FILTER_a GROUP BY 1
+      SELECT $KEY_a, $CALLS_a FROM $A WHERE $LOOKUP_a GROUP BY 1
+      SELECT $KEYS_a, $CALLS_a FROM $A GROUP BY $KEYS_a
+      SELECT DISTINCT $KEYS_a FROM $A WHERE $FILTER_a
+      SELECT date_trunc('month', a.z), a.z::date, $CALLS_a FROM $A WHERE a.z >= {dpz} GROUP BY 1, 2
+      SELECT a.b, a.s, $CALLS_a FROM $A WHERE $FILTER_a GROUP BY ROLLUP (a.b, a.s)
+      SELECT $KEY_b, $CALLS_a FROM $A JOIN $B ON a.i = b.id WHERE $FILTER_a GROUP BY 1
+      SELECT $KEY_b, $CALLS_a FROM $A JOIN $B ON $MATCH_a WHERE $LOOKUP_b GROUP BY 1
+      SELECT b.id, $CALLS_a FROM $B LEFT JOIN $A ON a.s = b.id GROUP BY 1
+      SELECT a.id, $KEYS_a FROM $A WHERE EXISTS (SELECT FROM $B WHERE $MATCH_a AND b.id < {i})
+      SELECT count(*), sum(a.id), sum(b.id) FROM $A JOIN $B ON a.i = b.id OR a.l = b.id WHERE b.id < 50
+      SELECT a.id, $KEYS_a FROM $A WHERE $LOOKUP_a
+      SELECT a.id, $KEYS_a FROM $A WHERE a.id = {i}
+      SELECT a.id, $KEYS_a FROM $A WHERE a.l = 3 * {i}
+      SELECT a.id, $KEYS_a FROM $A WHERE a.t = 'k' || {i}
+      SELECT $KEY_a, a.id FROM $A WHERE $FILTER_a ORDER BY 1 DESC, 2 LIMIT 7
+      SELECT min(a.t), max(a.z), min(a.n), max(a.f), count(*) FROM $A
+      SELECT $KEY_a, sum(a.i) FROM $A GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 3
+      SELECT a.b, count(DISTINCT a.i), $CALLS_a FROM $A GROUP BY 1
+      SELECT count(DISTINCT $KEY_a), $CALLS_a FROM $A WHERE $FILTER_a
+      SELECT * FROM (SELECT a.id, rank() OVER (PARTITION BY a.s ORDER BY $KEY_a) AS position FROM $A) q WHERE position <= 2
+      SELECT a.id, sum(a.n) OVER (PARTITION BY $KEY_a) FROM $A WHERE $FILTER_a
+      """;
+
+  @Override
+  public void addSteps(ScriptBuilder script) {
+    TableDesign table = script.pickTable();
+    List<Statement> queries =
+        Stream.generate(() -> generateQuery(script, table.name)).limit(3).toList();
+    queries.forEach(script::addQuery);
+    // Caches and block filters begin at the second or third use, and must then follow a change.
+    for (int count = script.choices.nextInt(4); count > 0; count--) {
+      if (count == 1) {
+        script.add(Correction.generateChange(script, table));
+      }
+      queries.forEach(script::add);
+    }
+  }
+
+  static Statement generateQuery(ScriptBuilder script, String relation) {
+    return script.createStatement(ShapeExpander.expandAny(script, SHAPES, relation));
+  }
+}

@@ -1,0 +1,21 @@
+package io.wharf.tests.differential.combination;
+
+import io.wharf.tests.differential.Choices;
+import io.wharf.tests.differential.Table;
+
+/** Partitioning, order, file size and compaction. */
+final class LayoutTrait implements TableTrait {
+  @Override
+  public void apply(TableDesign table, Choices choices) {
+    if (choices.nextChance(45)) {
+      table.options.add(Table.generatePartitioning(choices));
+    }
+    if (choices.nextChance(50)) {
+      table.options.add("sorted_by = '" + TableDesign.pickKeyColumn(choices).sql() + "'");
+    }
+    if (choices.nextChance(40)) {
+      table.options.add("target_file_rows = " + (1 + table.rowCount / (2 + choices.nextInt(10))));
+    }
+    table.options.add("auto_compaction = " + choices.nextChance(30));
+  }
+}

@@ -1,0 +1,101 @@
+package io.wharf.tests.differential.combination;
+
+import static io.wharf.tests.differential.combination.Operation.Scope.AUTOCOMMIT;
+import static io.wharf.tests.differential.combination.Operation.Scope.PINNED_SNAPSHOT;
+import static io.wharf.tests.differential.combination.Operation.Scope.TRANSACTION;
+
+import io.wharf.tests.differential.Choices;
+import io.wharf.tuning.FastPath;
+import java.util.List;
+
+/** Turns a seed into a script. It lists every operation and table trait. */
+final class ScriptGenerator {
+  private static final int OPERATION_COUNT = 60;
+
+  private static final List<TableTrait> TRAITS =
+      List.of(new LayoutTrait(), new IndexTrait(), new UniqueKeyTrait(), new EraseKeyTrait());
+
+  private ScriptGenerator() {}
+
+  private static List<ScriptBuilder.Entry> listOperations() {
+    return List.of(
+        register(8, PINNED_SNAPSHOT, new RandomQuery()),
+        register(10, PINNED_SNAPSHOT, new DashboardQuery()),
+        register(12, PINNED_SNAPSHOT, new RepeatedQuery()),
+        register(4, PINNED_SNAPSHOT, new BulkInsert()),
+        register(6, PINNED_SNAPSHOT, new RandomChange()),
+        register(8, PINNED_SNAPSHOT, new Correction()),
+        register(1, TRANSACTION, new Truncation()),
+        register(3, TRANSACTION, new SchemaChange()),
+        register(1, TRANSACTION, new LayoutChange()),
+        register(3, TRANSACTION, new Erasure()),
+        register(2, TRANSACTION, new Restoration()),
+        register(3, TRANSACTION, new TimeTravel()),
+        register(3, TRANSACTION, new ChangeFeed()),
+        register(4, AUTOCOMMIT, new FileLoad()),
+        register(4, AUTOCOMMIT, ScriptBuilder::addMark),
+        register(3, AUTOCOMMIT, new TransactionBlock()),
+        register(3, AUTOCOMMIT, new ConcurrentTransactions()),
+        register(2, AUTOCOMMIT, new KeyedTransaction()),
+        register(2, AUTOCOMMIT, new Rebuild()),
+        register(2, AUTOCOMMIT, new Compaction()),
+        register(1, AUTOCOMMIT, new Purge()),
+        register(1, AUTOCOMMIT, new Restart()),
+        register(2, AUTOCOMMIT, new TimeZoneChange()));
+  }
+
+  static List<Step> generateScript(long seed) {
+    Choices choices = new Choices(seed);
+    // Each script stresses a few operations, so that their rare sequences occur.
+    ScriptBuilder script =
+        new ScriptBuilder(
+            choices,
+            listOperations().stream()
+                .map(
+                    entry ->
+                        register(
+                            entry.weight() * (choices.nextChance(20) ? 6 : 1),
+                            entry.scope(),
+                            entry.operation()))
+                .toList(),
+            TRAITS);
+    addThresholds(script, new Choices(~seed));
+    new TimeZoneChange().addSteps(script);
+    for (TableDesign table : script.tables) {
+      script.drawTraits(table);
+      String creation = table.toTable(table.name).formatCreate();
+      script.add(script.createStatement(creation + table.formatOptions()).withModel(creation));
+      script.addSetUp(table, table.name);
+      for (int count = 0; count < 3; count++) {
+        BulkInsert.addInsert(script, table);
+      }
+    }
+    script.addMark();
+    for (int count = 0; count < OPERATION_COUNT; count++) {
+      script.sessionIndex = choices.nextChance(25) ? 1 : 0;
+      script.addOperation(AUTOCOMMIT);
+    }
+    script.tables.forEach(script::addContentCheck);
+    return script.build();
+  }
+
+  /** With {@code choices} of their own, a new fast path changes no seed's statements. */
+  private static void addThresholds(ScriptBuilder script, Choices choices) {
+    for (FastPath path : FastPath.values()) {
+      if (choices.nextChance(75)) {
+        script.addAction(
+            Step.Action.Kind.THRESHOLD,
+            path,
+            choices.nextChance(path.getDefaultThreshold() == 0 ? 50 : 10)
+                ? Long.MAX_VALUE
+                : Math.min(
+                    path.getDefaultThreshold(), choices.pickElement(List.of(2, 2, 3, 17, 100))));
+      }
+    }
+  }
+
+  private static ScriptBuilder.Entry register(
+      int weight, Operation.Scope scope, Operation operation) {
+    return new ScriptBuilder.Entry(weight, scope, operation);
+  }
+}

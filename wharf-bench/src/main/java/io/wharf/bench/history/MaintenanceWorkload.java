@@ -91,7 +91,10 @@ final class MaintenanceWorkload implements Workload {
       List<List<String>> files =
           session.query("SELECT object_name, stored_vector_count FROM system.files");
       List<String> indexNames =
-          session.query("SELECT object_names FROM system.spanning_indexes").stream()
+          session
+              .query(
+                  "SELECT object_names FROM system.spanning_indexes UNION ALL SELECT object_names FROM system.idempotency_runs")
+              .stream()
               .flatMap(index -> Arrays.stream(index.getFirst().split(",", -1)))
               .toList();
       List<Violation> violations = compareListing(storedNames, files, indexNames);

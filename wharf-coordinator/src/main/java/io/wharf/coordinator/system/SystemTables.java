@@ -14,6 +14,7 @@ import io.wharf.table.TableState;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.CommitRecord;
 import io.wharf.table.model.IdempotencyKey;
+import io.wharf.table.model.KeyRun;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +51,7 @@ public final class SystemTables {
                 SpanningIndexesTable.create(),
                 ErasuresTable.create(),
                 ErasuresTable.createResidualCopies(),
+                createIdempotencyRuns(),
                 createRejectedRows(),
                 createCompactions(commits)));
     tablesByName =
@@ -93,6 +95,20 @@ public final class SystemTables {
             && session.getAccessPolicy().canSeeKey(key, session.getSessionUserName())
         ? key.name()
         : null;
+  }
+
+  private static SystemTable<KeyRun> createIdempotencyRuns() {
+    return new SystemTable<>(
+        "system.idempotency_runs",
+        session ->
+            session.isAdministrator()
+                ? session.getSnapshot().getIdempotencyKeys().getRuns()
+                : List.of(),
+        List.of(
+            Column.ofBigint("last_sequence", KeyRun::lastSequence),
+            Column.ofBigint("key_count", KeyRun::keyCount),
+            Column.ofBigint("filter_byte_size", run -> (long) run.partCount() * run.indexBytes()),
+            Column.ofText("object_names", run -> String.join(",", run.listPartNames()))));
   }
 
   private static SystemTable<RejectedRow> createRejectedRows() {

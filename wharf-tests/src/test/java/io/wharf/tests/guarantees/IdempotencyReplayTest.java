@@ -227,7 +227,7 @@ class IdempotencyReplayTest extends InProcessClusterTest {
   }
 
   @Test
-  void archivedKeysAreFoundByEveryCoordinatorAfterCollection() {
+  void archivedKeysAreFoundByEveryCoordinatorAfterCollection() throws IOException {
     List<String> jobs =
         IntStream.range(0, 400)
             .mapToObj(
@@ -238,10 +238,13 @@ class IdempotencyReplayTest extends InProcessClusterTest {
     jobs.forEach(first::execute);
     Concurrency.waitUntil(
         "the keys are archived",
-        () ->
-            second.queryLong("SELECT count(*) FROM system.commits WHERE command = 'ARCHIVE KEYS'")
-                > 0);
-    first.execute("VACUUM RETAIN '0 seconds'");
+        () -> second.queryLong("SELECT count(*) FROM system.idempotency_runs") > 0);
+    first.execute("VACUUM RETAIN '0 seconds'", "CREATE USER visitor");
+    String objectNames = "SELECT object_names FROM system.idempotency_runs";
+    assertThat(cluster.store.list("data/0/"))
+        .extracting(object -> object.name())
+        .containsExactlyInAnyOrder(first.query(objectNames).split(", ", -1));
+    assertThat(cluster.connect(0, "user=visitor").query(objectNames)).isEmpty();
     jobs.forEach(first::execute);
     jobs.forEach(second::execute);
     assertThat(second.query("RESOLVE IDEMPOTENCY KEY '%0256d'".formatted(0)))

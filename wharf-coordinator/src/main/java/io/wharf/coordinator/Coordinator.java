@@ -157,7 +157,7 @@ public final class Coordinator implements SessionService, AutoCloseable {
             modifications,
             new EraseRunner(executor, modifications),
             new DefinitionRunner(adoptions, keyConstraints),
-            new MaintenanceRunner(compactor, purger),
+            new MaintenanceRunner(commits, compactor, purger),
             sessions);
     this.sessionFactory =
         new SessionFactory(

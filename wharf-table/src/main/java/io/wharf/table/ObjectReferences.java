@@ -82,6 +82,7 @@ public final class ObjectReferences {
           Change.RecordVerification _,
           Change.Release _,
           Change.RaiseWatermark _,
+          Change.ResetClock _,
           Change.ReassignEraseKey _,
           Change.Erase _,
           Change.SetErasureGuard _,

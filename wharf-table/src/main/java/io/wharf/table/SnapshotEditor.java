@@ -33,6 +33,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PMap;
@@ -100,6 +102,8 @@ public final class SnapshotEditor {
     long stepMillis = reading.timestampMillis() - previous.getTimestampMillis();
     if (stepMillis < 0) {
       editor.limitDeadlines();
+    } else if (reading.clockState() == LogTime.ClockState.BEHIND) {
+      editor.ageDeletions(previous.getRunningMillis());
     }
     editor.committer = committer;
     return editor;
@@ -115,9 +119,22 @@ public final class SnapshotEditor {
                   .map(batch -> batch.limitTimes(time.timestampMillis()))
                   .toList());
     }
+    mapDeleteTimes(millis -> Math.min(millis, time.timestampMillis()));
+  }
+
+  /** While the log's timestamp waits for the clock, deletions age by each hour of running time. */
+  private void ageDeletions(long previousRunningMillis) {
+    long hourCount =
+        TimeUnit.MILLISECONDS.toHours(time.runningMillis())
+            - TimeUnit.MILLISECONDS.toHours(previousRunningMillis);
+    if (hourCount > 0) {
+      mapDeleteTimes(millis -> millis - TimeUnit.HOURS.toMillis(hourCount));
+    }
+  }
+
+  private void mapDeleteTimes(LongUnaryOperator mapper) {
     for (Map.Entry<Long, TableState> table : tables.entrySet()) {
-      tables =
-          tables.plus(table.getKey(), table.getValue().limitDeleteTimes(time.timestampMillis()));
+      tables = tables.plus(table.getKey(), table.getValue().mapDeleteTimes(mapper));
     }
   }
 
@@ -248,6 +265,7 @@ public final class SnapshotEditor {
           putTable(getTable(replace.tableId()).replaceIndexes(replace));
       case Change.Reserve(Reservation reservation) -> reserve(reservation);
       case Change.Release(UUID ownerId) -> release(ownerId);
+      case Change.ResetClock _ -> time = time.requestReset(sequence);
       case Change.RaiseWatermark raise -> raiseWatermark(raise);
       case Change.ProposeCoordinators(List<String> proposed) ->
           coordinators = new Coordinators(coordinators.active(), proposed);

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -244,21 +245,20 @@ public final class TableState {
    * spanning indexes that read one of them before {@code sequence}.
    */
   TableState forgetErasedRows(long sequence) {
-    return rebuildIndex(sequence, Long.MAX_VALUE);
+    return rebuildIndex(sequence, LongUnaryOperator.identity());
   }
 
-  /** Returns this table with no first deletion after {@code nowMillis}. */
-  TableState limitDeleteTimes(long nowMillis) {
+  /** Returns this table with {@code mapper} applied to the time of each file's first deletion. */
+  TableState mapDeleteTimes(LongUnaryOperator mapper) {
     return getFiles().stream()
-            .anyMatch(
-                file ->
-                    file.deleted().cardinality() > 0
-                        && files.getFirstDeleteMillis(file.file().id()) > nowMillis)
-        ? rebuildIndex(0, nowMillis)
+            .filter(file -> file.deleted().cardinality() > 0)
+            .mapToLong(file -> files.getFirstDeleteMillis(file.file().id()))
+            .anyMatch(millis -> mapper.applyAsLong(millis) != millis)
+        ? rebuildIndex(0, mapper)
         : this;
   }
 
-  private TableState rebuildIndex(long sequence, long maxDeleteMillis) {
+  private TableState rebuildIndex(long sequence, LongUnaryOperator deleteTimeMapper) {
     TableEditor editor =
         new TableEditor(new TableState(definition, FileIndex.EMPTY, nextRowId, Map.of()), 0, 0);
     files.visitAdoptedLocations(editor::restoreAdoptedLocation);
@@ -266,7 +266,8 @@ public final class TableState {
         .forEach(
             file ->
                 editor.restoreFile(
-                    file, Math.min(maxDeleteMillis, files.getFirstDeleteMillis(file.file().id()))));
+                    file,
+                    deleteTimeMapper.applyAsLong(files.getFirstDeleteMillis(file.file().id()))));
     for (SpanningIndex index : getSpanningIndexes()) {
       if (index.readSequence() >= sequence
           || Arrays.stream(index.fileIds()).allMatch(fileId -> findFile(fileId) != null)) {

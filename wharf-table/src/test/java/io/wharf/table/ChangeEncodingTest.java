@@ -75,6 +75,7 @@ class ChangeEncodingTest {
     assertEncoding(
         new Change.SetComment(Securable.ofSchema("s"), "c", "t"),
         "a201150a0b0a06534348454d411a017332060a0163120174");
+    assertEncoding(new Change.ResetClock(), "800501");
     assertEncoding(new Change.DropSchema("s"), "1a0173");
     assertEncoding(new Change.DropTable(7), "310700000000000000");
     assertEncoding(new Change.DropRole("r"), "a201031a0172");

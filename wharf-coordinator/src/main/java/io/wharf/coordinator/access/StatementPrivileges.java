@@ -63,6 +63,7 @@ public final class StatementPrivileges {
       case BoundStatement.Optimize optimize ->
           checkMaintenance(optimize.table(), optimize.purge(), user);
       case BoundStatement.ForgetFiles _ -> user.requireAdministrator("FORGET FILES");
+      case BoundStatement.AlterSystem _ -> user.requireAdministrator("ALTER SYSTEM");
       case BoundStatement.Vacuum vacuum -> {
         if (vacuum.tables().isEmpty()) {
           user.requireAdministrator("VACUUM all tables");

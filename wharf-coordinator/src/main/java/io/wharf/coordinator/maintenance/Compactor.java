@@ -172,7 +172,10 @@ public final class Compactor {
     long tableId = table.getDefinition().id();
     long nowMillis = clockMillis.getAsLong();
     Set<Long> overdueFileIds =
-        table.listFilesToPurge(nowMillis).stream()
+        table
+            .listFilesToPurge(
+                Math.max(nowMillis, commits.getLastKnownSnapshot().getTimestampMillis()))
+            .stream()
             .map(version -> version.file().id())
             .collect(Collectors.toSet());
     Map<Partition, Boolean> successByPartition = new ConcurrentHashMap<>();

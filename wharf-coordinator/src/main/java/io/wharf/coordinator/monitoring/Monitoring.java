@@ -102,6 +102,7 @@ public record Monitoring(
           Change.Reserve _,
           Change.Release _,
           Change.RaiseWatermark _,
+          Change.ResetClock _,
           Change.ArchiveKeys _,
           Change.AdvancePurge _,
           Change.LedgerChange _,

@@ -1,24 +1,29 @@
 package io.wharf.coordinator.statement;
 
+import io.wharf.coordinator.commit.CommitService;
 import io.wharf.coordinator.erasure.Purger;
 import io.wharf.coordinator.maintenance.Compactor;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.storage.ExternalFiles;
+import io.wharf.table.commit.CommitRequest;
 import io.wharf.table.gc.CollectionReport;
 import io.wharf.table.gc.GarbageCollector;
+import io.wharf.table.model.Change;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 
-/** Runs OPTIMIZE and VACUUM. Thread-safe. */
+/** Runs OPTIMIZE, VACUUM and ALTER SYSTEM. Thread-safe. */
 public final class MaintenanceRunner {
+  private final CommitService commits;
   private final Compactor compactor;
   private final Purger purger;
 
-  public MaintenanceRunner(Compactor compactor, Purger purger) {
+  public MaintenanceRunner(CommitService commits, Compactor compactor, Purger purger) {
+    this.commits = commits;
     this.compactor = compactor;
     this.purger = purger;
   }
@@ -51,6 +56,16 @@ public final class MaintenanceRunner {
                       vacuum.dryRun() ? "would delete" : "deleted",
                       report.objects().size(),
                       report.getByteCount()));
+      long sequence = report.watermark().statementSequence();
+      if (commits.getLastKnownSnapshot().getReservations().stream()
+              .anyMatch(reservation -> reservation.startSequence() <= sequence)
+          && retention.isZero()) {
+        scope
+            .binding()
+            .sendNotice(
+                "a running transaction retains the objects since version %d: repeat VACUUM after it ends"
+                    .formatted(sequence));
+      }
     }
     return Results.ofTag("VACUUM");
   }
@@ -64,6 +79,20 @@ public final class MaintenanceRunner {
           forget.location());
     }
     return Results.ofTag("FORGET FILES " + purger.forgetOriginals(forget.location()));
+  }
+
+  Results runAlterSystem(StatementScope scope, BoundStatement.AlterSystem alter) {
+    prepareMaintenance(scope, "ALTER SYSTEM");
+    switch (alter.action()) {
+      case RESET_CLOCK -> {
+        commits.commit(
+            CommitRequest.of(
+                commits.getFreshSnapshot().getSequence(), "RESET CLOCK", new Change.ResetClock()),
+            Duration.ZERO);
+        commits.logClockReading();
+      }
+    }
+    return Results.ofTag("ALTER SYSTEM");
   }
 
   /** Maintenance commits by itself, so it cannot be part of a transaction that has changes. */

@@ -98,6 +98,7 @@ public final class StatementRunner {
           run(withArguments(scope, execute), execute.statement());
       case BoundStatement.Optimize optimize -> maintenance.runOptimize(scope, optimize);
       case BoundStatement.ForgetFiles forget -> maintenance.runForgetFiles(scope, forget);
+      case BoundStatement.AlterSystem alter -> maintenance.runAlterSystem(scope, alter);
       case BoundStatement.Vacuum vacuum -> maintenance.runVacuum(scope, vacuum);
       case BoundStatement.NoOperation none -> {
         scope.transactions().completeNoOperation(none.commandTag());

@@ -46,6 +46,7 @@ final class WriteIntents {
           Command.Prepare _,
           Command.Optimize _,
           Command.ForgetFiles _,
+          Command.AlterSystem _,
           Command.Vacuum _ ->
           null;
     };
@@ -131,6 +132,7 @@ final class WriteIntents {
           BoundStatement.Execute _,
           BoundStatement.Optimize _,
           BoundStatement.Vacuum _,
+          BoundStatement.AlterSystem _,
           BoundStatement.ForgetFiles _,
           BoundStatement.Session _ ->
           null;

@@ -59,6 +59,14 @@ public sealed interface Command extends Statement {
   record Vacuum(List<QualifiedName> tables, @Nullable Expr retention, boolean dryRun)
       implements Command {}
 
+  /** ALTER SYSTEM. */
+  record AlterSystem(Action action) implements Command {
+    /** What the administrator declares. */
+    public enum Action {
+      RESET_CLOCK
+    }
+  }
+
   /** ANALYZE. */
   record Analyze(List<QualifiedName> tables) implements Command {}
 

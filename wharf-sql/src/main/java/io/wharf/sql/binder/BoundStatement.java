@@ -4,6 +4,7 @@ import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.ViewDefinition;
 import io.wharf.sql.ast.AccessCommand;
+import io.wharf.sql.ast.Command;
 import io.wharf.sql.ast.SessionCommand;
 import io.wharf.sql.ast.Statement;
 import io.wharf.sql.plan.EvaluationContext.Conventions;
@@ -282,6 +283,9 @@ public sealed interface BoundStatement {
    */
   record Vacuum(List<TableDefinition> tables, @Nullable Duration retention, boolean dryRun)
       implements BoundStatement {}
+
+  /** ALTER SYSTEM. */
+  record AlterSystem(Command.AlterSystem.Action action) implements BoundStatement {}
 
   /** Transaction control, SET, RESET, SHOW, DISCARD or DEALLOCATE, as parsed. */
   record Session(SessionCommand command) implements BoundStatement {}

@@ -67,6 +67,7 @@ final class CommandBinder {
               vacuum.retention() == null ? null : evaluateRetention(vacuum.retention()),
               vacuum.dryRun());
       case Command.ForgetFiles forget -> new BoundStatement.ForgetFiles(forget.location());
+      case Command.AlterSystem alter -> new BoundStatement.AlterSystem(alter.action());
       case Command.Analyze analyze -> {
         List<TableDefinition> _ = resolveTables(analyze.tables());
         yield new BoundStatement.NoOperation("ANALYZE");

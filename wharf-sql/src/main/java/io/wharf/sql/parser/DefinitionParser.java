@@ -3,6 +3,7 @@ package io.wharf.sql.parser;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.ast.AccessCommand;
+import io.wharf.sql.ast.Command;
 import io.wharf.sql.ast.Definition;
 import io.wharf.sql.ast.Definition.Alteration;
 import io.wharf.sql.ast.Definition.ColumnDefinition;
@@ -99,6 +100,11 @@ final class DefinitionParser {
 
   Statement parseAlter() {
     tokens.expect("alter");
+    if (tokens.isAt("system", "reset") && tokens.peek(2).is("clock")) {
+      tokens.accept("system", "reset");
+      tokens.next();
+      return new Command.AlterSystem(Command.AlterSystem.Action.RESET_CLOCK);
+    }
     boolean view = tokens.accept("view");
     if (!view && !tokens.accept("table")) {
       throw createObjectError("ALTER");

@@ -93,6 +93,7 @@ public final class ChangeCodec {
               stored.setRemoveResidualCopies(
                   ErasureCodec.encodeCopies(
                       removed.tableId(), removed.sequence(), removed.copies()));
+          case Change.ResetClock _ -> stored.setResetClock(true);
           case Change.RaiseWatermark raise -> stored.setRaiseFence(encodeWatermark(raise));
           case Change.ProposeCoordinators(List<String> proposed) ->
               stored.setProposeCoordinators(
@@ -174,6 +175,7 @@ public final class ChangeCodec {
       case ADD_RESIDUAL_COPIES -> ErasureCodec.decodeAddedCopies(stored.getAddResidualCopies());
       case REMOVE_RESIDUAL_COPIES ->
           ErasureCodec.decodeRemovedCopies(stored.getRemoveResidualCopies());
+      case RESET_CLOCK -> new Change.ResetClock();
       case RAISE_FENCE -> decodeWatermark(stored.getRaiseFence());
       case PROPOSE_COORDINATORS ->
           new Change.ProposeCoordinators(

@@ -247,6 +247,9 @@ public sealed interface Change {
   /** Declares that the statement has given an existing row of a table another erase key. */
   record ReassignEraseKey(long tableId) implements Change {}
 
+  /** Declares that the clock of the next entry is right, even if it is behind the log. */
+  record ResetClock() implements Change {}
+
   /** Announces the next coordinator list, which suspends read barriers by peers. */
   record ProposeCoordinators(List<String> proposed) implements Change {}
 

@@ -123,6 +123,20 @@ class ClockStepTest {
         .isEqualTo(batch.getDeadlineMillis(node.getTable().getDefinition()));
   }
 
+  @Test
+  void deletedRowsAreDueByRunningTimeWhileLogIsAhead() {
+    setClockError(YEAR);
+    deleteAfter(HOUR);
+    setClockError(Duration.ZERO);
+
+    deleteAfter(Duration.ofDays(29));
+    assertThat(node.getTable().listFilesToPurge(node.log.getLatest().getTimestampMillis()))
+        .isEmpty();
+    deleteAfter(DAY);
+    assertThat(node.getTable().listFilesToPurge(node.log.getLatest().getTimestampMillis()))
+        .hasSize(1);
+  }
+
   /** Each list holds the clock's errors, in hours, at consecutive commits. */
   @ParameterizedTest
   @ValueSource(
@@ -165,6 +179,33 @@ class ClockStepTest {
       node.collect(Duration.ZERO, false);
       times.forEach(this::assertRefused);
     }
+  }
+
+  @Test
+  void resetEndsFutureTimestampsAndDeadlines() throws IOException {
+    Instant beforeStep = deleteAfter(HOUR);
+    setClockError(YEAR);
+    node.commitOrThrow(node.prepareDelete(Filter.ofId(100)));
+    node.commitOrThrow(node.prepareInsert(createRows(100, 100)));
+    node.commitOrThrow(node.prepareChanges(Change.Erase.of(TABLE_ID, 1)));
+    setClockError(Duration.ZERO);
+    node.commitOrThrow(node.prepareChanges(new Change.ResetClock()));
+    restartAfter(HOUR, Duration.ZERO);
+
+    Instant reset = deleteAfter(HOUR);
+    long resetSequence = node.log.getLatest().getSequence();
+    Instant last = deleteAfter(HOUR);
+
+    assertRefused(beforeStep);
+    assertRefused(reset.minusMillis(1));
+    assertFirstId(reset.plusSeconds(1), 3);
+    assertFirstId(last, 4);
+    assertThat(node.log.getLatest().getErasures(TABLE_ID).getFirst().firstMillis())
+        .isEqualTo(reset.toEpochMilli());
+    assertThat(node.getTable().listFilesToPurge(reset.plus(Duration.ofDays(30)).toEpochMilli()))
+        .hasSize(2);
+    node.collect(Duration.ofMinutes(30), false);
+    assertThat(getOldestSequence()).isEqualTo(resetSequence);
   }
 
   @Test

@@ -35,6 +35,33 @@ class ClockSetBackTest extends InProcessClusterTest {
   }
 
   @Test
+  void resetClockEndsRefusalsAfterLogWasAhead() throws IOException {
+    createTable(3);
+    logEntryBehindByDays(-365);
+    String query = "SELECT count(*) FROM t FOR TIMESTAMP AS OF '%s'";
+    first.execute("DELETE FROM t WHERE id = 1");
+    Instant beforeReset = Instant.now().minusMillis(1);
+    assertThat(first.tryExecute(query.formatted(beforeReset))).isEqualTo("72000");
+
+    second.execute("ALTER SYSTEM RESET CLOCK");
+    long resetMillis = System.currentTimeMillis();
+    Concurrency.waitUntil("the clock has advanced", () -> System.currentTimeMillis() > resetMillis);
+    first.execute("DELETE FROM t");
+
+    assertThat(first.query(query.formatted(Instant.ofEpochMilli(resetMillis)))).isEqualTo("2");
+    assertThat(first.tryExecute(query.formatted(beforeReset))).isEqualTo("72000");
+  }
+
+  @Test
+  void resetClockNeedsSuperuserAndNoTransactionBlock() {
+    first.execute("BEGIN");
+    assertThat(first.tryExecute("ALTER SYSTEM RESET CLOCK")).isEqualTo("25001");
+    first.execute("ROLLBACK", "CREATE ROLE analyst", "SET ROLE analyst");
+    assertThat(first.tryExecute("ALTER SYSTEM RESET CLOCK")).isEqualTo("42501");
+    first.execute("RESET ROLE");
+  }
+
+  @Test
   void committerLogsReturnOfClock() throws IOException {
     createTable(3);
     long millis = cluster.getCommits().getFreshSnapshot().getTimestampMillis();

@@ -12,6 +12,7 @@ import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Variable;
 import io.wharf.statistics.Domain;
 import io.wharf.type.PhysicalType;
+import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
 import io.wharf.vector.Batch;
@@ -198,7 +199,7 @@ final class SegmentFilter {
                   data,
                   Arrays.copyOfRange(offsets, start, end),
                   Arrays.copyOfRange(offsets, start + 1, end + 1),
-                  null);
+                  findNullEntries(offsets, start, end));
           int count = selectRows(new Batch(end - start, entries), workspace);
           for (int i = 0; i < count; i++) {
             acceptedCodes[start + workspace.selectedRows[i]] = 1;
@@ -211,6 +212,22 @@ final class SegmentFilter {
         return null;
       }
       return new AcceptedCodes(dictionary, acceptedCodes, nullAllowed);
+    }
+
+    /**
+     * Flags the entries in [start, end) that only NULL rows use, or returns null if each is a
+     * value. Such an entry is empty, which no JSON or nested value is.
+     */
+    private boolean @Nullable [] findNullEntries(int[] offsets, int start, int end) {
+      Type type = scan.filter.getVariable(conjunct.columnIndexes()[0]).type();
+      if (!type.isJson() && !type.isNested()) {
+        return null;
+      }
+      boolean[] nulls = new boolean[end - start];
+      for (int code = start; code < end; code++) {
+        nulls[code - start] = offsets[code] == offsets[code + 1];
+      }
+      return nulls;
     }
 
     private boolean isDeterministic() {

@@ -19,6 +19,7 @@ import io.wharf.table.model.Change;
 import io.wharf.table.model.Coordinators;
 import io.wharf.table.model.ErasureBatch;
 import io.wharf.table.model.GcWatermark;
+import io.wharf.table.model.KeyRun;
 import io.wharf.table.model.LoadedFile;
 import io.wharf.table.model.Reservation;
 import io.wharf.table.model.ResidualCopy;
@@ -132,6 +133,10 @@ class ChangeEncodingTest {
     assertEncoding(
         new Change.EditAdoptions(7, List.of(new UUID(1, 2)), List.of(), null),
         "c2021d0907000000000000001212090100000000000000110200000000000000");
+    assertEncoding(
+        new Change.ArchiveKeys(new KeyRun(1, 2, 3, 4, 5, 6, 7, 8, 9, 10), List.of(11L)),
+        "b204270a1b09010000000000000010021803200428053006380740084809500a"
+            + "12080b00000000000000");
     assertEncoding(new Change.ReassignEraseKey(7), "e9010700000000000000");
     assertEncoding(
         new Change.ReplaceView(

@@ -270,7 +270,7 @@ final class CatalogTables {
                               name,
                               relation,
                               table != null && user.canSelect(table.getDefinition())
-                                  ? session.countLiveRows(table)
+                                  ? table.getLiveRowCount()
                                   : 0,
                               Ownership.of(object, schemaName, user),
                               schemaName.equals(visibleSchemas.get(name)),

@@ -5,7 +5,6 @@ import io.wharf.exec.copy.RejectedRow;
 import io.wharf.sql.ast.SessionCommand;
 import io.wharf.sql.binder.BindContext;
 import io.wharf.table.Snapshot;
-import io.wharf.table.TableState;
 import java.util.List;
 import java.util.Map;
 
@@ -19,10 +18,6 @@ public interface SessionView extends BindContext {
   /** Returns whether the user may do and see everything. */
   default boolean isAdministrator() {
     return getAccessPolicy().role().isAdministrator();
-  }
-
-  default long countLiveRows(TableState table) {
-    return table.getLiveRowCount();
   }
 
   /** Tells the client about the statement's result. */

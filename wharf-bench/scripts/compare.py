@@ -11,9 +11,11 @@ import os
 import re
 import shutil
 import signal
+import socket
 import statistics
 import subprocess
 import threading
+import time
 from datetime import datetime, timezone
 from pathlib import Path
 
@@ -29,6 +31,7 @@ SUSTAIN = "mixed --warm-up 5 --duration 24 --merge-at 8"
 CASES = {
     "mixed": (MIXED, "", ""),
     "keys": (MIXED, "--keys", ""),
+    "clustered": (MIXED, "--clustered", ""),
     "capacity": (CAPACITY, "--rate 800", "--rate 100 --write-multiplier 0"),
     "capacity_uncached": (CAPACITY, f"--rate 300 {NO_RESULT_CACHE}", ""),
     "sustain": (SUSTAIN, "", ""),
@@ -48,6 +51,11 @@ RATE_SOURCES = {
     "kill_worker": ("capacity", 0.7),
     "kill_coordinator": ("capacity", 0.7),
 }
+STORE_CREDENTIALS = {
+    "AWS_ACCESS_KEY_ID": "simulated",
+    "AWS_SECRET_ACCESS_KEY": "simulated",
+    "AWS_EC2_METADATA_DISABLED": "true",
+}
 KILLED_NODES = {"kill_worker": "worker-1", "kill_coordinator": "coordinator-0"}
 PRINTED_METRICS = re.compile(
     r"(dashboard|(hot_|warm_)?commit)(_during_merge|_outside_merge)?_p(50|99)_ms|.*(seconds|debris_ratio.*|per_second)"
@@ -64,14 +72,32 @@ def read_status_kib(pid, field):
     return sum(int(line.split()[1]) for line in lines if line.startswith(field))
 
 
+def start_cloud_store(options, directory, port):
+    """Returns the process of a simulated store with 20 ms reads and 50 ms writes, once it listens."""
+    directory.mkdir(parents=True)
+    process = subprocess.Popen(
+        ["taskset", "-c", options.driver_cores, str(ROOT / "bin/wharf"), "store-server", f"--directory={directory}"]
+        + f"--host 127.0.0.1 --port {port} --latency-ms 20 --write-latency-ms 50".split(),
+        env={**os.environ, "WHARF_JAVA_OPTIONS": "-Xmx4g"},
+        stdout=subprocess.DEVNULL,
+    )
+    while process.poll() is None:
+        with socket.socket() as probe:
+            if probe.connect_ex(("127.0.0.1", port)) == 0:
+                return process
+        time.sleep(0.1)
+    raise SystemExit(f"the store server exited with code {process.returncode}")
+
+
 class Cluster:
-    """Two coordinators and two workers of the checkout at `root`, on the engine's cores."""
+    """The coordinators and two workers of the checkout at `root`, on the engine's cores."""
 
     def __init__(self, options, name, root, port):
         self.options = options
         self.command = [str(root / "bin/wharf"), "cluster"]
         self.directory = options.directory / name
         self.port = port
+        self.store_process = None
         self.running_arguments = None
 
     def start(self, arguments):
@@ -79,23 +105,36 @@ class Cluster:
         if arguments != self.running_arguments:
             self.remove()
         self.running_arguments = arguments
+        if self.options.cloud:
+            store_port = self.port + 9
+            if self.store_process is None:
+                self.store_process = start_cloud_store(self.options, self.directory / "cloud", store_port)
+            arguments += f" --store s3://lake/wharf --s3-endpoint http://127.0.0.1:{store_port}"
+            arguments += " --s3-region simulated --s3-path-style"
         heaps = f"--worker-heap {self.options.worker_heap} --coordinator-heap {self.options.coordinator_heap}"
         subprocess.run(
             ["taskset", "-c", self.options.engine_cores, *self.command, "start", f"--directory={self.directory}"]
-            + f"--port {self.port} --coordinators 2 --workers 2 {heaps} {arguments}".split(),
+            + f"--port {self.port} --coordinators {self.options.coordinators} --workers 2 {heaps} {arguments}".split(),
+            env={**os.environ, **STORE_CREDENTIALS},
             check=True,
             stdout=subprocess.DEVNULL,
         )
 
     def remove(self):
-        if self.directory.exists():
+        if (self.directory / "nodes").exists():
             stop = [*self.command, "stop", f"--directory={self.directory}"]
             subprocess.run(stop, check=True, stdout=subprocess.DEVNULL)
+        if self.store_process is not None:
+            self.store_process.kill()
+            self.store_process.wait()
+            self.store_process = None
+        if self.directory.exists():
             shutil.rmtree(self.directory)
         self.running_arguments = None
 
     def get_url_arguments(self):
-        return [f"--url=jdbc:postgresql://localhost:{self.port + index}/wharf?user=wharf" for index in range(2)]
+        ports = range(self.port, self.port + self.options.coordinators)
+        return [f"--url=jdbc:postgresql://localhost:{port}/wharf?user=wharf" for port in ports]
 
     def find_pids(self, pattern="*"):
         return [int(file.read_text().split()[0]) for file in self.directory.glob(f"nodes/{pattern}/pid")]
@@ -170,9 +209,9 @@ def run_baseline(options, case, result_file):
     cluster = Cluster(options, "baseline", options.baseline, options.port + 10)
     try:
         cluster.start("")
-        arguments = CASES[case][0].split() + cluster.get_url_arguments()
-        # An older server may lack the settings that this checkout's driver needs to check answers.
-        return run_driver(options, options.driver_cores, arguments, result_file, root=options.baseline)
+        arguments = " ".join(CASES[case][:2]).split() + cluster.get_url_arguments()
+        root = ROOT if options.same_driver else options.baseline
+        return run_driver(options, options.driver_cores, arguments, result_file, root=root)
     finally:
         cluster.remove()
 
@@ -213,6 +252,11 @@ def parse_options():
     parser.add_argument("--directory", type=Path, default=ROOT / "target/compare", help="for clusters and results")
     parser.add_argument("--data-directory", default=ROOT / "target/bench-data", help="for the generated files")
     parser.add_argument("--baseline", type=Path, help="the checkout that the engine baseline runs")
+    parser.add_argument(
+        "--same-driver", action="store_true", help="drives the baseline with this checkout's driver, not its own"
+    )
+    parser.add_argument("--cloud", action="store_true", help="puts Wharf's tables on the simulated cloud store")
+    parser.add_argument("--coordinators", type=int, default=2, help="of each cluster")
     parser.add_argument("--scale", default="standard", help="of the data")
     parser.add_argument("--engine-cores", default="0-15", help="in taskset's syntax")
     parser.add_argument("--driver-cores", default="16-31", help="in taskset's syntax")

@@ -16,9 +16,12 @@ import picocli.CommandLine.Option;
 
 /** The options that scenarios share. */
 final class Options {
+  private static final double DENSE_CORRECTION_FRACTION = 0.00004;
+
   enum Scale {
     SMALL(2_000_000, 365),
     STANDARD(200_000_000, 365),
+    DENSE(730_000_000, 365),
     WIDE(400_000_000, 400_000),
     /** For each worker. */
     CLUSTER(20_000_000, 40);
@@ -32,7 +35,7 @@ final class Options {
     }
   }
 
-  @Option(names = "--scale", description = "small (default), standard, wide or cluster.")
+  @Option(names = "--scale", description = "small (default), standard, dense, wide or cluster.")
   Scale scale = Scale.SMALL;
 
   @Option(
@@ -42,8 +45,29 @@ final class Options {
 
   @Option(
       names = "--corrections",
-      description = "The expected rows of the MERGE's source. Default: 1%% of the table")
+      description =
+          "The expected rows of the MERGE's source. Default: 1%% of the table, or 0.004%% at dense scale")
   Optional<Long> correctionCount = Optional.empty();
+
+  @Option(
+      names = "--sparse-customers",
+      arity = "0..1",
+      fallbackValue = "true",
+      paramLabel = "BOOLEAN",
+      description =
+          "Spreads the customer ids over 1 to 10 billion. Default: at dense and cluster scale")
+  Optional<Boolean> hasSparseCustomerIds = Optional.empty();
+
+  @Option(
+      names = "--clustered",
+      description =
+          "Divides each day of Wharf's shipments into buckets of customers, sorted by customer.")
+  boolean isClustered;
+
+  @Option(
+      names = "--buckets",
+      description = "The buckets of --clustered. Default: ${DEFAULT-VALUE}")
+  int bucketCount = 8;
 
   @Option(
       names = "--data-uri",
@@ -208,6 +232,11 @@ final class Options {
     requirePositive("--large-sessions", largeSessionCount);
     requirePositive("--large-rows", largeRowCount);
     requirePositive("--idle-within", idleTimeoutSeconds);
+    requirePositive("--buckets", bucketCount);
+    if (isClustered && adoptsFiles) {
+      throw new IllegalArgumentException(
+          "--clustered excludes --adopt, whose files have no buckets");
+    }
     requirePositive("--rate", readRate);
     requirePositive("--workers", workerCount);
     correctionCount.ifPresent(count -> requirePositive("--corrections", count));
@@ -233,7 +262,31 @@ final class Options {
         fileCount.orElse(factor * scale.fileCount),
         correctionCount
             .map(count -> count.doubleValue() / (double) totalRowCount)
-            .orElse(Dataset.DEFAULT_CORRECTION_FRACTION));
+            .orElse(
+                scale == Scale.DENSE
+                    ? DENSE_CORRECTION_FRACTION
+                    : Dataset.DEFAULT_CORRECTION_FRACTION),
+        hasSparseCustomerIds.orElse(scale == Scale.DENSE || scale == Scale.CLUSTER));
+  }
+
+  /** Returns the options of Wharf's shipments table. */
+  List<String> listTableOptions() {
+    List<String> tableOptions = new ArrayList<>();
+    if (isClustered) {
+      tableOptions.add(
+          "partitioning = 'ship_date, bucket(customer_id, %d)'".formatted(bucketCount));
+      tableOptions.add("sorted_by = 'customer_id', index_columns = 'customer_id, shipment_id'");
+    } else {
+      tableOptions.add("partitioning = 'ship_date'");
+      tableOptions.add("sorted_by = 'shipment_id', index_columns = 'customer_id'");
+    }
+    if (scale == Scale.WIDE || scale == Scale.CLUSTER) {
+      tableOptions.add("target_file_rows = " + getDataset().rowCount() / getDataset().fileCount());
+    }
+    if (enforcesKeys) {
+      tableOptions.add("unique_key = 'shipment_id', erase_key = 'customer_id'");
+    }
+    return tableOptions;
   }
 
   Endpoints getEndpoints() {

@@ -318,20 +318,7 @@ final class Scenarios {
   }
 
   private void loadTables(boolean autoCompaction) throws IOException, SQLException {
-    List<String> tableOptions =
-        new ArrayList<>(
-            List.of(
-                "partitioning = 'ship_date'",
-                "sorted_by = 'shipment_id'",
-                "index_columns = 'customer_id'"));
-    if (options.scale == Options.Scale.WIDE || options.scale == Options.Scale.CLUSTER) {
-      tableOptions.add(
-          "target_file_rows = "
-              + options.getDataset().rowCount() / options.getDataset().fileCount());
-    }
-    if (options.enforcesKeys) {
-      tableOptions.add("unique_key = 'shipment_id', erase_key = 'customer_id'");
-    }
+    List<String> tableOptions = new ArrayList<>(options.listTableOptions());
     if (!autoCompaction) {
       tableOptions.add("auto_compaction = false");
     }

@@ -32,7 +32,7 @@ import java.util.stream.Stream;
 final class Trial {
   private static final int WARM_UP_SESSION_COUNT = 16;
 
-  final Client client = new Client();
+  final Client client;
   final StatementGenerator generator;
   private final Options options;
   private final Dataset dataset;
@@ -40,6 +40,7 @@ final class Trial {
   Trial(Options options) {
     this.options = options;
     dataset = options.getDataset();
+    client = new Client(dataset);
     generator = new StatementGenerator(dataset, options.enforcesKeys);
   }
 
@@ -69,7 +70,7 @@ final class Trial {
               WARM_UP_SESSION_COUNT,
               () -> System.nanoTime() < endNanos,
               session -> {
-                if (new Client().read(session, parameters.drawDashboardQuery())) {
+                if (new Client(dataset).read(session, parameters.drawDashboardQuery())) {
                   queryCount.increment();
                 }
               })

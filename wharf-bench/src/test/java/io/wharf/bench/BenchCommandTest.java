@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.stream.Stream;
@@ -36,6 +37,31 @@ class BenchCommandTest {
     assertThat(runBench("check", record)).isZero();
     assertThat(readResults().get("checked_answers").asInt()).isGreaterThan(400);
     assertThat(readResults().get("wrong_answers").asInt()).isZero();
+  }
+
+  @Test
+  void checksAnswersWithSparseCustomerIds() throws SQLException {
+    assertThat(
+            runBench(
+                "debris",
+                "--sparse-customers",
+                "--warm-up=0",
+                "--writers=1",
+                "--commits=20",
+                "--repeats=2"))
+        .isZero();
+    try (Connection connection = DriverManager.getConnection(getUrl());
+        Statement statement = connection.createStatement();
+        ResultSet row =
+            statement.executeQuery(
+                """
+                SELECT max(customer_id), count(*) FILTER (customer_id NOT IN (SELECT customer_id FROM shipments))
+                FROM customers
+                """)) {
+      assertThat(row.next()).isTrue();
+      assertThat(row.getLong(1)).isBetween(9_900_000_000L, 10_000_000_000L);
+      assertThat(row.getLong(2)).as("deleted customers").isPositive();
+    }
   }
 
   @Test

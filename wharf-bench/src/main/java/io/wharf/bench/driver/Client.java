@@ -5,6 +5,7 @@ import io.wharf.bench.oracle.History;
 import io.wharf.bench.oracle.History.ReadEvent;
 import io.wharf.bench.oracle.History.WriteEvent;
 import io.wharf.bench.oracle.LogPosition;
+import io.wharf.bench.workload.Dataset;
 import io.wharf.bench.workload.Query;
 import io.wharf.bench.workload.Write;
 import java.sql.PreparedStatement;
@@ -42,6 +43,11 @@ public final class Client {
   private final Map<UUID, WriteEvent> unknownWritesByKey = new ConcurrentHashMap<>();
   private final AtomicLong inFlightWriteCount = new AtomicLong();
   private final LongAccumulator maxInFlightWriteCount = new LongAccumulator(Math::max, 0);
+  private final Dataset dataset;
+
+  public Client(Dataset dataset) {
+    this.dataset = dataset;
+  }
 
   /** Returns whether the query was answered. */
   public boolean read(Session session, Query query) {
@@ -53,7 +59,7 @@ public final class Client {
     long startNanos = System.nanoTime();
     for (int attempt = 0; ; attempt++) {
       try {
-        PreparedStatement statement = session.bind(query.getSql(), query.getParameters());
+        PreparedStatement statement = session.bind(query.getSql(), query.getParameters(dataset));
         long sentNanos = System.nanoTime();
         try (ResultSet resultSet = statement.executeQuery()) {
           String text = Answer.readText(resultSet);
@@ -83,8 +89,8 @@ public final class Client {
         session.closeIfBroken(connectionErrorCount.sum());
         PreparedStatement statement =
             session.dialect.reportsOrder()
-                ? OrderReports.bindKeyedWrite(session, key, write)
-                : session.bind(write.getSql(), write.getParameters());
+                ? OrderReports.bindKeyedWrite(session, key, write, dataset)
+                : session.bind(write.getSql(), write.getParameters(dataset));
         sentNanos = OptionalLong.of(System.nanoTime());
         long rowCount = executeWrite(statement, session.dialect.reportsOrder());
         long completedNanos = System.nanoTime();

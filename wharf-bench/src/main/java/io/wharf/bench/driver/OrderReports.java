@@ -2,6 +2,7 @@ package io.wharf.bench.driver;
 
 import io.wharf.bench.oracle.History.WriteEvent;
 import io.wharf.bench.oracle.LogPosition;
+import io.wharf.bench.workload.Dataset;
 import io.wharf.bench.workload.Write;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -32,9 +33,9 @@ public final class OrderReports {
    * Binds a write that sets the idempotency key {@code key} in its own transaction, which takes no
    * further commit or round trip. {@link #executeKeyedWrite} runs it.
    */
-  static PreparedStatement bindKeyedWrite(Session session, UUID key, Write write)
+  static PreparedStatement bindKeyedWrite(Session session, UUID key, Write write, Dataset dataset)
       throws SQLException {
-    List<@Nullable Object> parameters = new ArrayList<>(write.getParameters());
+    List<@Nullable Object> parameters = new ArrayList<>(write.getParameters(dataset));
     parameters.addFirst(key.toString());
     return session.bind(
         "SELECT set_config('wharf.idempotency_key', ?, true); " + write.getSql(), parameters);

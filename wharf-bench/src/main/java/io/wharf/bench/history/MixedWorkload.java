@@ -39,7 +39,7 @@ final class MixedWorkload implements Workload {
   private final Dataset dataset;
   private final Path dataDirectory;
   private final StatementGenerator generator;
-  private final Client client = new Client();
+  private final Client client;
 
   /** The oracle accepts one MERGE, so it is sent again only after a definite failure. */
   private final ReentrantLock mergeLock = new ReentrantLock();
@@ -47,6 +47,7 @@ final class MixedWorkload implements Workload {
   MixedWorkload(Dataset dataset, Path dataDirectory) {
     this.dataset = dataset;
     this.dataDirectory = dataDirectory;
+    client = new Client(dataset);
     generator = new StatementGenerator(dataset);
   }
 

@@ -60,7 +60,7 @@ final class ReadChecker {
     return "%s %s %s%n  expected %d rows, including %s%n  actual %d rows, including %s"
         .formatted(
             read.query().kind(),
-            read.query().getParameters(),
+            read.query().getParameters(model.dataset),
             read.position()
                 .map(position -> "at " + position)
                 .orElse("before %d concurrent writes".formatted(concurrentCount)),

@@ -1,5 +1,6 @@
 package io.wharf.bench.oracle;
 
+import io.wharf.bench.workload.Dataset;
 import io.wharf.bench.workload.Query;
 import io.wharf.bench.workload.Shipment;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -27,12 +28,15 @@ final class TopCustomersView implements View {
   private static final long MAX_INCREMENT_CENTS = 100;
 
   private final Query query;
+  private final Dataset dataset;
   private final Long2LongOpenHashMap revenuesByCustomer;
   private final LongList changedIds;
 
-  private TopCustomersView(Query query, Long2LongOpenHashMap revenues, LongList changedIds) {
+  private TopCustomersView(
+      Query query, Dataset dataset, Long2LongOpenHashMap revenues, LongList changedIds) {
     this.query = query;
     this.changedIds = changedIds;
+    this.dataset = dataset;
     revenuesByCustomer = revenues;
   }
 
@@ -71,7 +75,7 @@ final class TopCustomersView implements View {
           .forEach(candidateIds::add);
     }
     candidateIds.trim();
-    return () -> new TopCustomersView(query, candidates.clone(), candidateIds);
+    return () -> new TopCustomersView(query, model.dataset, candidates.clone(), candidateIds);
   }
 
   /** The 20th revenue of a partition is at most that of all, so this drops no candidate. */
@@ -158,7 +162,8 @@ final class TopCustomersView implements View {
         .sorted(
             Comparator.<long[]>comparingLong(pair -> -pair[1]).thenComparingLong(pair -> pair[0]))
         .limit(LIMIT)
-        .<List<?>>map(pair -> List.of(pair[0], BigDecimal.valueOf(pair[1], 2)))
+        .<List<?>>map(
+            pair -> List.of(dataset.getCustomerId(pair[0]), BigDecimal.valueOf(pair[1], 2)))
         .toList();
   }
 }

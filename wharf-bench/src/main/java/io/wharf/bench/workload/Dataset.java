@@ -14,8 +14,14 @@ import java.util.stream.IntStream;
  *
  * @param correctionFraction the expected size of a MERGE's source, as a fraction of {@code
  *     rowCount}
+ * @param hasSparseCustomerIds see {@link #getCustomerId}
  */
-public record Dataset(long seed, long rowCount, int fileCount, double correctionFraction) {
+public record Dataset(
+    long seed,
+    long rowCount,
+    int fileCount,
+    double correctionFraction,
+    boolean hasSparseCustomerIds) {
   public static final double DEFAULT_CORRECTION_FRACTION = 0.01;
   public static final int DAY_COUNT = 365;
   public static final int LAST_DAY = DAY_COUNT - 1;
@@ -46,6 +52,7 @@ public record Dataset(long seed, long rowCount, int fileCount, double correction
   static final ZipfTable CARRIERS = new ZipfTable(CARRIER_COUNT);
   private static final int[] DAYS_OF_MONTH =
       IntStream.range(0, 2 * DAY_COUNT).map(day -> getDate(day).getDayOfMonth()).toArray();
+  private static final long MAX_SPARSE_CUSTOMER_ID = 10_000_000_000L;
   private static final int RECENT_DAY_COUNT = 30;
   private static final long SHUFFLE_PRIME = 2_147_483_647;
 
@@ -80,7 +87,7 @@ public record Dataset(long seed, long rowCount, int fileCount, double correction
   }
 
   public static Dataset ofDefaultCorrections(long seed, long rowCount, int fileCount) {
-    return new Dataset(seed, rowCount, fileCount, DEFAULT_CORRECTION_FRACTION);
+    return new Dataset(seed, rowCount, fileCount, DEFAULT_CORRECTION_FRACTION, false);
   }
 
   public static LocalDate getDate(int day) {
@@ -144,13 +151,28 @@ public record Dataset(long seed, long rowCount, int fileCount, double correction
     return id > 2 * rowCount ? LAST_DAY : (int) ((getLoadedId(id) - 1) * DAY_COUNT / rowCount);
   }
 
-  /** Zipf(0.8), by the inverse of the asymptotic harmonic sum, with shuffled ids. */
+  /**
+   * Returns a shuffled customer number from 1: Zipf(0.8), by the inverse of the asymptotic harmonic
+   * sum.
+   */
   public long getCustomer(long id) {
     long customerCount = getCustomerCount();
     double root =
         drawUniform(id, 1) * (Math.pow((double) customerCount + 0.5, 0.2) - 0.8875) + 0.8875;
     double square = root * root;
     return shuffle(Math.max(1, (long) (square * square * root + 0.5)), customerCount);
+  }
+
+  /**
+   * Returns the {@code customer_id} of a customer number. Sparse ids are spread over 1 to 10
+   * billion, one at random in each of equal ranges, so ids and numbers have the same order.
+   */
+  public long getCustomerId(long customer) {
+    if (!hasSparseCustomerIds) {
+      return customer;
+    }
+    long rangeSize = MAX_SPARSE_CUSTOMER_ID / getCustomerCount();
+    return customer * rangeSize - Math.unsignedMultiplyHigh(hash(customer, 31), rangeSize);
   }
 
   /** A permutation of 1 to {@code count}. */

@@ -38,7 +38,8 @@ public final class ParquetGenerator {
             .formatted(FORMAT_VERSION, dataset.seed(), dataset.rowCount(), dataset.fileCount())
         + (dataset.correctionFraction() == Dataset.DEFAULT_CORRECTION_FRACTION
             ? ""
-            : "-corrections" + Math.round(dataset.correctionFraction() * dataset.rowCount()));
+            : "-corrections" + Math.round(dataset.correctionFraction() * dataset.rowCount()))
+        + (dataset.hasSparseCustomerIds() ? "-sparse" : "");
   }
 
   /** Returns the dataset's absolute directory under {@code dataDirectory}, generated if absent. */

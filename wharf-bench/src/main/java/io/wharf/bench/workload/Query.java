@@ -82,14 +82,14 @@ public record Query(Kind kind, int day, long argument) {
     };
   }
 
-  public List<Object> getParameters() {
+  public List<Object> getParameters(Dataset dataset) {
     LocalDate first = Dataset.getDate(getFirstDay());
     LocalDate last = Dataset.getDate(day);
     return switch (kind) {
       case D1 -> List.of(first, last);
       case D2 -> List.of(first, last, Dataset.formatCountry(argument));
       case D3 -> List.of(first, last, Dataset.formatCarrier(argument));
-      case D4 -> List.of(argument, first, last);
+      case D4 -> List.of(dataset.getCustomerId(argument), first, last);
       case D5 -> List.of(argument);
       case D6 -> List.of(first, last, (int) argument);
       case D7 -> List.of(first, last, BigDecimal.valueOf(argument, 3));

@@ -88,7 +88,10 @@ record RowGenerator(Dataset dataset) {
     long last = (fileIndex + 1L) * dataset.getCustomerCount() / fileCount;
     for (long customer = first; customer <= last; customer++) {
       sink.acceptRow(
-          List.of(customer, "Customer " + customer, "SEGMENT_" + dataset.getSegment(customer)));
+          List.of(
+              dataset.getCustomerId(customer),
+              "Customer " + customer,
+              "SEGMENT_" + dataset.getSegment(customer)));
     }
   }
 }

@@ -80,7 +80,7 @@ public final class Shipment {
   public List<@Nullable Object> getValues() {
     return Arrays.<@Nullable Object>asList(
         id,
-        customer,
+        dataset.getCustomerId(customer),
         Dataset.getDate(day),
         toTimestamp(dataset.getCreatedSecond(id)),
         dataset.getOriginHub(id),
@@ -122,7 +122,7 @@ public final class Shipment {
   public long[] getChecksumTerms() {
     return new long[] {
       id % 1_000_003,
-      customer,
+      dataset.getCustomerId(customer),
       encodeTimestamp(dataset.getCreatedSecond(id)),
       dataset.getOriginHub(id),
       dataset.getDestinationHub(id),

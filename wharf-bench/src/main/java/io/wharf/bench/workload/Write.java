@@ -12,7 +12,7 @@ public sealed interface Write {
   String getSql();
 
   /** A null element is SQL NULL. */
-  List<? extends @Nullable Object> getParameters();
+  List<? extends @Nullable Object> getParameters(Dataset dataset);
 
   /** Applies the statement to a row that it selects. Returns whether the row count includes it. */
   boolean apply(Shipment row);
@@ -25,8 +25,8 @@ public sealed interface Write {
     }
 
     @Override
-    public List<Object> getParameters() {
-      return List.of(customer);
+    public List<Object> getParameters(Dataset dataset) {
+      return List.of(dataset.getCustomerId(customer));
     }
 
     @Override
@@ -46,7 +46,7 @@ public sealed interface Write {
     }
 
     @Override
-    public List<Object> getParameters() {
+    public List<Object> getParameters(Dataset dataset) {
       return List.of(Dataset.STATUSES.get(status), id);
     }
 
@@ -68,7 +68,7 @@ public sealed interface Write {
     }
 
     @Override
-    public List<Object> getParameters() {
+    public List<Object> getParameters(Dataset dataset) {
       return List.of(Dataset.getDate(day), hub);
     }
 
@@ -100,7 +100,7 @@ public sealed interface Write {
     }
 
     @Override
-    public List<Object> getParameters() {
+    public List<Object> getParameters(Dataset dataset) {
       return List.of();
     }
 
@@ -144,7 +144,7 @@ public sealed interface Write {
     }
 
     @Override
-    public List<@Nullable Object> getParameters() {
+    public List<@Nullable Object> getParameters(Dataset dataset) {
       List<@Nullable Object> parameters = new ArrayList<>();
       Shipment row = new Shipment(dataset);
       for (long id = dataset.getFirstIngestedId(batch);

@@ -58,13 +58,13 @@ abstract class DuckDbFixture {
   }
 
   Answer fetchAnswer(Query query) {
-    Client client = new Client();
+    Client client = new Client(DATASET);
     client.read(session, query);
     return client.history.getReads().getFirst().answer();
   }
 
   long executeWrite(Write write) {
-    Client client = new Client();
+    Client client = new Client(DATASET);
     client.write(session, write);
     return client.history.getWrites().getFirst().rowCount().orElseThrow();
   }

@@ -2,6 +2,7 @@ package io.wharf.coordinator;
 
 import io.wharf.coordinator.access.Authorizer;
 import io.wharf.coordinator.adopt.AdoptionService;
+import io.wharf.coordinator.adopt.LedgerUpgrade;
 import io.wharf.coordinator.adopt.TableImporter;
 import io.wharf.coordinator.catalog.CatalogSources;
 import io.wharf.coordinator.catalog.TemporarySchemas;
@@ -118,6 +119,7 @@ public final class Coordinator implements SessionService, AutoCloseable {
     node.caches().registerCache(monitoring.registry());
     node.caches().registerCache(rollups);
     node.caches().serveRequests(node.rpc());
+    LedgerUpgrade ledgerUpgrade = new LedgerUpgrade(commits, node.externalFiles());
     this.maintenance =
         Stream.of(
                 MaintenanceLoop.start(
@@ -127,6 +129,7 @@ public final class Coordinator implements SessionService, AutoCloseable {
                     new AdoptedFileVerifier(commits, scheduler, compactor)),
                 purger.startTasks(),
                 List.of(
+                    ledgerUpgrade.startTask(),
                     DroppedTableEvictor.start(commits, node.rpc(), membership),
                     PeriodicTask.start(
                         "worker discovery", WORKER_DISCOVERY_INTERVAL, this::discoverWorkers)))
@@ -156,7 +159,7 @@ public final class Coordinator implements SessionService, AutoCloseable {
                 node.tasks().getMemoryPool()),
             modifications,
             new EraseRunner(executor, modifications),
-            new DefinitionRunner(adoptions, keyConstraints),
+            new DefinitionRunner(adoptions, ledgerUpgrade, keyConstraints),
             new MaintenanceRunner(commits, compactor, purger),
             sessions);
     this.sessionFactory =

@@ -3,13 +3,16 @@ package io.wharf.table;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TableProperty;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.LoadedFile;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
@@ -27,7 +30,33 @@ public final class AdoptionRule {
   public enum CopiedFiles {
     REFUSE,
     SKIP,
-    ADD
+    ADD;
+
+    /** Returns the value among the {@code options} of ADD FILES, or else that of {@code table}. */
+    public static CopiedFiles resolveOption(TableDefinition table, Map<String, String> options) {
+      String name = TableProperty.COPIED_FILES.name();
+      for (String option : options.keySet()) {
+        if (!option.equals(name)) {
+          throw WharfException.format(
+              SqlState.INVALID_PARAMETER_VALUE,
+              "unrecognized option \"%s\" of ADD FILES: expected %s",
+              option,
+              name);
+        }
+      }
+      String text =
+          options.getOrDefault(name, "add".equals(table.properties().get(name)) ? "add" : "refuse");
+      return Arrays.stream(values())
+          .filter(value -> value.name().equalsIgnoreCase(text))
+          .findFirst()
+          .orElseThrow(
+              () ->
+                  WharfException.format(
+                      SqlState.INVALID_PARAMETER_VALUE,
+                      "invalid value \"%s\" for option \"%s\": expected refuse, skip or add",
+                      text,
+                      name));
+    }
   }
 
   /** The {@code changes} must precede the one that adds the rows of {@code addedFiles}. */

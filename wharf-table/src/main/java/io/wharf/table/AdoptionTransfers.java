@@ -36,27 +36,33 @@ public final class AdoptionTransfers {
   }
 
   /**
-   * Returns what must follow a transaction's {@code changes}, by which {@code targetId} has taken
-   * the name of {@code sourceId}. If it was created LIKE that table and has written rows, it takes
-   * that table's set, so the rows that it lacks count as deleted.
+   * Returns what must follow a transaction's {@code changes} at its commit. A table with written
+   * rows that takes the name of the table that it was created LIKE also takes that table's set, so
+   * the rows that it lacks count as deleted.
    */
-  public static List<Change> planRebuild(
-      Snapshot base, List<Change> changes, long sourceId, long targetId) {
-    Snapshot current = base.overlay(changes);
-    TableLoads target = current.fileLedger.getLoads(targetId);
-    if (target.likeSourceId() != sourceId || !target.hasWrittenRows()) {
+  public static List<Change> planRebuilds(Snapshot base, List<Change> changes) {
+    List<TableSuccession> successions = TableSuccession.listAll(base, changes);
+    if (successions.isEmpty()) {
       return List.of();
     }
-    int dropIndex = changes.indexOf(new Change.DropTable(sourceId));
-    Snapshot last = dropIndex < 0 ? current : base.overlay(changes.subList(0, dropIndex));
+    Snapshot current = base.overlay(changes);
     List<Change> transfers = new ArrayList<>();
-    transfers.add(
-        new Change.EditAdoptions(
-            targetId,
-            last.fileLedger.getLoads(sourceId).digests().listDifference(target.digests()),
-            List.of(),
-            null));
-    transfers.addAll(planOriginals(last, sourceId, current, targetId));
+    for (TableSuccession succession : successions) {
+      long sourceId = succession.predecessorId();
+      long targetId = succession.successorId();
+      TableLoads target = current.fileLedger.getLoads(targetId);
+      if (target.likeSourceId() == sourceId && target.hasWrittenRows()) {
+        int dropIndex = changes.indexOf(new Change.DropTable(sourceId));
+        Snapshot last = dropIndex < 0 ? current : base.overlay(changes.subList(0, dropIndex));
+        transfers.add(
+            new Change.EditAdoptions(
+                targetId,
+                last.fileLedger.getLoads(sourceId).digests().listDifference(target.digests()),
+                List.of(),
+                null));
+        transfers.addAll(planOriginals(last, sourceId, current, targetId));
+      }
+    }
     return transfers;
   }
 

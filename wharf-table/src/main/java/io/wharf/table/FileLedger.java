@@ -42,6 +42,14 @@ public final class FileLedger {
     return needsUpgrade;
   }
 
+  public List<UUID> listDigests() {
+    return digests.listDigests();
+  }
+
+  public List<UUID> listDigests(long tableId) {
+    return getLoads(tableId).digests().listDigests();
+  }
+
   public boolean contains(UUID digest) {
     return digests.contains(digest);
   }

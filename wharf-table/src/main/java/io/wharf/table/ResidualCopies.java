@@ -206,4 +206,20 @@ public record ResidualCopies(
             ? copies.values().stream().reduce(Long.MAX_VALUE, Math::min)
             : firstDroppedSequence);
   }
+
+  /**
+   * Returns the changes after which purges from {@code sequence} on also wait for the file behind
+   * {@code location}, which has left the table. Log formats 1 and 2 stored a path with its symbolic
+   * links, and its absence after a link has moved does not prove that the file is gone.
+   */
+  public static List<Change> planLinkTarget(long tableId, String location, long sequence) {
+    String realPath = ExternalFiles.resolveLinks(location);
+    return realPath.equals(location)
+        ? List.of()
+        : List.of(
+            new Change.AddResidualCopies(
+                tableId,
+                sequence,
+                List.of(new ResidualCopy(ResidualCopy.Kind.ADOPTED_FILE, realPath))));
+  }
 }

@@ -15,6 +15,9 @@ public final class FieldNames {
   /** Followed by a former name; the value lists the fields that had it after its present holder. */
   public static final String LATER_HOLDERS_PREFIX = "later_holders.";
 
+  /** The property of a table whose columns CREATE TABLE AS took from a query. */
+  public static final String CREATED_FROM_QUERY = "created_from_query";
+
   private final TableDefinition table;
   private final Map<String, Field> fieldsByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
   private final Map<String, Field> fieldsByFormerName =

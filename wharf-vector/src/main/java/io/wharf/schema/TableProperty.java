@@ -22,7 +22,7 @@ public record TableProperty<T>(String name, String defaultText, Function<String,
   public static final TableProperty<Integer> SPANNING_INDEX_MIN_FILES =
       new TableProperty<>("spanning_index_min_files", "16384", TableProperty::parsePositiveInteger);
 
-  /** What ADD FILES does with a file whose rows may have been copied from a replaced table. */
+  /** What ADD FILES does by default with a file whose rows the table may already have. */
   public static final TableProperty<String> COPIED_FILES =
       new TableProperty<>("copied_files", "refuse", TableProperty::parseFileAction);
 
@@ -61,8 +61,9 @@ public record TableProperty<T>(String name, String defaultText, Function<String,
 
   private static String parseFileAction(String text) {
     String action = text.toLowerCase(Locale.ROOT);
-    if (!List.of("refuse", "skip", "add").contains(action)) {
-      throw new IllegalArgumentException("expected refuse, skip or add");
+    if (!List.of("refuse", "add").contains(action)) {
+      throw new IllegalArgumentException(
+          "expected refuse or add; to skip files, use ADD FILES ... WITH (copied_files = 'skip')");
     }
     return action;
   }

@@ -9,14 +9,11 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.adopt.AdoptionResult;
 import io.wharf.exec.adopt.SourceFile;
-import io.wharf.exec.morsel.Priority;
 import io.wharf.protocol.maintenance.AdoptFiles;
-import io.wharf.protocol.task.StatementContext;
 import io.wharf.schema.FieldNames;
 import io.wharf.schema.NameMapping;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableProperty;
-import io.wharf.sql.plan.EvaluationContext;
 import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.ExternalFiles.ExternalFile;
 import io.wharf.storage.HiveLayout;
@@ -24,32 +21,32 @@ import io.wharf.storage.ObjectNames;
 import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.DeletionVector;
 import io.wharf.storage.file.FileVersion;
-import io.wharf.table.AdoptionHistory;
+import io.wharf.table.AdoptionRule;
+import io.wharf.table.FileLedger;
+import io.wharf.table.ResidualCopies;
+import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.commit.FileMetadataLimit;
 import io.wharf.table.gc.PublicationLease;
 import io.wharf.table.model.Change;
+import io.wharf.table.model.LoadedFile;
+import io.wharf.table.model.LocationAliases;
 import io.wharf.table.model.ResidualCopy;
-import io.wharf.text.DateOrder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /** Computes the changes that adopt files. The caller commits them. Thread-safe. */
 public final class AdoptionService {
-  private static final int MAX_FILES_PER_REQUEST = 512;
-  private static final int REQUESTS_PER_WORKER = 4;
-
   /**
    * The changes of one statement, which adds {@code rowCount} live rows in {@code fileCount} files.
    */
@@ -73,15 +70,15 @@ public final class AdoptionService {
   }
 
   /**
-   * Adopts the files that match {@code pattern} and that {@code table} has never adopted. Their
-   * directories name instants in {@code zone}. {@code originals} are the table's residual copies.
+   * Adopts those of the files that match {@code pattern} which {@link AdoptionRule} adds. Their
+   * directories name instants in {@code zone}.
    */
   public AdoptionPlan planAddFiles(
-      TableState table,
-      Map<ResidualCopy, Long> originals,
+      Snapshot snapshot,
+      long tableId,
       String pattern,
+      AdoptionRule.CopiedFiles option,
       ZoneId zone,
-      long startSequence,
       Cancellation cancellation) {
     List<ExternalFile> files;
     try {
@@ -89,74 +86,116 @@ public final class AdoptionService {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    LinkHistory links = new LinkHistory(table, externalFiles);
-    files.forEach(
-        file -> links.requireSamePartition(file, ExternalFiles.resolveLinks(file.location())));
-    Set<String> linkTargets = links.findUnrecordedTargets(files, originals.keySet());
-    List<ExternalFile> unknownLinks = files.stream().filter(links::isUnknownLink).toList();
-    files = files.stream().filter(links::mayBeNew).toList();
-    FieldNames names = new FieldNames(table.getDefinition());
-    Map<String, String> storedPaths = resolveLiveFiles(table, files);
-    List<SourceFile> sources = new ArrayList<>();
-    List<String> aliases = new ArrayList<>();
-    for (ExternalFile file : files) {
-      String realPath = ExternalFiles.resolveLinks(file.location());
-      if (!table.hasAdopted(realPath) && !storedPaths.containsKey(realPath)) {
-        if ((linkTargets.contains(realPath)
-                || table.mayHaveCopied(file.location())
-                || table.mayHaveCopied(realPath))
-            && isSkippedAsCopy(table, file)) {
-          aliases.add(realPath);
-          aliases.addAll(links.listContentAliases(file, realPath));
-          continue;
-        }
-        links.requireNewContent(file);
-        String matchedPart = ExternalFiles.getMatchedPart(pattern, file.location());
-        sources.add(
-            new SourceFile(
-                file,
-                HiveLayout.parseValues(names::findField, file.location(), zone),
-                Set.copyOf(HiveLayout.parseValues(names::findField, matchedPart, zone).keySet()),
-                HiveLayout.listColumnNames(file.location()),
-                null));
-        aliases.addAll(links.listContentAliases(file, realPath));
-        aliases.addAll(LinkHistory.listPartitionAliases(file, realPath));
-      } else if (!table.hasAdopted(LinkHistory.formatLink(file, realPath))) {
-        HiveLayout.requireSamePartition(
-            file.location(), storedPaths.getOrDefault(realPath, realPath));
-        aliases.addAll(links.listContentAliases(file, realPath));
-        if (!table.hasAdopted(realPath)) {
-          aliases.add(realPath);
-        }
-      }
-    }
-    long tableId = table.getDefinition().id();
+    TableState table = requireNonNull(snapshot.findTable(tableId));
+    TableDefinition definition = settleFormerNames(table, snapshot.getFileLedger());
     List<Change> changes = new ArrayList<>();
-    Set<String> livePaths = resolveLiveFiles(table, unknownLinks).keySet();
-    for (ExternalFile file : unknownLinks) {
-      aliases.addAll(links.listLinkAliases(file));
-      Long sequence =
-          originals.get(new ResidualCopy(ResidualCopy.Kind.ADOPTED_FILE, file.location()));
-      if (sequence != null && !livePaths.contains(ExternalFiles.resolveLinks(file.location()))) {
-        changes.addAll(AdoptionHistory.planLinkTarget(tableId, file.location(), sequence));
-      }
+    if (!definition.equals(table.getDefinition())) {
+      changes.add(new Change.AlterTable(definition));
     }
-    changes.addAll(AdoptionHistory.planAliases(tableId, aliases));
-    changes.addAll(AdoptionHistory.planCopyMarkers(tableId, linkTargets));
-    return planAdoption(changes, table.getDefinition(), sources, startSequence, cancellation);
+    List<String> aliases = new ArrayList<>();
+    Map<LoadedFile, ExternalFile> candidates =
+        readFingerprints(
+            snapshot,
+            definition,
+            selectNewPaths(snapshot, table, files, aliases, changes),
+            cancellation);
+    AdoptionRule.Decision decision =
+        AdoptionRule.decideFiles(
+            snapshot.getFileLedger(),
+            definition,
+            candidates.keySet(),
+            option,
+            file -> requireNonNull(candidates.get(file)).location());
+    changes.addAll(decision.changes());
+    FieldNames names = new FieldNames(definition);
+    List<SourceFile> sources = new ArrayList<>();
+    for (LoadedFile added : decision.addedFiles()) {
+      ExternalFile file = requireNonNull(candidates.get(added));
+      String matchedPart = ExternalFiles.getMatchedPart(pattern, file.location());
+      sources.add(
+          new SourceFile(
+              file,
+              HiveLayout.parseValues(names::findField, file.location(), zone),
+              Set.copyOf(HiveLayout.parseValues(names::findField, matchedPart, zone).keySet()),
+              HiveLayout.listColumnNames(file.location()),
+              null));
+      aliases.addAll(
+          LinkHistory.listPartitionAliases(file, ExternalFiles.resolveLinks(file.location())));
+    }
+    changes.addAll(
+        Change.EditAdoptions.planAddition(
+            tableId, aliases.stream().map(LocationAliases::computeDigest).toList()));
+    return planAdoption(changes, definition, sources, snapshot.getSequence(), cancellation);
   }
 
-  /** The table may have rows of {@code file}, so this fails unless its option says what to do. */
-  private static boolean isSkippedAsCopy(TableState table, ExternalFile file) {
-    String action = table.getDefinition().getProperty(TableProperty.COPIED_FILES);
-    if (action.equals("refuse")) {
-      throw WharfException.format(
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "table \"%s\" may have rows of \"%s\", from a table that it replaces or through a symbolic link: run ALTER TABLE ... SET (copied_files = 'skip') to skip such files, or SET (copied_files = 'add') to add all their rows",
-          table.getDefinition().name(),
-          file.location());
+  /**
+   * A table that was created from a query, or whose first rows were written, may be the copy of one
+   * whose columns had other names. So its first ADD FILES sets {@code unknown_former_names}, unless
+   * LIKE or a user has set the option.
+   */
+  private static TableDefinition settleFormerNames(TableState table, FileLedger ledger) {
+    TableDefinition definition = table.getDefinition();
+    boolean mayBeCopy =
+        table.getNextRowId() > 0
+            || definition.properties().containsKey(FieldNames.CREATED_FROM_QUERY);
+    if (!mayBeCopy
+        || ledger.hasAdoptedFiles(definition.id())
+        || new FieldNames(definition).isOptionSettled()) {
+      return definition;
     }
-    return action.equals("skip");
+    Map<String, String> properties = new HashMap<>(definition.properties());
+    properties.put(TableProperty.UNKNOWN_FORMER_NAMES.name(), "true");
+    return definition.withProperties(Map.copyOf(properties));
+  }
+
+  /**
+   * Returns the {@code files} whose real paths the table has not adopted, so that no other is read.
+   * {@code aliases} and {@code changes} receive what records the targets of links in stored paths.
+   */
+  private static List<ExternalFile> selectNewPaths(
+      Snapshot snapshot,
+      TableState table,
+      List<ExternalFile> files,
+      List<String> aliases,
+      List<Change> changes) {
+    long tableId = table.getDefinition().id();
+    FileLedger ledger = snapshot.getFileLedger();
+    LinkHistory links = new LinkHistory(ledger, tableId);
+    Map<ExternalFile, String> unrecordedPaths = new LinkedHashMap<>();
+    for (ExternalFile file : files) {
+      String realPath = ExternalFiles.resolveLinks(file.location());
+      if (!ledger.hasAdopted(tableId, realPath)
+          || links.isUnresolvedLink(file.location(), realPath)) {
+        unrecordedPaths.put(file, realPath);
+      } else if (realPath.equals(file.location()) || !ledger.hasAdopted(tableId, file.location())) {
+        links.requireSamePartition(file, realPath, realPath);
+      }
+    }
+    Map<String, String> storedPaths =
+        resolveLiveFiles(table, List.copyOf(unrecordedPaths.keySet()));
+    List<ExternalFile> newFiles = new ArrayList<>();
+    unrecordedPaths.forEach(
+        (file, realPath) -> {
+          String storedPath = storedPaths.get(realPath);
+          if (storedPath != null) {
+            links.requireSamePartition(file, realPath, storedPath);
+            aliases.add(realPath);
+          } else if (!ledger.hasAdopted(tableId, realPath)) {
+            newFiles.add(file);
+          }
+          if (links.isUnresolvedLink(file.location(), realPath)) {
+            aliases.addAll(LinkHistory.listLinkAliases(file.location(), realPath));
+            Long sequence =
+                snapshot
+                    .getResidualCopies()
+                    .getSequences(tableId)
+                    .get(new ResidualCopy(ResidualCopy.Kind.ADOPTED_FILE, file.location()));
+            if (sequence != null && storedPath == null) {
+              changes.addAll(ResidualCopies.planLinkTarget(tableId, file.location(), sequence));
+            }
+          }
+        });
+    return newFiles;
   }
 
   /**
@@ -175,21 +214,29 @@ public final class AdoptionService {
 
   /** Creates {@code target} with the columns and rows of the table at {@code location}. */
   public AdoptionPlan planImport(
-      TableDefinition target, String location, long startSequence, Cancellation cancellation) {
+      Snapshot snapshot, TableDefinition target, String location, Cancellation cancellation) {
     TableImporter.SourceTable source = importer.readTable(location, target, externalFiles);
+    Set<LoadedFile> files =
+        readFingerprints(
+                snapshot,
+                source.definition(),
+                source.files().stream().map(SourceFile::file).toList(),
+                cancellation)
+            .keySet();
     return planAdoption(
-        List.of(new Change.CreateTable(source.definition())),
+        List.of(
+            new Change.CreateTable(source.definition()),
+            new Change.RecordAdoption(target.id(), List.copyOf(files), /* addsCopies= */ true)),
         source.definition(),
         source.files(),
-        startSequence,
+        snapshot.getSequence(),
         cancellation);
   }
 
-  private AdoptionPlan planAdoption(
-      List<Change> earlierChanges,
+  private Map<LoadedFile, ExternalFile> readFingerprints(
+      Snapshot snapshot,
       TableDefinition table,
-      List<SourceFile> sources,
-      long startSequence,
+      List<ExternalFile> files,
       Cancellation cancellation) {
     List<String> collectedDirectories =
         Stream.of(ObjectNames.DATA_PREFIX, PublicationLease.LOCATION_PREFIX)
@@ -199,8 +246,8 @@ public final class AdoptionService {
                     Stream.of(
                         directory, ExternalFiles.resolveLinks(directory).replaceFirst("/?$", "/")))
             .toList();
-    for (SourceFile source : sources) {
-      String location = source.file().location();
+    for (ExternalFile file : files) {
+      String location = file.location();
       if (Stream.of(location, ExternalFiles.resolveLinks(location))
           .anyMatch(path -> collectedDirectories.stream().anyMatch(path::startsWith))) {
         throw WharfException.format(
@@ -209,19 +256,32 @@ public final class AdoptionService {
             location);
       }
     }
+    return new FileFingerprints(snapshot, table).readFiles(files, scheduler, cancellation);
+  }
+
+  private AdoptionPlan planAdoption(
+      List<Change> earlierChanges,
+      TableDefinition table,
+      List<SourceFile> sources,
+      long startSequence,
+      Cancellation cancellation) {
     List<DataFile> files = new ArrayList<>();
     Map<Long, DeletionVector> sourceDeletes = new HashMap<>();
     Map<String, Integer> addedNames = new HashMap<>();
-    for (AdoptionResult result :
-        runOnWorkers(
-            table,
+    AtomicLong encodedFileBytes = new AtomicLong();
+    new FileBatches(scheduler, startSequence, cancellation)
+        .<SourceFile, AdoptionResult>callWorkers(
             sources.stream().map(SourceFile::withRealPath).toList(),
-            startSequence,
-            cancellation)) {
-      files.addAll(result.decodeFiles());
-      sourceDeletes.putAll(result.positionDeletes());
-      addedNames.putAll(result.addedNames());
-    }
+            (context, batch) -> new AdoptFiles(context, 0, table, batch))
+        .forEachOrdered(
+            result -> {
+              FileMetadataLimit.requireStatementFits(
+                  encodedFileBytes.addAndGet(
+                      result.encodedFiles().stream().mapToLong(file -> file.length).sum()));
+              files.addAll(result.decodeFiles());
+              sourceDeletes.putAll(result.positionDeletes());
+              addedNames.putAll(result.addedNames());
+            });
     Map<Long, Long> newIds = ShardAllocator.allocateIds(files);
     Map<Long, DeletionVector> positionDeletes = new HashMap<>();
     sourceDeletes.forEach(
@@ -240,41 +300,5 @@ public final class AdoptionService {
         files.size(),
         files.stream().mapToLong(DataFile::rowCount).sum()
             - positionDeletes.values().stream().mapToLong(DeletionVector::cardinality).sum());
-  }
-
-  private List<AdoptionResult> runOnWorkers(
-      TableDefinition table,
-      List<SourceFile> sources,
-      long startSequence,
-      Cancellation cancellation) {
-    int parallelism = REQUESTS_PER_WORKER * Math.max(1, scheduler.getWorkerCount());
-    AtomicLong encodedFileBytes = new AtomicLong();
-    return sources.stream()
-        .gather(
-            Gatherers.<SourceFile>windowFixed(
-                Math.clamp(sources.size() / parallelism, 1, MAX_FILES_PER_REQUEST)))
-        .gather(
-            Gatherers.mapConcurrent(
-                parallelism,
-                batch -> {
-                  cancellation.throwIfRequested();
-                  StatementContext context =
-                      scheduler.createContext(
-                          new EvaluationContext(ZoneOffset.UTC, DateOrder.UNSPECIFIED, 0),
-                          startSequence,
-                          Priority.BACKGROUND,
-                          false);
-                  AdoptionResult result =
-                      scheduler.callOwner(
-                          DataFile.createId(),
-                          context,
-                          new AdoptFiles(context, 0, table, batch),
-                          cancellation);
-                  FileMetadataLimit.requireStatementFits(
-                      encodedFileBytes.addAndGet(
-                          result.encodedFiles().stream().mapToLong(file -> file.length).sum()));
-                  return result;
-                }))
-        .toList();
   }
 }

@@ -41,6 +41,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -432,6 +433,11 @@ public final class CommitService implements ManagedCache, AutoCloseable {
     log.forgetHistory(sequence);
     oldSnapshots.invalidateAll();
     pastSnapshots.clear();
+  }
+
+  /** See {@link LogSummaries#listAdoptedLocations}. */
+  public Set<String> listAdoptedLocations(long startSequence, long endSequence) {
+    return callStore(() -> summaries.listAdoptedLocations(startSequence, endSequence));
   }
 
   /** See {@link CommitLog#readChanges}. */

@@ -21,7 +21,7 @@ import io.wharf.sql.plan.EvaluationContext;
 import io.wharf.storage.file.DeletionVector;
 import io.wharf.storage.file.DeletionVectorReference;
 import io.wharf.storage.file.FileVersion;
-import io.wharf.table.AdoptionHistory;
+import io.wharf.table.ResidualCopies;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.commit.FileMetadataLimit;
@@ -316,7 +316,7 @@ public final class Compactor {
             tableId, inputIds, result.outputs(), result.positionMapName(), Map.of()));
     for (FileVersion input : inputs) {
       changes.addAll(
-          AdoptionHistory.planLinkTarget(
+          ResidualCopies.planLinkTarget(
               tableId, input.file().objectName(), snapshot.getSequence() + 1));
     }
     return MaintenanceCommits.tryCommit(

@@ -1,17 +1,24 @@
 package io.wharf.coordinator.statement;
 
+import io.wharf.coordinator.adopt.FileFingerprints;
 import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.coordinator.scheduler.PlanInputs;
+import io.wharf.coordinator.scheduler.Scheduler;
 import io.wharf.exec.copy.CopyOptions;
 import io.wharf.exec.copy.CopyReaders;
 import io.wharf.exec.copy.RejectedRow;
 import io.wharf.protocol.task.FileImport;
 import io.wharf.schema.Field;
+import io.wharf.schema.TableDefinition;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.plan.LogicalStatement.Modification;
 import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.HiveLayout;
+import io.wharf.storage.parquet.ParquetIdentity;
+import io.wharf.table.Snapshot;
+import io.wharf.table.model.Change;
 import io.wharf.table.model.DigestBuilder;
+import io.wharf.table.model.LoadedFile;
 import io.wharf.worker.LocalInputs;
 import java.io.IOException;
 import java.io.InputStream;
@@ -22,6 +29,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** One run of COPY FROM, whose rows come from the client or from files. */
 final class CopyModification implements ModificationKind {
@@ -35,6 +44,11 @@ final class CopyModification implements ModificationKind {
   private final DigestBuilder clientRowsDigest = new DigestBuilder();
   private final CopyOptions options;
   private final List<RejectedRow> rejectedRows = new ArrayList<>();
+  private List<ExternalFiles.ExternalFile> inputFiles = List.of();
+
+  /** Null unless the client has sent a Parquet file. */
+  private volatile @Nullable ParquetIdentity clientFile;
+
   private InputStream clientBytes = InputStream.nullInputStream();
 
   CopyModification(
@@ -109,20 +123,43 @@ final class CopyModification implements ModificationKind {
                           copy.fields().size(), options.format() == CopyOptions.Format.PARQUET));
       return PlanInputs.ofFiles(
           tableInputs.fileLister(),
-          (_, task) -> CopyReaders.openStream(input, copy.fields(), options, rejectedRows, task),
+          (_, task) ->
+              CopyReaders.openStream(
+                  input,
+                  copy.fields(),
+                  options,
+                  rejectedRows,
+                  identity -> clientFile = identity,
+                  task),
           null);
     }
     try {
-      FileImport files =
-          new FileImport(
-              copy.location(),
-              HiveLayout.listDataFiles(externalFiles, copy.location()),
-              copy.fields(),
-              copy.options());
+      inputFiles = HiveLayout.listDataFiles(externalFiles, copy.location());
+      FileImport files = new FileImport(copy.location(), inputFiles, copy.fields(), copy.options());
       return PlanInputs.ofFiles(tableInputs.fileLister(), LocalInputs.NONE, files);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  @Override
+  public List<Change> planLedgerChanges(StatementScope scope, Scheduler scheduler) {
+    if (options.format() != CopyOptions.Format.PARQUET) {
+      return List.of();
+    }
+    Snapshot snapshot = scope.catalog().getSnapshot();
+    TableDefinition table = modification().table();
+    ParquetIdentity streamed = clientFile;
+    List<UUID> digests =
+        streamed != null
+            ? List.of(streamed.contentDigest())
+            : LoadedFile.listDigests(
+                new FileFingerprints(snapshot, table)
+                    .readFiles(inputFiles, scheduler, scope.cancellation())
+                    .keySet());
+    return digests.stream().allMatch(snapshot.getFileLedger()::contains)
+        ? List.of()
+        : List.of(new Change.AddLedgerDigests(table.id(), digests));
   }
 
   /** Each task has checked only its own rows against the limit. */

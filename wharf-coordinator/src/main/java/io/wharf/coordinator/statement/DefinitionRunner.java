@@ -1,12 +1,14 @@
 package io.wharf.coordinator.statement;
 
-import static java.util.Objects.requireNonNull;
-
 import io.wharf.coordinator.adopt.AdoptionService;
+import io.wharf.coordinator.adopt.LedgerUpgrade;
 import io.wharf.coordinator.transaction.WriteResult;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.ViewDefinition;
 import io.wharf.sql.binder.BoundStatement;
+import io.wharf.table.AdoptionRule;
 import io.wharf.table.Snapshot;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.ScanRead;
@@ -18,14 +20,20 @@ import java.util.stream.Stream;
 /** Runs the statements that change the catalog or adopt files. Thread-safe. */
 public final class DefinitionRunner {
   private final AdoptionService adoptions;
+  private final LedgerUpgrade ledgerUpgrade;
   private final KeyConstraints keyConstraints;
 
-  public DefinitionRunner(AdoptionService adoptions, KeyConstraints keyConstraints) {
+  public DefinitionRunner(
+      AdoptionService adoptions, LedgerUpgrade ledgerUpgrade, KeyConstraints keyConstraints) {
     this.adoptions = adoptions;
+    this.ledgerUpgrade = ledgerUpgrade;
     this.keyConstraints = keyConstraints;
   }
 
-  Results runAddFiles(StatementScope scope, BoundStatement.AddFiles add) {
+  Results runAddFiles(StatementScope initialScope, BoundStatement.AddFiles add) {
+    AdoptionRule.CopiedFiles option =
+        AdoptionRule.CopiedFiles.resolveOption(add.table(), add.options());
+    StatementScope scope = awaitUpgradedLedger(initialScope);
     // The statement skips the adopted locations, which a TRUNCATE resets.
     scope
         .transactions()
@@ -36,12 +44,26 @@ public final class DefinitionRunner {
         "ALTER TABLE",
         snapshot ->
             adoptions.planAddFiles(
-                requireNonNull(snapshot.findTable(add.table().id())),
-                snapshot.getResidualCopies().getSequences(add.table().id()),
+                snapshot,
+                add.table().id(),
                 add.pattern(),
+                option,
                 scope.session().getSettings().timeZone,
-                snapshot.getSequence(),
                 scope.cancellation()));
+  }
+
+  private StatementScope awaitUpgradedLedger(StatementScope scope) {
+    if (!scope.catalog().getSnapshot().getFileLedger().needsUpgrade()) {
+      return scope;
+    }
+    ledgerUpgrade.completeUpgrade(scope.cancellation());
+    StatementScope refreshed = scope.refreshSnapshot();
+    if (refreshed.catalog().getSnapshot().getFileLedger().needsUpgrade()) {
+      throw new WharfException(
+          SqlState.SERIALIZATION_FAILURE,
+          "could not serialize access: the transaction's snapshot precedes the upgrade of the file ledger");
+    }
+    return refreshed;
   }
 
   Results runImportTable(StatementScope scope, BoundStatement.ImportTable create) {
@@ -50,7 +72,7 @@ public final class DefinitionRunner {
         "CREATE TABLE",
         snapshot ->
             adoptions.planImport(
-                create.target(), create.location(), snapshot.getSequence(), scope.cancellation()));
+                snapshot, create.target(), create.location(), scope.cancellation()));
   }
 
   Results runDropSchemas(StatementScope scope, BoundStatement.DropSchemas drop) {
@@ -78,14 +100,6 @@ public final class DefinitionRunner {
               keyConstraints.checkUnique(
                   scope.withChanges(changes), alter.table(), alter.uniqueCheck()),
               List.of());
-    }
-    if (!alter.table().name().equals(alter.previous().name())) {
-      return define(
-          scope,
-          alter.commandTag(),
-          Stream.concat(
-                  changes.stream(), InheritedAdoptions.recordRename(scope, alter.table()).stream())
-              .toList());
     }
     // A new schema version would fail the table's open writers.
     boolean isUnchanged =

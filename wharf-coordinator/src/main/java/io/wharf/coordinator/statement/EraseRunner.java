@@ -11,6 +11,7 @@ import io.wharf.schema.TableKeys;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.binder.EraseSteps;
 import io.wharf.sql.plan.DistributedPlan;
+import io.wharf.table.AdoptionTransfers;
 import io.wharf.table.TableState;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.ErasureBatch;
@@ -75,7 +76,6 @@ public final class EraseRunner {
       long keyCount =
           runPart(scope, EraseSteps.bindKeyTombstones(erase.table(), keys, scope.binding()));
       recordChange(scope, Change.Erase.of(erase.table().id(), keyCount));
-      InheritedAdoptions.recordErasure(scope, erase.table());
     }
     return Results.ofWrite(new WriteResult("ERASE " + rowCount, rowCount));
   }
@@ -139,7 +139,7 @@ public final class EraseRunner {
               scope.refreshSnapshot(), EraseSteps.bindRepeatedTombstones(copy, scope.binding()));
     }
     recordChange(scope, describeCopiedErasures(deleted, copy, keyCount, originSequence));
-    InheritedAdoptions.recordErasure(scope, table);
+
     return rowCount;
   }
 
@@ -193,8 +193,15 @@ public final class EraseRunner {
           restore.source().name());
     }
     long rowCount = runPart(scope, restore.creation());
-    InheritedAdoptions.recordInheritance(
-        scope, restore.source().id(), restore.sequence(), restore.getTable().id());
+    scope
+        .transactions()
+        .recordChanges(
+            List.of(),
+            AdoptionTransfers.planRestore(
+                scope.catalog().getPastSnapshot(restore.sequence()),
+                restore.source().id(),
+                scope.catalog().getSnapshot(),
+                restore.getTable().id()));
     if (TableKeys.findEraseKey(restore.source()) != null) {
       long _ =
           runPart(

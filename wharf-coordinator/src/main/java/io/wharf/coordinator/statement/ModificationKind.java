@@ -2,10 +2,16 @@ package io.wharf.coordinator.statement;
 
 import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.coordinator.scheduler.PlanInputs;
+import io.wharf.coordinator.scheduler.Scheduler;
 import io.wharf.coordinator.transaction.WriteResult;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.plan.LogicalStatement.Modification;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.ScanVersion;
 import io.wharf.storage.ExternalFiles;
+import io.wharf.table.AdoptionTransfers;
+import io.wharf.table.Snapshot;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.ScanRead;
 import java.util.List;
@@ -42,6 +48,11 @@ interface ModificationKind {
 
   /** Returns the changes that precede the written rows. */
   default List<Change> listInitialChanges() {
+    return List.of();
+  }
+
+  /** Returns the changes to the file ledger that follow the written rows. */
+  default List<Change> planLedgerChanges(StatementScope scope, Scheduler scheduler) {
     return List.of();
   }
 
@@ -104,6 +115,24 @@ interface ModificationKind {
     }
 
     @Override
+    public List<Change> planLedgerChanges(StatementScope scope, Scheduler scheduler) {
+      Snapshot current = scope.catalog().getSnapshot();
+      long restoredSequence = current.getSequence();
+      for (PlanNode.Scan scan : PlanNodes.collect(modification.root(), PlanNode.Scan.class)) {
+        ScanVersion version =
+            scan.version() instanceof ScanVersion.Difference difference
+                ? difference.included()
+                : scan.version();
+        if (version instanceof ScanVersion.Past past) {
+          restoredSequence = Math.min(restoredSequence, past.sequence());
+        }
+      }
+      long tableId = modification.table().id();
+      return AdoptionTransfers.planRestore(
+          scope.catalog().getPastSnapshot(restoredSequence), tableId, current, tableId);
+    }
+
+    @Override
     public boolean alwaysReserves() {
       return true;
     }
@@ -111,11 +140,6 @@ interface ModificationKind {
     @Override
     public List<ScanRead> listImplicitReads() {
       return List.of(ScanRead.ofWholeTable(modification.table()));
-    }
-
-    @Override
-    public void recordEffects(StatementScope scope) {
-      InheritedAdoptions.recordRestore(scope, modification);
     }
   }
 }

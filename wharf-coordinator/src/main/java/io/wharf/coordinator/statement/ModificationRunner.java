@@ -15,6 +15,7 @@ import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.file.DataFile;
 import io.wharf.table.TableState;
+import io.wharf.table.model.Change;
 import io.wharf.table.model.ScanRead;
 import io.wharf.worker.LocalInputs;
 import java.util.ArrayList;
@@ -43,6 +44,7 @@ public final class ModificationRunner {
   private final StatementExecutor executor;
   private final KeyConstraints keyConstraints;
   private final WriteCaches caches;
+  private final Scheduler scheduler;
   private final ExternalFiles externalFiles;
 
   public ModificationRunner(
@@ -54,6 +56,7 @@ public final class ModificationRunner {
     this.executor = executor;
     this.keyConstraints = keyConstraints;
     this.caches = new WriteCaches(scheduler, rollups);
+    this.scheduler = scheduler;
     this.externalFiles = externalFiles;
   }
 
@@ -213,14 +216,11 @@ public final class ModificationRunner {
             write.scope().withChanges(write.listChanges()), write.table(), uniqueCheck);
   }
 
-  private static void recordWrite(ExecutedWrite write, List<ScanRead> reads) {
+  private void recordWrite(ExecutedWrite write, List<ScanRead> reads) {
     StatementScope scope = write.scope();
     write.kind().recordEffects(scope);
-    scope.transactions().recordChanges(reads, write.listChanges());
-    List<DataFile> files = write.rows().files();
-    if (!files.isEmpty()) {
-      InheritedAdoptions.recordCopy(
-          scope, write.kind(), files.stream().mapToLong(DataFile::rowCount).sum());
-    }
+    List<Change> changes = new ArrayList<>(write.listChanges());
+    changes.addAll(write.kind().planLedgerChanges(scope, scheduler));
+    scope.transactions().recordChanges(reads, changes);
   }
 }

@@ -9,6 +9,7 @@ import io.wharf.error.WharfException;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.explain.PlanPrinter;
 import io.wharf.sql.plan.DistributedPlan;
+import io.wharf.table.AdoptionTransfers;
 import io.wharf.table.commit.Transaction;
 import io.wharf.table.model.Change;
 import io.wharf.type.Value;
@@ -68,6 +69,9 @@ public final class StatementRunner {
 
   /** Passes the state of the tables that {@code transaction} replaces to their successors. */
   void prepareCommit(Transaction transaction, Supplier<StatementScope> scopeFactory) {
+    transaction.record(
+        List.of(),
+        AdoptionTransfers.planRebuilds(transaction.getBase(), transaction.listChanges()));
     ErasureTransfer.prepareCommit(transaction, erasures, scopeFactory);
   }
 

@@ -7,11 +7,13 @@ import io.wharf.schema.Field;
 import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.ExternalFiles.ExternalFile;
 import io.wharf.storage.RangeReader;
+import io.wharf.storage.parquet.ParquetIdentity;
 import io.wharf.vector.BatchSource;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Opens the input of COPY FROM. Batches have one column for each field, of its type. Skipped
@@ -60,11 +62,13 @@ public final class CopyReaders {
       List<Field> fields,
       CopyOptions options,
       List<RejectedRow> rejectedRows,
+      Consumer<ParquetIdentity> parquetListener,
       TaskContext context) {
     if (options.format() == CopyOptions.Format.PARQUET) {
       RangeReader content =
           MorselScheduler.callBlocking(
               () -> ParquetStreams.bufferStream(STREAM_NAME, input, context));
+      parquetListener.accept(ParquetIdentity.read(content));
       return new ParquetImportSource(List.of(content), _ -> "", fields, context);
     }
     return new RecordSource(

@@ -218,6 +218,7 @@ class CopyTest {
               FIELDS,
               parseOptions("format=csv"),
               new ArrayList<>(),
+              _ -> {},
               new SingleTaskContext(pool));
       if (length == 2 << 20) {
         assertThat(readAll(source)).hasSize(1);
@@ -269,6 +270,7 @@ class CopyTest {
                         FIELDS,
                         parseOptions("format=csv"),
                         new ArrayList<>(),
+                        _ -> {},
                         new SingleTaskContext(POOL))))
         .isInstanceOfSatisfying(
             WharfException.class,
@@ -383,6 +385,7 @@ class CopyTest {
             fields,
             parseOptions(options),
             new ArrayList<>(),
+            _ -> {},
             new SingleTaskContext(POOL)));
   }
 

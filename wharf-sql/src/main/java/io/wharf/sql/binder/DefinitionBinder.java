@@ -122,9 +122,10 @@ final class DefinitionBinder {
         definition.setDefault(definition.resolveField(field.name()), field.defaultExpression());
       }
     }
+    definition.setLikeSource(source);
     if (create.copiesKeys()) {
       definition.copyKeys(source);
-      definition.copyFormerNames(source);
+
       indexes.copyIndexes(definition, source);
     }
     create.header().options().forEach(definition::setOption);
@@ -165,6 +166,7 @@ final class DefinitionBinder {
             column ->
                 definition.addColumn(column.name(), types.getColumnType(column.value()), true));
     create.header().options().forEach(definition::setOption);
+    definition.markCreatedFromQuery();
     TableDefinition table = definition.build();
     if (!create.withData()) {
       return new BoundStatement.CreateTable(table);

@@ -274,10 +274,22 @@ final class TableDefinitionBuilder {
     }
   }
 
-  void copyFormerNames(TableDefinition source) {
-    new FieldNames(source)
+  void markCreatedFromQuery() {
+    properties.put(FieldNames.CREATED_FROM_QUERY, "true");
+  }
+
+  /** Records that this table has the columns of {@code source}, and copies their former names. */
+  void setLikeSource(TableDefinition source) {
+    properties.put(TableDefinition.LIKE_SOURCE_ID, String.valueOf(source.id()));
+    FieldNames names = new FieldNames(source);
+    names
         .getFieldsByFormerName()
         .forEach((formerName, field) -> addFormerName(formerName, resolveField(field.name()).id()));
+    names
+        .describeCopiedNames()
+        .ifPresent(
+            unknown ->
+                properties.put(TableProperty.UNKNOWN_FORMER_NAMES.name(), unknown.toString()));
   }
 
   void copyEraseSecret(TableDefinition source) {

@@ -6,6 +6,7 @@ import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.RangeReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -61,7 +62,9 @@ public record ParquetIdentity(
 
   private static byte[] readTail(RangeReader input, int maxLength) {
     int length = (int) Math.min(input.getSize(), maxLength);
-    return ByteArrays.readRange(input, input.getSize() - length, length, new byte[length]);
+    // The array that readRange returns has padding.
+    return Arrays.copyOf(
+        ByteArrays.readRange(input, input.getSize() - length, length, new byte[0]), length);
   }
 
   /** Other engines may copy the key into the files that they derive from an export. */

@@ -4,7 +4,7 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.TableDefinition;
 import io.wharf.storage.file.DeletionVector;
-import io.wharf.table.AdoptionHistory;
+import io.wharf.table.AdoptionTransfers;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.CommitRecord;
 import io.wharf.table.model.ErasureBatch;
@@ -55,6 +55,9 @@ final class Rebase {
     for (Change change : changes) {
       if (change instanceof Change.TableChange tableChange) {
         tableIds.add(tableChange.tableId());
+      } else if (change instanceof Change.LedgerChange ledgerChange
+          && ledgerChange.tableId() != 0) {
+        tableIds.add(ledgerChange.tableId());
       }
     }
   }
@@ -98,8 +101,8 @@ final class Rebase {
         throw createConflict(
             otherId, "altered or dropped a table, view, schema or role that it names");
       }
-      if (AdoptionHistory.sharesLocation(change, changes)) {
-        throw createConflict(otherId, "adopted one of the same files");
+      if (AdoptionTransfers.conflictsWith(change, changes)) {
+        throw createConflict(otherId, "changed which files one of its tables has adopted");
       }
       if (change instanceof Change.TableChange other && tableIds.contains(other.tableId())) {
         switch (other) {

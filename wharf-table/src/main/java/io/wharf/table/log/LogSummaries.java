@@ -2,6 +2,7 @@ package io.wharf.table.log;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
 import io.wharf.storage.file.DataFile;
@@ -17,9 +18,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -119,6 +123,31 @@ public final class LogSummaries {
       visitor.accept(summary);
       first = last + 1;
     }
+  }
+
+  /** Returns the locations of the files that entries (start, end] adopt. */
+  public Set<String> listAdoptedLocations(long start, long end) throws IOException {
+    NavigableSet<Long> sequences = new TreeSet<>();
+    visitRange(
+        start,
+        end,
+        Long.MAX_VALUE,
+        true,
+        summary -> summary.getAdoptionsList().forEach(entry -> sequences.add(entry.getSequence())));
+    Set<String> locations = ConcurrentHashMap.newKeySet();
+    environment.runInParallel(
+        List.copyOf(sequences.subSet(start, false, end, true)),
+        sequence -> {
+          for (Change change : log.readChanges(sequence).changes()) {
+            if (change instanceof Change.WriteRows write) {
+              write.addedFiles().stream()
+                  .map(DataFile::objectName)
+                  .filter(ExternalFiles::isLocation)
+                  .forEach(locations::add);
+            }
+          }
+        });
+    return locations;
   }
 
   /** Deletes the summaries of segments that end by {@code sequence}. */

@@ -72,8 +72,31 @@ class AdoptedColumnsTest extends ExternalFileTestBase {
       strings = {
         "CREATE TABLE u AS TABLE t; BEGIN; DROP TABLE t; ALTER TABLE u RENAME TO t; COMMIT",
         "ALTER TABLE t RENAME TO u; CREATE TABLE t AS SELECT 0 AS added, * FROM u; DROP TABLE u",
+        "CREATE TABLE u AS TABLE t; ALTER TABLE u RENAME gross TO total; DROP TABLE t; ALTER TABLE u RENAME TO t; ALTER TABLE t RENAME total TO gross"
+      })
+  void refusesFormerNameThatCopyWithoutLikeHasLost(String script) throws IOException {
+    writeFile("a.parquet", "SELECT 2 AS id, 20 AS cost");
+    client.execute(
+        "CREATE TABLE t AS SELECT 1 AS id, 10 AS cost", "ALTER TABLE t RENAME cost TO gross");
+    client.execute(script.split(";", -1));
+
+    addFilesAfterRecordingFormerName();
+    assertThat(client.query("SELECT gross FROM t ORDER BY id")).isEqualTo("10, 20");
+  }
+
+  private void addFilesAfterRecordingFormerName() {
+    assertThat(client.tryExecute(formatAddFiles(""))).isEqualTo("42702");
+    client.execute(
+        "ALTER TABLE t RENAME gross TO cost",
+        "ALTER TABLE t RENAME cost TO gross",
+        "ALTER TABLE t SET (unknown_former_names = false)",
+        formatAddFiles(""));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
         "ALTER TABLE t RENAME TO u; CREATE TABLE t (LIKE u); INSERT INTO t TABLE u; DROP TABLE u",
-        "CREATE TABLE u AS TABLE t; ALTER TABLE u RENAME gross TO total; DROP TABLE t; ALTER TABLE u RENAME TO t; ALTER TABLE t RENAME total TO gross",
         "ALTER TABLE t ADD cost integer; ALTER TABLE t RENAME cost TO net"
       })
   void keepsFirstMeaningOfFormerName(String script) throws IOException {
@@ -122,7 +145,7 @@ class AdoptedColumnsTest extends ExternalFileTestBase {
   }
 
   @Test
-  void backfillPassesFormerNamesWithoutFailingOpenWriter() throws IOException {
+  void backfillLosesNoColumnAndFailsNoOpenWriter() throws IOException {
     writeFile("a.parquet", "SELECT 3 AS id, 30 AS cost");
     client.execute(
         "CREATE TABLE t AS SELECT 1 AS id, 10 AS cost",
@@ -135,7 +158,7 @@ class AdoptedColumnsTest extends ExternalFileTestBase {
       writer.execute("COMMIT");
     }
 
-    client.execute(formatAddFiles(""));
+    addFilesAfterRecordingFormerName();
     assertThat(client.query("SELECT gross FROM t ORDER BY id")).isEqualTo("10, 20, 30");
   }
 
@@ -195,7 +218,7 @@ class AdoptedColumnsTest extends ExternalFileTestBase {
   }
 
   @Test
-  void alterTableKeepsConcurrentlyInheritedFormerNames() throws IOException {
+  void backfillBesideAlterTableLosesNoColumn() throws IOException {
     writeFile("a.parquet", "SELECT 2 AS id, 20 AS cost");
     client.execute(
         "CREATE TABLE t AS SELECT 1 AS id, 10 AS cost",
@@ -205,11 +228,10 @@ class AdoptedColumnsTest extends ExternalFileTestBase {
     try (SqlClient other = cluster.connect(1)) {
       other.execute("BEGIN", "ALTER TABLE t ADD note text");
       client.execute("INSERT INTO t TABLE predecessor", "DROP TABLE predecessor");
-      assertThat(other.tryExecute("COMMIT")).isEqualTo("40001");
-      other.execute("ALTER TABLE t ADD note text");
+      other.execute("COMMIT");
     }
 
-    client.execute(formatAddFiles(""));
+    addFilesAfterRecordingFormerName();
     assertThat(client.query("SELECT gross FROM t ORDER BY id")).isEqualTo("10, 20");
   }
 

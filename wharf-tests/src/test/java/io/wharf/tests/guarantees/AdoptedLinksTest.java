@@ -30,8 +30,7 @@ class AdoptedLinksTest extends ExternalFileTestBase {
       Files.createSymbolicLink(link, moved);
     }
 
-    assertThat(client.tryExecute(formatAddFiles("lake/"))).isEqualTo("22023");
-    assertThat(client.query("TABLE t")).isEqualTo("2");
+    assertOptionDecides("lake/", "2", "1, 2, 2");
   }
 
   @Test
@@ -56,7 +55,7 @@ class AdoptedLinksTest extends ExternalFileTestBase {
   void purgeWaitsForFormerTargetOfLinkInStoredPath(boolean compactsFirst) throws IOException {
     writeFile("day2/b.parquet", "SELECT 3 AS id");
     Path original = adoptPathWithLink(compactsFirst);
-    client.execute(compactsFirst ? formatAddFiles("latest/") : "OPTIMIZE t");
+    client.execute(compactsFirst ? formatAddFiles("latest/", "skip") : "OPTIMIZE t");
     moveLink("day2");
     client.execute("ERASE FROM t WHERE id = 1", "OPTIMIZE t PURGE", "VACUUM t");
 
@@ -90,7 +89,7 @@ class AdoptedLinksTest extends ExternalFileTestBase {
     client.execute(formatAddFiles("latest/"), "OPTIMIZE t", formatAddFiles("latest/"));
 
     moveLink("disk2");
-    assertThat(client.tryExecute(formatAddFiles("latest/"))).isEqualTo("22023");
+    assertThat(client.tryExecute(formatAddFiles("latest/"))).isEqualTo("55000");
     for (String target : new String[] {"day2", "day1", "day2"}) {
       moveLink(target);
       client.execute(formatAddFiles("latest/"));
@@ -104,7 +103,10 @@ class AdoptedLinksTest extends ExternalFileTestBase {
     writeFile("day2/a.parquet", "SELECT 3 AS id");
     Path original = adoptPathWithLink(true);
     client.execute(
-        formatAddFiles("latest/"), "ERASE FROM t WHERE id = 1", "OPTIMIZE t PURGE", "VACUUM t");
+        formatAddFiles("latest/", "skip"),
+        "ERASE FROM t WHERE id = 1",
+        "OPTIMIZE t PURGE",
+        "VACUUM t");
     moveLink("day2");
     client.execute(
         "CREATE TABLE IF NOT EXISTS other (id integer) WITH (auto_compaction = false)",
@@ -138,7 +140,7 @@ class AdoptedLinksTest extends ExternalFileTestBase {
 
     assertThat(client.query("SELECT state FROM system.erasures WHERE table_name = 'sharing'"))
         .isEqualTo("residual");
-    client.execute("DROP TABLE sharing");
+    client.execute("SET LOCAL wharf.ignore_erasures = on; DROP TABLE sharing");
   }
 
   /** Leaves a stored path with a link, as earlier releases did, and returns its real path. */

@@ -2,7 +2,6 @@ package io.wharf.tests.guarantees;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.wharf.table.TableState;
 import io.wharf.table.log.CommitLog;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -38,12 +37,7 @@ class AdoptedLocationsTest extends ExternalFileTestBase {
         "DROP TABLE t; RESTORE TABLE t TO VERSION AS OF %d",
         "TRUNCATE t; RESTORE TABLE t TO VERSION AS OF %d",
         COPY_TABLE + "ERASE FROM u LIKE t; DROP TABLE t; ALTER TABLE u RENAME TO t; COMMIT",
-        COPY_TABLE + "COMMIT; DROP TABLE t; ALTER TABLE u RENAME TO t",
-        ROTATION
-            + "INSERT INTO t SELECT unnest(ids) FROM (SELECT array_agg(id) AS ids FROM v) a; DROP TABLE v",
-        COPY_TABLE + "COMMIT; ALTER TABLE t RENAME TO v; ALTER TABLE u RENAME TO t; DROP TABLE v",
         "BEGIN; ALTER TABLE t RENAME TO v; CREATE TABLE t (LIKE v INCLUDING ALL); INSERT INTO t TABLE v; DROP TABLE v; COMMIT",
-        "ALTER TABLE t RENAME TO v; CREATE TABLE t WITH (erase_key = 'id') AS TABLE v; DROP TABLE v",
         "OPTIMIZE t;"
             + COPY_TABLE
             + "ALTER TABLE t RENAME TO v; ALTER TABLE u RENAME TO t; COMMIT; DROP TABLE v"
@@ -55,6 +49,27 @@ class AdoptedLocationsTest extends ExternalFileTestBase {
 
     client.execute(formatAddFiles(""));
     assertThat(client.query("SELECT id FROM t ORDER BY id")).isEqualTo("2, 3");
+    assertPurgeWaitsForOriginal();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        COPY_TABLE + "COMMIT; DROP TABLE t; ALTER TABLE u RENAME TO t",
+        ROTATION
+            + "INSERT INTO t SELECT unnest(ids) FROM (SELECT array_agg(id) AS ids FROM v) a; DROP TABLE v",
+        COPY_TABLE + "COMMIT; ALTER TABLE t RENAME TO v; ALTER TABLE u RENAME TO t; DROP TABLE v",
+        "ALTER TABLE t RENAME TO v; CREATE TABLE t WITH (erase_key = 'id') AS TABLE v; DROP TABLE v"
+      })
+  void refusesAdoptionsOfTableThatWasReplacedInSeveralCommits(String script) throws IOException {
+    client.execute(formatAddFiles(""), "DELETE FROM t WHERE id = 1");
+    client.execute(script.split(";"));
+
+    assertOptionDecides("", "2, 3", "1, 2, 2, 3, 3");
+    assertPurgeWaitsForOriginal();
+  }
+
+  private void assertPurgeWaitsForOriginal() throws IOException {
 
     client.execute("ERASE FROM t WHERE id = 2", "OPTIMIZE t PURGE", "VACUUM RETAIN '0 seconds'");
     assertThat(client.query(LAST_ERASURE_STATE)).isEqualTo("residual");
@@ -139,13 +154,10 @@ class AdoptedLocationsTest extends ExternalFileTestBase {
     client.execute(formatAddFiles("day1/"), "DELETE FROM t WHERE id = 1", "OPTIMIZE t");
     Path moved = Files.move(directory.resolve("day1"), directory.resolve("moved"));
     Path link = Files.createSymbolicLink(directory.resolve("day1"), moved);
-    if (repeatsLinkFirst) {
-      client.execute(formatAddFiles("day1/"));
-      Files.delete(link);
-    }
 
-    assertThat(client.tryExecute(formatAddFiles("moved/"))).isEqualTo("55000");
-    client.execute("ALTER TABLE t SET (copied_files = 'skip')", formatAddFiles("moved/"));
+    assertOptionDecides(repeatsLinkFirst ? "day1/" : "moved/", "2, 3", "1, 2, 2, 3, 3");
+    Files.delete(link);
+    client.execute(formatAddFiles("moved/"));
     assertThat(client.query("SELECT id FROM t ORDER BY id")).isEqualTo("2, 3");
   }
 
@@ -168,20 +180,19 @@ class AdoptedLocationsTest extends ExternalFileTestBase {
   }
 
   @Test
-  void tableThatWasCreatedAfterDropAdoptsTheSameFiles() {
+  void tableThatWasFilledAfterDropNeedsOption() {
     client.execute(
         formatAddFiles(""),
         "DROP TABLE t",
         "CREATE TABLE u AS SELECT 4 AS id",
-        "ALTER TABLE u RENAME TO t",
-        formatAddFiles(""));
+        "ALTER TABLE u RENAME TO t");
 
-    assertThat(client.queryLong("SELECT count(*) FROM t")).isEqualTo(4);
+    assertOptionDecides("", "4", "1, 2, 3, 4");
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void rebuildInheritsAdoptionsAsOfItsTransaction(boolean truncates) {
+  void rebuildSeesAdoptionsAndTruncateOfItsTransaction(boolean truncates) {
     client.execute(
         truncates ? formatAddFiles("") : "SELECT 1",
         "BEGIN",
@@ -189,17 +200,20 @@ class AdoptedLocationsTest extends ExternalFileTestBase {
         "CREATE TABLE u AS TABLE t",
         "DROP TABLE t",
         "ALTER TABLE u RENAME TO t",
-        "COMMIT",
-        formatAddFiles(""));
+        "COMMIT");
 
-    assertThat(client.query("SELECT id FROM t ORDER BY id")).isEqualTo("1, 2, 3");
+    if (truncates) {
+      client.execute(formatAddFiles(""));
+      assertThat(client.query("SELECT id FROM t ORDER BY id")).isEqualTo("1, 2, 3");
+    } else {
+      assertOptionDecides("", "1, 2, 3", "1, 1, 2, 2, 3, 3");
+    }
   }
 
   @ParameterizedTest
   @ValueSource(
       strings = {
         "ALTER TABLE t RENAME TO v; CREATE TABLE t AS SELECT * FROM v WHERE id > 1; DROP TABLE v",
-        "BEGIN; ALTER TABLE t RENAME TO v; CREATE TABLE t (LIKE v); INSERT INTO t SELECT 2 FROM v WHERE id = 2; INSERT INTO t SELECT * FROM v WHERE id = 3; DROP TABLE v; COMMIT",
         "CREATE TEMP TABLE v AS SELECT * FROM t WHERE id > 1; DROP TABLE t; CREATE TABLE t AS TABLE v; DROP TABLE v",
         "BEGIN; CREATE TABLE v AS SELECT * FROM t WHERE id > 1; DROP TABLE t; CREATE TABLE t AS TABLE v; DROP TABLE v; COMMIT",
         "ALTER TABLE t RENAME TO v; CREATE TABLE t AS SELECT * FROM v WHERE id > 1; DROP TABLE v; CREATE TABLE u AS TABLE t; DROP TABLE t; ALTER TABLE u RENAME TO t"
@@ -215,8 +229,19 @@ class AdoptedLocationsTest extends ExternalFileTestBase {
 
     client.execute("BEGIN", "ALTER TABLE t SET (copied_files = 'add')", formatAddFiles(""));
     assertThat(client.query("SELECT id FROM t ORDER BY id")).isEqualTo("1, 2, 2, 3, 3, 4");
-    client.execute("ROLLBACK", "ALTER TABLE t SET (copied_files = 'skip')", formatAddFiles(""));
+    client.execute("ROLLBACK", formatAddFiles("", "skip"));
     client.execute("ALTER TABLE t SET (copied_files = 'refuse')", formatAddFiles(""));
+    assertThat(client.query("SELECT id FROM t ORDER BY id")).isEqualTo("2, 3, 4");
+  }
+
+  @Test
+  void rowsThatLikeRebuildOmitsCountAsDeleted() throws IOException {
+    client.execute(
+        formatAddFiles(""),
+        "BEGIN; ALTER TABLE t RENAME TO v; CREATE TABLE t (LIKE v); INSERT INTO t SELECT 2 FROM v WHERE id = 2; INSERT INTO t SELECT * FROM v WHERE id = 3; DROP TABLE v; COMMIT");
+    writeFile("day2/a.parquet", "SELECT 4 AS id");
+
+    client.execute(formatAddFiles(""));
     assertThat(client.query("SELECT id FROM t ORDER BY id")).isEqualTo("2, 3, 4");
   }
 
@@ -324,15 +349,13 @@ class AdoptedLocationsTest extends ExternalFileTestBase {
     client.execute((ROTATION + script.formatted(export)).split(";"));
     client.execute("DROP TABLE IF EXISTS s, v", "VACUUM RETAIN '0 seconds'");
 
-    assertThat(client.tryExecute(formatAddFiles("day1/"))).isEqualTo("55000");
-    client.execute("ALTER TABLE t SET (copied_files = 'skip')", formatAddFiles("day1/"));
-    assertThat(client.query("SELECT id FROM t ORDER BY id")).isEqualTo("1, 2, 3");
+    assertOptionDecides("day1/", "1, 2, 3", "1, 1, 2, 2, 3, 3");
   }
 
   @Test
-  void rotatedTablesAccumulateNoMarkersAndPurgeWithoutOriginalsOfArchives() throws IOException {
+  void rotatedTablesPurgeWithoutOriginalsOfLiveArchives() throws IOException {
     for (int day = 1; day <= 3; day++) {
-      writeFile("day%d/b.parquet".formatted(day), "SELECT 4 AS id");
+      writeFile("day%d/b.parquet".formatted(day), "SELECT %d AS id".formatted(3 + day));
       client.execute(
           formatAddFiles("day%d/".formatted(day)),
           "ALTER TABLE t RENAME TO archive" + day,
@@ -345,13 +368,11 @@ class AdoptedLocationsTest extends ExternalFileTestBase {
 
     assertThat(state).isEqualTo("purged");
     assertThat(client.tryExecute(formatAddFiles("day3/"))).isEqualTo("55000");
-    client.execute(formatAddFiles("day1/"));
-    assertThat(client.query("SELECT id FROM t ORDER BY id")).isEqualTo("1, 2, 3, 4");
+    assertOptionDecides("day1/", "", "1, 2, 3, 4");
   }
 
   @Test
-  void tableThatIsDerivedRepeatedlyInheritsNoMarkersOnceTheAdoptingTableHasExpired()
-      throws IOException {
+  void derivedTableNeedsOptionAfterAdoptingTableHasExpired() throws IOException {
     Path other = writeFile("other.parquet", "SELECT 4 AS id");
     client.execute(
         formatAddFiles("day1/"),
@@ -362,12 +383,11 @@ class AdoptedLocationsTest extends ExternalFileTestBase {
     }
     client.execute("DROP TABLE s");
 
-    client.execute(formatAddFiles("day1/"));
-    assertThat(client.query("SELECT id FROM t ORDER BY id")).isEqualTo("1, 2, 3, 4");
+    assertOptionDecides("day1/", "4", "1, 2, 3, 4");
   }
 
   @Test
-  void tableWithOtherColumnsInheritsNothingThroughStagingName() {
+  void unrelatedTableWaitsForDroppedOriginalUntilItIsForgotten() {
     client.execute(
         formatAddFiles(""),
         "ALTER TABLE t RENAME TO v",
@@ -377,6 +397,8 @@ class AdoptedLocationsTest extends ExternalFileTestBase {
 
     client.execute("ERASE FROM t WHERE code = 2", "OPTIMIZE t PURGE", "VACUUM t");
 
+    assertThat(client.query(LAST_ERASURE_STATE)).isEqualTo("residual");
+    client.execute("FORGET FILES '%s'".formatted(directory));
     assertThat(client.query(LAST_ERASURE_STATE)).isEqualTo("purged");
   }
 
@@ -399,7 +421,7 @@ class AdoptedLocationsTest extends ExternalFileTestBase {
   }
 
   @Test
-  void documentedRebuildInheritsNoOriginalsThroughStagingName() {
+  void rebuiltTableWaitsForOriginalOfDroppedStagingTableUntilItIsForgotten() {
     client.execute(
         "CREATE TABLE u (LIKE t)",
         "ALTER TABLE u ADD FILES '%s'".formatted(original),
@@ -411,6 +433,8 @@ class AdoptedLocationsTest extends ExternalFileTestBase {
 
     client.execute("ERASE FROM t WHERE id = 7", "OPTIMIZE t PURGE", "VACUUM t");
 
+    assertThat(client.query(LAST_ERASURE_STATE)).isEqualTo("residual");
+    client.execute("FORGET FILES '%s'".formatted(directory));
     assertThat(client.query(LAST_ERASURE_STATE)).isEqualTo("purged");
   }
 
@@ -422,10 +446,14 @@ class AdoptedLocationsTest extends ExternalFileTestBase {
         ROTATION + "INSERT INTO t TABLE s; ALTER TABLE t ADD FILES '%s'; DROP TABLE v",
         "DROP TABLE t; CREATE TABLE t AS TABLE s; ALTER TABLE t ADD FILES '%s'"
       })
-  void repeatedRebuildAdoptsTheSameFilesAfterOtherRows(String script) {
+  void repeatedRebuildAdoptsTheSameFilesWithOption(String script) {
     client.execute("CREATE TABLE s AS SELECT 4 AS id");
     for (int generation = 0; generation < 3; generation++) {
-      client.execute(script.formatted(original).split(";"));
+      client.execute(
+          script
+              .replace("'%s'", "'%s' WITH (copied_files = 'add')")
+              .formatted(original)
+              .split(";"));
 
       assertThat(client.query("SELECT id FROM t ORDER BY id")).isEqualTo("1, 2, 3, 4");
     }
@@ -462,7 +490,7 @@ class AdoptedLocationsTest extends ExternalFileTestBase {
   }
 
   @Test
-  void checkpointKeepsWhetherDroppedTableHadAdoptedLocations() throws IOException {
+  void checkpointKeepsFilesOfDroppedTable() throws IOException {
     client.execute(formatAddFiles(""), "DROP TABLE t");
     CommitLog log = StoreAudit.openLog(cluster.store);
     log.getLogStore().writeCheckpoint(log.getLatest());
@@ -475,7 +503,7 @@ class AdoptedLocationsTest extends ExternalFileTestBase {
   }
 
   @Test
-  void recreatedTableInheritsNoMarkersOnceTheAdoptingTableHasExpired() {
+  void recreatedTableNeedsOptionAfterAdoptingTableHasExpired() {
     client.execute(formatAddFiles(""));
     for (int generation = 0; generation < 2; generation++) {
       client.execute(
@@ -485,8 +513,7 @@ class AdoptedLocationsTest extends ExternalFileTestBase {
           "VACUUM RETAIN '0 seconds'");
     }
 
-    client.execute(formatAddFiles(""));
-    assertThat(client.query("SELECT id FROM t ORDER BY id")).isEqualTo("1, 2, 3, 4");
+    assertOptionDecides("", "4", "1, 2, 3, 4");
   }
 
   @ParameterizedTest
@@ -499,7 +526,7 @@ class AdoptedLocationsTest extends ExternalFileTestBase {
         "INSERT INTO t VALUES (4); ALTER TABLE t RENAME TO v; ALTER TABLE u RENAME TO t; INSERT INTO t TABLE v; DROP TABLE v",
         "INSERT INTO t VALUES (4); INSERT INTO u TABLE t; DROP TABLE t; ALTER TABLE u RENAME TO t"
       })
-  void copyAfterTruncateAdoptsTheTruncatedFiles(String script) throws IOException {
+  void copyAfterTruncateNeverSkipsTheTruncatedFiles(String script) throws IOException {
     writeFile("day2/a.parquet", "SELECT 4 AS id");
     client.execute(
         "ALTER TABLE t RENAME TO u", CREATE_TABLE, formatAddFiles("day1/"), "TRUNCATE t");
@@ -508,30 +535,37 @@ class AdoptedLocationsTest extends ExternalFileTestBase {
     long version = cluster.getCommits().getFreshSnapshot().getSequence();
     client.execute(parts[1].replace("?", Long.toString(version)).split(";"));
 
-    client.execute("DROP TABLE IF EXISTS u", formatAddFiles("day1/"));
+    client.execute("DROP TABLE IF EXISTS u");
 
-    assertThat(client.query("SELECT id FROM t ORDER BY id")).isEqualTo("1, 2, 3, 4");
+    boolean hasWrittenRows = script.contains("INSERT") || script.contains(STAGED_COPY);
+    if (hasWrittenRows) {
+      assertOptionDecides("day1/", "4", "1, 2, 3, 4");
+    } else {
+      client.execute(formatAddFiles("day1/"));
+      assertThat(client.query("SELECT id FROM t ORDER BY id")).isEqualTo("1, 2, 3, 4");
+    }
   }
 
   @Test
-  void truncateRemovesMarkersOfStagedCopy() {
+  void truncateClearsSkippedFilesAndWrittenRows() {
     client.execute(formatAddFiles(""));
     client.execute(STAGED_COPY.split(";"));
-    client.execute("ALTER TABLE t SET (copied_files = 'skip')", formatAddFiles(""));
+    client.execute(formatAddFiles("", "skip"));
 
-    client.execute("TRUNCATE t", "INSERT INTO t VALUES (4)", formatAddFiles(""));
+    client.execute("TRUNCATE t", "INSERT INTO t VALUES (4)");
 
-    assertThat(client.query("SELECT id FROM t ORDER BY id")).isEqualTo("1, 2, 3, 4");
+    assertOptionDecides("", "4", "1, 2, 3, 4");
+    client.execute("TRUNCATE t", formatAddFiles(""));
+    assertThat(client.query("SELECT id FROM t ORDER BY id")).isEqualTo("1, 2, 3");
   }
 
   @Test
-  void copyUnderOtherNameLogsOneIdAndAdoptsTheSameFiles() {
+  void copyUnderOtherNameNeedsOption() {
     client.execute(formatAddFiles(""), "CREATE TABLE u AS SELECT -id AS id FROM t");
-    TableState copy = cluster.getCommits().getFreshSnapshot().findTable("public", "u");
-    assertThat(copy.listSourceTableIds()).hasSize(1);
-    assertThat(copy.hasAdoptedLocations()).isFalse();
+    String addFiles = "ALTER TABLE u ADD FILES '%s'".formatted(original);
 
-    client.execute("ALTER TABLE u ADD FILES '%s'".formatted(original));
+    assertThat(client.tryExecute(addFiles)).isEqualTo("55000");
+    client.execute(addFiles + " WITH (copied_files = 'add')");
     assertThat(client.queryLong("SELECT count(*) FROM u")).isEqualTo(6);
     client.execute("DROP TABLE u");
   }
@@ -555,7 +589,7 @@ class AdoptedLocationsTest extends ExternalFileTestBase {
   }
 
   @Test
-  void renameOfEmptyTableConflictsWithCopyIntoIt() {
+  void refusesFilesAfterCopyThatRacedRenameOfEmptyTable() {
     client.execute(
         formatAddFiles(""),
         "ALTER TABLE t RENAME TO v",
@@ -566,36 +600,32 @@ class AdoptedLocationsTest extends ExternalFileTestBase {
       other.execute("INSERT INTO u TABLE v");
     }
 
-    String state = client.tryExecute("COMMIT");
-    client.execute("ALTER TABLE IF EXISTS u RENAME TO t", "DROP TABLE v", formatAddFiles(""));
-    assertThat(client.query("SELECT id FROM t ORDER BY id")).isEqualTo("1, 2, 3");
-    assertThat(state).isEqualTo("40001");
+    client.execute("COMMIT", "DROP TABLE v");
+    assertOptionDecides("", "1, 2, 3", "1, 1, 2, 2, 3, 3");
   }
 
   @Test
-  void recreatedEmptyTableAdoptsTheSameFiles() throws IOException {
+  void recreatedTableAdoptsTheSameFilesUntilItWritesRows() throws IOException {
     writeFile("day2/a.parquet", "SELECT 4 AS id");
     client.execute(
         formatAddFiles(""),
         "DROP TABLE t",
         "CREATE TABLE t (id integer)",
         formatAddFiles("day1/"),
-        "UPDATE t SET id = -id",
-        formatAddFiles(""));
+        "UPDATE t SET id = -id");
 
-    assertThat(client.query("SELECT id FROM t ORDER BY id")).isEqualTo("-3, -2, -1, 4");
+    assertOptionDecides("", "-3, -2, -1", "-3, -2, -1, 4");
   }
 
   @Test
-  void copyOfSomeRowsInheritsNoLocation() {
+  void summaryOfAdoptedRowsNeedsOption() {
     client.execute(
         formatAddFiles(""),
         "ALTER TABLE t RENAME TO v",
         "CREATE TABLE t AS SELECT max(id) + 1 AS id FROM v",
-        "DROP TABLE v",
-        formatAddFiles(""));
+        "DROP TABLE v");
 
-    assertThat(client.query("SELECT id FROM t ORDER BY id")).isEqualTo("1, 2, 3, 4");
+    assertOptionDecides("", "4", "1, 2, 3, 4");
   }
 
   @ParameterizedTest
@@ -605,7 +635,8 @@ class AdoptedLocationsTest extends ExternalFileTestBase {
         formatAddFiles(""),
         "CREATE TABLE u AS TABLE t",
         "ALTER TABLE t RENAME TO v",
-        "ALTER TABLE u RENAME TO t");
+        "ALTER TABLE u RENAME TO t",
+        formatAddFiles("", "skip"));
     writeFile("day2/a.parquet", "SELECT 4 AS id");
     client.execute(
         formatAddFiles(""),

@@ -1,5 +1,7 @@
 package io.wharf.tests.guarantees;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.wharf.iceberg.RestCatalog;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -31,7 +33,7 @@ abstract class ExternalFileTestBase {
   static void startCluster(@TempDir Path clusterDirectory) throws IOException {
     cluster = new InProcessCluster(clusterDirectory, QUERY_MEMORY_BYTES);
     client = cluster.connect(0);
-    storeDirectory = clusterDirectory.resolve("store");
+    storeDirectory = Files.createDirectories(clusterDirectory.resolve("store"));
   }
 
   @AfterAll
@@ -41,7 +43,7 @@ abstract class ExternalFileTestBase {
 
   @AfterEach
   void dropTable() {
-    client.execute("DROP TABLE IF EXISTS t");
+    client.execute("ROLLBACK", "SET LOCAL wharf.ignore_erasures = on; DROP TABLE IF EXISTS t");
   }
 
   static String loadPublishedTable() {
@@ -54,6 +56,26 @@ abstract class ExternalFileTestBase {
     return "ALTER TABLE t ADD FILES '" + directory + "/" + pattern + "'";
   }
 
+  String formatAddFiles(String pattern, String copiedFiles) {
+    return formatAddFiles(pattern) + " WITH (copied_files = '" + copiedFiles + "')";
+  }
+
+  /** Asserts 55000, the ids of t under each option, and that no option is needed after 'skip'. */
+  void assertOptionDecides(String pattern, String idsAfterSkip, String idsAfterAdd) {
+    String query = "SELECT id FROM t ORDER BY id";
+    String initialIds = client.query(query);
+    assertThat(client.tryExecute(formatAddFiles(pattern))).isEqualTo("55000");
+    assertThat(client.query(query)).isEqualTo(initialIds);
+
+    client.execute("BEGIN", formatAddFiles(pattern, "add"));
+    String addedIds = client.query(query);
+    client.execute("ROLLBACK");
+    assertThat(addedIds).isEqualTo(idsAfterAdd);
+
+    client.execute(formatAddFiles(pattern, "skip"), formatAddFiles(pattern));
+    assertThat(client.query(query)).isEqualTo(idsAfterSkip);
+  }
+
   String formatCopy(String pattern) {
     return "COPY t FROM '" + directory + "/" + pattern + "' (FORMAT parquet)";
   }
@@ -62,7 +84,10 @@ abstract class ExternalFileTestBase {
     Path file = directory.resolve(name);
     Files.createDirectories(file.getParent());
     try (SqlClient duckDb = new SqlClient("jdbc:duckdb:")) {
-      duckDb.execute("COPY (" + query + ") TO '" + file + "' (FORMAT parquet)");
+      // The ledger outlives a test, so the files of different tests get different footers.
+      duckDb.execute(
+          "COPY (%s) TO '%s' (FORMAT parquet, KV_METADATA {test: '%s'})"
+              .formatted(query, file, directory));
     }
     return file;
   }

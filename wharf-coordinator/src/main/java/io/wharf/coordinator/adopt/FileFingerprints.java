@@ -1,0 +1,87 @@
+package io.wharf.coordinator.adopt;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.wharf.coordinator.scheduler.Cancellation;
+import io.wharf.coordinator.scheduler.Scheduler;
+import io.wharf.protocol.maintenance.IdentifyFiles;
+import io.wharf.schema.FieldNames;
+import io.wharf.schema.TableDefinition;
+import io.wharf.storage.ExternalFiles;
+import io.wharf.storage.ExternalFiles.ExternalFile;
+import io.wharf.storage.HiveLayout;
+import io.wharf.storage.parquet.ParquetIdentity;
+import io.wharf.table.Snapshot;
+import io.wharf.table.model.LoadedFile;
+import io.wharf.table.model.LocationAliases;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Computes the digests of the Parquet files that are loaded into {@code table}. */
+public record FileFingerprints(Snapshot snapshot, TableDefinition table) {
+  /** Reads the ends of {@code files} on the workers, and returns those that have rows, in order. */
+  public Map<LoadedFile, ExternalFile> readFiles(
+      List<ExternalFile> files, Scheduler scheduler, Cancellation cancellation) {
+    Iterator<ParquetIdentity> identities =
+        new FileBatches(scheduler, snapshot.getSequence(), cancellation)
+            .<ExternalFile, IdentifyFiles.Result>callWorkers(files, IdentifyFiles::new)
+            .flatMap(result -> result.identities().stream())
+            .toList()
+            .iterator();
+    FieldNames names = new FieldNames(table);
+    Map<LoadedFile, ExternalFile> loadedFiles = new LinkedHashMap<>();
+    for (ExternalFile file : files) {
+      ParquetIdentity identity = identities.next();
+      if (identity.hasRows()) {
+        String realPath = ExternalFiles.resolveLinks(file.location());
+        loadedFiles.put(
+            new LoadedFile(
+                LocationAliases.computeDigest(realPath),
+                computeFingerprints(
+                    identity, file.location(), name -> names.findField(name) != null),
+                new LinkHistory(snapshot.getFileLedger(), table.id())
+                    .findLinkDigest(file.location(), realPath),
+                isExport(identity)),
+            file);
+      }
+    }
+    return loadedFiles;
+  }
+
+  /** The exports of log formats 1 to 3 have no warehouse id. */
+  private boolean isExport(ParquetIdentity identity) {
+    UUID exporterId = identity.exporterId();
+    return exporterId == null
+        ? identity.isWrittenByWharf()
+        : exporterId.equals(snapshot.getWarehouseId())
+            || snapshot.getFileLedger().contains(exporterId);
+  }
+
+  /**
+   * Equal files in two partitions hold different rows, so a fingerprint includes the values in the
+   * directory names. One has all values, and matches in every table. Another has only those of
+   * columns, and matches a copy in a directory such as {@code run=2/}. Usually both are equal.
+   */
+  static List<UUID> computeFingerprints(
+      ParquetIdentity identity, String location, Predicate<String> isColumn) {
+    Map<String, String> values = new TreeMap<>(HiveLayout.parseAssignments(location));
+    UUID withAllValues = computeFingerprint(identity, values);
+    values.keySet().removeIf(isColumn.negate());
+    return Stream.of(withAllValues, computeFingerprint(identity, values)).distinct().toList();
+  }
+
+  private static UUID computeFingerprint(ParquetIdentity identity, Map<String, String> values) {
+    if (values.isEmpty()) {
+      return identity.contentDigest();
+    }
+    StringBuilder text = new StringBuilder(identity.contentDigest().toString());
+    values.forEach((name, value) -> text.append('/').append(name).append('=').append(value));
+    return UUID.nameUUIDFromBytes(text.toString().getBytes(UTF_8));
+  }
+}

@@ -1,5 +1,11 @@
 package io.wharf.coordinator.commit;
 
+import io.wharf.table.log.EntryBuilder;
+import io.wharf.table.log.CommitLog;
+import io.wharf.table.gc.GarbageCollector;
+import io.wharf.table.Environment;
+import java.util.concurrent.atomic.AtomicLong;
+import java.io.IOException;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,17 +29,30 @@ class AutomaticCollectionTest {
   private final ObjectStore store = new MemoryObjectStore();
 
   @Test
-  void committerThatNeverRunsForAnHourExpiresHistory() {
+  void committerThatNeverRunsForAnHourExpiresHistory() throws IOException {
+    logRunningTime(GarbageCollector.DEFAULT_RETENTION.minusMinutes(13));
     loop.runScenario(
         () -> {
-          for (int day = 0; day < 6; day++) {
+ loop.runFor(GarbageCollector.DEFAULT_RETENTION.toNanos());
+ for (int day = 0; day < 6; day++) {
             assertThat(runCommitterAndWaitForOneDay().snapshotSequence()).isZero();
           }
-          runCommitterAndWaitForOneDay();
-          runCommitterAndWaitForOneDay();
+          // Each run logs at least a minute, and the collection must be an hour overdue.
+          for (int day = 6; day < 13 + 60; day++) {
+            runCommitterAndWaitForOneDay();
+          }
 
           assertThat(runCommitterAndWaitForOneDay().snapshotSequence()).isPositive();
         });
+  }
+
+  /** Creates a warehouse whose version 1 has the given {@code age}. */
+  private void logRunningTime(Duration age) throws IOException {
+    AtomicLong clockMillis = new AtomicLong();
+    CommitLog log = CommitLog.open(Environment.createSteady(store, loop.getRandom(), clockMillis::get, Runnable::run), 0);
+    log.append(new EntryBuilder(log, log.getLatest(), "").build());
+    clockMillis.set(age.toMillis());
+    log.append(new EntryBuilder(log, log.getLatest(), "").build());
   }
 
   /** Returns the warehouse's watermark after an uptime of 2 minutes. */

@@ -21,7 +21,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LogClock {
   /** An idle committer logs its running time this often, so a restart loses no more of it. */
-  public static final Duration IDLE_INTERVAL = Duration.ofHours(1);
+  private static final Duration MAX_IDLE_INTERVAL = Duration.ofHours(1);
+
+  /** The interval begins here and grows with the uptime, so that short runs count too. */
+  private static final Duration MIN_IDLE_INTERVAL = Duration.ofMinutes(1);
 
   /** An entry that this node has begun, and its wall clock minus its monotonic clock then. */
   private record OwnEntry(long sequence, String committer, Reading reading, long offsetMillis) {
@@ -34,6 +37,7 @@ public final class LogClock {
   }
 
   private final Environment environment;
+ private final long startMillis;
 
   @GuardedBy("this")
   private Snapshot tail;
@@ -65,6 +69,7 @@ public final class LogClock {
   LogClock(Environment environment, Snapshot tail) {
     this.environment = environment;
     this.tail = tail;
+ startMillis = environment.monotonicMillis().getAsLong();
     advanceTo(tail);
   }
 
@@ -77,7 +82,8 @@ public final class LogClock {
   /** Returns whether a committer without statements must write an entry to record its clocks. */
   public synchronized boolean needsEntry() {
     Reading reading = readTime();
-    return reading.runningMillis() - tail.getRunningMillis() >= IDLE_INTERVAL.toMillis()
+    long intervalMillis = Math.clamp((environment.monotonicMillis().getAsLong() - startMillis) / 2, MIN_IDLE_INTERVAL.toMillis(), MAX_IDLE_INTERVAL.toMillis());
+ return reading.runningMillis() - tail.getRunningMillis() >= intervalMillis
         || reading.clockState() == ClockState.STEPPED
         || (reading.clockState() == ClockState.BEHIND)
             != (tail.getTime().floor().sequence() > tail.getSequence());

@@ -1,4 +1,4 @@
-"""A purge comes early if the clock stays ahead for over an hour, or was behind while the batch was pending.
+"""A purge comes early if the clock goes ahead during a stop, and stays so for over an hour. One that was behind must cause none.
 So it does if the clock goes ahead twice, lands just before the deadline, or is ahead during the VACUUM of a rewritten batch.
 """
 import time

@@ -1,11 +1,5 @@
 package io.wharf.coordinator.commit;
 
-import io.wharf.table.log.EntryBuilder;
-import io.wharf.table.log.CommitLog;
-import io.wharf.table.gc.GarbageCollector;
-import io.wharf.table.Environment;
-import java.util.concurrent.atomic.AtomicLong;
-import java.io.IOException;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,10 +9,16 @@ import io.wharf.coordinator.simulation.SimulatedProcess;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.storage.MemoryObjectStore;
 import io.wharf.storage.ObjectStore;
+import io.wharf.table.Environment;
+import io.wharf.table.gc.GarbageCollector;
+import io.wharf.table.log.CommitLog;
+import io.wharf.table.log.EntryBuilder;
 import io.wharf.table.model.GcWatermark;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class AutomaticCollectionTest {
@@ -33,8 +33,8 @@ class AutomaticCollectionTest {
     logRunningTime(GarbageCollector.DEFAULT_RETENTION.minusMinutes(13));
     loop.runScenario(
         () -> {
- loop.runFor(GarbageCollector.DEFAULT_RETENTION.toNanos());
- for (int day = 0; day < 6; day++) {
+          loop.runFor(GarbageCollector.DEFAULT_RETENTION.toNanos());
+          for (int day = 0; day < 6; day++) {
             assertThat(runCommitterAndWaitForOneDay().snapshotSequence()).isZero();
           }
           // Each run logs at least a minute, and the collection must be an hour overdue.
@@ -49,7 +49,9 @@ class AutomaticCollectionTest {
   /** Creates a warehouse whose version 1 has the given {@code age}. */
   private void logRunningTime(Duration age) throws IOException {
     AtomicLong clockMillis = new AtomicLong();
-    CommitLog log = CommitLog.open(Environment.createSteady(store, loop.getRandom(), clockMillis::get, Runnable::run), 0);
+    CommitLog log =
+        CommitLog.open(
+            Environment.createSteady(store, loop.getRandom(), clockMillis::get, Runnable::run), 0);
     log.append(new EntryBuilder(log, log.getLatest(), "").build());
     clockMillis.set(age.toMillis());
     log.append(new EntryBuilder(log, log.getLatest(), "").build());

@@ -37,7 +37,7 @@ public final class LogClock {
   }
 
   private final Environment environment;
- private final long startMillis;
+  private final long startMillis;
 
   @GuardedBy("this")
   private Snapshot tail;
@@ -69,7 +69,7 @@ public final class LogClock {
   LogClock(Environment environment, Snapshot tail) {
     this.environment = environment;
     this.tail = tail;
- startMillis = environment.monotonicMillis().getAsLong();
+    startMillis = environment.monotonicMillis().getAsLong();
     advanceTo(tail);
   }
 
@@ -82,8 +82,12 @@ public final class LogClock {
   /** Returns whether a committer without statements must write an entry to record its clocks. */
   public synchronized boolean needsEntry() {
     Reading reading = readTime();
-    long intervalMillis = Math.clamp((environment.monotonicMillis().getAsLong() - startMillis) / 2, MIN_IDLE_INTERVAL.toMillis(), MAX_IDLE_INTERVAL.toMillis());
- return reading.runningMillis() - tail.getRunningMillis() >= intervalMillis
+    long intervalMillis =
+        Math.clamp(
+            (environment.monotonicMillis().getAsLong() - startMillis) / 2,
+            MIN_IDLE_INTERVAL.toMillis(),
+            MAX_IDLE_INTERVAL.toMillis());
+    return reading.runningMillis() - tail.getRunningMillis() >= intervalMillis
         || reading.clockState() == ClockState.STEPPED
         || (reading.clockState() == ClockState.BEHIND)
             != (tail.getTime().floor().sequence() > tail.getSequence());

@@ -16,7 +16,12 @@ class LogTimeUpgradeTest {
     Stored.Checkpoint.Builder checkpoint = Stored.Checkpoint.newBuilder();
     for (int sequence = 0; sequence < days.length; sequence++) {
       long millis = Duration.ofDays(days[sequence]).toMillis();
-      checkpoint.setTimestampMillis(millis).addClockStepsBuilder().setSequence(sequence).setFromMillis(replayed.timestampMillis()).setToMillis(millis);
+      checkpoint
+          .setTimestampMillis(millis)
+          .addClockStepsBuilder()
+          .setSequence(sequence)
+          .setFromMillis(replayed.timestampMillis())
+          .setToMillis(millis);
       Stored.Entry entry = Stored.Entry.newBuilder().setTimestampMillis(millis).build();
       replayed = replayed.addEntry(sequence, LogTimeCodec.decodeReading(entry));
 

@@ -28,7 +28,9 @@ public final class HeapSizes {
   private static final int PACKED_STATISTICS_BYTES = 100;
   private static final int TABLE_STATISTICS_BYTES = 320;
   private static final int FIELD_BYTES = 160;
-  private static final int ADOPTED_LOCATION_BYTES = 24;
+  private static final int DIGEST_BYTES = 17;
+  private static final int DECODED_DIGEST_BYTES = 36;
+  private static final int LOADED_FILE_BYTES = 128;
 
   /**
    * An entry of {@link CommitRecord#markedFiles}, and a hash of its {@link PositionDeleteDigest}.
@@ -49,7 +51,7 @@ public final class HeapSizes {
 
   /** Compares only the tables {@code tableIds}, which must include all that differ. */
   public static long estimateUnshared(Snapshot older, Snapshot newer, Collection<Long> tableIds) {
-    long bytes = SNAPSHOT_BYTES;
+    long bytes = SNAPSHOT_BYTES + older.fileLedger.estimateUnsharedBytes(newer.fileLedger);
     for (long tableId : tableIds) {
       bytes += getFiles(older, tableId).estimateUnsharedBytes(getFiles(newer, tableId));
     }
@@ -83,16 +85,23 @@ public final class HeapSizes {
    * Returns in constant time the bytes that {@code table} holds because it has or had files, apart
    * from deleted positions, which folds bound.
    */
-  public static long estimateFileMetadata(TableState table) {
+  public static long estimateFileMetadata(Snapshot snapshot, TableState table) {
     return table.files.getDescriptorBytes()
         + (long) FILE_VERSION_BYTES * table.getFileCount()
-        + (long) ADOPTED_LOCATION_BYTES * table.files.getAdoptedLocationCount()
+        + (long) DIGEST_BYTES
+            * snapshot.fileLedger.getLoads(table.definition.id()).digests().getSize()
         + (long) TABLE_STATISTICS_BYTES * table.columnStatistics.size();
   }
 
-  /** Returns the sum of {@link #estimateFileMetadata(TableState)} for all tables. */
+  /**
+   * Returns the sum of {@link #estimateFileMetadata(Snapshot, TableState)} for all tables, and the
+   * bytes of the warehouse's digests.
+   */
   public static long estimateFileMetadata(Snapshot snapshot) {
-    return snapshot.getTables().stream().mapToLong(HeapSizes::estimateFileMetadata).sum();
+    return snapshot.getTables().stream()
+            .mapToLong(table -> estimateFileMetadata(snapshot, table))
+            .sum()
+        + (long) DIGEST_BYTES * snapshot.fileLedger.digests.getSize();
   }
 
   /** Returns the bytes of the descriptor of a file of {@code table} that is yet to be written. */
@@ -130,10 +139,22 @@ public final class HeapSizes {
     return table == null ? FileIndex.EMPTY : table.files;
   }
 
-  /** Only a table change can be in a manifest; an entry's stored size accounts for the others. */
+  /**
+   * Only table and ledger changes can be in a manifest; an entry's stored size accounts for the
+   * others.
+   */
   public static long estimateChange(Change change) {
     return CHANGE_BYTES
-        + (change instanceof Change.TableChange table ? estimateTableChange(table) : 0);
+        + switch (change) {
+          case Change.TableChange table -> estimateTableChange(table);
+          case Change.RecordAdoption adoption -> (long) LOADED_FILE_BYTES * adoption.files().size();
+          case Change.EditAdoptions edit ->
+              (long) DECODED_DIGEST_BYTES
+                  * (edit.addedDigests().size() + edit.removedDigests().size());
+          case Change.AddLedgerDigests added ->
+              (long) DECODED_DIGEST_BYTES * added.digests().size();
+          default -> 0;
+        };
   }
 
   private static long estimateTableChange(Change.TableChange change) {

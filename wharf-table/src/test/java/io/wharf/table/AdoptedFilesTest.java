@@ -92,14 +92,20 @@ class AdoptedFilesTest {
                 List.of(),
                 Map.of(102L, DeletionVector.of(RoaringBitmap.bitmapOf(0))))));
 
-    TableState restored =
-        CheckpointCodec.decode("checkpoint", CheckpointCodec.encode(node.log.getLatest()))
-            .findTable(TestNode.TABLE_ID);
+    Snapshot checkpoint =
+        CheckpointCodec.decode("checkpoint", CheckpointCodec.encode(node.log.getLatest()));
+    TableState restored = checkpoint.findTable(TestNode.TABLE_ID);
     assertThat(restored.findFile(101).file().adoption()).isEqualTo(adoption);
     assertThat(restored.findFile(102)).isNull();
-    assertThat(restored.hasAdopted("/lake/emptied.parquet")).isTrue();
+    assertThat(checkpoint.getFileLedger().hasAdopted(TestNode.TABLE_ID, "/lake/emptied.parquet"))
+        .isTrue();
 
     node.commitOrThrow(node.prepareChanges(new Change.Truncate(TestNode.TABLE_ID)));
-    assertThat(node.getTable().hasAdopted("/lake/emptied.parquet")).isFalse();
+    assertThat(
+            node.log
+                .getLatest()
+                .getFileLedger()
+                .hasAdopted(TestNode.TABLE_ID, "/lake/emptied.parquet"))
+        .isFalse();
   }
 }

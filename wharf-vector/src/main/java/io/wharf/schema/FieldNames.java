@@ -43,34 +43,9 @@ public final class FieldNames {
   }
 
   /**
-   * Returns {@code successor} with the former names of this table's columns, for its columns that
-   * have or had their present names. It has unknown former names if it may have renamed one in the
-   * copy. Its schema version stays, so that its open writers can commit.
+   * Returns whether {@code next} differs from {@code previous} only by additional former names. Log
+   * format 3 has such changes without a new schema version.
    */
-  public TableDefinition copyFormerNames(TableDefinition successor) {
-    FieldNames successorNames = new FieldNames(successor);
-    Map<String, String> properties = new HashMap<>(successor.properties());
-    fieldsByFormerName.forEach(
-        (formerName, field) -> {
-          Field match = successorNames.findField(field.name());
-          if (match != null) {
-            properties.putIfAbsent(FORMER_NAME_PREFIX + formerName, String.valueOf(match.id()));
-          }
-        });
-    if (hasUnknownFormerNames()
-        || table.properties().keySet().stream()
-            .anyMatch(key -> key.startsWith(LATER_HOLDERS_PREFIX))
-        || (lacksColumnOf(successor) && successorNames.lacksColumnOf(table))) {
-      properties.putIfAbsent(TableProperty.UNKNOWN_FORMER_NAMES.name(), "true");
-    }
-    return replaceProperties(successor, properties);
-  }
-
-  private boolean lacksColumnOf(TableDefinition other) {
-    return other.fields().stream().anyMatch(field -> findField(field.name()) == null);
-  }
-
-  /** Returns whether {@code next} differs from {@code previous} only by additional former names. */
   public static boolean addsOnlyFormerNames(TableDefinition previous, TableDefinition next) {
     Map<String, String> properties = new HashMap<>(next.properties());
     return properties

@@ -106,7 +106,10 @@ public record LinkHistory(FileLedger ledger, long tableId) {
 
   /** Returns the aliases that record the target of an unresolved link, which may then move. */
   static List<String> listLinkAliases(String location, String realPath) {
-    return List.of(formatLink(location, realPath), formatLinkMarker(location));
+    return List.of(
+        formatLink(location, realPath),
+        formatLinkMarker(location),
+        LocationAliases.formatLinkTarget(realPath));
   }
 
   private static String formatLinkMarker(String location) {

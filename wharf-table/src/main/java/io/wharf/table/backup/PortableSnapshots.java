@@ -24,7 +24,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Detaches snapshots from their cluster and store. It edits the checkpoint message, so whatever
@@ -106,7 +105,7 @@ final class PortableSnapshots {
         if (entry.getValue() <= saved.getSequence()) {
           checkpoint.addResidualCopies(
               ErasureCodec.encodeCopies(tableId, entry.getValue(), List.of(copy)));
-        } else if (!wasAdoptedLater(copy.location(), table, present)) {
+        } else if (!wasAdoptedLater(copy.location(), tableId, saved, newer)) {
           originals.add(copy);
         }
       }
@@ -118,19 +117,24 @@ final class PortableSnapshots {
     return build(checkpoint);
   }
 
-  /** The target of a link that an earlier release stored counts as adopted in neither table. */
+  /**
+   * A path that only {@code newer} has adopted may still be the target of a link that {@code saved}
+   * stored.
+   */
   private static boolean wasAdoptedLater(
-      String location, TableState saved, @Nullable TableState present) {
-    return present != null
-        && present.hasAdopted(location)
-        && !saved.hasAdopted(location)
-        && !present.mayHaveCopied(location);
+      String location, long tableId, Snapshot saved, Snapshot newer) {
+    return newer.getFileLedger().hasAdopted(tableId, location)
+        && !saved.getFileLedger().hasAdopted(tableId, location)
+        && !newer.getFileLedger().hasAdopted(tableId, LocationAliases.formatLinkTarget(location));
   }
 
   /** Returns {@code snapshot} as the oldest version, {@code sequence}, of another warehouse. */
   static Snapshot rebase(Snapshot snapshot, UUID warehouseId, long sequence) {
     return build(
-        toBuilder(snapshot)
+        // By the former id, ADD FILES recognizes the exports of the source.
+        toBuilder(
+                snapshot.overlay(
+                    List.of(new Change.AddLedgerDigests(0, List.of(snapshot.getWarehouseId())))))
             .setWarehouseId(ValueCodec.encodeUuid(warehouseId))
             .setSequence(sequence));
   }

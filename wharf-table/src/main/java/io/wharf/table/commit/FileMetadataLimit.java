@@ -115,7 +115,7 @@ public final class FileMetadataLimit {
   private static long measureFiles(Snapshot snapshot, Predicate<String> includesSchema) {
     return snapshot.getTables().stream()
         .filter(table -> includesSchema.test(table.getDefinition().schemaName()))
-        .mapToLong(HeapSizes::estimateFileMetadata)
+        .mapToLong(table -> HeapSizes.estimateFileMetadata(snapshot, table))
         .sum();
   }
 }

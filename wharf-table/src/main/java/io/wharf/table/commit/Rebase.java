@@ -2,7 +2,6 @@ package io.wharf.table.commit;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.schema.TableDefinition;
 import io.wharf.storage.file.DeletionVector;
 import io.wharf.table.AdoptionTransfers;
 import io.wharf.table.model.Change;
@@ -110,32 +109,12 @@ final class Rebase {
           case Change.Rewrite rewrite -> passRewrite(otherId, rewrite, loader);
           case Change.Fold _, Change.RecordVerification _, Change.ReplaceIndexes _ -> {}
           case Change.Truncate _ -> passTruncate(otherId, other.tableId());
-          case Change.AlterTable alter when keepsSchemaVersion(alter.definition()) -> {}
+
           case Change.AlterTable _, Change.DropTable _ ->
               throw createConflict(otherId, "altered or dropped a table that it uses");
         }
       }
     }
-  }
-
-  /**
-   * Returns whether this transaction only reads and writes rows of {@code altered}, all in its
-   * schema version. Only a change that adds former column names keeps the version.
-   */
-  private boolean keepsSchemaVersion(TableDefinition altered) {
-    Set<Integer> versions = new HashSet<>();
-    for (Change own : changes) {
-      if (own instanceof Change.TableChange change && change.tableId() == altered.id()) {
-        if (!(own instanceof Change.WriteRows write)) {
-          return false;
-        }
-        versions.add(write.schemaVersion());
-      }
-    }
-    reads.stream()
-        .filter(read -> read.tableId() == altered.id())
-        .forEach(read -> versions.add(read.schemaVersion()));
-    return versions.equals(Set.of(altered.schemaVersion()));
   }
 
   /** Returns whether {@code own} copies rows or keys that a purge has just stopped looking for. */

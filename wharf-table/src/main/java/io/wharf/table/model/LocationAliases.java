@@ -28,4 +28,12 @@ public final class LocationAliases {
         ? UUID.fromString(location.substring(PREFIX.length()))
         : UUID.nameUUIDFromBytes(location.getBytes(UTF_8));
   }
+
+  /**
+   * Returns the text whose digest records that a link in a table's stored path led to {@code
+   * realPath}.
+   */
+  public static String formatLinkTarget(String realPath) {
+    return realPath + "\0target";
+  }
 }

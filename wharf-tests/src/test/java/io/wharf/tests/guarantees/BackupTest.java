@@ -142,7 +142,7 @@ class BackupTest {
   }
 
   @Test
-  void restoresFormerNames(@TempDir Path ownDirectory) throws IOException {
+  void restoresFileLedger(@TempDir Path ownDirectory) throws IOException {
     Path adoptedFile = ownDirectory.resolve("adopted.parquet");
     String addFiles = "ALTER TABLE names ADD FILES '" + adoptedFile + "'";
     try (SqlClient duckDb = new SqlClient("jdbc:duckdb:")) {
@@ -155,8 +155,9 @@ class BackupTest {
 
     try (InProcessCluster copy = new InProcessCluster(ownDirectory.resolve("copy"), restored)) {
       SqlClient copyClient = copy.connect(0);
-      // Only its former name links "tokens" to the new table.
-      copyClient.execute("CREATE TABLE names AS TABLE tokens", addFiles);
+      copyClient.execute("CREATE TABLE names AS TABLE tokens");
+      assertThat(copyClient.tryExecute(addFiles)).isEqualTo("55000");
+      copyClient.execute(addFiles + " WITH (copied_files = 'skip')");
       assertThat(copyClient.query("SELECT name FROM names ORDER BY 1")).isEqualTo("Ann, Bob");
     }
   }

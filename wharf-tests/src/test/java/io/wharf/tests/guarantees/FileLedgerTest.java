@@ -146,6 +146,23 @@ class FileLedgerTest extends ExternalFileTestBase {
   }
 
   @Test
+  void replaysAdoptionThatNeedsManifest() throws IOException {
+    for (int index = 1; index < 2500; index++) {
+      Files.copy(original, original.resolveSibling(index + ".parquet"));
+    }
+    client.execute(formatAddFiles("lake/", "add"));
+    runScript(
+        "CREATE TABLE s (LIKE t INCLUDING ALL); INSERT INTO s TABLE t;"
+            + SWAP
+            + "ERASE FROM t WHERE id = 2; OPTIMIZE t PURGE; VACUUM");
+    cluster.restartCoordinators();
+    client = cluster.connect(0);
+
+    client.execute(formatAddFiles("lake/"));
+    assertThat(client.queryLong("SELECT count(*) FROM t")).isEqualTo(5000);
+  }
+
+  @Test
   void addsEqualFilesOfDifferentPartitionsAndIgnoresEmptyOnes() throws IOException {
     for (String partition : List.of("days/day=1/", "days/day=2/")) {
       writeFile(partition + "a.parquet", "SELECT 1 AS id");

@@ -55,7 +55,7 @@ class ForeignParquetTest extends ExternalFileTestBase {
   void copyRoundsTimestampsToTheColumnsPrecision() throws IOException {
     writeFile("a.parquet", "SELECT TIMESTAMP '2026-01-01 10:00:00.6' AS at");
     client.execute("CREATE TABLE t (at timestamp(0))", formatCopy("a.parquet"));
-    assertThat(client.tryExecute(formatAddFiles(""))).isEqualTo("42804");
+    assertThat(client.tryExecute(formatAddFiles("", "add"))).isEqualTo("42804");
     assertThat(client.query("SELECT at::text FROM t")).isEqualTo("2026-01-01 10:00:01");
   }
 
@@ -72,7 +72,7 @@ class ForeignParquetTest extends ExternalFileTestBase {
             "_tmp.-ext-10000/a.parquet",
             ".Trash/x/a.parquet",
             "d.parquet._COPYING_")) {
-      writeFile(".lake/" + name, "SELECT 1 AS id");
+      writeFile(".lake/" + name, "SELECT %d AS id".formatted(name.hashCode()));
     }
     Files.createFile(directory.resolve(".lake/_SUCCESS"));
     client.execute("CREATE TABLE t (id integer)", formatAddFiles(".lake/"));

@@ -151,7 +151,7 @@ class LaterErasuresTest {
     try (SqlClient duckDb = new SqlClient("jdbc:duckdb:")) {
       duckDb.execute("COPY (SELECT unnest([1, 2, 3]) AS id) TO '" + original + "'");
     }
-    client.execute("ALTER TABLE adopted ADD FILES '" + original + "'");
+    client.execute("ALTER TABLE adopted ADD FILES '" + original + "' WITH (copied_files = 'add')");
     return original;
   }
 

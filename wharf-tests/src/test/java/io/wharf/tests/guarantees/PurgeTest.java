@@ -902,6 +902,7 @@ class PurgeTest {
     for (int index = 0; index < rebuildCount; index++) {
       client.execute(
           "CREATE TABLE u (LIKE t INCLUDING ALL)",
+          "INSERT INTO u VALUES (1, 'other')",
           "BEGIN",
           "DROP TABLE t",
           "ALTER TABLE u RENAME TO t",

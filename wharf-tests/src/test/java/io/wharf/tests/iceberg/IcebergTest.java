@@ -609,7 +609,7 @@ class IcebergTest {
     }
     warehouse.execute(
         "CREATE TABLE many (id integer) WITH (auto_compaction = false)",
-        "ALTER TABLE many ADD FILES '" + directory + "/'");
+        "ALTER TABLE many ADD FILES '" + directory + "/' WITH (copied_files = 'add')");
     List<String> before = listManifests("many");
     warehouse.execute("INSERT INTO many VALUES (2), (3)", "DELETE FROM many WHERE id = 2");
     assertThat(before).hasSize(3);

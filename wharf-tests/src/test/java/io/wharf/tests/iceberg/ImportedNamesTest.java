@@ -72,7 +72,9 @@ class ImportedNamesTest {
     warehouse.execute("ALTER TABLE ignored ADD charge integer");
 
     warehouse.assertRefused(
-        "ALTER TABLE ignored ADD FILES '%s'".formatted(writeFile("new.parquet", row)), "42702");
+        "ALTER TABLE ignored ADD FILES '%s' WITH (copied_files = 'add')"
+            .formatted(writeFile("new.parquet", row)),
+        "42702");
     warehouse.assertPublished("ignored");
   }
 

@@ -94,7 +94,8 @@ class NestedDataTest {
             """
         ["t3", null, "a \\"b\\""] {"3": ["1969-12-31T23:59:59.999999+00:00", null]} [{"n": [3]}, null, {"n": []}]""");
     warehouse.assertPublished("documents");
-    warehouse.assertRefused("ALTER TABLE documents ADD FILES '" + file + "'", "42804");
+    warehouse.assertRefused(
+        "ALTER TABLE documents ADD FILES '" + file + "' WITH (copied_files = 'add')", "42804");
     warehouse.assertRefused("ALTER TABLE misspelled ADD FILES '" + file + "'", "42804");
     warehouse.assertRefused("COPY misspelled FROM '" + file + "' (FORMAT parquet)", "22023");
   }

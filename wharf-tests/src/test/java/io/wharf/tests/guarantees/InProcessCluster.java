@@ -16,6 +16,8 @@ import io.wharf.storage.MemoryObjectStore;
 import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
 import io.wharf.storage.S3Options;
+import io.wharf.table.Environment;
+import io.wharf.table.log.CommitLog;
 import io.wharf.tests.TestCluster;
 import io.wharf.worker.Node;
 import io.wharf.worker.NodeConfiguration;
@@ -139,7 +141,8 @@ public final class InProcessCluster implements AutoCloseable {
     restartNodes();
   }
 
-  static InProcessCluster startWithWorkers(Path directory, int workerCount) throws IOException {
+  public static InProcessCluster startWithWorkers(Path directory, int workerCount)
+      throws IOException {
     return new InProcessCluster(directory, 64 << 20, 0, new MemoryObjectStore(), workerCount);
   }
 
@@ -169,7 +172,14 @@ public final class InProcessCluster implements AutoCloseable {
     return coordinators[coordinatorIndex].getMonitoring();
   }
 
-  CommitService getCommits() {
+  /** Stores the first coordinator's snapshot as a checkpoint, which the next start loads. */
+  public void writeCheckpoint() throws IOException {
+    CommitLog.open(Environment.createSystem(store, Runnable::run), CommitLog.DEFAULT_HISTORY_BYTES)
+        .getLogStore()
+        .writeCheckpoint(getCommits().getFreshSnapshot());
+  }
+
+  public CommitService getCommits() {
     return coordinators[0].getCommits();
   }
 

@@ -56,6 +56,11 @@ CREATE TABLE t AS SELECT k, k::numeric(20, 2) AS a FROM generate_series(1, 40) k
 SELECT count(*) FROM (SELECT k FROM t GROUP BY k HAVING avg(a / 7) = min(a / 7)) s; -- rows: 40
 SELECT count(*) FROM (SELECT a / 7 = avg(a / 7) OVER (PARTITION BY k ROWS 30 PRECEDING) AS is_equal FROM t) s WHERE NOT is_equal; -- rows: 0
 
+-- case: many groups, sorts and joins keep the digits of quotients
+CREATE TABLE t AS SELECT g, nullif(g % 1000, 0)::numeric(20, 2) AS a FROM generate_series(1, 300000) g;
+SELECT round(sum(s) * 3e15), count(s) FROM (SELECT sum(a / 3e15) AS s FROM t GROUP BY g * 7919::bigint % 299993) s; -- rows: 149850000|299694
+SELECT count(*), max(n) FROM (SELECT q, rank() OVER (ORDER BY q) AS n FROM (SELECT g / 3e20 AS q FROM t) s) s JOIN t ON q = g / 3e20; -- rows: 300000|300000
+
 -- Wharf-only case: a sum of inexact values does not depend on their order or on removed rows
 CREATE TABLE t (id int, a numeric(38, 2));
 INSERT INTO t VALUES (1, 1e35), (2, 0.01), (3, -1e35), (4, 1e9), (5, -1e9), (6, 1e30);
@@ -78,6 +83,9 @@ INSERT INTO t VALUES (5000);
 SELECT round(ln(exp(x)), 6), round(ln(exp(-x)), 6), round(power(exp(-x), 1 / x), 6), round(exp(-2 * x), 6) FROM t; -- rows: 5000.000000|-5000.000000|0.367879|0.000000
 SELECT ln(exp(2 * x)) FROM t; -- error: 22003
 SELECT exp(x) * 2 FROM t; -- error: 22003
+SELECT power(2::numeric, 120) % 7; -- error: 22003
+SELECT power(2::numeric, 120)::numeric(38, 0); -- error: 22003
+SELECT round(power(2::numeric, 90) % 1000), power(2::numeric, 110)::numeric(38, 0); -- rows: 224|1298074214633706907132624082305024
 SELECT exp(x)::float8 FROM t; -- error: 22003
 SELECT exp(-x)::float8 FROM t; -- error: 22003
 SELECT try_cast(exp(x) AS int), try_cast(x / 3 AS numeric(4, 1)), try_cast(x / 3 AS numeric(5, 1)) FROM t; -- rows: NULL|NULL|1666.7

@@ -132,9 +132,8 @@ public final class DecimalFloat {
     long lower = applySignToLow(word0);
     long middle = applySignToHigh(word1, word0);
     long upper = applySignToHigh(word2, word1 | word0);
-    double estimate =
-        approximate(applySignToHigh(word3, word2 | word1 | word0), upper) * 0x1p128
-            + approximate(middle, lower);
+    long top = applySignToHigh(word3, word2 | word1 | word0);
+    double estimate = approximate(top, upper) * 0x1p128 + approximate(0, middle, lower);
     int droppedCount = estimateDigitCount(estimate / (double) divisor) - PRECISION;
     if (droppedCount < 0 || estimate >= POWERS[PRECISION + MAX_DIVISOR_EXPONENT - 1]) {
       return false;
@@ -163,8 +162,7 @@ public final class DecimalFloat {
 
   /**
    * Rounds the value to the scale of the integer or DECIMAL {@code type}, and returns {@code
-   * result}, set to the unscaled value. Throws 22003 if that exceeds the precision of a DECIMAL, or
-   * underflows an inexact one.
+   * result}, set to the unscaled value. Throws 22003 if that exceeds the precision of a DECIMAL or underflows an inexact one, or if an integer digit or one of the first six fractional digits is unknown.
    */
   @CanIgnoreReturnValue
   public Int128 roundToType(Type type, Int128 result) {
@@ -175,9 +173,11 @@ public final class DecimalFloat {
       return result.set(0);
     }
     int shift = exponent + type.scale();
-    if (shift > 0 && shift + countDigits() > Type.MAX_DECIMAL_PRECISION) {
+    int digitCount = shift + countDigits();
+    if (digitCount > Type.MAX_DECIMAL_PRECISION) {
       throw Decimals.createOverflowError(Decimals.toDecimalType(type));
     }
+    requireDigitCount(digitCount - Math.max(type.scale() - Decimals.MIN_SIGNIFICANT_DIGITS, 0));
     result.set(applySignToHigh(high, low), applySignToLow(low)).rescale(shift);
     return type.isInteger() ? result : result.requirePrecision(type);
   }
@@ -264,6 +264,12 @@ public final class DecimalFloat {
     if (isZero()) {
       return this;
     }
+    signMask ^= divisor.signMask;
+    exponent -= divisor.exponent;
+    if (divisor.isBelowPower(9) && isBelowPower(Type.MAX_LONG_DECIMAL_PRECISION)) {
+      divideLongs(divisor.low);
+      return this;
+    }
     double reciprocal = 1 / approximate(divisor.high, divisor.low);
     normalize();
     // The quotient of the dividend times 10^shift has exactly 34 digits, also after rounding.
@@ -274,8 +280,7 @@ public final class DecimalFloat {
     int shift = digitCount - 1 + getLessBit(high, low, paddedHigh, divisor.low * paddingLow);
     long powerHigh = Int128.getPowerHigh(shift);
     long powerLow = Int128.getPowerLow(shift);
-    signMask ^= divisor.signMask;
-    exponent -= divisor.exponent + shift;
+    exponent -= shift;
     divideWords(
         multiplyUpper(high, low, powerHigh, powerLow),
         Int128.multiplyWrapping(high, low, powerHigh, powerLow),
@@ -285,6 +290,24 @@ public final class DecimalFloat {
         divisor.low,
         reciprocal);
     return this;
+  }
+
+  /** Divides a coefficient of at most 18 digits by a {@code divisor} of at most 9. */
+  private void divideLongs(long divisor) {
+    int paddingCount = Type.MAX_LONG_DECIMAL_PRECISION - Decimals.countDigits(low);
+    long dividend = low * Decimals.getPowerOfTen(paddingCount);
+    // Long division yields the first 18 digits in two steps, and the other 16 in two more.
+    long head = dividend / divisor;
+    int missingCount = Type.MAX_LONG_DECIMAL_PRECISION - Decimals.countDigits(head);
+    dividend = dividend % divisor * Decimals.getPowerOfTen(missingCount);
+    head = head * Decimals.getPowerOfTen(missingCount) + dividend / divisor;
+    long step = 100_000_000;
+    dividend = dividend % divisor * step;
+    long tail = dividend / divisor * step + (dividend % divisor * step + (divisor >> 1)) / divisor;
+    high = Math.multiplyHigh(head, step * step);
+    low = head * (step * step);
+    addToCoefficient(tail);
+    exponent -= paddingCount + missingCount + PRECISION - Type.MAX_LONG_DECIMAL_PRECISION;
   }
 
   /**
@@ -315,6 +338,17 @@ public final class DecimalFloat {
               : -getLessBit(oldHigh, oldLow, restoredHigh, restoredLow));
     }
     return this;
+  }
+
+  /** Throws 22003 if a result depends on the first {@code digitCount} digits, more than are kept. */
+  public static void requireDigitCount(int digitCount) {
+    if (digitCount > PRECISION) {
+      throw WharfException.format(
+          SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+          "numeric overflow: the result needs %d significant digits of an inexact value, which has %d",
+          digitCount,
+          PRECISION);
+    }
   }
 
   public static WharfException createOverflowError() {
@@ -494,16 +528,13 @@ public final class DecimalFloat {
         + Int128.getBorrow(partial + leftLow * rightHigh, partial);
   }
 
+  /** Approximates a non-negative 192-bit integer without its lowest bit. */
   private static double approximate(long upper, long middle, long lower) {
-    return (double) upper * 0x1p128 + approximate(middle, lower);
+    return approximate(upper, middle) * 0x1p64 + (double) (lower >>> 1) * 2;
   }
 
-  /** Approximates an unsigned 128-bit integer. */
+  /** Approximates a non-negative integer below 2^126. */
   private static double approximate(long upper, long lower) {
-    return approximate(upper) * 0x1p64 + approximate(lower);
-  }
-
-  private static double approximate(long unsigned) {
-    return (double) (unsigned >>> 11) * 0x1p11 + (double) (unsigned & 0x7FF);
+    return (double) (upper + (lower >>> 63)) * 0x1p64 + (double) lower;
   }
 }

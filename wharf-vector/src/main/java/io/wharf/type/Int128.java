@@ -216,7 +216,7 @@ public final class Int128 {
     long dividendHigh = high;
     long dividendLow = low;
     divide(exponent, divisorHigh, divisorLow);
-    if (mayUnderflow() && (dividendHigh | dividendLow) != 0) {
+    if (type.isInexact() && mayUnderflow() && (dividendHigh | dividendLow) != 0) {
       Decimals.checkUnderflow(
           new BigDecimal(toBigInteger(dividendHigh, dividendLow), type.scale() - exponent)
               .divide(new BigDecimal(toBigInteger(divisorHigh, divisorLow)), QUOTIENT_PRECISION),

@@ -24,6 +24,7 @@ import java.nio.ByteBuffer;
 final class DecimalFloatSumAccumulator implements InvertibleAccumulator {
   private static final int SCALE = DecimalFloat.PRECISION + 9;
   private static final int MAX_SHIFT = 26;
+  private static final int VALUE_BYTES = 2 * Long.BYTES;
   private static final byte[] NO_BYTES = {};
 
   // A group has the words of its integer, the most significant one first, and then its count.
@@ -32,6 +33,7 @@ final class DecimalFloatSumAccumulator implements InvertibleAccumulator {
 
   private final boolean average;
   private final DecimalTotals outliers = new DecimalTotals();
+  private final DecimalFloat term = new DecimalFloat();
   private long[] words = {};
 
   DecimalFloatSumAccumulator(boolean average) {
@@ -47,21 +49,23 @@ final class DecimalFloatSumAccumulator implements InvertibleAccumulator {
   public void addInput(GroupIds groups, Batch arguments) {
     Int128Column column = (Int128Column) arguments.getColumn(0);
     int[] ids = groups.getIds();
-    DecimalFloat term = new DecimalFloat();
     for (int row = 0; row < groups.getRowCount(); row++) {
-      words[WIDTH * ids[row] + COUNT]++;
-      term.set(column.high()[row], column.low()[row], Type.DECFLOAT);
-      int shift = term.getExponent() + SCALE;
-      if (shift >= 0 && shift <= MAX_SHIFT) {
-        addTerm(WIDTH * ids[row], term, shift);
-      } else {
-        outliers.addTerm(ids[row], term.toBigDecimal());
-      }
+      addValue(ids[row], column.high()[row], column.low()[row]);
     }
   }
 
-  /** Adds the signed coefficient of {@code term} times {@code 10^shift}. */
-  private void addTerm(int offset, DecimalFloat term, int shift) {
+  private void addValue(int group, long high, long low) {
+    words[WIDTH * group + COUNT]++;
+    int shift = term.set(high, low, Type.DECFLOAT).getExponent() + SCALE;
+    if (shift >= 0 && shift <= MAX_SHIFT) {
+      addTerm(WIDTH * group, shift);
+    } else {
+      outliers.addTerm(group, term.toBigDecimal());
+    }
+  }
+
+  /** Adds the signed coefficient of {@link #term} times {@code 10^shift}. */
+  private void addTerm(int offset, int shift) {
     // 10^shift is 5^shift, which fits one word, times 2^shift.
     long factor =
         (Int128.getPowerHigh(shift) << 1 << (63 - shift)) | (Int128.getPowerLow(shift) >>> shift);
@@ -98,6 +102,17 @@ final class DecimalFloatSumAccumulator implements InvertibleAccumulator {
     return ((previous & addend) | ((previous | addend) & ~sum)) >>> 63;
   }
 
+  /** Returns the states of groups with one value each, which are the encodings of the values. */
+  static ColumnVector convertToStates(Int128Column values, int rowCount) {
+    ColumnBuilder states = new ColumnBuilder(Type.BYTEA);
+    ByteBuffer state = ByteBuffer.allocate(VALUE_BYTES);
+    for (int row = 0; row < rowCount; row++) {
+      state.putLong(0, values.high()[row]).putLong(Long.BYTES, values.low()[row]);
+      states.appendBytes(state.array(), 0, VALUE_BYTES);
+    }
+    return states.getView();
+  }
+
   @Override
   public void addStates(GroupIds groups, ColumnVector states) {
     BytesColumn bytes = (BytesColumn) states;
@@ -106,6 +121,10 @@ final class DecimalFloatSumAccumulator implements InvertibleAccumulator {
     for (int row = 0; row < groups.getRowCount(); row++) {
       int offset = WIDTH * ids[row];
       input.position(bytes.getStart(row));
+      if (bytes.getEnd(row) - bytes.getStart(row) == VALUE_BYTES) {
+        addValue(ids[row], input.getLong(), input.getLong());
+        continue;
+      }
       addWords(offset, input.getLong(), input.getLong(), input.getLong(), input.getLong(), 0);
       words[offset + COUNT] += input.getLong();
       if (input.position() < bytes.getEnd(row)) {

@@ -44,8 +44,7 @@ final class RowStates {
   private static boolean isSupported(AggregateCall call) {
     return !call.distinct()
         && switch (call.function()) {
-          case SUM -> !call.argumentTypes().getFirst().isDecimalFloat();
-          case COUNT, MIN, MAX, ANY_VALUE, BOOL_AND, BOOL_OR, BIT_AND, BIT_OR, BIT_XOR -> true;
+          case COUNT, SUM, MIN, MAX, ANY_VALUE, BOOL_AND, BOOL_OR, BIT_AND, BIT_OR, BIT_XOR -> true;
           default -> false;
         };
   }
@@ -72,6 +71,10 @@ final class RowStates {
       return new LongColumn(counts, null, 0, 1);
     }
     ColumnVector argument = rows.getColumn(indexes[0]);
+    if (call.function() == AggregateFunction.SUM
+        && call.argumentTypes().getFirst().isDecimalFloat()) {
+      argument = DecimalFloatSumAccumulator.convertToStates((Int128Column) argument, rowCount);
+    }
     if (argument instanceof LongColumn narrow
         && Accumulators.getStateType(call).getPhysicalType() == PhysicalType.INT128) {
       long[] signs = reserveBuffer(callIndex, rowCount);

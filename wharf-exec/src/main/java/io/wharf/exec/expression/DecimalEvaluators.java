@@ -76,28 +76,32 @@ final class DecimalEvaluators {
   }
 
   /**
-   * Returns the fixed-point division that equals {@code expression}, or null unless that only
-   * rounds a floating-point quotient of exact operands to its own scale.
+   * Returns the fixed-point operation that equals {@code expression}, or null unless that only
+   * rounds a quotient of exact operands, or a converted float, to its own scale.
    */
-  static @Nullable Call findRoundedDivision(Expression expression) {
-    Type type = expression.type();
+  static @Nullable Expression findFixedPointForm(Expression expression) {
     boolean rounds =
         expression instanceof Call call
             ? call.function() == ScalarFunction.ROUND && keepsScale(call)
             : expression instanceof Cast;
-    if (!rounds
-        || type.kind() != TypeKind.DECIMAL
-        || !(Expressions.getChildren(expression).getFirst() instanceof Call quotient)
-        || !dividesExactOperands(quotient)) {
+    if (!rounds || expression.type().kind() != TypeKind.DECIMAL) {
       return null;
     }
     // Unlike a cast, round does not underflow.
-    Call division =
-        new Call(
-            ScalarFunction.DIVIDE,
-            quotient.arguments(),
-            expression instanceof Cast ? type : type.withVariant(Type.Variant.DECLARED));
-    return getDividendShift(division) >= 0 ? division : null;
+    Type type =
+        expression instanceof Cast
+            ? expression.type()
+            : expression.type().withVariant(Type.Variant.DECLARED);
+    Expression operand = Expressions.getChildren(expression).getFirst();
+    if (operand instanceof Call quotient && dividesExactOperands(quotient)) {
+      Call division = new Call(ScalarFunction.DIVIDE, quotient.arguments(), type);
+      return getDividendShift(division) >= 0 ? division : null;
+    }
+    return operand instanceof Cast cast
+            && cast.type().isDecimalFloat()
+            && cast.operand().type().getPhysicalType() == PhysicalType.DOUBLE
+        ? new Cast(cast.operand(), type, false)
+        : null;
   }
 
   private static boolean dividesExactOperands(Call call) {

@@ -1,5 +1,6 @@
 package io.wharf.exec.expression;
 
+import java.util.Objects;
 import io.wharf.error.WharfException;
 import io.wharf.exec.function.RowKernel;
 import io.wharf.sql.collection.Lists;
@@ -104,7 +105,7 @@ public final class ExpressionCompiler {
   }
 
   private Evaluator compileRoot(Expression expression) {
-    return switch (expression) {
+    return switch (Objects.requireNonNullElse(DecimalEvaluators.findFixedPointForm(expression), expression)) {
       case Variable variable -> {
         int index = getInputIndex(variable);
         yield batch -> batch.getColumn(index);
@@ -177,10 +178,6 @@ public final class ExpressionCompiler {
       return DecimalEvaluators.createBucketing(
           call, bucketWidth, compile(operands.getFirst()), compile(operands.getLast()));
     }
-    Call roundedDivision = DecimalEvaluators.findRoundedDivision(call);
-    if (roundedDivision != null) {
-      return compileCall(roundedDivision);
-    }
     Evaluator[] arguments = new Evaluator[call.arguments().size()];
     Arrays.setAll(arguments, i -> compile(call.arguments().get(i)));
     Evaluator decimalFloatEvaluator = DecimalFloatEvaluator.findForCall(call, arguments);
@@ -246,10 +243,6 @@ public final class ExpressionCompiler {
   }
 
   private Evaluator compileCast(Cast cast) {
-    Call division = DecimalEvaluators.findRoundedDivision(cast);
-    if (division != null) {
-      return compileCall(division);
-    }
     Evaluator operand = compile(cast.operand());
     return ExpressionTraits.isIdentity(cast)
         ? operand

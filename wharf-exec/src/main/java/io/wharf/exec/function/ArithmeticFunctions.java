@@ -1,5 +1,7 @@
 package io.wharf.exec.function;
 
+import io.wharf.type.Decimals;
+import io.wharf.type.DecimalFloat;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.plan.Expression.Call;
@@ -176,10 +178,19 @@ final class ArithmeticFunctions {
         });
   }
 
-  /** Returns the second argument, a decimal, or throws 22012 if it is zero. */
+  /**
+   * Returns the second argument, the decimal divisor of an integer division. Throws 22012 if it is
+   * zero, and 22003 if an inexact dividend lacks the digits that decide the remainder.
+   */
   static BigDecimal getDivisor(Invocation call) {
     BigDecimal divisor = call.getBigDecimal(1);
     requireDivisor(divisor.signum() != 0);
+    if (call.getType(0).isDecimalFloat() && call.getHigh(0) != 0) {
+      BigDecimal dividend = call.getBigDecimal(0);
+      int quotientDigitCount =
+          (dividend.precision() - dividend.scale()) - (divisor.precision() - divisor.scale());
+      DecimalFloat.requireDigitCount(quotientDigitCount + Decimals.MIN_SIGNIFICANT_DIGITS);
+    }
     return divisor;
   }
 

@@ -2,6 +2,7 @@ package io.wharf.sql.optimizer;
 
 import static io.wharf.sql.collection.Lists.mapAll;
 
+import java.math.BigDecimal;
 import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expression.Call;
@@ -151,12 +152,29 @@ public final class InexactExpressionRewriter {
   private static boolean roundsResult(Call call) {
     return isInexactNumber(call.type())
         && switch (call.function()) {
-          case DIVIDE, POWER, SQRT, EXP, LN, LOG, LOG10 -> true;
+          case POWER, SQRT, EXP, LN, LOG, LOG10 -> true;
+ case DIVIDE -> !isExactDivision(call);
           case MULTIPLY ->
               call.type().scale()
                   < call.arguments().stream().mapToInt(factor -> factor.type().scale()).sum();
           default -> false;
         };
+  }
+
+  /** Returns whether the type of {@code division} holds every quotient, as for {@code a / 100}. */
+  private static boolean isExactDivision(Call division) {
+    Expression operand = division.arguments().getLast();
+    if (operand instanceof Cast cast && !cast.explicit() && cast.operand().type().isInteger()) {
+      operand = cast.operand();
+    }
+    if (!(operand instanceof Constant(Type type, Value value))
+        || value.isNull()) {
+      return false;
+    }
+    BigDecimal divisor = Decimals.toBigDecimal(type, value);
+    int addedScale = division.type().scale() - division.arguments().getFirst().type().scale();
+    return divisor.signum() != 0
+        && BigDecimal.ONE.scaleByPowerOfTen(addedScale).remainder(divisor).signum() == 0;
   }
 
   /** Returns whether the type of a {@code round} or {@code trunc} has all the digits it keeps. */

@@ -27,6 +27,8 @@ SELECT round(x, 2) FROM v, generate_series(q * c, 60000, 20000) x WHERE id = 1; 
 WITH RECURSIVE r (n, x) AS (SELECT 0, q FROM v WHERE id = 1 UNION SELECT n + 1, x * 1000 FROM r WHERE n < 5) SELECT round(max(x), 2) FROM r; -- rows: 33333.33
 PREPARE share (numeric, numeric) AS SELECT round(a / $1 * $2, 2) FROM t WHERE id = 1;
 EXECUTE share (3e10, 1e15); -- rows: 33333.33
+EXECUTE share (1, exp(-30.0) * 1e17); -- rows: 9357.62
+SELECT floor(c * 1000 / 7), floor(c * 1000 / 8), floor(-a / 7), floor(-a / 8) FROM t WHERE id = 1; -- rows: 142857142857142857|125000000000000000|-1|-1
 
 -- case: a stored value is rounded once
 CREATE TABLE t (id int, a numeric(20, 2), b numeric(20, 2), c numeric(20, 2), fee numeric(20, 2), plain numeric);

@@ -4,6 +4,7 @@ import static io.wharf.type.DecimalFloat.MATH_CONTEXT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -74,9 +75,11 @@ class DecimalFloatTest {
       assertValue(
           new DecimalFloat().set(unscaled.getHigh(), unscaled.getLow(), type), exact, exact);
       BigDecimal value = generateNumber(34);
+      BigDecimal rounded = value.setScale(type.scale(), RoundingMode.HALF_UP);
+      boolean hasUnknownDigits = rounded.precision() - Math.max(type.scale() - 6, 0) > 34;
       assertThat(getOutcome(() -> create(value).roundToType(type, new Int128())))
           .as("%s as %s %s", value, type.variant(), type)
-          .isEqualTo(getOutcome(() -> new Int128().setSignificant(value, type)));
+          .isEqualTo(hasUnknownDigits ? SqlState.NUMERIC_VALUE_OUT_OF_RANGE : getOutcome(() -> new Int128().setSignificant(value, type)));
     }
   }
 

@@ -2,6 +2,7 @@ package io.wharf.exec.expression;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
 import io.wharf.exec.function.RowKernel;
 import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.plan.Expression;
@@ -93,7 +94,7 @@ final class DecimalEvaluators {
             ? expression.type()
             : expression.type().withVariant(Type.Variant.DECLARED);
     Expression operand = Expressions.getChildren(expression).getFirst();
-    if (operand instanceof Call quotient && dividesExactOperands(quotient)) {
+    if (operand instanceof Call quotient && quotient.type().isDecimalFloat() && dividesExactOperands(quotient)) {
       Call division = new Call(ScalarFunction.DIVIDE, quotient.arguments(), type);
       return getDividendShift(division) >= 0 ? division : null;
     }
@@ -106,7 +107,7 @@ final class DecimalEvaluators {
 
   private static boolean dividesExactOperands(Call call) {
     return call.function() == ScalarFunction.DIVIDE
-        && call.type().isDecimalFloat()
+        && (call.type().isDecimalFloat() || call.type().isInexact())
         && call.arguments().stream().noneMatch(operand -> operand.type().isDecimalFloat());
   }
 
@@ -139,9 +140,12 @@ final class DecimalEvaluators {
               }
             },
             call.type());
-    Evaluator division =
-        requireNonNull(DecimalFloatEvaluator.findForCall(quotient, input, divisor));
-    Evaluator ofWideValues = requireNonNull(DecimalFloatEvaluator.findForCall(call, division));
+    Call wideQuotient = new Call(quotient.function(), quotient.arguments(), Type.DECFLOAT);
+    Evaluator ofWideValues =
+        requireNonNull(
+            DecimalFloatEvaluator.findForCall(
+                new Call(call.function(), List.of(wideQuotient), call.type()),
+                requireNonNull(DecimalFloatEvaluator.findForCall(wideQuotient, input, divisor))));
     return batch -> {
       ColumnVector column = dividend.evaluate(batch);
       LongColumn longs =

@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import io.wharf.sql.optimizer.InexactExpressionRewriter;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
@@ -152,7 +153,7 @@ final class CommandBinder {
             state.isExplained(),
             prepared.conventions());
     ResultColumn.requireUnchanged(prepared.statementColumns(), bound.resultColumns());
-    return new BoundStatement.Execute(bound, arguments);
+    return new BoundStatement.Execute(bound, Lists.mapAll(arguments, InexactExpressionRewriter::rewriteConstant));
   }
 
   private Duration evaluateRetention(Expr retention) {

@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import io.wharf.sql.optimizer.InexactExpressionRewriter;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Expr;
@@ -75,7 +76,7 @@ final class ExpressionBinder {
     Value value =
         bound instanceof Constant constant
             ? constant.value()
-            : state.getContext().getConstantEvaluator().evaluate(bound);
+            : state.getContext().getConstantEvaluator().evaluate(InexactExpressionRewriter.rewriteConstant(bound));
     if (value.isNull()) {
       throw WharfException.format(
           SqlState.NULL_VALUE_NOT_ALLOWED, "argument of %s must not be null", construct);

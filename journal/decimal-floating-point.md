@@ -1,0 +1,43 @@
+# Inexact numerics are computed in decimal floating point
+
+**Problem.** A quotient or a power was rounded to its fixed scale at once, so a later factor magnified the error:
+`round(a / b * c, 2)` of 1, 3e10 and 1e15 gave 33333.30. Two classes guessed where that could happen, and
+[both missed cases and refused good ones](bug-magnified-rounding-error.md).
+
+**Decision.** The binder's types are unchanged. The optimizer's first pass, `InexactPlanRewriter`, retypes inexact values as `DECFLOAT`
+(34 digits, in an order-preserving 128-bit encoding) and rounds them where they are returned or stored. Sums are exact, in 256 bits with a
+BigDecimal for outliers, so they do not depend on row order, and the result caches can subtract rows.
+
+**Options not built.**
+- A scale for each value: Parquet and Iceberg need fixed scales.
+- The new type in the binder: every overload, common type and stored view would have to know it.
+- Sums rounded at each step: they depend on row order, and the mean of equal quotients would differ from the quotient.
+
+**The plain rule needed three amendments.**
+- `1 - sum(share)` is about 1e-34, which "six digits or 22003" refuses. `TermSign` exempts values whose terms can cancel.
+  Flushing small differences to zero was rejected, because no threshold suits both a sum of z-scores and an exact difference.
+- A quotient stored by CREATE TABLE AS would no longer equal its expression, as it does in PostgreSQL. An inexact value is therefore
+  rounded when it is compared with an exact one of its own scale. Doing so for every smaller scale would make `1 - exp(-40.0) < 1` false.
+- The first version returned 5 for `power(2::numeric, 120) % 7`, which is 1 and used to overflow. Results that need unknown integer digits are now refused.
+
+**Cost.** CPU nanoseconds for each of 10,000,000 rows of `numeric(20, 2)`, scan included, on two cores of a busy AMD EPYC machine.
+The versions alternated, with three runs each after two for warm-up.
+
+| Expression | Fixed point (c25ce429) | First version | Tuned |
+|---|--:|--:|--:|
+| `sum(a)` | 8-10 | 9-18 | 7-11 |
+| `sum(a / b)` | 59-62 | 101-117 | 91-105 |
+| `sum(round(a / b * c, 2))` | 75-89 | 206-237 | 195-218 |
+| `a > (SELECT avg(b) ...)` | 31-38 | 31-46 | 37-49 |
+| `a / b > 1.5` | 57-61 | 89-96 | 64-75 |
+| `sum(round(a / b, 2))` | 60-64 | 273-290 | 56-57 |
+| `sum(a / 100)` | 12-15 | 107-108 | 14-16 |
+| `sum(round(f::numeric, 2))` of a float | 28-29 | 98-130 | 31-33 |
+| `sum(a / b + c)` | 80-87 | 202-229 | 191-195 |
+| `sum(a / b)` in 1,000,000 groups | 92-138 | 425-487 | 262-369 |
+| `stddev(a / b)` | 140-166 | 303-352 | 295-349 |
+| `sum((a / b)::float8)` | 249-273 | 343-395 | 356-423 |
+
+`round(a / b, 2)` was slow because a small quotient ran an underflow check in BigDecimal that its type did not need. `a / 100` is exact,
+and keeps its kernel. Long division for divisors of up to nine digits gained only about 15 ns. Single-row states helped the grouped sum.
+The plans of the dashboard queries are unchanged.

@@ -162,7 +162,9 @@ public final class DecimalFloat {
 
   /**
    * Rounds the value to the scale of the integer or DECIMAL {@code type}, and returns {@code
-   * result}, set to the unscaled value. Throws 22003 if that exceeds the precision of a DECIMAL or underflows an inexact one, or if an integer digit or one of the first six fractional digits is unknown.
+   * result}, set to the unscaled value. Throws 22003 if that exceeds the precision of a DECIMAL or
+   * underflows an inexact one, or if an integer digit or one of the first six fractional digits is
+   * unknown.
    */
   @CanIgnoreReturnValue
   public Int128 roundToType(Type type, Int128 result) {
@@ -340,7 +342,9 @@ public final class DecimalFloat {
     return this;
   }
 
-  /** Throws 22003 if a result depends on the first {@code digitCount} digits, more than are kept. */
+  /**
+   * Throws 22003 if a result depends on the first {@code digitCount} digits, more than are kept.
+   */
   public static void requireDigitCount(int digitCount) {
     if (digitCount > PRECISION) {
       throw WharfException.format(

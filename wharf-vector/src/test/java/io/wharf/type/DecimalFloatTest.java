@@ -79,7 +79,10 @@ class DecimalFloatTest {
       boolean hasUnknownDigits = rounded.precision() - Math.max(type.scale() - 6, 0) > 34;
       assertThat(getOutcome(() -> create(value).roundToType(type, new Int128())))
           .as("%s as %s %s", value, type.variant(), type)
-          .isEqualTo(hasUnknownDigits ? SqlState.NUMERIC_VALUE_OUT_OF_RANGE : getOutcome(() -> new Int128().setSignificant(value, type)));
+          .isEqualTo(
+              hasUnknownDigits
+                  ? SqlState.NUMERIC_VALUE_OUT_OF_RANGE
+                  : getOutcome(() -> new Int128().setSignificant(value, type)));
     }
   }
 

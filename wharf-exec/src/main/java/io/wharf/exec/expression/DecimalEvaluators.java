@@ -2,7 +2,6 @@ package io.wharf.exec.expression;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.List;
 import io.wharf.exec.function.RowKernel;
 import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.plan.Expression;
@@ -25,6 +24,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -94,7 +94,9 @@ final class DecimalEvaluators {
             ? expression.type()
             : expression.type().withVariant(Type.Variant.DECLARED);
     Expression operand = Expressions.getChildren(expression).getFirst();
-    if (operand instanceof Call quotient && quotient.type().isDecimalFloat() && dividesExactOperands(quotient)) {
+    if (operand instanceof Call quotient
+        && quotient.type().isDecimalFloat()
+        && dividesExactOperands(quotient)) {
       Call division = new Call(ScalarFunction.DIVIDE, quotient.arguments(), type);
       return getDividendShift(division) >= 0 ? division : null;
     }

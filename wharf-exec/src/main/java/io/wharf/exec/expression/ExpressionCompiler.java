@@ -1,6 +1,5 @@
 package io.wharf.exec.expression;
 
-import java.util.Objects;
 import io.wharf.error.WharfException;
 import io.wharf.exec.function.RowKernel;
 import io.wharf.sql.collection.Lists;
@@ -35,6 +34,7 @@ import io.wharf.vector.DoubleColumn;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
@@ -105,7 +105,8 @@ public final class ExpressionCompiler {
   }
 
   private Evaluator compileRoot(Expression expression) {
-    return switch (Objects.requireNonNullElse(DecimalEvaluators.findFixedPointForm(expression), expression)) {
+    return switch (Objects.requireNonNullElse(
+        DecimalEvaluators.findFixedPointForm(expression), expression)) {
       case Variable variable -> {
         int index = getInputIndex(variable);
         yield batch -> batch.getColumn(index);

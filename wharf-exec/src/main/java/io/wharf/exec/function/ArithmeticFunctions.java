@@ -1,11 +1,11 @@
 package io.wharf.exec.function;
 
-import io.wharf.type.Decimals;
-import io.wharf.type.DecimalFloat;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.plan.Expression.Call;
 import io.wharf.type.DateTimes;
+import io.wharf.type.DecimalFloat;
+import io.wharf.type.Decimals;
 import io.wharf.type.Int128;
 import io.wharf.type.IntervalArithmetic;
 import io.wharf.type.Type;

@@ -1,6 +1,5 @@
 package io.wharf.sql.binder;
 
-import io.wharf.sql.optimizer.InexactExpressionRewriter;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
@@ -9,6 +8,7 @@ import io.wharf.sql.ast.Command;
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.collection.Lists;
+import io.wharf.sql.optimizer.InexactExpressionRewriter;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
@@ -153,7 +153,8 @@ final class CommandBinder {
             state.isExplained(),
             prepared.conventions());
     ResultColumn.requireUnchanged(prepared.statementColumns(), bound.resultColumns());
-    return new BoundStatement.Execute(bound, Lists.mapAll(arguments, InexactExpressionRewriter::rewriteConstant));
+    return new BoundStatement.Execute(
+        bound, Lists.mapAll(arguments, InexactExpressionRewriter::rewriteConstant));
   }
 
   private Duration evaluateRetention(Expr retention) {

@@ -1,6 +1,5 @@
 package io.wharf.sql.binder;
 
-import io.wharf.sql.optimizer.InexactExpressionRewriter;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Expr;
@@ -8,6 +7,7 @@ import io.wharf.sql.ast.Query;
 import io.wharf.sql.ast.TypeName;
 import io.wharf.sql.collection.Lists;
 import io.wharf.sql.function.ScalarFunction;
+import io.wharf.sql.optimizer.InexactExpressionRewriter;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expression.Constant;
@@ -76,7 +76,10 @@ final class ExpressionBinder {
     Value value =
         bound instanceof Constant constant
             ? constant.value()
-            : state.getContext().getConstantEvaluator().evaluate(InexactExpressionRewriter.rewriteConstant(bound));
+            : state
+                .getContext()
+                .getConstantEvaluator()
+                .evaluate(InexactExpressionRewriter.rewriteConstant(bound));
     if (value.isNull()) {
       throw WharfException.format(
           SqlState.NULL_VALUE_NOT_ALLOWED, "argument of %s must not be null", construct);

@@ -2,7 +2,6 @@ package io.wharf.sql.optimizer;
 
 import static io.wharf.sql.collection.Lists.mapAll;
 
-import java.math.BigDecimal;
 import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expression.Call;
@@ -22,6 +21,7 @@ import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -153,7 +153,7 @@ public final class InexactExpressionRewriter {
     return isInexactNumber(call.type())
         && switch (call.function()) {
           case POWER, SQRT, EXP, LN, LOG, LOG10 -> true;
- case DIVIDE -> !isExactDivision(call);
+          case DIVIDE -> !isExactDivision(call);
           case MULTIPLY ->
               call.type().scale()
                   < call.arguments().stream().mapToInt(factor -> factor.type().scale()).sum();
@@ -167,8 +167,7 @@ public final class InexactExpressionRewriter {
     if (operand instanceof Cast cast && !cast.explicit() && cast.operand().type().isInteger()) {
       operand = cast.operand();
     }
-    if (!(operand instanceof Constant(Type type, Value value))
-        || value.isNull()) {
+    if (!(operand instanceof Constant(Type type, Value value)) || value.isNull()) {
       return false;
     }
     BigDecimal divisor = Decimals.toBigDecimal(type, value);

@@ -24,13 +24,10 @@ import io.wharf.table.model.SequenceRanges;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 
 /** The stored form of a whole snapshot. */
 public final class CheckpointCodec {
-  private static final int FIRST_VERSION_WITH_FORMER_NAMES = 3;
 
   private CheckpointCodec() {}
 
@@ -74,37 +71,11 @@ public final class CheckpointCodec {
                 .addKeyReassignmentsBuilder()
                 .setTableId(tableId)
                 .addAllBounds(ranges.bounds()));
-    snapshot
-        .formerNames
-        .namesByTable()
-        .forEach(
-            (tableId, names) ->
-                names.forEach(
-                    name ->
-                        checkpoint
-                            .addFormerNamesBuilder()
-                            .setTableId(tableId)
-                            .setSchemaName(name.schemaName())
-                            .setName(name.name())
-                            .setEndSequence(name.endSequence())
-                            .setOwnerName(name.ownerName())
-                            .setHadAdoptedLocations(name.hadAdoptedLocations())));
+    checkpoint.setDroppedTables(DroppedTablesCodec.encode(snapshot.droppedTables));
     return Envelope.CHECKPOINT.wrap(checkpoint.build());
   }
 
-  /**
-   * Returns whether the format of {@code bytes}, which {@link #decode} has accepted, predates them.
-   */
-  public static boolean lacksFormerNames(byte[] bytes) {
-    return Envelope.getVersion(bytes) < FIRST_VERSION_WITH_FORMER_NAMES;
-  }
-
   public static Snapshot decode(String objectName, byte[] bytes) {
-    return decode(objectName, bytes, FormerNames.EMPTY);
-  }
-
-  /** Takes {@code recoveredNames} as the former names of a checkpoint that lacks them. */
-  public static Snapshot decode(String objectName, byte[] bytes, FormerNames recoveredNames) {
     Stored.Checkpoint checkpoint =
         Envelope.CHECKPOINT.unwrap(objectName, bytes, Stored.Checkpoint.parser());
     SnapshotEditor editor =
@@ -147,33 +118,12 @@ public final class CheckpointCodec {
           editor.keyReassignments.plus(
               stored.getTableId(), new SequenceRanges(List.copyOf(stored.getBoundsList())));
     }
-    editor.formerNames = recoveredNames;
-    for (Stored.Checkpoint.FormerName stored : checkpoint.getFormerNamesList()) {
-      editor.formerNames =
-          editor.formerNames.addName(
-              stored.getTableId(),
-              new FormerNames.Name(
-                  stored.getSchemaName(),
-                  stored.getName(),
-                  stored.getEndSequence(),
-                  stored.getOwnerName(),
-                  stored.getHadAdoptedLocations()));
-    }
     for (Stored.Checkpoint.Erasures stored : checkpoint.getErasuresList()) {
       editor.erasures =
-          editor.erasures.plus(
-              stored.getTableId(),
-              ErasureCodec.decodeBatches(
-                  stored,
-                  batch ->
-                      Stream.of(batch.getFirstSequence(), batch.getLastSequence())
-                          .flatMap(
-                              sequence ->
-                                  editor
-                                      .findPredecessors(stored.getTableId(), sequence, true)
-                                      .stream())
-                          .collect(Collectors.toSet())));
+          editor.erasures.plus(stored.getTableId(), ErasureCodec.decodeBatches(stored));
     }
+    editor.droppedTables =
+        DroppedTablesCodec.decode(checkpoint, Envelope.getVersion(bytes), editor);
     editor.idempotencyKeys = IdempotencyCodec.decodeKeys(checkpoint);
     return editor.build();
   }

@@ -5,7 +5,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.pcollections.PMap;
 
@@ -37,24 +36,19 @@ public final class ErasureRetention {
     ErasureBatch last = oldest.getLast();
     ErasureBatch merged =
         new ErasureBatch(
-                last.tableName(),
-                oldest.getFirst().firstSequence(),
-                last.lastSequence(),
-                last.firstMillis(),
-                oldest.stream().mapToLong(ErasureBatch::keyCount).sum(),
-                last.state(),
-                last.stateMillis(),
-                last.purgeSequence(),
-                last.expiryMillis(),
-                oldest.stream().mapToLong(ErasureBatch::writtenBytes).sum(),
-                oldest.stream().mapToLong(ErasureBatch::originSequence).min().orElseThrow(),
-                last.firstRunningMillis(),
-                last.stateRunningMillis(),
-                Set.of())
-            .addPredecessors(
-                oldest.stream()
-                    .flatMap(batch -> batch.predecessorIds().stream())
-                    .collect(Collectors.toSet()));
+            last.tableName(),
+            oldest.getFirst().firstSequence(),
+            last.lastSequence(),
+            last.firstMillis(),
+            oldest.stream().mapToLong(ErasureBatch::keyCount).sum(),
+            last.state(),
+            last.stateMillis(),
+            last.purgeSequence(),
+            last.expiryMillis(),
+            oldest.stream().mapToLong(ErasureBatch::writtenBytes).sum(),
+            oldest.stream().mapToLong(ErasureBatch::originSequence).min().orElseThrow(),
+            last.firstRunningMillis(),
+            last.stateRunningMillis());
     return Stream.concat(Stream.of(merged), batches.stream().skip(oldest.size())).toList();
   }
 

@@ -49,7 +49,7 @@ public final class Snapshot {
   final PMap<Long, ErasureGuard> erasureGuards;
   final ResidualCopies residualCopies;
   final FileLedger fileLedger;
-  final FormerNames formerNames;
+  final DroppedTables droppedTables;
   final PMap<Long, SequenceRanges> keyReassignments;
   final IdempotencyKeys idempotencyKeys;
 
@@ -74,7 +74,7 @@ public final class Snapshot {
     erasureGuards = TreePMap.empty();
     residualCopies = ResidualCopies.EMPTY;
     fileLedger = FileLedger.EMPTY;
-    formerNames = FormerNames.EMPTY;
+    droppedTables = DroppedTables.EMPTY;
     keyReassignments = TreePMap.empty();
     idempotencyKeys = IdempotencyKeys.EMPTY;
   }
@@ -95,7 +95,7 @@ public final class Snapshot {
     erasureGuards = editor.erasureGuards;
     residualCopies = editor.residualCopies;
     fileLedger = editor.fileLedger;
-    formerNames = editor.formerNames;
+    droppedTables = editor.droppedTables;
     keyReassignments = editor.keyReassignments;
     idempotencyKeys = editor.idempotencyKeys;
   }
@@ -227,23 +227,36 @@ public final class Snapshot {
     return keyReassignments.getOrDefault(tableId, SequenceRanges.EMPTY).removeUpTo(startSequence);
   }
 
-  public FormerNames getFormerNames() {
-    return formerNames;
+  public DroppedTables getDroppedTables() {
+    return droppedTables;
   }
 
-  /** See {@link FormerNames#listDroppedPredecessors}. */
-  public Set<Long> listDroppedPredecessors(ErasureBatch batch) {
-    return formerNames.listDroppedPredecessors(batch, tables);
+  /** Returns whether another permanent table has had an ERASE since the table's creation. */
+  public boolean precedesErasure(long tableId) {
+    boolean isRecorded = tables.containsKey(tableId) || droppedTables.findEntry(tableId) != null;
+    return !erasures.isEmpty()
+        && !droppedTables
+            .idsAfterErasures()
+            .contains(isRecorded ? tableId : DroppedTables.UNRECORDED_ID);
+  }
+
+  /** Returns whether the table, live or dropped, is known to be temporary. */
+  public boolean isTemporaryTable(long tableId) {
+    TableState table = tables.get(tableId);
+    DroppedTables.Entry dropped = droppedTables.findEntry(tableId);
+    return table != null
+        ? TableDefinition.isTemporarySchema(table.definition.schemaName())
+        : dropped != null && TableDefinition.isTemporarySchema(dropped.schemaName());
   }
 
   /** Returns whether the table is dropped, and is known to be in no retained version. */
   public boolean isExpiredTable(long tableId) {
-    List<FormerNames.Name> names = formerNames.getNames(tableId);
+    DroppedTables.Entry dropped = droppedTables.findEntry(tableId);
     // The drop of a table with erasures raises its watermark.
     return !tables.containsKey(tableId)
         && (erasures.containsKey(tableId)
-            || (!names.isEmpty()
-                && getWatermark(tableId).snapshotSequence() >= names.getLast().endSequence()));
+            || (dropped != null
+                && getWatermark(tableId).snapshotSequence() >= dropped.dropSequence()));
   }
 
   public FileLedger getFileLedger() {

@@ -31,12 +31,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.pcollections.PMap;
 
 /**
@@ -59,12 +57,9 @@ public final class SnapshotEditor {
   PMap<Long, ErasureGuard> erasureGuards;
   ResidualCopies residualCopies;
   FileLedger fileLedger;
-  FormerNames formerNames;
+  DroppedTables droppedTables;
   PMap<Long, SequenceRanges> keyReassignments;
   IdempotencyKeys idempotencyKeys;
-
-  /** The statement's erasures, whose predecessors depend on the names and owners at its end. */
-  private final List<Change.Erase> pendingErasures = new ArrayList<>();
 
   /** Continues the entry of {@code base}, which is unaffected if an edit throws. */
   public SnapshotEditor(Snapshot base) {
@@ -83,7 +78,7 @@ public final class SnapshotEditor {
     erasureGuards = base.erasureGuards;
     residualCopies = base.residualCopies;
     fileLedger = base.fileLedger;
-    formerNames = base.formerNames;
+    droppedTables = base.droppedTables;
     keyReassignments = base.keyReassignments;
     idempotencyKeys = base.idempotencyKeys;
   }
@@ -155,8 +150,7 @@ public final class SnapshotEditor {
         inferErasure(change);
       }
     }
-    pendingErasures.forEach(this::addPredecessors);
-    pendingErasures.clear();
+
     release(summary.id());
     if (summary.idempotencyKey() != null) {
       CommitOutcome.Committed result =
@@ -220,7 +214,10 @@ public final class SnapshotEditor {
       }
       case Change.AccessChange step -> access = access.apply(step, this::hasObject);
       case Change.ArchiveKeys archive -> idempotencyKeys = idempotencyKeys.addRun(archive);
-      case Change.CreateTable(TableDefinition definition) -> addTable(createEmptyTable(definition));
+      case Change.CreateTable(TableDefinition definition) -> {
+        addTable(createEmptyTable(definition));
+        droppedTables = droppedTables.recordCreation(definition.id());
+      }
       case Change.AlterTable(TableDefinition definition) -> alterTable(definition);
       case Change.DropTable(long tableId) -> {
         TableDefinition dropped = getTable(tableId).definition;
@@ -382,7 +379,14 @@ public final class SnapshotEditor {
     TableState table = getTable(tableId);
     TableDefinition definition = table.definition;
     namespace = namespace.removeTable(definition);
-    formerNames = formerNames.recordChange(table, null, sequence, getOwnerName(tableId));
+    droppedTables =
+        droppedTables.recordDrop(
+            new DroppedTables.Entry(
+                tableId,
+                definition.schemaName(),
+                definition.name(),
+                getOwnerName(tableId),
+                sequence));
     tables = tables.minus(tableId);
     residualCopies =
         residualCopies.addDroppedOriginals(table, tables.values(), fileLedger, sequence);
@@ -424,37 +428,8 @@ public final class SnapshotEditor {
                   sequence,
                   time,
                   erase));
-      pendingErasures.add(erase);
+      droppedTables = droppedTables.recordErasure(getTable(tableId).definition);
     }
-  }
-
-  /** A batch never loses a predecessor, whatever later happens to names and owners. */
-  private void addPredecessors(Change.Erase erase) {
-    List<ErasureBatch> batches = new ArrayList<>(requireNonNull(erasures.get(erase.tableId())));
-    batches.add(
-        batches
-            .removeLast()
-            .addPredecessors(
-                findPredecessors(erase.tableId(), sequence, erase.originSequence() > 0)));
-    erasures = erasures.plus(erase.tableId(), List.copyOf(batches));
-  }
-
-  /** See {@link FormerNames#findPredecessors}. */
-  Set<Long> findPredecessors(long tableId, long erasureSequence, boolean isRepetition) {
-    return formerNames.findPredecessors(
-        tableId, erasureSequence, isRepetition, this::findPresentName);
-  }
-
-  private FormerNames.@Nullable Name findPresentName(long tableId) {
-    TableState table = tables.get(tableId);
-    return table == null
-        ? null
-        : new FormerNames.Name(
-            table.definition.schemaName(),
-            table.definition.name(),
-            Long.MAX_VALUE,
-            getOwnerName(tableId),
-            false);
   }
 
   private String getOwnerName(long tableId) {
@@ -517,8 +492,7 @@ public final class SnapshotEditor {
           table.definition.schemaVersion());
     }
     namespace = namespace.removeTable(table.definition).addTable(definition);
-    formerNames =
-        formerNames.recordChange(table, definition, sequence, getOwnerName(definition.id()));
+
     putTable(table.withDefinition(definition));
     addTombstoneTables(definition);
     if (TableKeys.findEraseKey(table.definition) == null
@@ -581,8 +555,12 @@ public final class SnapshotEditor {
       return;
     }
     warehouseWatermark = warehouseWatermark.raiseTo(watermark);
-    formerNames =
-        formerNames.removeExpired(warehouseWatermark.snapshotSequence(), erasures, tables);
+    droppedTables =
+        droppedTables.removeEntries(
+            entry ->
+                entry.dropSequence() <= warehouseWatermark.snapshotSequence()
+                    && erasures.getOrDefault(entry.tableId(), List.of()).stream()
+                        .allMatch(batch -> batch.state() == ErasureBatch.State.PURGED));
     for (Map.Entry<Long, GcWatermark> entry : tableWatermarks.entrySet()) {
       if (warehouseWatermark.raiseTo(entry.getValue()).equals(warehouseWatermark)) {
         tableWatermarks = tableWatermarks.minus(entry.getKey());

@@ -18,6 +18,7 @@ import io.wharf.table.format.Stored;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.Coordinators;
 import io.wharf.table.model.ErasureBatch;
+import io.wharf.table.model.ErasureGuard;
 import io.wharf.table.model.GcWatermark;
 import io.wharf.table.model.KeyRun;
 import io.wharf.table.model.LoadedFile;
@@ -137,6 +138,9 @@ class ChangeEncodingTest {
         new Change.ArchiveKeys(new KeyRun(1, 2, 3, 4, 5, 6, 7, 8, 9, 10), List.of(11L)),
         "b204270a1b09010000000000000010021803200428053006380740084809500a"
             + "12080b00000000000000");
+    assertEncoding(
+        new Change.SetErasureGuard(7, new ErasureGuard(true, List.of("t"))),
+        "92030e09070000000000000010011a0174");
     assertEncoding(new Change.ReassignEraseKey(7), "e9010700000000000000");
     assertEncoding(
         new Change.ReplaceView(

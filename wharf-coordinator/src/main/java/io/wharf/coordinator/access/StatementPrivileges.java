@@ -65,7 +65,7 @@ public final class StatementPrivileges {
       case BoundStatement.ForgetFiles _ -> user.requireAdministrator("FORGET FILES");
       case BoundStatement.AlterSystem _ -> user.requireAdministrator("ALTER SYSTEM");
       case BoundStatement.Vacuum vacuum -> {
-        if (vacuum.tables().isEmpty()) {
+        if (vacuum.tables().isEmpty() && !vacuum.onlyDropped()) {
           user.requireAdministrator("VACUUM all tables");
         }
         vacuum.tables().forEach(table -> checkMaintenance(table, vacuum.retention() != null, user));

@@ -35,6 +35,7 @@ public final class CatalogLookups {
   private volatile boolean requiresFreshSnapshot;
   private volatile boolean listsDefinitions;
   private volatile boolean listsSchemas;
+  private volatile boolean ignoresErasures;
 
   /** The changes of the statement's transaction. */
   private final Supplier<List<Change>> uncommittedChanges;
@@ -102,6 +103,15 @@ public final class CatalogLookups {
 
   void addRead(CatalogRead read) {
     otherReads.add(read);
+  }
+
+  /** Lets the statement read dropped and renamed tables that may hold erased rows. */
+  public void ignoreErasures() {
+    ignoresErasures = true;
+  }
+
+  boolean ignoresErasures() {
+    return ignoresErasures;
   }
 
   void addHistory(long tableId) {

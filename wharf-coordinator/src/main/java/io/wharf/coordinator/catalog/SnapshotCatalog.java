@@ -125,13 +125,21 @@ public final class SnapshotCatalog implements Catalog, Statistics {
     }
     TableDefinition table = state.getDefinition();
     Snapshot newest = getErasureSnapshot();
-    ReplacedTableHistory history =
-        new ReplacedTableHistory(table, past, newest, services.commits());
-    history.requireNoLaterErasure();
-    if (history.hasLostName()) {
-      lookups.addRead(
-          new CatalogRead.NoErasure(
-              tableId, table.schemaName(), table.name(), newest.getSequence()));
+    TableState present = newest.findTable(tableId);
+    if ((present == null || !present.getDefinition().name().equals(table.name()))
+        && !lookups.ignoresErasures()) {
+      if (newest.precedesErasure(tableId)) {
+        throw WharfException.format(
+            SqlState.SNAPSHOT_TOO_OLD,
+            "version %d of table \"%s\" cannot be read, because the table was dropped or renamed, and may hold rows that were erased from another table: a superuser can read it after SET LOCAL wharf.ignore_erasures = on",
+            sequence,
+            table.name());
+      }
+      lookups.addRead(new CatalogRead.NoErasure(tableId, table.name()));
+      if (newest.getTables().stream()
+          .anyMatch(other -> TableKeys.findEraseKey(other.getDefinition()) != null)) {
+        lookups.requireFreshSnapshot();
+      }
     }
     // Only a fresh snapshot has every tombstone.
     if (Stream.of(

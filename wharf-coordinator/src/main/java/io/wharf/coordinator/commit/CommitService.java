@@ -398,6 +398,15 @@ public final class CommitService implements ManagedCache, AutoCloseable {
     }
   }
 
+  /** See {@link GarbageCollector#resumeCollection}. */
+  public void resumeCollection() {
+    try {
+      collector.resumeCollection();
+    } catch (IOException e) {
+      throw WharfException.from(e);
+    }
+  }
+
   /** See {@link LogRedactor}. */
   public void redactLog() {
     try {

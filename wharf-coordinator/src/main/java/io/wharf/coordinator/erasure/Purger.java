@@ -1,5 +1,7 @@
 package io.wharf.coordinator.erasure;
 
+import static java.util.Objects.requireNonNull;
+
 import io.wharf.coordinator.commit.CommitService;
 import io.wharf.coordinator.erasure.ResidualCopyTracker.PurgeRange;
 import io.wharf.coordinator.maintenance.Compactor;
@@ -17,6 +19,7 @@ import io.wharf.schema.TableKind;
 import io.wharf.storage.ObjectNames.ParsedName;
 import io.wharf.storage.file.DeletionVector;
 import io.wharf.storage.file.FileVersion;
+import io.wharf.table.DroppedTables;
 import io.wharf.table.ResidualCopies;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
@@ -34,10 +37,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
@@ -158,7 +164,13 @@ public final class Purger {
     long batchCount = 0;
     for (long tableId : snapshot.getErasures().keySet()) {
       TableState table = snapshot.findTable(tableId);
-      long firstCopySequence = snapshot.getResidualCopies().computeFirstSequence(tableId);
+      // Other dropped tables expire by the deadline of this one's successor.
+      long firstCopySequence =
+          snapshot.getResidualCopies().collectAwaitedCopies(tableId).entrySet().stream()
+              .filter(
+                  copy -> table != null || copy.getKey().kind() != ResidualCopy.Kind.DROPPED_TABLE)
+              .mapToLong(Map.Entry::getValue)
+              .reduce(Long.MAX_VALUE, Math::min);
       batchCount +=
           snapshot.getErasures(tableId).stream()
               .filter(
@@ -214,11 +226,14 @@ public final class Purger {
       List<ErasureBatch> batches =
           watermarked.getErasures(id).stream()
               .filter(batch -> batch.state() == State.REWRITTEN)
-              .takeWhile(batch -> PurgedHistory.hasExpired(watermarked, id, batch))
+              .takeWhile(
+                  batch -> batch.isRemovable(watermarked.getWatermark(id).snapshotSequence()))
               .takeWhile(
                   batch -> tableId.isEmpty() || !isDeferred(watermarked, id, batch, nowMillis))
               .toList();
       if (!batches.isEmpty()) {
+        steps.addAll(
+            PurgedHistory.planResidualTables(watermarked, id, batches.getLast().purgeSequence()));
         steps.add(
             new Change.AdvancePurge(id, State.PURGED, batches.getLast().lastSequence(), 0, 0));
         ranges.add(
@@ -227,6 +242,7 @@ public final class Purger {
       }
     }
     if (!steps.isEmpty()) {
+      failure.runStep(commits::resumeCollection);
       failure.runStep(commits::redactLog);
       failure.runStep(
           () -> steps.addAll(0, redactLocations(residualCopies.evictRows(watermarked, ranges))));
@@ -246,13 +262,83 @@ public final class Purger {
                   expireKeySets(
                       ranges.stream().mapToLong(PurgeRange::lastSequence).max().orElseThrow())));
       failure.throwIfFailed();
-      commit(steps.toArray(Change[]::new));
+      commit(steps.stream().distinct().toArray(Change[]::new));
       ranges.forEach(range -> deleteExpiredRowTombstones(range.tableId()));
-    } else if (tableId.isEmpty() && retention.isZero()) {
-      failure.runStep(auditor::deleteExpiredVersions);
+    } else {
+      // A rewrite that failed on one file has still replaced the others, whose bounds are logged.
+      if (watermarked.getErasures().entrySet().stream()
+          .filter(table -> tableId.orElse(table.getKey()) == table.getKey())
+          .flatMap(table -> table.getValue().stream())
+          .anyMatch(batch -> batch.state() == State.CLOSED)) {
+        failure.runStep(commits::redactLog);
+      }
+      if (tableId.isEmpty() && retention.isZero()) {
+        failure.runStep(auditor::deleteExpiredVersions);
+      }
     }
+    failure.runStep(this::removeExpiredResidualTables);
     failure.throwIfFailed();
     return reports.getFirst();
+  }
+
+  /**
+   * Expires and collects the dropped tables whose owner {@code ownerFilter} accepts, and returns
+   * their count.
+   */
+  public int collectDroppedTables(Predicate<String> ownerFilter) {
+    List<Change.RaiseWatermark> changes =
+        PurgedHistory.planDroppedTableExpiry(commits.getFreshSnapshot(), ownerFilter);
+    if (!changes.isEmpty()) {
+      commit(changes.toArray(Change[]::new));
+    }
+    List<Long> tableIds =
+        changes.stream()
+            .map(change -> requireNonNull(change.tableId()))
+            .filter(commits.getLastKnownSnapshot()::isExpiredTable)
+            .toList();
+    tableIds.forEach(this::collectTable);
+    removeExpiredResidualTables();
+    if (tableIds.size() < changes.size()) {
+      throw WharfException.format(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "%d dropped tables cannot expire until a transaction with an older reservation ends",
+          changes.size() - tableIds.size());
+    }
+    return tableIds.size();
+  }
+
+  private void collectTable(long tableId) {
+    CollectionReport _ =
+        commits.collectGarbage(OptionalLong.of(tableId), GarbageCollector.DEFAULT_RETENTION, false);
+  }
+
+  /** A dropped table stays listed until neither the store, the log nor a cache has its values. */
+  private void removeExpiredResidualTables() {
+    Snapshot snapshot = commits.getLastKnownSnapshot();
+    List<ResidualCopy> copies = PurgedHistory.listExpiredResidualTables(snapshot);
+    if (copies.isEmpty()) {
+      return;
+    }
+    Set<Long> tableIds =
+        copies.stream()
+            .map(ResidualCopy::parseDroppedTableId)
+            .filter(id -> id != DroppedTables.UNRECORDED_ID)
+            .collect(Collectors.toSet());
+    commits.resumeCollection();
+    tableIds.stream().filter(snapshot::isExpiredTable).forEach(this::collectTable);
+    commits.redactLog();
+    List<Change> changes =
+        new ArrayList<>(
+            residualCopies.evictRows(
+                snapshot,
+                snapshot.getErasures().keySet().stream()
+                    .map(id -> ResidualCopyTracker.findIncompleteRange(snapshot, id))
+                    .filter(Objects::nonNull)
+                    .toList()));
+    auditor.auditTables(snapshot, tableIds, Map.of());
+    changes.add(
+        new Change.RemoveResidualCopies(ResidualCopies.DROPPED_TABLES_ID, Long.MAX_VALUE, copies));
+    commitCopyChanges(snapshot, changes);
   }
 
   /**
@@ -263,12 +349,7 @@ public final class Purger {
       Snapshot snapshot, long tableId, ErasureBatch batch, long nowMillis) {
     TableState state = snapshot.findTable(tableId);
     TableDefinition table = state == null ? null : state.getDefinition();
-    // The drop of a temporary table leaves no former name.
-    boolean isTemporary =
-        table == null
-            ? snapshot.getFormerNames().getNames(tableId).isEmpty()
-            : TableDefinition.isTemporarySchema(table.schemaName());
-    return isTemporary
+    return snapshot.isTemporaryTable(tableId)
         && snapshot.getPurgeMillis(tableId, batch, nowMillis)
             < Math.min(batch.stateMillis(), batch.getLatestExpiryMillis(table))
                 + COLLECTION_DELAY.toMillis();
@@ -364,7 +445,9 @@ public final class Purger {
   }
 
   /** Throws 55000 if a copy remains, so that the next check backs off. */
-  private void requireNoResidualCopy(long tableId) {
+  private void requireNoResidualCopy(long tableId, long nowMillis) {
+    commits.expirePurgedHistory(OptionalLong.of(tableId), nowMillis);
+    removeExpiredResidualTables();
     recheckCopies(tableId);
     if (ResidualCopyTracker.findIncompleteRange(commits.getLastKnownSnapshot(), tableId) != null) {
       throw new WharfException(
@@ -401,7 +484,10 @@ public final class Purger {
               if (ResidualCopyTracker.findIncompleteRange(snapshot, tableId) != null) {
                 jobs.add(
                     recheckJobs.startJob(
-                        tableId, tableName, nowMillis, () -> requireNoResidualCopy(tableId)));
+                        tableId,
+                        tableName,
+                        nowMillis,
+                        () -> requireNoResidualCopy(tableId, purgeMillis)));
               }
               long oldestSequence = snapshot.getWatermark(tableId).snapshotSequence();
               if (batches.stream()

@@ -57,14 +57,14 @@ final class UntrackedCopies {
 
   /**
    * Deletes the versions that a versioned bucket keeps of key sets, of the log, and of the tables
-   * that no retained snapshot holds. Nothing links a purge to a predecessor or a key set that an
+   * that no retained snapshot holds. Nothing links a purge to a dropped table or a key set that an
    * earlier collection has deleted. The other tables keep their versions.
    */
   static void deleteExpiredVersions(ObjectStore store, Snapshot snapshot) {
     Set<String> retainedIds =
         Stream.concat(
                 snapshot.getTables().stream().map(table -> table.getDefinition().id()),
-                snapshot.getFormerNames().namesByTable().keySet().stream()
+                snapshot.getDroppedTables().entriesById().keySet().stream()
                     .filter(tableId -> !snapshot.isExpiredTable(tableId)))
             .map(String::valueOf)
             .collect(Collectors.toSet());

@@ -11,7 +11,9 @@ import io.wharf.table.commit.CommitRequest;
 import io.wharf.table.gc.CollectionReport;
 import io.wharf.table.gc.GarbageCollector;
 import io.wharf.table.model.Change;
+import io.wharf.table.model.Role;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -40,6 +42,15 @@ public final class MaintenanceRunner {
 
   Results runVacuum(StatementScope scope, BoundStatement.Vacuum vacuum) {
     prepareMaintenance(scope, "VACUUM");
+    if (vacuum.onlyDropped()) {
+      Role role = scope.binding().getAccessPolicy().role();
+      Collection<String> ownerNames =
+          scope.catalog().getSnapshot().getAccess().listInheritedRoles(role);
+      int tableCount =
+          purger.collectDroppedTables(name -> role.isAdministrator() || ownerNames.contains(name));
+      scope.binding().sendNotice("deleted the history of %d dropped tables".formatted(tableCount));
+      return Results.ofTag("VACUUM");
+    }
     Duration retention =
         Objects.requireNonNullElse(vacuum.retention(), GarbageCollector.DEFAULT_RETENTION);
     List<OptionalLong> tableIds =

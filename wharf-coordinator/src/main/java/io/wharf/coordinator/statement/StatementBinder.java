@@ -144,6 +144,10 @@ final class StatementBinder {
     CatalogLookups lookups =
         new CatalogLookups(
             transactions.getTransaction().getBase(), transactions.getTransaction()::listChanges);
+    if (session.getSettings().isOn(Setting.IGNORE_ERASURES)
+        && session.user().getAuthorizer().role().isAdministrator()) {
+      lookups.ignoreErasures();
+    }
     return new BindScope(
         session, source, startMicroseconds, new SnapshotCatalog(catalogSources, snapshot, lookups));
   }

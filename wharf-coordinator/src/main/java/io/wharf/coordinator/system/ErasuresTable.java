@@ -47,6 +47,7 @@ final class ErasuresTable {
     String formatLocation() {
       return switch (copy.kind()) {
         case ADOPTED_FILE -> copy.location();
+        case DROPPED_TABLE -> copy.parseDroppedTableName();
         case LOCAL_DIRECTORY ->
             LocalDirectoryId.parseObjectName(copy.location()).address().toString();
       };

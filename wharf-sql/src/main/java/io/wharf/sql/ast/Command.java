@@ -56,7 +56,8 @@ public sealed interface Command extends Statement {
    *
    * @param retention null without a RETAIN clause
    */
-  record Vacuum(List<QualifiedName> tables, @Nullable Expr retention, boolean dryRun)
+  record Vacuum(
+      List<QualifiedName> tables, @Nullable Expr retention, boolean dryRun, boolean onlyDropped)
       implements Command {}
 
   /** ALTER SYSTEM. */

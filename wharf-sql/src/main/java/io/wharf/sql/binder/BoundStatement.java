@@ -280,8 +280,13 @@ public sealed interface BoundStatement {
    *
    * @param tables empty for all tables
    * @param retention null for the default
+   * @param onlyDropped whether this is VACUUM DROPPED
    */
-  record Vacuum(List<TableDefinition> tables, @Nullable Duration retention, boolean dryRun)
+  record Vacuum(
+      List<TableDefinition> tables,
+      @Nullable Duration retention,
+      boolean dryRun,
+      boolean onlyDropped)
       implements BoundStatement {}
 
   /** ALTER SYSTEM. */

@@ -66,7 +66,8 @@ final class CommandBinder {
           new BoundStatement.Vacuum(
               resolveTables(vacuum.tables()),
               vacuum.retention() == null ? null : evaluateRetention(vacuum.retention()),
-              vacuum.dryRun());
+              vacuum.dryRun(),
+              vacuum.onlyDropped());
       case Command.ForgetFiles forget -> new BoundStatement.ForgetFiles(forget.location());
       case Command.AlterSystem alter -> new BoundStatement.AlterSystem(alter.action());
       case Command.Analyze analyze -> {

@@ -238,6 +238,9 @@ public final class Parser {
 
   private Command parseVacuum() {
     tokens.expect("vacuum");
+    if (tokens.accept("dropped")) {
+      return new Command.Vacuum(List.of(), null, false, true);
+    }
     tokens.refuse("full", "VACUUM FULL (use OPTIMIZE)");
     tokens.refuse("(", "a VACUUM option list");
     tokens.accept("verbose");
@@ -250,7 +253,7 @@ public final class Parser {
     List<QualifiedName> tables =
         allTables ? List.of() : tokens.parseList(this::parseMaintenanceTarget);
     Expr retention = queries.getExpressionParser().parseClause("retain");
-    return new Command.Vacuum(tables, retention, tokens.accept("dry", "run"));
+    return new Command.Vacuum(tables, retention, tokens.accept("dry", "run"), false);
   }
 
   /** Parses a table name, and ignores a column list: statistics cover all columns. */

@@ -165,7 +165,7 @@ class BinderTest {
   @Test
   void bindsMaintenanceAndCopyStatements() {
     assertThat(session.bind("VACUUM RETAIN '1 day 1 hour' DRY RUN"))
-        .isEqualTo(new BoundStatement.Vacuum(List.of(), Duration.ofHours(25), true));
+        .isEqualTo(new BoundStatement.Vacuum(List.of(), Duration.ofHours(25), true, false));
     BoundStatement.CopyFrom copy =
         (BoundStatement.CopyFrom)
             session.bind("COPY t (c, a) FROM 'x.csv' WITH CSV HEADER DELIMITER AS ';'");

@@ -165,14 +165,11 @@ final class PortableSnapshots {
     Set<Long> tableIds =
         checkpoint.getTablesList().stream()
             .map(table -> table.getDefinition().getId())
-            .collect(Collectors.toSet());
-    List<Stored.Checkpoint.FormerName> formerNames =
-        checkpoint.getFormerNamesList().stream()
-            .filter(name -> tableIds.contains(name.getTableId()))
-            .toList();
+            .collect(Collectors.toCollection(TreeSet::new));
+    tableIds.retainAll(Set.copyOf(checkpoint.getDroppedTables().getIdsAfterErasuresList()));
     checkpoint
-        .clearFormerNames()
-        .addAllFormerNames(formerNames)
+        .setDroppedTables(
+            Stored.Checkpoint.DroppedTables.newBuilder().addAllIdsAfterErasures(tableIds))
         .clearFences()
         .addFences(ChangeCodec.encodeWatermark(new Change.RaiseWatermark(null, watermark)));
     return CheckpointCodec.decode(OBJECT_NAME, Envelope.CHECKPOINT.wrap(checkpoint.build()));

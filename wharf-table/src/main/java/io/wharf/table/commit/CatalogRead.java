@@ -12,7 +12,6 @@ import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.DigestBuilder;
-import io.wharf.table.model.ErasureBatch;
 import io.wharf.table.model.ErasureGuard;
 import io.wharf.table.model.Role;
 import io.wharf.table.model.Securable;
@@ -189,44 +188,16 @@ public sealed interface CatalogRead {
     }
   }
 
-  /**
-   * No ERASE on a table of this name, or on a successor of {@code tableId}, has committed after
-   * {@code sequence}.
-   */
-  record NoErasure(long tableId, String schemaName, String name, long sequence)
-      implements CatalogRead {
+  /** No other permanent table has had an ERASE since the creation of the table {@code tableId}. */
+  record NoErasure(long tableId, String name) implements CatalogRead {
     @Override
     public boolean holdsIn(Snapshot snapshot) {
-      return snapshot.getErasures().entrySet().stream()
-          .noneMatch(
-              entry ->
-                  hasErasure(snapshot.findTable(entry.getKey()), entry.getValue())
-                      || entry.getValue().stream()
-                          .anyMatch(
-                              batch ->
-                                  batch.lastSequence() > sequence
-                                      && snapshot.listDroppedPredecessors(batch).contains(tableId))
-                      || (entry.getValue().getLast().lastSequence() > sequence
-                          && hasHadName(snapshot, entry.getKey())));
-    }
-
-    /** A batch has only the name of its last ERASE. */
-    private boolean hasHadName(Snapshot snapshot, long erasedId) {
-      TableState holder = snapshot.findTable(schemaName, name);
-      return (holder != null && holder.getDefinition().id() == erasedId)
-          || snapshot.getFormerNames().hadNameAfter(erasedId, schemaName, name, sequence);
-    }
-
-    /** A null {@code table} was dropped, and may have been in any schema. */
-    private boolean hasErasure(@Nullable TableState table, List<ErasureBatch> batches) {
-      return (table == null || table.getDefinition().schemaName().equals(schemaName))
-          && batches.stream()
-              .anyMatch(batch -> batch.lastSequence() > sequence && batch.tableName().equals(name));
+      return !snapshot.precedesErasure(tableId);
     }
 
     @Override
     public String describeViolation() {
-      return "rows were erased from a table named \"%s\"".formatted(name);
+      return "rows that the former table \"%s\" may hold were erased".formatted(name);
     }
   }
 

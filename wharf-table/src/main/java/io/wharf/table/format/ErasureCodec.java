@@ -5,8 +5,6 @@ import io.wharf.table.model.ErasureBatch;
 import io.wharf.table.model.ErasureGuard;
 import io.wharf.table.model.ResidualCopy;
 import java.util.List;
-import java.util.Set;
-import java.util.function.Function;
 
 /** The stored form of erasure batches, and of the steps of their purges. */
 public final class ErasureCodec {
@@ -30,41 +28,31 @@ public final class ErasureCodec {
           .setWrittenBytes(batch.writtenBytes())
           .setOriginSequence(batch.originSequence())
           .setFirstRunningMillis(batch.firstRunningMillis())
-          .setStateRunningMillis(batch.stateRunningMillis())
-          .setPredecessors(
-              Stored.Checkpoint.TableIds.newBuilder().addAllIds(batch.predecessorIds()));
+          .setStateRunningMillis(batch.stateRunningMillis());
     }
     return stored.build();
   }
 
-  /** Calls {@code predecessorFinder} for a batch that was stored without its predecessors. */
-  public static List<ErasureBatch> decodeBatches(
-      Stored.Checkpoint.Erasures stored,
-      Function<Stored.Checkpoint.ErasureBatch, Set<Long>> predecessorFinder) {
+  public static List<ErasureBatch> decodeBatches(Stored.Checkpoint.Erasures stored) {
     return stored.getBatchesList().stream()
         .map(
             batch ->
                 new ErasureBatch(
-                        batch.getTableName(),
-                        batch.getFirstSequence(),
-                        batch.getLastSequence(),
-                        batch.getFirstMillis(),
-                        batch.getKeyCount(),
-                        ErasureBatch.State.valueOf(batch.getState()),
-                        batch.getStateMillis(),
-                        batch.getPurgeSequence(),
-                        batch.getExpiryMillis(),
-                        batch.getWrittenBytes(),
-                        batch.getOriginSequence() > 0
-                            ? batch.getOriginSequence()
-                            : batch.getFirstSequence(),
-                        batch.getFirstRunningMillis(),
-                        batch.getStateRunningMillis(),
-                        Set.of())
-                    .addPredecessors(
-                        batch.hasPredecessors()
-                            ? Set.copyOf(batch.getPredecessors().getIdsList())
-                            : predecessorFinder.apply(batch)))
+                    batch.getTableName(),
+                    batch.getFirstSequence(),
+                    batch.getLastSequence(),
+                    batch.getFirstMillis(),
+                    batch.getKeyCount(),
+                    ErasureBatch.State.valueOf(batch.getState()),
+                    batch.getStateMillis(),
+                    batch.getPurgeSequence(),
+                    batch.getExpiryMillis(),
+                    batch.getWrittenBytes(),
+                    batch.getOriginSequence() > 0
+                        ? batch.getOriginSequence()
+                        : batch.getFirstSequence(),
+                    batch.getFirstRunningMillis(),
+                    batch.getStateRunningMillis()))
         .toList();
   }
 

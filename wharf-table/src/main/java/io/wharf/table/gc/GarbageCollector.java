@@ -142,6 +142,15 @@ public final class GarbageCollector {
     return garbage.size();
   }
 
+  /** Completes a collection that has raised the warehouse's watermark, but may not have deleted. */
+  public void resumeCollection() throws IOException {
+    CollectionProgress progress = readProgress();
+    if ((progress == null ? 0 : progress.getCollectedSequence())
+        < log.getLatest().getWarehouseWatermark().snapshotSequence()) {
+      CollectionReport _ = collect(OptionalLong.empty(), DEFAULT_RETENTION, false);
+    }
+  }
+
   /**
    * Returns whether {@link #collectExpired} has had work for at least {@code delay}, or must list.
    */
@@ -189,9 +198,7 @@ public final class GarbageCollector {
         watermarked = log.getLatest();
       }
     }
-    if (!dryRun) {
-      logStore.saveRecoveredNames(watermarked);
-    }
+
     return watermarked;
   }
 

@@ -45,11 +45,11 @@ record Publications(List<PublicationLease> liveLeases, List<ObjectInfo> expiredL
 
   private static boolean isRevoked(PublicationLease lease, Snapshot snapshot) {
     long watermark = snapshot.getWatermark(lease.tableId()).snapshotSequence();
-    boolean isPurgedPredecessor =
+    boolean isExpiredEarly =
         snapshot.isExpiredTable(lease.tableId())
             && watermark > snapshot.getWarehouseWatermark().snapshotSequence();
     return lease.sequence() < watermark
-        && (isPurgedPredecessor
+        && (isExpiredEarly
             || snapshot.getErasures(lease.tableId()).stream()
                 .anyMatch(batch -> batch.isRemovable(watermark)));
   }

@@ -1,11 +1,15 @@
 package io.wharf.table.gc;
 
 import io.wharf.schema.TableDefinition;
+import io.wharf.table.DroppedTables;
+import io.wharf.table.ResidualCopies;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.ErasureBatch;
 import io.wharf.table.model.GcWatermark;
+import io.wharf.table.model.ResidualCopy;
+import io.wharf.table.model.Securable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -13,33 +17,89 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/**
- * The history that purges give up: their tables', and that of those tables' dropped predecessors.
- */
+/** The history that purges give up: their tables', and that of dropped tables. */
 public final class PurgedHistory {
   private PurgedHistory() {}
 
-  /** Returns whether no retained version holds the rows of {@code batch}. */
-  public static boolean hasExpired(Snapshot snapshot, long tableId, ErasureBatch batch) {
-    return listRequiredWatermarks(snapshot, tableId, batch).entrySet().stream()
-        .allMatch(
-            table -> snapshot.getWatermark(table.getKey()).snapshotSequence() >= table.getValue());
-  }
-
-  /** Returns {@code tableId}, and the predecessors whose objects its expired batches remove. */
+  /** Returns {@code tableId}, and the expired dropped tables whose objects its purges remove. */
   public static Set<Long> listCollectedTables(Snapshot snapshot, long tableId) {
     Set<Long> tableIds = new TreeSet<>(Set.of(tableId));
-    for (ErasureBatch batch : snapshot.getErasures(tableId).reversed()) {
-      if (!batch.isInLiveFiles() && hasExpired(snapshot, tableId, batch)) {
-        tableIds.addAll(snapshot.listDroppedPredecessors(batch));
-      }
-      if (batch.state() == ErasureBatch.State.PURGED) {
-        break;
-      }
-    }
+    long purgeSequence =
+        snapshot.getErasures(tableId).stream()
+            .mapToLong(ErasureBatch::purgeSequence)
+            .reduce(0, Math::max);
+    streamAwaitedTables(snapshot, tableId, purgeSequence)
+        .map(DroppedTables.Entry::tableId)
+        .filter(snapshot::isExpiredTable)
+        .forEach(tableIds::add);
     return tableIds;
+  }
+
+  /** Returns the changes that list the retained dropped tables as residual copies of a purge. */
+  public static List<Change> planResidualTables(
+      Snapshot snapshot, long tableId, long purgeSequence) {
+    Map<ResidualCopy, Long> listed =
+        snapshot.getResidualCopies().getSequences(ResidualCopies.DROPPED_TABLES_ID);
+    return streamAwaitedTables(snapshot, tableId, purgeSequence)
+        .filter(
+            entry ->
+                !snapshot.isExpiredTable(entry.tableId())
+                    && !listed.containsKey(entry.toResidualCopy()))
+        .<Change>map(
+            entry ->
+                new Change.AddResidualCopies(
+                    ResidualCopies.DROPPED_TABLES_ID,
+                    entry.dropSequence(),
+                    List.of(entry.toResidualCopy())))
+        .toList();
+  }
+
+  /** Returns the residual copies that are dropped tables without a retained version. */
+  public static List<ResidualCopy> listExpiredResidualTables(Snapshot snapshot) {
+    return snapshot
+        .getResidualCopies()
+        .getSequences(ResidualCopies.DROPPED_TABLES_ID)
+        .keySet()
+        .stream()
+        .filter(copy -> copy.kind() == ResidualCopy.Kind.DROPPED_TABLE)
+        .filter(
+            copy ->
+                snapshot.getDroppedTables().findEntry(copy.parseDroppedTableId()) == null
+                    || snapshot.isExpiredTable(copy.parseDroppedTableId()))
+        .toList();
+  }
+
+  /** Returns the changes that expire the dropped tables whose owner {@code ownerFilter} accepts. */
+  public static List<Change.RaiseWatermark> planDroppedTableExpiry(
+      Snapshot snapshot, Predicate<String> ownerFilter) {
+    return snapshot.getDroppedTables().listEntries().stream()
+        .filter(entry -> entry.tableId() != DroppedTables.UNRECORDED_ID)
+        .filter(
+            entry ->
+                ownerFilter.test(entry.ownerName()) && !snapshot.isExpiredTable(entry.tableId()))
+        .map(
+            entry ->
+                new Change.RaiseWatermark(
+                    entry.tableId(), new GcWatermark(entry.dropSequence(), entry.dropSequence())))
+        .toList();
+  }
+
+  /**
+   * The purge of a temporary table concerns no other table. A purged dropped table has no files.
+   */
+  private static Stream<DroppedTables.Entry> streamAwaitedTables(
+      Snapshot snapshot, long tableId, long purgeSequence) {
+    return snapshot.isTemporaryTable(tableId)
+        ? Stream.empty()
+        : snapshot.getDroppedTables().listEntries().stream()
+            .filter(entry -> entry.dropSequence() <= purgeSequence)
+            .filter(
+                entry ->
+                    ErasureBatch.getLastPurgeSequence(snapshot.getErasures(entry.tableId()))
+                        < entry.dropSequence());
   }
 
   /**
@@ -53,13 +113,23 @@ public final class PurgedHistory {
     for (long id : snapshot.getErasures().keySet()) {
       TableState state = snapshot.findTable(id);
       TableDefinition table = state == null ? null : state.getDefinition();
+      long firstCopySequence = snapshot.getResidualCopies().computeFirstSequence(id);
       for (ErasureBatch batch : snapshot.getErasures(id)) {
         long purgeMillis = snapshot.getPurgeMillis(id, batch, nowMillis);
-        if (tableId.orElse(id) == id
-            && batch.state() == ErasureBatch.State.REWRITTEN
-            && (batch.getExpiryMillis(table) <= purgeMillis
-                || batch.isRemovable(snapshot.getWatermark(id).snapshotSequence()))) {
-          Map<Long, Long> required = listRequiredWatermarks(snapshot, id, batch);
+        boolean isAtDeadline = batch.getLatestExpiryMillis(table) <= purgeMillis;
+        if (tableId.orElse(id) == id && !batch.isInLiveFiles()) {
+          Map<Long, Long> required = new TreeMap<>();
+          if (batch.state() == ErasureBatch.State.REWRITTEN
+              && batch.getExpiryMillis(table) <= purgeMillis) {
+            required.put(id, batch.purgeSequence());
+          }
+          // The batch of a dropped table has no deadline: that of its successor has.
+          if (table != null && isAtDeadline && !batch.isComplete(firstCopySequence)) {
+            String ownerName = snapshot.getAccess().getList(Securable.ofTable(id)).ownerName();
+            streamAwaitedTables(snapshot, id, batch.purgeSequence())
+                .filter(entry -> entry.ownerName().equals(ownerName))
+                .forEach(entry -> required.put(entry.tableId(), entry.dropSequence()));
+          }
           required
               .entrySet()
               .removeIf(
@@ -67,7 +137,7 @@ public final class PurgedHistory {
                       entry.getValue() <= snapshot.getWatermark(entry.getKey()).snapshotSequence());
           required.forEach(
               (requiredId, sequence) -> watermarks.merge(requiredId, sequence, Math::max));
-          if (batch.getLatestExpiryMillis(table) <= purgeMillis) {
+          if (isAtDeadline) {
             releaseSequence = required.values().stream().reduce(releaseSequence, Math::max);
           }
         }
@@ -85,15 +155,5 @@ public final class PurgedHistory {
     return snapshot.getReservations().stream()
         .filter(reservation -> reservation.startSequence() < sequence)
         .map(reservation -> new Change.Release(reservation.ownerId()));
-  }
-
-  /** Returns by table id the first version without the rows of the rewritten {@code batch}. */
-  private static Map<Long, Long> listRequiredWatermarks(
-      Snapshot snapshot, long tableId, ErasureBatch batch) {
-    Map<Long, Long> sequences = new TreeMap<>(Map.of(tableId, batch.purgeSequence()));
-    for (long id : snapshot.listDroppedPredecessors(batch)) {
-      sequences.put(id, snapshot.getFormerNames().getNames(id).getLast().endSequence());
-    }
-    return sequences;
   }
 }

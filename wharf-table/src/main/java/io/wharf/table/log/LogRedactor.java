@@ -75,7 +75,7 @@ public final class LogRedactor {
     }
   }
 
-  /** The tables with erasures, and their expired predecessors. */
+  /** The tables with erasures, and the expired dropped tables. */
   private final Map<Long, Horizon> horizons = new HashMap<>();
 
   /** For each table with erasures or a horizon, the copies whose locations the log must keep. */
@@ -95,7 +95,7 @@ public final class LogRedactor {
     this.summaries = summaries;
     horizonSequences = listHorizons(watermarked);
     logStore = log.getLogStore();
-    logStore.saveRecoveredNames(watermarked);
+
     environment = log.getEnvironment();
     warehouseHorizon = watermarked.getWarehouseWatermark().snapshotSequence();
     for (Map.Entry<Long, Long> horizon : horizonSequences.entrySet()) {
@@ -202,8 +202,7 @@ public final class LogRedactor {
   private static Map<Long, Long> listHorizons(Snapshot snapshot) {
     Map<Long, Long> sequences = new TreeMap<>();
     Set<Long> tableIds = new HashSet<>(snapshot.getErasures().keySet());
-    // A purge also raises the watermarks of its table's dropped predecessors.
-    snapshot.getFormerNames().namesByTable().keySet().stream()
+    snapshot.getDroppedTables().entriesById().keySet().stream()
         .filter(snapshot::isExpiredTable)
         .forEach(tableIds::add);
     for (long tableId : tableIds) {

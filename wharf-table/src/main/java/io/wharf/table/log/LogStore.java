@@ -1,7 +1,6 @@
 package io.wharf.table.log;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -47,7 +46,7 @@ import org.jspecify.annotations.Nullable;
 public final class LogStore {
   public static final String SLOT_PREFIX = "log/";
   public static final String CHECKPOINT_PREFIX = "checkpoints/";
-  private static final int MAX_RECOVERED_ENTRIES = 100_000;
+
   private static final int SEQUENCE_DIGITS = 20;
   private static final int PREFETCHED_MANIFESTS = 4;
   private static final int PREFETCHED_BYTES =
@@ -68,9 +67,6 @@ public final class LogStore {
                       PREFETCHED_BYTES))
           .executor(Runnable::run)
           .build();
-
-  /** Whether this node has recovered former names that it has not written to a checkpoint. */
-  private volatile boolean hasUnsavedNames;
 
   /** Opens the log, and creates a warehouse with the schema "public" if there is none. */
   LogStore(Environment environment) throws IOException {
@@ -256,10 +252,7 @@ public final class LogStore {
     }
   }
 
-  /**
-   * Returns the newest checkpoint at or before {@code sequence}, or else the state at entry 0. The
-   * newest of all, at {@link Long#MAX_VALUE}, also gets its former names.
-   */
+  /** Returns the newest checkpoint at or before {@code sequence}, or else the state at entry 0. */
   Snapshot loadCheckpoint(long sequence) throws IOException {
     Long newest = listCheckpoints().floor(sequence);
     if (newest == null) {
@@ -273,53 +266,7 @@ public final class LogStore {
     }
     Snapshot snapshot = CheckpointCodec.decode(name, bytes);
     requireWarehouse(name, snapshot.getWarehouseId(), genesis);
-    if (sequence != Long.MAX_VALUE || !CheckpointCodec.lacksFormerNames(bytes)) {
-      return snapshot;
-    }
-    hasUnsavedNames = true;
-    Snapshot recovered = recoverFormerNames(snapshot, name, bytes);
-    // Another node may have saved the names, and expired their entries during the replay.
-    return listCheckpoints().higher(newest) == null ? recovered : loadCheckpoint(sequence);
-  }
-
-  /** A purge finds dropped tables by their former names, which earlier releases did not store. */
-  private Snapshot recoverFormerNames(Snapshot checkpoint, String name, byte[] bytes)
-      throws IOException {
-    long sequence = checkpoint.getSequence();
-    long start =
-        Math.max(
-            checkpoint.getWarehouseWatermark().snapshotSequence(),
-            sequence - MAX_RECOVERED_ENTRIES);
-    try {
-      // The earlier release may have expired more entries after it wrote the checkpoint.
-      long lastStub = findLast(start, sequence, Stored.Entry::getExpired);
-      if (lastStub > start) {
-        start = requireNonNullElse(listCheckpoints().ceiling(lastStub), sequence);
-      }
-      return start >= sequence
-          ? checkpoint
-          : CheckpointCodec.decode(
-              name, bytes, replay(loadCheckpoint(start), sequence, _ -> {}).getFormerNames());
-    } catch (NoSuchFileException | WharfException e) {
-      // The present state does not depend on the entries before its checkpoint.
-      if (e instanceof WharfException failure
-          && failure.getSqlState() != SqlState.DATA_CORRUPTED
-          && failure.getSqlState() != SqlState.SNAPSHOT_TOO_OLD) {
-        throw e;
-      }
-      return checkpoint;
-    }
-  }
-
-  /**
-   * Writes a checkpoint of {@code tail} if its former names are only in memory. A caller does so
-   * before it expires an entry, or writes a checkpoint that derives from an earlier release's.
-   */
-  public void saveRecoveredNames(Snapshot tail) throws IOException {
-    if (hasUnsavedNames) {
-      writeCheckpoint(tail);
-      hasUnsavedNames = false;
-    }
+    return snapshot;
   }
 
   public NavigableSet<Long> listCheckpoints() throws IOException {

@@ -4,10 +4,7 @@ import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableProperty;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  *     the batch repeats
  * @param firstRunningMillis the warehouse's running time at {@code firstSequence}
  * @param stateRunningMillis the warehouse's running time when the batch reached {@code state}
- * @param predecessorIds the tables that its table had replaced at any of its ERASE statements
  */
 public record ErasureBatch(
     String tableName,
@@ -36,8 +32,7 @@ public record ErasureBatch(
     long writtenBytes,
     long originSequence,
     long firstRunningMillis,
-    long stateRunningMillis,
-    Set<Long> predecessorIds) {
+    long stateRunningMillis) {
   /** This long before the deadline, history and older reservations give way. */
   private static final Duration EXPIRY_LEAD = Duration.ofHours(4);
 
@@ -80,8 +75,7 @@ public record ErasureBatch(
             0,
             open == null ? originSequence : Math.min(originSequence, open.originSequence),
             open == null ? time.runningMillis() : open.firstRunningMillis,
-            time.runningMillis(),
-            open == null ? Set.of() : open.predecessorIds));
+            time.runningMillis()));
     return List.copyOf(next);
   }
 
@@ -104,8 +98,7 @@ public record ErasureBatch(
           writtenBytes,
           originSequence,
           firstRunningMillis,
-          stateRunningMillis,
-          predecessorIds);
+          stateRunningMillis);
     }
     if (step.state().compareTo(state) <= 0
         || (state == State.OPEN && step.state() != State.CLOSED)) {
@@ -125,8 +118,7 @@ public record ErasureBatch(
         writtenBytes + step.writtenBytes(),
         originSequence,
         firstRunningMillis,
-        time.runningMillis(),
-        predecessorIds);
+        time.runningMillis());
   }
 
   /**
@@ -170,28 +162,7 @@ public record ErasureBatch(
         writtenBytes,
         originSequence,
         firstRunningMillis,
-        stateRunningMillis,
-        predecessorIds);
-  }
-
-  public ErasureBatch addPredecessors(Set<Long> tableIds) {
-    Set<Long> allIds = new TreeSet<>(predecessorIds);
-    allIds.addAll(tableIds);
-    return new ErasureBatch(
-        tableName,
-        firstSequence,
-        lastSequence,
-        firstMillis,
-        keyCount,
-        state,
-        stateMillis,
-        purgeSequence,
-        expiryMillis,
-        writtenBytes,
-        originSequence,
-        firstRunningMillis,
-        stateRunningMillis,
-        Collections.unmodifiableSet(allIds));
+        stateRunningMillis);
   }
 
   public ErasureBatch withStateMillis(long nowMillis) {
@@ -208,8 +179,7 @@ public record ErasureBatch(
         writtenBytes,
         originSequence,
         firstRunningMillis,
-        stateRunningMillis,
-        predecessorIds);
+        stateRunningMillis);
   }
 
   /** A null {@code table} was dropped, and its purge is due a day after it was rewritten. */

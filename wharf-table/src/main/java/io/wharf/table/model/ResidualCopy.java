@@ -12,7 +12,21 @@ public record ResidualCopy(Kind kind, String location) implements Comparable<Res
     /** The original of an adopted file that has left its table. */
     ADOPTED_FILE,
     /** The local directory of a node that did not confirm an eviction. */
-    LOCAL_DIRECTORY
+    LOCAL_DIRECTORY,
+    /** A dropped table whose files remain, as its id, a space and its name. */
+    DROPPED_TABLE
+  }
+
+  public static ResidualCopy ofDroppedTable(long tableId, String name) {
+    return new ResidualCopy(Kind.DROPPED_TABLE, tableId + " " + name);
+  }
+
+  public long parseDroppedTableId() {
+    return Long.parseLong(location.substring(0, location.indexOf(' ')));
+  }
+
+  public String parseDroppedTableName() {
+    return location.substring(location.indexOf(' ') + 1);
   }
 
   /** Returns this copy as a purge leaves it in the log. */

@@ -8,18 +8,17 @@ import io.wharf.table.CheckpointCodec;
 import io.wharf.table.Snapshot;
 import io.wharf.table.format.Envelope;
 import io.wharf.table.format.Stored;
-import io.wharf.table.log.LogStore;
+import io.wharf.table.gc.PurgedHistory;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.util.List;
-import java.util.Set;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** An ERASE ends the history of the dropped tables that its table has replaced, and of no other. */
+/** Every dropped table that precedes an ERASE counts as holding its rows, whatever its names. */
 class PredecessorTablesTest extends InProcessClusterTest {
   private long firstTableId;
   private long createdVersion;
@@ -27,6 +26,7 @@ class PredecessorTablesTest extends InProcessClusterTest {
 
   @BeforeEach
   void createFirstTable() {
+    first.execute("VACUUM DROPPED");
     execute(first, "CREATE t");
     createdVersion = getSnapshot().getSequence();
     firstTableId = getTableId("t");
@@ -55,9 +55,10 @@ class PredecessorTablesTest extends InProcessClusterTest {
 
     assertThat(second.tryExecute("SELECT * FROM t FOR VERSION AS OF " + createdVersion))
         .isEqualTo("72000");
-    assertThat(listPredecessors(decodeCheckpoint(encodeCheckpoint()))).contains(firstTableId);
+    assertThat(decodeCheckpoint(encodeCheckpoint()).getDroppedTables())
+        .isEqualTo(getSnapshot().getDroppedTables());
     second.execute("OPTIMIZE u PURGE", "VACUUM u");
-    assertThat(cluster.store.list(ObjectNames.getTablePrefix(firstTableId))).isEmpty();
+    assertResidualUntilVacuum();
   }
 
   @ParameterizedTest
@@ -83,7 +84,7 @@ class PredecessorTablesTest extends InProcessClusterTest {
   void purgeKeepsHistoryOfUnrelatedTable(String script) {
     execute(first, script + "; OPTIMIZE u PURGE; VACUUM u");
 
-    assertThat(second.execute("RESTORE TABLE t TO VERSION AS OF " + createdVersion)).isEqualTo(9);
+    assertRestorableOnlyWithSetting("t", createdVersion);
   }
 
   @ParameterizedTest
@@ -105,7 +106,8 @@ class PredecessorTablesTest extends InProcessClusterTest {
 
     execute(second, script + "; OPTIMIZE u PURGE; VACUUM u");
 
-    assertThat(first.execute("RESTORE TABLE old TO VERSION AS OF " + renamedVersion)).isEqualTo(9);
+    second.execute("VACUUM DROPPED");
+    assertRestorableOnlyWithSetting("old", renamedVersion);
   }
 
   @Test
@@ -129,38 +131,41 @@ class PredecessorTablesTest extends InProcessClusterTest {
   }
 
   @Test
-  void recoversNamesThatCheckpointOfEarlierReleaseLacks() throws IOException {
+  void historyOfEarlierFormatCountsAsDroppedTable() {
     execute(first, "DROP t; CREATE t; RENAME t u; ERASE u");
-    Stored.Checkpoint.Builder checkpoint = encodeCheckpoint().clearFormerNames();
-    checkpoint
-        .getErasuresBuilderList()
-        .forEach(
-            table -> table.getBatchesBuilderList().forEach(batch -> batch.clearPredecessors()));
+    Stored.Checkpoint.Builder checkpoint = encodeCheckpoint().clearDroppedTables();
     ByteBuffer bytes = ByteBuffer.wrap(Envelope.CHECKPOINT.wrap(checkpoint.build()));
     CRC32C checksum = new CRC32C();
     int checksumOffset = bytes.limit() - Integer.BYTES;
     checksum.update(bytes.putInt(Integer.BYTES, 2).array(), 0, checksumOffset);
     bytes.putInt(checksumOffset, (int) checksum.getValue());
-    String name = LogStore.CHECKPOINT_PREFIX + LogStore.pad(checkpoint.getSequence());
-    cluster.store.put(name, List.of(bytes));
+    Snapshot opened = CheckpointCodec.decode("checkpoint", bytes.array());
 
-    Snapshot opened = StoreAudit.openLog(cluster.store).getLatest();
-    cluster.store.delete(name);
-
-    assertThat(listPredecessors(opened)).containsExactly(firstTableId);
+    assertThat(opened.precedesErasure(firstTableId)).isTrue();
+    assertThat(PurgedHistory.planResidualTables(opened, getTableId("u"), opened.getSequence()))
+        .hasSize(1);
   }
 
-  @Test
-  void derivesPredecessorsThatCheckpointDoesNotList() {
-    execute(first, "DROP t; CREATE t; ERASE t; RENAME t u; ERASE u");
-    Stored.Checkpoint.Builder checkpoint = encodeCheckpoint();
-    checkpoint
-        .getErasuresBuilderList()
-        .forEach(
-            table -> table.getBatchesBuilderList().forEach(batch -> batch.clearPredecessors()));
-    checkpoint.getFormerNamesBuilderList().forEach(name -> name.clearOwnerName());
+  private void assertRestorableOnlyWithSetting(String name, long version) {
+    String restore = "RESTORE TABLE %s TO VERSION AS OF %d".formatted(name, version);
+    assertThat(first.tryExecute(restore)).isEqualTo("72000");
+    first.execute("SET wharf.ignore_erasures = on");
+    assertThat(first.execute(restore)).isEqualTo(9);
+    assertResidualUntilVacuum();
+  }
 
-    assertThat(listPredecessors(decodeCheckpoint(checkpoint))).containsExactly(firstTableId);
+  private void assertResidualUntilVacuum() {
+    String filter = " WHERE table_name = 'u' AND schema_name = current_schema()";
+    assertThat(first.query("SELECT state FROM system.erasures" + filter)).isEqualTo("residual");
+    assertThat(first.query("SELECT DISTINCT kind FROM system.residual_copies" + filter))
+        .isEqualTo("dropped_table");
+    first.execute("VACUUM DROPPED");
+    assertThat(first.query("SELECT state FROM system.erasures" + filter)).isEqualTo("purged");
+    try {
+      assertThat(cluster.store.list(ObjectNames.getTablePrefix(firstTableId))).isEmpty();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Expands {@code CREATE a}, {@code DROP a}, {@code RENAME a b} and {@code ERASE a}. */
@@ -180,10 +185,6 @@ class PredecessorTablesTest extends InProcessClusterTest {
             default -> step;
           });
     }
-  }
-
-  private Set<Long> listPredecessors(Snapshot snapshot) {
-    return snapshot.listDroppedPredecessors(snapshot.getErasures(getTableId("u")).getLast());
   }
 
   private Stored.Checkpoint.Builder encodeCheckpoint() {

@@ -34,6 +34,9 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.source>25</maven.compiler.source>
     <maven.compiler.target>25</maven.compiler.target>
+    <wharf.skipModuleTests>false</wharf.skipModuleTests>
+    <skipTests>${wharf.skipModuleTests}</skipTests>
+    <forkCount>0.125C</forkCount>
     <protobuf.version>4.36.2</protobuf.version>
     <!-- Records carry arrays on data paths, where copies and boxed lists are too slow.
          Ordinals index arrays and tag messages, and are never stored. -->
@@ -286,7 +289,7 @@
           <!-- A time zone with unusual transitions exposes code that depends on the default zone.
                The stack size is that of bin/lib/node-jvm.options. -->
           <argLine>-Xmx3g -Xss8m --add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Duser.timezone=America/Bahia_Banderas</argLine>
-          <forkCount>0.125C</forkCount>
+          <runOrder>alphabetical</runOrder>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
             <wharf.root>${maven.multiModuleProjectDirectory}</wharf.root>
@@ -314,6 +317,30 @@
       <modules>
         <module>wharf-distribution</module>
       </modules>
+    </profile>
+    <!-- Tests an existing build without changing it, so that several Maven processes can share it. -->
+    <profile>
+      <id>prebuilt</id>
+      <properties>
+        <protobuf.skip>true</protobuf.skip>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-resources-plugin</artifactId>
+            <configuration>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <configuration>
+              <skipMain>true</skipMain>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
     </profile>
     <!-- Error Prone on all code and NullAway on the source, with warnings as errors. -->
     <profile>

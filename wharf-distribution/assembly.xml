@@ -31,6 +31,9 @@
         <include>*.md</include>
         <include>LICENSE</include>
       </includes>
+      <excludes>
+        <exclude>bin/lib/test-tools.sh</exclude>
+      </excludes>
     </fileSet>
   </fileSets>
   <dependencySets>

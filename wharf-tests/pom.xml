@@ -9,6 +9,10 @@
   <artifactId>wharf-tests</artifactId>
   <description>Cluster, fault and client tests</description>
 
+  <properties>
+    <skipTests>false</skipTests>
+    <forkCount>0.22C</forkCount>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.wharf</groupId>

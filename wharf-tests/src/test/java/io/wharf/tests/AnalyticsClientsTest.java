@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
  * Runs the BI and data tools that have a package against one cluster. {@code bin/test} installs
  * them.
  */
+@Tag("tools")
 final class AnalyticsClientsTest {
   @TempDir static Path directory;
   private static TestCluster cluster;

@@ -18,10 +18,12 @@ import java.util.List;
 import java.util.StringJoiner;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs real clients against one cluster. The programs come from {@code bin/test}. */
+@Tag("tools")
 final class ClientsTest {
 
   @TempDir static Path directory;

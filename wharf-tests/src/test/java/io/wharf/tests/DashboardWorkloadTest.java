@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +35,7 @@ import tools.jackson.databind.json.JsonMapper;
 /**
  * Short runs of {@code bench-bi}, and faults planted in a recorded run, which its check must find.
  */
+@Tag("slow")
 final class DashboardWorkloadTest {
   private static final int ROW_COUNT = 20_000;
 

@@ -10,21 +10,25 @@ import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.TestFactory;
 
 /**
  * Runs the scripts that {@code expected.tsv} lists. That of an open bug is expected to fail, with
  * the listed message; that of a fixed bug is listed as {@code passed}.
  */
+@Tag("tools")
 final class ReproductionsTest {
   private static final Path ROOT = Path.of(System.getProperty("wharf.root"));
   private static final Path SCRIPTS = ROOT.resolve("wharf-tests/src/test/reproductions");
+  private static final int CONCURRENCY =
+      Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 6);
 
   @TestFactory
   Stream<DynamicTest> scriptsEndAsExpected() throws IOException {
     return Files.readAllLines(SCRIPTS.resolve("expected.tsv")).stream()
         .map(line -> line.split("\t", 2))
-        .gather(Gatherers.mapConcurrent(3, fields -> runScript(fields[0], fields[1])));
+        .gather(Gatherers.mapConcurrent(CONCURRENCY, fields -> runScript(fields[0], fields[1])));
   }
 
   private static DynamicTest runScript(String name, String expected) {

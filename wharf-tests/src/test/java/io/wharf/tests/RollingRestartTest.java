@@ -17,10 +17,12 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Restarts every process of a cluster under load. No statement may fail, and none is retried. */
+@Tag("slow")
 class RollingRestartTest {
   private static final int ACCOUNT_COUNT = 1000;
 

@@ -23,10 +23,12 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Follows docs/security.md with psql and HTTP, on processes with a password and mutual TLS. */
+@Tag("tools")
 class SecuredClusterTest {
   private static final String ADMINISTRATOR = "wharf:initial-s3cret";
 

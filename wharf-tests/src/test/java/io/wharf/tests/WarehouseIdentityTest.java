@@ -22,10 +22,12 @@ import java.sql.Statement;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Nodes of different warehouses, or of one before and after a restore, refuse each other. */
+@Tag("slow")
 class WarehouseIdentityTest {
   @TempDir Path directory;
 

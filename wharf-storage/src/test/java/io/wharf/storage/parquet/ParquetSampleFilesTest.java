@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
  * Reads the files that bin/test writes with pyarrow, Polars and fastparquet, and those of
  * apache/parquet-testing if a copy is beside the repository.
  */
+@Tag("tools")
 class ParquetSampleFilesTest {
   private static final Path SAMPLE_DIRECTORY =
       Path.of(System.getProperty("wharf.root"), "..", "shared", "parquet-testing");

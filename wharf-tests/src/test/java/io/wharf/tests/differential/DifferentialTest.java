@@ -16,12 +16,14 @@ import java.util.jar.JarFile;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A sample that CI can afford. docs/testing.md describes the properties for longer runs. */
+@Tag("tools")
 class DifferentialTest {
   private static final long SEED = Long.getLong("wharf.differential.seed", 1);
   private static final int ROUND_COUNT = Integer.getInteger("wharf.differential.rounds", 20);

@@ -19,6 +19,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
  * the test does not depend on the machine's speed. {@code -Dwharf.history.rounds} repeats the
  * faults.
  */
+@Tag("slow")
 final class HistoryTest {
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(90);
   private static final int COMMITS_PER_FAULT = 10;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.wharf.bench.BenchCommand;
 import io.wharf.tests.TestCluster;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -12,6 +13,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** A short {@code bench overload}, without the checks that depend on the machine's speed. */
+@Tag("slow")
 final class OverloadTest {
   @Test
   void largeStatementsStopNoNodeAndNoDashboard(

@@ -22,10 +22,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Clients send or retain more than the heap of a real coordinator process holds. */
+@Tag("slow")
 final class CoordinatorMemoryTest {
   private static final String ANY_QUERY = "SELECT count(*) FROM keys WHERE id = ANY(?::int[])";
 

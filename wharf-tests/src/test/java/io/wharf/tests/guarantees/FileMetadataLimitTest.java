@@ -8,10 +8,12 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The files of permanent tables on a coordinator whose heap holds about 430 of 1,000 columns. */
+@Tag("slow")
 class FileMetadataLimitTest {
   private static final String COLUMNS =
       IntStream.range(0, 1000)

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
  * PostgreSQL keeps as few as 16 digits of a quotient, so the reference is its result for the same
  * rows with 80 fractional digits.
  */
+@Tag("tools")
 class MoneyExpressionTest {
   private static final long SEED = Long.getLong("wharf.money.seed", 1);
   private static final int EXPRESSION_COUNT = Integer.getInteger("wharf.money.expressions", 400);

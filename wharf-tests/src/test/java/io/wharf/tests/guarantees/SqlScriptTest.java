@@ -21,6 +21,7 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -40,34 +41,52 @@ class SqlScriptTest {
   private record Case(String name, boolean runsOnPostgres, List<Step> steps) {}
 
   private static InProcessCluster cluster;
+
+  /** Null unless the cases run on PostgreSQL. */
   private static PostgresInstance postgres;
 
+  @TempDir static Path postgresDirectory;
+
   @BeforeAll
-  static void startServers(@TempDir Path clusterDirectory, @TempDir Path postgresDirectory)
-      throws IOException {
+  static void startCluster(@TempDir Path clusterDirectory) throws IOException {
     cluster = new InProcessCluster(clusterDirectory);
-    postgres = new PostgresInstance(postgresDirectory);
   }
 
   @AfterAll
   static void stopServers() throws IOException {
     cluster.close();
-    postgres.close();
+    if (postgres != null) {
+      postgres.close();
+    }
   }
 
   @TestFactory
   List<DynamicTest> returnsExpectedOutcomes() throws IOException {
-    List<DynamicTest> tests = new ArrayList<>();
+    return readCases().stream()
+        .map(testCase -> dynamicTest(testCase.name(), () -> runOnWharf(testCase)))
+        .toList();
+  }
+
+  @TestFactory
+  @Tag("tools")
+  List<DynamicTest> postgresConfirmsExpectedOutcomes() throws IOException {
+    postgres = new PostgresInstance(postgresDirectory);
+    return readCases().stream()
+        .filter(Case::runsOnPostgres)
+        .map(testCase -> dynamicTest(testCase.name(), () -> runOnPostgres(testCase)))
+        .toList();
+  }
+
+  private static List<Case> readCases() throws IOException {
+    List<Case> cases = new ArrayList<>();
     String glob = System.getProperty("wharf.scripts", "*") + ".sql";
     try (var scripts = Files.newDirectoryStream(SCRIPT_DIRECTORY, glob)) {
       for (Path script : scripts) {
-        for (Case testCase : parseScript(script)) {
-          tests.add(dynamicTest(testCase.name(), () -> runOnServers(testCase)));
-        }
+        cases.addAll(parseScript(script));
       }
     }
-    assertThat(tests).as("cases in %s", glob).isNotEmpty();
-    return tests;
+    assertThat(cases).as("cases in %s", glob).isNotEmpty();
+    return cases;
   }
 
   private static List<Case> parseScript(Path script) throws IOException {
@@ -96,12 +115,13 @@ class SqlScriptTest {
     return cases;
   }
 
-  private static void runOnServers(Case testCase) throws SQLException {
-    if (testCase.runsOnPostgres()) {
-      try (Connection connection = postgres.connect()) {
-        runCase(testCase, "PostgreSQL", connection);
-      }
+  private static void runOnPostgres(Case testCase) throws SQLException {
+    try (Connection connection = postgres.connect()) {
+      runCase(testCase, "PostgreSQL", connection);
     }
+  }
+
+  private static void runOnWharf(Case testCase) throws SQLException {
     try (Connection connection =
         DriverManager.getConnection(
             "jdbc:postgresql://127.0.0.1:" + cluster.getClientPort(0) + "/wharf?user=wharf")) {

@@ -18,12 +18,14 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Statements and transactions accumulate more than the heap of a real coordinator process holds.
  */
+@Tag("slow")
 final class StatementMemoryTest {
   @TempDir private static Path directory;
   private static TestCluster cluster;

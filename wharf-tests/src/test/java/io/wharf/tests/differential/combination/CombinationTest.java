@@ -15,10 +15,12 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs fixed seeds. docs/testing.md describes the properties for new seeds and for replays. */
+@Tag("tools")
 class CombinationTest {
   private static final long FIRST_SEED = Long.getLong("wharf.combination.seed", 1);
   private static final int DEFAULT_SEED_COUNT = 14;

@@ -59,6 +59,16 @@ final class AnalyticsClientsTest {
             "2|f|f",
             "1|t|f",
             "1|t|t");
+
+    ClientPrograms.runPsql(
+        cluster,
+        "ALTER TABLE dbt_parcels.parcels SET (erase_key = 'id')",
+        "ERASE FROM dbt_parcels.parcels WHERE id = 3");
+    buildDbtProject();
+    assertThat(
+            ClientPrograms.runPsql(
+                cluster, "SELECT id FROM dbt_parcels.parcels WHERE id IN (1, 3)"))
+        .containsExactly("1");
   }
 
   private static void buildDbtProject() throws Exception {

@@ -175,7 +175,8 @@ final class ErasureTransfer {
     }
     TableDefinition target = holder.getDefinition();
     receiverIds.add(target.id());
-    if (erasures.hasAllTombstones(scope, target, source)) {
+    if (TableKeys.findEraseKey(target) != null
+        && erasures.hasAllTombstones(scope, target, source)) {
       return;
     }
     if (!obligation.heirIds().contains(target.id())) {

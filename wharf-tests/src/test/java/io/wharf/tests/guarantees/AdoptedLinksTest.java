@@ -106,7 +106,8 @@ class AdoptedLinksTest extends ExternalFileTestBase {
         formatAddFiles("latest/", "skip"),
         "ERASE FROM t WHERE id = 1",
         "OPTIMIZE t PURGE",
-        "VACUUM t");
+        "VACUUM t",
+        "VACUUM DROPPED");
     moveLink("day2");
     client.execute(
         "CREATE TABLE IF NOT EXISTS other (id integer) WITH (auto_compaction = false)",

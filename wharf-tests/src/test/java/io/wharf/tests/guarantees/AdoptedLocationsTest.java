@@ -362,7 +362,7 @@ class AdoptedLocationsTest extends ExternalFileTestBase {
           CREATE_TABLE,
           "INSERT INTO t SELECT 0 FROM generate_series(1, %d)".formatted(3 + day));
     }
-    client.execute("ERASE FROM t WHERE id = 0", "OPTIMIZE t PURGE", "VACUUM t");
+    client.execute("ERASE FROM t WHERE id = 0", "OPTIMIZE t PURGE", "VACUUM t", "VACUUM DROPPED");
     String state = client.query(LAST_ERASURE_STATE);
     client.execute("DROP TABLE archive1, archive2, archive3");
 
@@ -395,7 +395,7 @@ class AdoptedLocationsTest extends ExternalFileTestBase {
         "CREATE TABLE t (code integer) WITH (erase_key = 'code')",
         "INSERT INTO t VALUES (2), (3), (4)");
 
-    client.execute("ERASE FROM t WHERE code = 2", "OPTIMIZE t PURGE", "VACUUM t");
+    client.execute("ERASE FROM t WHERE code = 2", "OPTIMIZE t PURGE", "VACUUM t", "VACUUM DROPPED");
 
     assertThat(client.query(LAST_ERASURE_STATE)).isEqualTo("residual");
     client.execute("FORGET FILES '%s'".formatted(directory));
@@ -431,7 +431,7 @@ class AdoptedLocationsTest extends ExternalFileTestBase {
         (COPY_TABLE + "ERASE FROM u LIKE t; DROP TABLE t; ALTER TABLE u RENAME TO t; COMMIT")
             .split(";"));
 
-    client.execute("ERASE FROM t WHERE id = 7", "OPTIMIZE t PURGE", "VACUUM t");
+    client.execute("ERASE FROM t WHERE id = 7", "OPTIMIZE t PURGE", "VACUUM t", "VACUUM DROPPED");
 
     assertThat(client.query(LAST_ERASURE_STATE)).isEqualTo("residual");
     client.execute("FORGET FILES '%s'".formatted(directory));
@@ -666,10 +666,11 @@ class AdoptedLocationsTest extends ExternalFileTestBase {
         "ERASE FROM unrelated WHERE id = 1",
         "OPTIMIZE unrelated PURGE",
         "VACUUM unrelated",
-        "RESTORE TABLE undone TO VERSION AS OF " + version,
+        SqlClient.ignoreErasures("RESTORE TABLE undone TO VERSION AS OF " + version),
         "ERASE FROM undone WHERE id = 2",
         "OPTIMIZE undone PURGE",
-        "VACUUM undone");
+        "VACUUM undone",
+        "VACUUM DROPPED");
 
     assertThat(client.query(LAST_ERASURE_STATE)).isEqualTo("residual");
   }

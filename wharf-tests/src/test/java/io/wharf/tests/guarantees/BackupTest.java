@@ -71,7 +71,9 @@ class BackupTest {
 
   @AfterEach
   void dropTables() throws IOException {
-    client.execute("DROP TABLE IF EXISTS shipments, names, tokens", "VACUUM RETAIN '0 seconds'");
+    client.execute(
+        SqlClient.ignoreErasures("DROP TABLE IF EXISTS shipments, names, tokens"),
+        "VACUUM RETAIN '0 seconds'");
     cluster.reset();
   }
 

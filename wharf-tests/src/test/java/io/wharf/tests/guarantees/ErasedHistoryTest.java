@@ -143,7 +143,10 @@ class ErasedHistoryTest extends InProcessClusterTest {
         "ERASE FROM t WHERE customer = 20", "BEGIN", "CREATE TABLE u (LIKE t INCLUDING ALL)");
     second.execute("ERASE FROM t WHERE customer = 99");
     first.execute(
-        "COMMIT", "INSERT INTO u SELECT * FROM t", "DROP TABLE t", "ALTER TABLE u RENAME TO t");
+        "COMMIT",
+        "INSERT INTO u SELECT * FROM t",
+        SqlClient.ignoreErasures("DROP TABLE t"),
+        "ALTER TABLE u RENAME TO t");
 
     assertThat(first.execute("INSERT INTO t VALUES (2, 20)")).isZero();
     assertThat(first.tryExecute("INSERT INTO t VALUES (3, 31)")).isEqualTo("23505");
@@ -245,14 +248,14 @@ class ErasedHistoryTest extends InProcessClusterTest {
     String pastQuery = "SELECT count(*) FROM t FOR VERSION AS OF " + start;
     String restore = "RESTORE TABLE t TO VERSION AS OF " + start;
     String otherSchema = getSchemaName() + "_other";
+    first.execute("DROP TABLE t", restore);
+    assertThat(second.query(pastQuery)).isEqualTo("3");
     first.execute(
-        "DROP TABLE t",
-        restore,
         "CREATE SCHEMA " + otherSchema,
         "CREATE TABLE %s.t (LIKE t INCLUDING ALL)".formatted(otherSchema),
         "ERASE FROM %s.t WHERE customer = 20".formatted(otherSchema),
-        "DROP TABLE %s.t".formatted(otherSchema));
-    assertThat(second.query(pastQuery)).isEqualTo("3");
+        SqlClient.ignoreErasures("DROP TABLE %s.t".formatted(otherSchema)));
+    assertThat(second.tryExecute(pastQuery)).isEqualTo("72000");
 
     first.execute("ERASE FROM t WHERE customer = 20");
 
@@ -263,7 +266,7 @@ class ErasedHistoryTest extends InProcessClusterTest {
         .isEqualTo("72000");
     first.execute("ALTER TABLE t RENAME TO u", "ERASE FROM u WHERE customer = 99");
     assertThat(second.tryExecute(restore)).isEqualTo("72000");
-    first.execute("DROP TABLE u");
+    first.execute(SqlClient.ignoreErasures("DROP TABLE u"));
     assertThat(second.tryExecute(restore)).isEqualTo("72000");
   }
 

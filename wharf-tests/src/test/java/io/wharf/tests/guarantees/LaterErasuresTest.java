@@ -206,6 +206,7 @@ class LaterErasuresTest {
         "UPDATE t SET customer = 9 WHERE id = 4;" + ERASE + "OPTIMIZE t PURGE; VACUUM t"
       })
   void repeatsUnprovenErasuresOnlyOnRequest(String statements) throws IOException {
+    client.execute("SET wharf.ignore_erasures = on");
     client.execute(statements.split(";"));
     assertRefusal();
     assertRestoredIds(true, "2, 3, 4");
@@ -213,6 +214,7 @@ class LaterErasuresTest {
 
   @Test
   void refusesErasuresOfDroppedSuccessor() {
+    client.execute("SET wharf.ignore_erasures = on");
     client.execute((REBUILD + ERASE + "DROP TABLE t").split(";"));
     assertRefusal();
   }

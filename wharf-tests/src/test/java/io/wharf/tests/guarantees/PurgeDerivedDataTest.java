@@ -123,7 +123,7 @@ class PurgeDerivedDataTest {
   @ValueSource(
       strings = {
         "DROP TABLE t; ALTER TABLE rebuilt RENAME TO t; COMMIT; OPTIMIZE t PURGE",
-        "COMMIT; DROP TABLE rebuilt"
+        "COMMIT; BEGIN; ERASE FROM t LIKE rebuilt; DROP TABLE rebuilt; COMMIT"
       })
   void purgeKeepsHistoryOfTableThatOnlySharedStagingName(String ending) {
     client.execute(
@@ -138,6 +138,9 @@ class PurgeDerivedDataTest {
     client.execute(ending.split("; "));
     client.execute("VACUUM");
 
+    assertThat(client.tryExecute("RESTORE TABLE other TO VERSION AS OF " + version))
+        .isEqualTo("72000");
+    client.execute("SET wharf.ignore_erasures = on");
     assertThat(client.execute("RESTORE TABLE other TO VERSION AS OF " + version)).isOne();
   }
 
@@ -162,7 +165,7 @@ class PurgeDerivedDataTest {
           return call.action().call();
         });
 
-    client.execute("VACUUM t");
+    client.execute("VACUUM t", "VACUUM DROPPED");
 
     assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("purged");
     assertThat(readCount).as("replays of the log").hasValueLessThan(predecessorCount);

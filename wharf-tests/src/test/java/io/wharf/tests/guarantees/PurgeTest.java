@@ -315,6 +315,7 @@ class PurgeTest {
     client.execute(
         "CREATE TABLE a (id bigint) WITH (erase_key = 'id')",
         "ALTER TABLE a ADD FILES '%s'".formatted(original));
+    client.execute("SET wharf.ignore_erasures = on");
     client.execute(statements.split("; "));
     client.execute("VACUUM RETAIN '0 seconds'", "VACUUM RETAIN '0 seconds'");
     cluster.restartCoordinators();
@@ -747,10 +748,13 @@ class PurgeTest {
     client = cluster.connect(0);
 
     client.execute("ERASE FROM t WHERE customer = " + CUSTOMER, "OPTIMIZE t PURGE", "VACUUM t");
+    assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("residual");
+    client.execute("SET wharf.ignore_erasures = on");
+    assertThat(client.query("SELECT v FROM other FOR VERSION AS OF " + version)).isEqualTo("2");
+    client.execute("VACUUM DROPPED");
 
     assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("purged");
     assertThat(findTraces()).isEmpty();
-    assertThat(client.query("SELECT v FROM other FOR VERSION AS OF " + version)).isEqualTo("2");
   }
 
   @Test
@@ -847,6 +851,7 @@ class PurgeTest {
     String addFiles = "ALTER TABLE t ADD FILES '%s/'".formatted(lake);
     client.execute(
         "DROP TABLE t",
+        "VACUUM DROPPED",
         "CREATE TABLE t (customer bigint, name text) WITH (erase_key = 'customer', partitioning = 'name')",
         addFiles);
     CommitService commits = cluster.getCommits();
@@ -896,6 +901,7 @@ class PurgeTest {
     }
     client.execute(
         "DROP TABLE t",
+        "VACUUM DROPPED",
         "CREATE TABLE t (customer bigint, name text) WITH (erase_key = 'customer', partitioning = 'name')",
         "ALTER TABLE t ADD FILES '%s/'".formatted(lake),
         "ERASE FROM t WHERE customer = " + CUSTOMER);

@@ -85,7 +85,8 @@ class RedactedLocationsTest {
   }
 
   private void purgeKey(int id) {
-    client.execute("ERASE FROM t WHERE id = " + id, "OPTIMIZE t PURGE", "VACUUM t");
+    client.execute(
+        "ERASE FROM t WHERE id = " + id, "OPTIMIZE t PURGE", "VACUUM t", "VACUUM DROPPED");
   }
 
   private void rebuildTable() {

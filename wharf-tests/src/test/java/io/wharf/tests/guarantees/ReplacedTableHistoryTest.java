@@ -37,7 +37,8 @@ class ReplacedTableHistoryTest extends InProcessClusterTest {
   @Test
   void restoreConflictsWithEraseOnTableThatWasDroppedAgain() {
     first.execute("DROP TABLE t", "BEGIN", "RESTORE TABLE t TO VERSION AS OF " + start);
-    second.execute("ALTER TABLE spare RENAME TO t", ERASE, "DROP TABLE t");
+    second.execute(
+        "ALTER TABLE spare RENAME TO t", ERASE, SqlClient.ignoreErasures("DROP TABLE t"));
 
     assertThat(first.tryExecute("COMMIT")).isEqualTo("40001");
   }
@@ -60,10 +61,11 @@ class ReplacedTableHistoryTest extends InProcessClusterTest {
     first.execute(SWAP, "TRUNCATE spare", ERASE);
     assertThat(second.tryExecute(pastQuery)).isEqualTo("72000");
 
-    // The batch now begins and ends under the name "spare".
+    // The table gets the erasures back with its name.
     first.execute(SWAP, "ERASE FROM spare WHERE customer = 99");
-    assertThat(second.tryExecute(pastQuery)).isEqualTo("72000");
-    assertThat(second.tryExecute("RESTORE TABLE t TO VERSION AS OF " + start)).isEqualTo("72000");
+    assertThat(second.query(pastQuery)).isEqualTo("1");
+    first.execute("RESTORE TABLE t TO VERSION AS OF " + start);
+    assertThat(second.query("TABLE t")).isEqualTo("2 43");
   }
 
   @ParameterizedTest
@@ -75,6 +77,7 @@ class ReplacedTableHistoryTest extends InProcessClusterTest {
         "CREATE %s TABLE t (customer integer) WITH (erase_key = 'customer')"
             .formatted(isTemporary ? "TEMP" : ""),
         ERASE,
+        "SET LOCAL wharf.ignore_erasures = " + !isTemporary,
         "DROP TABLE t",
         "COMMIT");
 

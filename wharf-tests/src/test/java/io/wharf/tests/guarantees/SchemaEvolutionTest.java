@@ -279,7 +279,7 @@ class SchemaEvolutionTest extends InProcessClusterTest {
         "CREATE TABLE t (customer int) WITH (erase_key = 'customer')",
         "INSERT INTO t VALUES (1), (2)");
     long version = getVersion();
-    first.execute("ERASE FROM t WHERE customer = 1", "DROP TABLE t");
+    first.execute("ERASE FROM t WHERE customer = 1", SqlClient.ignoreErasures("DROP TABLE t"));
 
     assertThat(second.tryExecute("RESTORE TABLE t TO VERSION AS OF " + version)).isEqualTo("72000");
     assertThat(second.tryExecute("TABLE t")).isEqualTo("42P01");

@@ -91,6 +91,11 @@ final class SqlClient implements AutoCloseable {
     return String.join(", ", queryRows(sql));
   }
 
+  /** Returns a transaction that runs {@code sql} with {@code wharf.ignore_erasures}. */
+  static String ignoreErasures(String sql) {
+    return "BEGIN; SET LOCAL wharf.ignore_erasures = on; " + sql + "; COMMIT";
+  }
+
   long queryLong(String sql) {
     return Long.parseLong(query(sql));
   }

@@ -259,7 +259,7 @@ class TableKeysTest extends InProcessClusterTest {
     assertThat(queryChanges(0, start)).isEqualTo("2 0 insert");
     first.execute("RESTORE TABLE t TO VERSION AS OF " + start);
     assertThat(second.query(ROWS)).isEqualTo("2 20 0");
-    first.execute("DROP TABLE t");
+    first.execute(SqlClient.ignoreErasures("DROP TABLE t"));
     assertThat(second.tryExecute("SELECT * FROM t FOR VERSION AS OF " + start)).isEqualTo("72000");
   }
 
@@ -267,7 +267,7 @@ class TableKeysTest extends InProcessClusterTest {
   void eraseAndDropInOneTransactionEndHistory() {
     createKeyedTable();
     long start = getVersion();
-    first.execute("ERASE FROM t WHERE customer = 10; DROP TABLE t");
+    first.execute(SqlClient.ignoreErasures("ERASE FROM t WHERE customer = 10; DROP TABLE t"));
     assertThat(second.tryExecute("SELECT * FROM t FOR VERSION AS OF " + start)).isEqualTo("72000");
   }
 

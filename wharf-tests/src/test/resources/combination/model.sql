@@ -9,9 +9,10 @@ CREATE SCHEMA public;
 
 CREATE SEQUENCE model.row_ids;
 CREATE TABLE model.tables (relation oid, erase_key text);
-CREATE TABLE model.tombstones (relation oid, key text);
+CREATE TABLE model.tombstones (relation oid, key text, transaction xid8 DEFAULT pg_current_xact_id());
 -- A row had `key` at some time from version `mark` on.
-CREATE TABLE model.former_keys (relation oid, row_id bigint, key text, mark int);
+CREATE TABLE model.former_keys (
+  relation oid, row_id bigint, key text, mark int, transaction xid8 DEFAULT pg_current_xact_id(), position serial);
 CREATE TABLE model.marks (mark int, name text, relation oid);
 CREATE TABLE model.marked_columns (mark int, relation oid, number int, name text, type text);
 -- The value of a column in the rows and files that lack it.
@@ -80,16 +81,25 @@ BEGIN
 END $$;
 
 -- An ERASE hides each version of a row in which it had the key, and all earlier ones, except those
--- with the present key of a live row. That of a later table of the same name counts too.
+-- with the present key of a live row. That of a later table of the same name counts too. Only
+-- RESTORE sees the erasures and keys of its own transaction.
 CREATE FUNCTION model.list_hidden_rows(table_name text, version int) RETURNS SETOF bigint STABLE LANGUAGE plpgsql AS $$
 DECLARE
   past model.tables := (SELECT t FROM model.marks JOIN model.tables t USING (relation) WHERE (mark, name) = (version, table_name));
+  ignored_transaction xid8 := coalesce(
+    CASE WHEN to_regclass('model.restored_rows') IS NULL THEN pg_current_xact_id_if_assigned() END, '0');
 BEGIN
   RETURN QUERY EXECUTE format($query$
-    SELECT row_id FROM model.former_keys JOIN model.tombstones USING (relation, key) WHERE relation = $1 AND mark >= $2
-    UNION SELECT _model_row FROM history.%1$I WHERE %2$I::text IN (SELECT key FROM model.tombstones WHERE relation = $3)
-    EXCEPT SELECT _model_row FROM history.%1$I JOIN %3$I USING (_model_row, %2$I)$query$,
-    table_name || '_' || version, past.erase_key, table_name) USING past.relation, version, table_name::regclass;
+    WITH tombstones AS (SELECT relation, key FROM model.tombstones WHERE transaction <> $4),
+    present_keys AS (
+      SELECT DISTINCT ON (row_id) row_id, key FROM (
+        SELECT row_id, key, position FROM model.former_keys WHERE (relation, transaction) = ($3, $4)
+        UNION ALL SELECT _model_row, %2$I::text, NULL FROM %3$I) k ORDER BY row_id, position)
+    SELECT row_id FROM model.former_keys JOIN tombstones USING (relation, key) WHERE relation = $1 AND mark >= $2
+    UNION SELECT _model_row FROM history.%1$I WHERE %2$I::text IN (SELECT key FROM tombstones WHERE relation = $3)
+    EXCEPT SELECT row_id FROM (TABLE present_keys INTERSECT SELECT _model_row, %2$I::text FROM history.%1$I) k WHERE key IS NOT NULL$query$,
+    table_name || '_' || version, past.erase_key, table_name)
+  USING past.relation, version, table_name::regclass::oid, ignored_transaction;
 END $$;
 
 -- Copies each table, and defines its past version as the view history."name@version".
@@ -151,8 +161,10 @@ END $$;
 
 CREATE PROCEDURE model.restore_table(target regclass, version int) LANGUAGE plpgsql AS $$
 BEGIN
-  EXECUTE 'CREATE TABLE model.restored_rows AS ' || model.format_past_rows(target::text, version, NULL);
-  EXECUTE format('DELETE FROM %s', target);
+  EXECUTE format('CREATE TABLE model.restored_rows AS TABLE %s WITH NO DATA', target);
+  EXECUTE 'INSERT INTO model.restored_rows ' || model.format_past_rows(target::text, version, NULL);
+  CALL model.truncate_table(target);
+  INSERT INTO model.former_keys SELECT target, _model_row FROM model.restored_rows;
   EXECUTE format('INSERT INTO %s TABLE model.restored_rows', target);
   DROP TABLE model.restored_rows;
   INSERT INTO model.loaded_files SELECT NULL, relation, file FROM model.loaded_files WHERE (mark, relation) = (version, target);
@@ -185,6 +197,9 @@ END $$;
 -- Records that `target` has a copy of the rows of `source`.
 CREATE PROCEDURE model.record_copy(target regclass, source regclass) LANGUAGE sql AS $$
   INSERT INTO model.loaded_files SELECT NULL, target, file FROM model.loaded_files WHERE relation = source AND mark IS NULL;
+$$;
+
+CREATE PROCEDURE model.copy_column_names(target regclass, source regclass) LANGUAGE sql AS $$
   INSERT INTO model.column_names
   SELECT target, copy.number, former.name
   FROM model.columns copy JOIN model.columns original USING (name)

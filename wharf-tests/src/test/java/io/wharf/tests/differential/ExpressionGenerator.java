@@ -75,7 +75,7 @@ public final class ExpressionGenerator {
   }
 
   /** Returns an equality between columns of the two sides, if they have comparable ones. */
-  public String generateJoinKey(List<Column> left, List<Column> right) {
+  String generateJoinKey(List<Column> left, List<Column> right) {
     for (int attempt = 0; attempt < 10; attempt++) {
       Column column = choices.nextChance(40) ? right.getFirst() : choices.pickElement(right);
       List<Column> candidates = findColumns(left, pickComparableType(column.type()));
@@ -159,8 +159,13 @@ public final class ExpressionGenerator {
   }
 
   private SqlType pickComparableType(SqlType type) {
-    for (String family : List.of("silnwrf", "dpz")) {
-      if (family.indexOf(type.letter) >= 0 && choices.nextChance(25)) {
+    return choices.nextChance(25) ? pickFamilyMember(type) : type;
+  }
+
+  /** Returns any of the types with which {@code type} can be compared. */
+  public SqlType pickFamilyMember(SqlType type) {
+    for (String family : List.of("silnworf", "dpz", "tc")) {
+      if (family.indexOf(type.letter) >= 0) {
         return SqlType.fromLetter(family.charAt(choices.nextInt(family.length())));
       }
     }

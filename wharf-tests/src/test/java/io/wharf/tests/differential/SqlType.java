@@ -36,11 +36,13 @@ public enum SqlType {
       "numeric",
       "0.0000|1.0000|2.5000|-0.0001|17.0000|12345678901234567890.1234|-98765432109876543210.0000",
       "9223372036854775807.5000|-9223372036854775808.0000|0.9999"),
-  TEXT(
-      't',
+  WHOLE_NUMERIC('o', "numeric(12,0)", "0|1|2|5|17|42|-4", "999999999999|-999999999999|2147483648"),
+  TEXT('t',
       "text",
       "|a|ab|abc|B|b|a b|10|2|é|日本|a long value with a common prefix 1|a long value with a common prefix 2",
       " a |%|a_c|\\|'|😀x|-7|1.5|true|2024-02-29|a,b,c|\""),
+  /** A second string column, so that keys and expressions can combine dictionaries. */
+  LABEL('c', "text", "a|ab|k1|k2|k3|k5|k8|k13|k21|k34", "|k1 "),
   BYTEA('y', "bytea", "\\x|\\x00|\\x6162|\\xff00|\\x80", "\\x5c27|\\x000102030405060708090a"),
   UUID(
       'u',
@@ -80,8 +82,12 @@ null|true|2|10|-1.5|"a"|[]|[1, "a", null]|[[1], {"a": 2}]|{}|{"a": 2}|{"a": {"b"
       "int4[]",
       "{}|{1}|{2,1}|{10}|{1,NULL,3}|{-4,0,0}|{NULL}",
       "{2147483647,-2147483648}|{ 1 , 2 }"),
-  TEXT_ARRAY(
-      'x',
+  TIMESTAMPTZ_ARRAY('k', "timestamptz[]",
+"""
+{}|{"2024-01-31 05:00:00+00"}|{"2024-03-10 07:00:00+00",NULL}|{"2024-11-03 05:30:00+00","2024-11-03 06:30:00+00"}""",
+"""
+{"2100-07-01 12:00:00.25+05:30"}"""),
+  TEXT_ARRAY('x',
       "text[]",
 """
 {}|{a}|{a,b}|{a,b,0}|{1,a}|{"a b",NULL}|{""}|{é,10}""",
@@ -116,7 +122,7 @@ null|true|2|10|-1.5|"a"|[]|[1, "a", null]|[[1], {"a": 2}]|{}|{"a": 2}|{"a": {"b"
   }
 
   public boolean canBeKey() {
-    return "jax".indexOf(letter) < 0;
+    return "jakx".indexOf(letter) < 0;
   }
 
   boolean isNumber() {

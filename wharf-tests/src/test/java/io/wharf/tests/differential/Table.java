@@ -108,9 +108,11 @@ public record Table(String name, String options, int rowCount, int paddingRowCou
       case BIGINT -> "g::int8 * 3";
       case DOUBLE -> "g::float8 / 4";
       case NUMERIC -> "g * 0.25";
-      case JSONB -> "jsonb_build_object('a', g)";
+      case WHOLE_NUMERIC -> "g";
+case DATE -> "date '2024-01-31' + g % 5";
+case JSONB -> "jsonb_build_object('a', g)";
       case INTEGER_ARRAY -> "ARRAY[g % 3, g]";
-      case TEXT -> "'k' || g";
+      case TEXT, LABEL -> "'k' || g";
       case TIMESTAMP -> "timestamp '2024-01-01' + g * interval '1 hour'";
       default -> type.formatLiteral(type.listOrdinaryValues().getFirst());
     };

@@ -46,6 +46,10 @@ public final class Templates {
       p {p} + {v}; {d} - {v}; {dz}::timestamp; date_trunc('day', {p}); {z} AT TIME ZONE 'Asia/Kolkata'
       z {z} + {v}; {dp}::timestamptz; date_trunc('month', {z})
       v -{v}
+      o ({i} % 1000)::numeric(12,0)
+      c {c} || {t}
+      k ARRAY[{z}]
+      b {z} = ANY ({k}::timestamptz[]); {k} @> {k}
           j {j} -> {ti}; {j} #> {x}; {j} || {j}; to_jsonb({biltdpzuax}); jsonb_build_object('a', {itjx}, 'b', {j}); jsonb_build_array({ltja}, {b}); jsonb_strip_nulls({j})
           a ARRAY[{i}, {i}]; {a} || {a}; array_append({a}, {i}); ({a})[{s}:2]; array_remove({a}, {i})
           x ARRAY[{t}]; array_prepend({t}, {x}); array_replace({x}, {t}, {t}); {a}::text[]; string_to_array({t}, ' ')

@@ -47,7 +47,9 @@ final class BulkInsert implements Operation {
         switch (choices.nextInt(12)) {
           case 0 -> "NULL";
           case 1 -> constant;
-          case 2, 3 -> Table.formatDistinctValue(type);
+          case 2 -> Table.formatDistinctValue(type);
+// Columns with one period determine each other.
+case 3, 8 -> Table.formatDistinctValue(type).replaceAll("\\bg\\b", "(g % " + choices.pickText("2", "30", "60") + ")");
           case 4, 5, 6, 7 ->
               "coalesce(%s, %s)".formatted(Table.formatValue(choices, type, values), constant);
           default -> Table.formatValue(choices, type, values);

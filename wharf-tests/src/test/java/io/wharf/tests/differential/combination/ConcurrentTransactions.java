@@ -39,7 +39,8 @@ final class ConcurrentTransactions implements Operation {
     }
     for (int index : blockSessions) {
       script.sessionIndex = index;
-      script.add("COMMIT");
+      if (choices.nextChance(50)) { script.addContentCheck(script.pickTable()); }
+script.add("COMMIT");
     }
     script.commonRefusals = List.of();
     setLockTimeouts(script, "0");

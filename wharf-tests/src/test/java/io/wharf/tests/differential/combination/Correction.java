@@ -8,6 +8,8 @@ final class Correction implements Operation {
       DELETE FROM $A WHERE $LOOKUP_a AND a.id % 3 = 1
       DELETE FROM $A WHERE a.id % 17 = {s}
       DELETE FROM $A USING $B WHERE $MATCH_a AND b.id = {i} AND a.id % 2 = 0
+      DELETE FROM $A WHERE a.id IN (SELECT DISTINCT ON (b.s) unnest(b.a) FROM $B ORDER BY b.s, b.id DESC, b.a)
+      UPDATE $A SET n = round(n / nullif(i, 0) * s + 1e-9, 2) % 30000 WHERE $FILTER_a
       UPDATE $A SET n = {n}, s = {s} WHERE $LOOKUP_a
       UPDATE $A SET f = {f}, y = {y} WHERE $FILTER_a
       UPDATE $A SET d = {d}, z = {z}, b = NOT b WHERE a.id % 11 = {s}

@@ -3,7 +3,7 @@ package io.wharf.tests.differential.combination;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** A query of one of the shapes for which Wharf has fast paths. Random queries rarely have them. */
+/** A query of one of the shapes for which Wharf has fast paths. Random queries rarely have them. The small addends keep inexact results from the midpoints at which rounding depends on the precision. */
 final class DashboardQuery implements Operation {
   private static final String SHAPES =
       """
@@ -11,6 +11,9 @@ final class DashboardQuery implements Operation {
       SELECT $KEY_a, $CALLS_a FROM $A WHERE $FILTER_a GROUP BY 1
       SELECT $KEY_a, $CALLS_a FROM $A WHERE $LOOKUP_a GROUP BY 1
       SELECT $KEYS_a, $CALLS_a FROM $A GROUP BY $KEYS_a
+      SELECT a.c, $KEY_a, a.t, count(*) FROM $A GROUP BY 1, 2, 3
+      SELECT DISTINCT ON ($KEY_a) $KEY_a, a.id, unnest(a.x) FROM $A WHERE $FILTER_a ORDER BY 1, 2 DESC, a.x
+      SELECT a.id, round(a.n / nullif(a.i, 0) * 1009 + 1e-9, 2), round(a.o / nullif(a.n, 0) * a.s + 1e-9, 2) FROM $A WHERE $FILTER_a
       SELECT DISTINCT $KEYS_a FROM $A WHERE $FILTER_a
       SELECT date_trunc('month', a.z), a.z::date, $CALLS_a FROM $A WHERE a.z >= {dpz} GROUP BY 1, 2
       SELECT a.b, a.s, $CALLS_a FROM $A WHERE $FILTER_a GROUP BY ROLLUP (a.b, a.s)

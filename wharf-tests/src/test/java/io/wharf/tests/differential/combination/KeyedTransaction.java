@@ -28,12 +28,19 @@ final class KeyedTransaction implements Operation {
     Choices choices = script.choices;
     script.add("BEGIN");
     script.add(Session.SET_KEY + "'" + choices.createName("key") + "'");
+    for (int count = 1 + choices.nextInt(3); count > 0; count--) {
+  TransactionBlock.addWithOptionalUndo(script, () -> addWrite(script));
+}
+if (choices.nextChance(30)) { script.addContentCheck(script.pickTable()); }
+script.add(choices.nextChance(90) ? "COMMIT" : "ROLLBACK");
+}
+
+private static void addWrite(ScriptBuilder script) {
     TableDesign table = script.pickTable();
-    switch (choices.nextInt(3)) {
+    switch (script.choices.nextInt(3)) {
       case 0 -> BulkInsert.addInsert(script, table);
       case 1 -> script.add(Correction.generateChange(script, table));
       default -> script.add(script.changes.generateChange(table.toTable(table.name)));
     }
-    script.add("COMMIT");
   }
 }

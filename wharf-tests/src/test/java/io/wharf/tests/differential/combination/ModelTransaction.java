@@ -73,11 +73,6 @@ final class ModelTransaction {
     return hasConflict;
   }
 
-  List<Entry> listWrites() {
-    return entries.stream()
-        .filter(entry -> !entry.statement().isQuery() && !entry.statement().sql().isEmpty())
-        .toList();
-  }
 
   void createSavepoint() {
     savepointEntryCount = entries.size();
@@ -105,7 +100,7 @@ final class ModelTransaction {
     if (!isApplied || isPinned || hasConflict) {
       executeRequired(postgres, "ROLLBACK; BEGIN");
       // A transaction that changed nothing is serial at its snapshot.
-      if (listWrites().stream().anyMatch(ModelTransaction::mayHaveChanged)) {
+      if (entries.stream().anyMatch(ModelTransaction::mayHaveChanged)) {
         difference = repeatEntries(isPinned);
       }
     }
@@ -113,10 +108,9 @@ final class ModelTransaction {
     return difference;
   }
 
-  private static boolean mayHaveChanged(Entry write) {
-    return !write.statement().sql().matches("(INSERT|UPDATE|DELETE|MERGE) .*")
-        || write.outcome().updateCount() > 0
-        || !write.outcome().rows().isEmpty();
+  private static boolean mayHaveChanged(Entry entry) {
+    Outcome outcome = entry.outcome();
+    return entry.statement().isWrite() && (!entry.statement().sql().matches("(INSERT|UPDATE|DELETE|MERGE) .*") || outcome.updateCount() > 0 || !outcome.rows().isEmpty());
   }
 
   private Optional<Difference> repeatEntries(boolean includesQueries) {

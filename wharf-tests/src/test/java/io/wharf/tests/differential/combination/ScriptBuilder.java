@@ -2,6 +2,7 @@ package io.wharf.tests.differential.combination;
 
 import io.wharf.tests.differential.ChangeGenerator;
 import io.wharf.tests.differential.Choices;
+import io.wharf.tests.differential.Column;
 import io.wharf.tests.differential.QueryGenerator;
 import io.wharf.tests.differential.Table;
 import java.util.ArrayList;
@@ -32,17 +33,20 @@ final class ScriptBuilder {
   List<String> commonRefusals = List.of();
 
   private final List<Entry> operations;
-  private final List<TableTrait> traits;
+  /** Layouts, filters, joins and groupings favor these, so that they often concern the same data. */
+private final List<Column> favoredColumns;
+
+private final TableDesign favoredTable;
   private final List<Step> steps = new ArrayList<>();
   private int markCount;
   private int expiredMarkCount;
   private int replacedMarkCount;
   private boolean hasErasure;
 
-  ScriptBuilder(Choices choices, List<Entry> operations, List<TableTrait> traits) {
+  ScriptBuilder(Choices choices, List<Entry> operations) {
     this.choices = choices;
     this.operations = operations;
-    this.traits = traits;
+    
     for (int maxRowCount : MAX_ROW_COUNTS) {
       tables.add(
           new TableDesign(
@@ -53,8 +57,9 @@ final class ScriptBuilder {
                       .filter(column -> column.sql().matches("id|[siltu]"))
                       .toList())));
     }
-    queries =
-        new QueryGenerator(
+    favoredColumns = Stream.generate(() -> choices.pickElement(Table.COLUMNS)).limit(4).toList();
+favoredTable = choices.pickElement(tables);
+queries = new QueryGenerator(
             choices, tables.stream().map(table -> table.toTable(table.name)).toList());
     changes = new ChangeGenerator(choices, queries);
   }
@@ -64,8 +69,11 @@ final class ScriptBuilder {
   }
 
   TableDesign pickTable() {
-    return choices.pickElement(tables);
-  }
+    return choices.nextChance(50) ? favoredTable : choices.pickElement(tables); }
+
+Column pickColumn() { return choices.pickElement(choices.nextChance(60) ? favoredColumns : Table.COLUMNS); }
+
+Column pickKeyColumn() { return Stream.generate(this::pickColumn).filter(column -> column.type().canBeKey()).findFirst().orElseThrow(); }
 
   /** Returns a statement of the current session that both Wharf and the model run. */
   Statement createStatement(String sql) {
@@ -127,30 +135,19 @@ final class ScriptBuilder {
     add("SELECT * FROM " + table.name);
   }
 
-  void drawTraits(TableDesign table) {
+  void drawTraits(TableDesign table, List<TableTrait> traits) {
     table.options.clear();
-    table.setUpStatements.clear();
-    traits.forEach(trait -> trait.apply(table, choices));
-  }
-
-  /** Must follow the statement that creates a table of {@code design} as {@code name}. */
-  void addSetUp(TableDesign design, String name) {
-    addForModel("CALL model.register_table('%s', '%s')".formatted(name, design.eraseKey.sql()));
-    for (Statement statement : design.setUpStatements) {
-      add(
-          statement
-              .withSession(sessionIndex)
-              .withSql(
-                  statement.sql().replace("$TABLE", name),
-                  statement.modelSql().replace("$TABLE", name)));
-    }
+    table.modelStatements.clear();
+    traits.forEach(trait -> trait.apply(table, this));
   }
 
   void addMark() {
     addAction(Step.Action.Kind.MARK, ++markCount);
   }
 
-  /** Favors recent marks. */
+  int getLastMark() { return markCount; }
+
+/** Favors recent marks. */
   int pickMark() {
     return markCount - choices.nextInt(choices.nextChance(70) ? Math.min(3, markCount) : markCount);
   }

@@ -1,14 +1,14 @@
 package io.wharf.tests.differential.combination;
 
-import static io.wharf.tests.differential.Outcome.executeRequired;
 import static java.util.Objects.requireNonNull;
-
+import static io.wharf.tests.differential.Outcome.executeRequired;
 import io.wharf.tests.differential.Outcome;
 import io.wharf.tuning.FastPath;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.EnumMap;
 import java.util.List;
@@ -25,7 +25,9 @@ final class Session implements AutoCloseable {
   private static final String FAILED_TRANSACTION = "25P02";
   private static final Outcome KEY_MISUSE = createError("55000");
 
-  private final ScriptRun run;
+  private static final Outcome SKIPPED = createError("skipped");
+
+private final ScriptRun run;
   private final int index;
   private final Connection postgres;
   private Connection wharf;
@@ -43,12 +45,15 @@ final class Session implements AutoCloseable {
 
     Optional<String> key = Optional.empty();
 
+/** Includes those that were skipped, failed or were rolled back to a savepoint. */
+final List<ModelTransaction.Entry> writes = new ArrayList<>();
+
     /** The writes of the first run that a retry has yet to repeat. Null unless it is a retry. */
     @Nullable Deque<ModelTransaction.Entry> storedWrites;
 
-    Block(ModelTransaction model) {
-      this.model = model;
-    }
+    Block(ModelTransaction model) { this.model = model; }
+
+void recordOutcome(Statement statement, Outcome outcome) { if (statement.isWrite()) { writes.add(new ModelTransaction.Entry(statement, outcome)); } }
   }
 
   Session(ScriptRun run, int index) throws SQLException {
@@ -129,12 +134,12 @@ final class Session implements AutoCloseable {
     Outcome expected = current.model.execute(statement);
     if (expected.isInconclusive()) {
       current.model.reject();
-      run.countStatement(statement, "skipped");
+      run.countStatement(statement, "skipped"); current.recordOutcome(statement, SKIPPED);
       // The model has pinned its snapshot all the same.
       current.hasFailed = !Outcome.execute(wharf, "SELECT 1").isSuccess();
       return Optional.empty();
     }
-    Outcome actual = statement.sql().isEmpty() ? expected : executeOnWharf(statement);
+    Outcome actual = statement.sql().isEmpty() ? expected : executeOnWharf(statement); current.recordOutcome(statement, actual);
     if (actual.isSuccess()) {
       current.model.accept(statement, expected, actual);
     } else {
@@ -170,15 +175,15 @@ final class Session implements AutoCloseable {
     if (write.sql().isEmpty()) {
       return Optional.empty();
     }
-    ModelTransaction.Entry stored = requireNonNull(current.storedWrites).poll();
+    ModelTransaction.Entry stored = requireNonNull(current.storedWrites).poll(); if (stored != null && stored.outcome().equals(SKIPPED)) { return Optional.empty(); }
     Outcome actual = executeOnWharf(write);
     current.hasFailed = !actual.isSuccess();
     run.countStatement(write, "retried");
     if (isAllowedRefusal(write, actual, current)) {
       return Optional.empty();
     }
-    if (stored == null || !stored.statement().sql().equals(write.sql())) {
-      // Another write fails, for its key or for a reason of its own.
+    if (stored == null || !stored.outcome().isSuccess() || !stored.statement().sql().equals(write.sql())) {
+      // A write without a stored result fails, for its key or for a reason of its own.
       return actual.isSuccess()
           ? Difference.find("retry", write, KEY_MISUSE, actual)
           : Optional.empty();
@@ -224,7 +229,7 @@ final class Session implements AutoCloseable {
     // Committing a key without all of its writes would end the connection.
     boolean lacksWrites =
         ended.storedWrites == null
-            ? ended.key.isPresent() && ended.model.listWrites().isEmpty()
+            ? ended.key.isPresent() && ended.writes.stream().noneMatch(write -> write.outcome().isSuccess())
             : !ended.storedWrites.isEmpty();
     if (statement.sql().equals("ROLLBACK") || ended.hasFailed || lacksWrites) {
       executeRequired(wharf, lacksWrites ? "ROLLBACK" : statement.sql());
@@ -234,7 +239,7 @@ final class Session implements AutoCloseable {
     Outcome actual = executeOnWharf(statement);
     run.countStatement(statement, actual.isSuccess() ? "succeeded" : "refused");
     if (actual.isSuccess()) {
-      ended.key.ifPresent(key -> run.writesByKey.putIfAbsent(key, ended.model.listWrites()));
+      ended.key.ifPresent(key -> run.writesByKey.putIfAbsent(key, ended.writes));
       return ended.model.commit();
     }
     ended.model.rollBack();

@@ -21,7 +21,7 @@ import java.util.regex.Pattern;
  *   <li>{@code $KEY}: a column, and {@code $KEYS}: several
  *   <li>{@code $CALLS}: aggregate calls
  *   <li>{@code $FILTER}: a predicate, and {@code $LOOKUP}: one that selects a few keys
- *   <li>{@code $MATCH}: an equality between the two relations
+ *   <li>{@code $MATCH}: an equality with a column of {@code b}
  * </ul>
  *
  * The placeholders of {@link Templates} become constants.
@@ -56,30 +56,21 @@ final class ShapeExpander {
     ExpressionGenerator expressions = script.queries.expressions;
     List<Column> columns = Column.qualifyAll(alias, Table.COLUMNS);
     return switch (name) {
-      case "KEY" -> alias + "." + TableDesign.pickKeyColumn(choices).sql();
-      case "KEYS" ->
-          Column.formatList(
-              choices.generateList(4, () -> choices.pickElement(columns)).stream()
-                  .distinct()
-                  .toList());
+      case "KEY" -> alias + "." + script.pickKeyColumn().sql();
+      case "KEYS" -> Column.formatList(Column.qualifyAll(alias, choices.generateList(4, script::pickColumn).stream().distinct().toList()));
       case "CALLS" ->
           String.join(", ", choices.generateList(3, () -> generateCall(script, columns)));
       case "FILTER" -> choices.nextChance(30) ? "true" : expressions.generatePredicate(columns, 0);
       case "LOOKUP" -> {
-        Column key =
-            choices.pickElement(
-                columns.stream()
-                    .filter(column -> column.sql().matches(".\\.(id|[iltpud])"))
-                    .toList());
-        yield "%s IN (%s)"
-            .formatted(
-                key.sql(),
+        Column key = script.pickColumn();
+        yield "%s.%s IN (%s)".formatted(alias, key.sql(),
                 String.join(
                     ", ", choices.generateList(2, () -> expressions.generateConstant(key.type()))));
       }
-      case "MATCH" ->
-          expressions.generateJoinKey(
-              Column.qualifyAll(alias.equals("a") ? "b" : "a", Table.COLUMNS), columns);
+      case "MATCH" -> {
+ Column key = script.pickColumn();
+ yield "%s.%s = b.%c".formatted(alias, key.sql(), expressions.pickFamilyMember(key.type()).letter);
+}
       default -> throw new IllegalArgumentException("unknown part $" + name);
     };
   }

@@ -86,7 +86,9 @@ record Statement(
     return sql.startsWith("SELECT") || sql.startsWith("WITH") || sql.startsWith("(");
   }
 
-  boolean usesParameters() {
+  boolean isWrite() { return !isQuery() && !sql.isEmpty(); }
+
+boolean usesParameters() {
     return flags.contains(Flag.PARAMETERS);
   }
 

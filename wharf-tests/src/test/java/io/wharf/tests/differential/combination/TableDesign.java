@@ -1,10 +1,13 @@
 package io.wharf.tests.differential.combination;
 
-import io.wharf.tests.differential.Choices;
 import io.wharf.tests.differential.Column;
 import io.wharf.tests.differential.Table;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What the generator knows of a table. It only guides the choice of statements: it can be out of
@@ -19,10 +22,16 @@ final class TableDesign {
 
   final List<String> options = new ArrayList<>();
 
-  /** They follow the creation, with {@code $TABLE} for the table's name at that time. */
-  final List<Statement> setUpStatements = new ArrayList<>();
+  /** What the model runs after the creation, with {@code $TABLE} for the table's name. */
+  final List<String> modelStatements = new ArrayList<>();
 
-  /** The greatest id that a load has used. */
+  /** The files that have been loaded into the table. */
+  final List<String> fileNames = new ArrayList<>();
+
+  /** A name that a column has had, by its present name. */
+final Map<String, String> formerNames = new HashMap<>();
+
+/** The greatest id that a load has used. */
   int lastId;
 
   TableDesign(String name, int rowCount, Column eraseKey) {
@@ -40,10 +49,9 @@ final class TableDesign {
     return options.isEmpty() ? "" : " WITH (" + String.join(", ", options) + ")";
   }
 
-  static Column pickKeyColumn(Choices choices) {
-    return choices.nextChance(25)
-        ? Table.COLUMNS.getFirst()
-        : choices.pickElement(
-            Table.COLUMNS.stream().filter(column -> column.type().canBeKey()).toList());
+  /** Returns the model's statements that must follow the creation of the table as {@code tableName}. */
+  String formatModelSetUp(String tableName) {
+    return Stream.concat(Stream.of("CALL model.register_table('$TABLE', '" + eraseKey.sql() + "')"), modelStatements.stream())
+        .map(sql -> "; " + sql.replace("$TABLE", tableName)).collect(Collectors.joining());
   }
 }

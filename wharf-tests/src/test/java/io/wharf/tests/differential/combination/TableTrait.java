@@ -1,9 +1,9 @@
 package io.wharf.tests.differential.combination;
 
-import io.wharf.tests.differential.Choices;
+
 
 /** One property that a new table may have. To add one, list it in {@link ScriptGenerator}. */
 interface TableTrait {
   /** Decides whether the table has the trait, and adds its options and statements. */
-  void apply(TableDesign table, Choices choices);
+  void apply(TableDesign table, ScriptBuilder script);
 }

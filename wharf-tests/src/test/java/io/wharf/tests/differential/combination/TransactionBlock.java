@@ -9,16 +9,13 @@ final class TransactionBlock implements Operation {
     Choices choices = script.choices;
     script.add("BEGIN");
     for (int count = 2 + choices.nextInt(6); count > 0; count--) {
-      boolean isUndone = choices.nextChance(25);
-      if (isUndone) {
-        script.add("SAVEPOINT s");
-      }
-      script.addOperation(Scope.TRANSACTION);
-      if (isUndone) {
-        script.add("ROLLBACK TO s");
-      }
+      addWithOptionalUndo(script, () -> script.addOperation(Scope.TRANSACTION));
     }
     script.add(choices.nextChance(80) ? "COMMIT" : "ROLLBACK");
-    script.addContentCheck(script.pickTable());
-  }
+    script.addContentCheck(script.pickTable()); }
+
+/** At times rolls the steps of {@code generation} back to a savepoint. */
+static void addWithOptionalUndo(ScriptBuilder script, Runnable generation) {
+  if (script.choices.nextChance(25)) { script.add("SAVEPOINT s"); generation.run(); script.add("ROLLBACK TO s"); } else { generation.run(); }
+}
 }

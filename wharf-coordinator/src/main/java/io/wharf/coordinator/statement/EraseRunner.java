@@ -105,9 +105,13 @@ public final class EraseRunner {
    * the source conflicts.
    */
   boolean hasAllTombstones(StatementScope scope, TableDefinition table, TableDefinition source) {
-// Such a table has no set of tombstones to scan.
-if (TableKeys.findEraseKey(table) == null) { return false; }
-DistributedPlan plan = scope.plan(EraseSteps.bindCopiedSequences(
+    // Such a table has no set of tombstones to scan.
+    if (TableKeys.findEraseKey(table) == null) {
+      return false;
+    }
+    DistributedPlan plan =
+        scope.plan(
+            EraseSteps.bindCopiedSequences(
                 new BoundStatement.CopyErasures(table, source, false), scope.binding()));
     try (Execution execution = executor.executeQuery(scope, plan)) {
       if (Results.ofExecution(List.of(), execution, _ -> "").drain(_ -> {}) > 0) {
@@ -223,7 +227,8 @@ DistributedPlan plan = scope.plan(EraseSteps.bindCopiedSequences(
     if (table.equals(scope.catalog().findDefinition(table.id()))) {
       return;
     }
-    TableState tombstones = scope.catalog().getSnapshot().findTable(TableKeys.describeTombstones(table).id());
+    TableState tombstones =
+        scope.catalog().getSnapshot().findTable(TableKeys.describeTombstones(table).id());
     if (tombstones == null) {
       // The same change gives the table its erase key, and with it an empty set of tombstones.
       recordChange(scope, new Change.AlterTable(table));

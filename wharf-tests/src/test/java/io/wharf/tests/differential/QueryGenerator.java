@@ -324,7 +324,8 @@ public final class QueryGenerator {
               + argument
               + " DESC), 50)";
       case JSONB -> "(jsonb_agg(%1$s ORDER BY %1$s) -> 1)".formatted(argument);
-      case INTEGER_ARRAY, TIMESTAMPTZ_ARRAY, TEXT_ARRAY -> choices.pickText("min(", "max(") + argument + ")";
+      case INTEGER_ARRAY, TIMESTAMPTZ_ARRAY, TEXT_ARRAY ->
+          choices.pickText("min(", "max(") + argument + ")";
       default ->
           choices.pickText("mode()", "percentile_disc(0.5)")
               + " WITHIN GROUP (ORDER BY "

@@ -109,8 +109,8 @@ public record Table(String name, String options, int rowCount, int paddingRowCou
       case DOUBLE -> "g::float8 / 4";
       case NUMERIC -> "g * 0.25";
       case WHOLE_NUMERIC -> "g";
-case DATE -> "date '2024-01-31' + g % 5";
-case JSONB -> "jsonb_build_object('a', g)";
+      case DATE -> "date '2024-01-31' + g % 5";
+      case JSONB -> "jsonb_build_object('a', g)";
       case INTEGER_ARRAY -> "ARRAY[g % 3, g]";
       case TEXT, LABEL -> "'k' || g";
       case TIMESTAMP -> "timestamp '2024-01-01' + g * interval '1 hour'";

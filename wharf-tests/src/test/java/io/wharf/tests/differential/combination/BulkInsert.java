@@ -48,8 +48,10 @@ final class BulkInsert implements Operation {
           case 0 -> "NULL";
           case 1 -> constant;
           case 2 -> Table.formatDistinctValue(type);
-// Columns with one period determine each other.
-case 3, 8 -> Table.formatDistinctValue(type).replaceAll("\\bg\\b", "(g % " + choices.pickText("2", "30", "60") + ")");
+          // Columns with one period determine each other.
+          case 3, 8 ->
+              Table.formatDistinctValue(type)
+                  .replaceAll("\\bg\\b", "(g % " + choices.pickText("2", "30", "60") + ")");
           case 4, 5, 6, 7 ->
               "coalesce(%s, %s)".formatted(Table.formatValue(choices, type, values), constant);
           default -> Table.formatValue(choices, type, values);

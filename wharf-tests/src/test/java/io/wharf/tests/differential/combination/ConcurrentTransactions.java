@@ -27,7 +27,15 @@ final class ConcurrentTransactions implements Operation {
           choices.pickText(
               "SELECT 1", "SELECT count(*) FROM " + script.pickTable().name + " WHERE id = 1"));
     }
-    for (int count = 3 + choices.nextInt(5); count > 0; count--) {
+    // The shortest race is also the likeliest: each session's first statement on a table is a
+    // write.
+    if (choices.nextChance(50)) {
+      for (int index : List.of(1 - firstIndex, firstIndex)) {
+        script.sessionIndex = index;
+        new Correction().addSteps(script);
+      }
+    }
+    for (int count = 2 + choices.nextInt(5); count > 0; count--) {
       script.sessionIndex = choices.nextInt(ScriptRun.SESSION_COUNT);
       if (!blockSessions.contains(script.sessionIndex) && choices.nextChance(20)) {
         new Compaction().addSteps(script);
@@ -39,8 +47,10 @@ final class ConcurrentTransactions implements Operation {
     }
     for (int index : blockSessions) {
       script.sessionIndex = index;
-      if (choices.nextChance(50)) { script.addContentCheck(script.pickTable()); }
-script.add("COMMIT");
+      if (choices.nextChance(50)) {
+        script.addContentCheck(script.pickTable());
+      }
+      script.add("COMMIT");
     }
     script.commonRefusals = List.of();
     setLockTimeouts(script, "0");

@@ -2,6 +2,9 @@ package io.wharf.tests.differential.combination;
 
 /** A change of one of the shapes for which Wharf has fast paths. */
 final class Correction implements Operation {
+  static final String UPSERT =
+      "MERGE INTO $A USING (SELECT b.id * 2 - 20 AS id, min(b.i) AS i, max(b.t) AS t FROM $B WHERE b.id < 300 GROUP BY 1) b ON a.id = b.id WHEN MATCHED THEN UPDATE SET i = b.i WHEN NOT MATCHED THEN INSERT (id, i, t) VALUES (b.id, b.i, b.t)";
+
   private static final String SHAPES =
       """
       DELETE FROM $A WHERE a.id IN ({i}, {i}, {i})
@@ -16,8 +19,8 @@ final class Correction implements Operation {
       UPDATE $A SET s = {s}, i = {i}, l = {l}, t = {t}, u = {u} WHERE a.id % 17 = {s}
       UPDATE $A SET id = id + 1 WHERE $FILTER_a
       UPDATE $A SET m = {m} WHERE EXISTS (SELECT FROM $B WHERE $MATCH_a AND b.id < {i})
-      MERGE INTO $A USING (SELECT b.id * 2 AS id, min(b.i) AS i, max(b.t) AS t FROM $B WHERE b.id < 300 GROUP BY 1) b ON a.id = b.id WHEN MATCHED THEN UPDATE SET i = b.i WHEN NOT MATCHED THEN INSERT (id, i, t) VALUES (b.id, b.i, b.t)
-      """;
+      """
+          + UPSERT;
 
   @Override
   public void addSteps(ScriptBuilder script) {

@@ -3,7 +3,10 @@ package io.wharf.tests.differential.combination;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** A query of one of the shapes for which Wharf has fast paths. Random queries rarely have them. The small addends keep inexact results from the midpoints at which rounding depends on the precision. */
+/**
+ * A query of one of the shapes for which Wharf has fast paths. Random queries rarely have them. The
+ * small addends keep inexact results from the midpoints at which rounding depends on the precision.
+ */
 final class DashboardQuery implements Operation {
   private static final String SHAPES =
       """

@@ -13,19 +13,28 @@ final class Erasure implements Operation {
     if (choices.nextChance(60)) {
       script.addForWharf(formatDeclaration(table));
     }
-    addErase(script, table, choices.nextChance(30)
-        ? "SELECT %s FROM %s WHERE id %% 97 = %d".formatted(table.eraseKey.sql(), script.pickTable().name, choices.nextInt(10))
-        : String.join(", ", choices.generateList(2, () -> generateKey(choices, table))));
+    addErase(
+        script,
+        table,
+        choices.nextChance(30)
+            ? "SELECT %s FROM %s WHERE id %% 97 = %d"
+                .formatted(table.eraseKey.sql(), script.pickTable().name, choices.nextInt(10))
+            : String.join(", ", choices.generateList(2, () -> generateKey(choices, table))));
     script.addContentCheck(table);
   }
 
   /** {@code keys} is a query or a list of literals. */
   static void addErase(ScriptBuilder script, TableDesign table, String keys) {
     String query = keys.startsWith("SELECT") ? keys : "SELECT unnest(ARRAY[" + keys + "])";
-    script.add(script.createStatement("ERASE FROM %s WHERE %s IN (%s)".formatted(table.name, table.eraseKey.sql(), keys))
-        .withModel("CALL model.erase_query('%s', '%s')".formatted(table.name, query.replace("'", "''")))
-        // The table may have no erase key yet.
-        .allowRefusals(List.of("55000")));
+    script.add(
+        script
+            .createStatement(
+                "ERASE FROM %s WHERE %s IN (%s)".formatted(table.name, table.eraseKey.sql(), keys))
+            .withModel(
+                "CALL model.erase_query('%s', '%s')"
+                    .formatted(table.name, query.replace("'", "''")))
+            // The table may have no erase key yet.
+            .allowRefusals(List.of("55000")));
     script.recordErasure();
   }
 

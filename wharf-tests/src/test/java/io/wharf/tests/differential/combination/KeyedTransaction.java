@@ -29,13 +29,15 @@ final class KeyedTransaction implements Operation {
     script.add("BEGIN");
     script.add(Session.SET_KEY + "'" + choices.createName("key") + "'");
     for (int count = 1 + choices.nextInt(3); count > 0; count--) {
-  TransactionBlock.addWithOptionalUndo(script, () -> addWrite(script));
-}
-if (choices.nextChance(30)) { script.addContentCheck(script.pickTable()); }
-script.add(choices.nextChance(90) ? "COMMIT" : "ROLLBACK");
-}
+      TransactionBlock.addWithOptionalUndo(script, () -> addWrite(script));
+    }
+    if (choices.nextChance(30)) {
+      script.addContentCheck(script.pickTable());
+    }
+    script.add(choices.nextChance(90) ? "COMMIT" : "ROLLBACK");
+  }
 
-private static void addWrite(ScriptBuilder script) {
+  private static void addWrite(ScriptBuilder script) {
     TableDesign table = script.pickTable();
     switch (script.choices.nextInt(3)) {
       case 0 -> BulkInsert.addInsert(script, table);

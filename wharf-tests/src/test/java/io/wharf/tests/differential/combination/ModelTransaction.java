@@ -73,7 +73,6 @@ final class ModelTransaction {
     return hasConflict;
   }
 
-
   void createSavepoint() {
     savepointEntryCount = entries.size();
   }
@@ -110,7 +109,10 @@ final class ModelTransaction {
 
   private static boolean mayHaveChanged(Entry entry) {
     Outcome outcome = entry.outcome();
-    return entry.statement().isWrite() && (!entry.statement().sql().matches("(INSERT|UPDATE|DELETE|MERGE) .*") || outcome.updateCount() > 0 || !outcome.rows().isEmpty());
+    return entry.statement().isWrite()
+        && (!entry.statement().sql().matches("(INSERT|UPDATE|DELETE|MERGE) .*")
+            || outcome.updateCount() > 0
+            || !outcome.rows().isEmpty());
   }
 
   private Optional<Difference> repeatEntries(boolean includesQueries) {

@@ -14,6 +14,7 @@ final class Restoration implements Operation {
             .createStatement("RESTORE TABLE %s TO VERSION AS OF @%d".formatted(table.name, mark))
             .withModel("CALL model.restore_table('%s', %d)".formatted(table.name, mark))
             .allowRefusals(script.listHistoryRefusals(mark)));
-    FileLoad.repeatLoads(script, table); script.addContentCheck(table);
+    FileLoad.repeatLoads(script, table);
+    script.addContentCheck(table);
   }
 }

@@ -33,10 +33,13 @@ final class ScriptBuilder {
   List<String> commonRefusals = List.of();
 
   private final List<Entry> operations;
-  /** Layouts, filters, joins and groupings favor these, so that they often concern the same data. */
-private final List<Column> favoredColumns;
 
-private final TableDesign favoredTable;
+  /**
+   * Layouts, filters, joins and groupings favor these, so that they often concern the same data.
+   */
+  private final List<Column> favoredColumns;
+
+  private final TableDesign favoredTable;
   private final List<Step> steps = new ArrayList<>();
   private int markCount;
   private int expiredMarkCount;
@@ -46,7 +49,7 @@ private final TableDesign favoredTable;
   ScriptBuilder(Choices choices, List<Entry> operations) {
     this.choices = choices;
     this.operations = operations;
-    
+
     for (int maxRowCount : MAX_ROW_COUNTS) {
       tables.add(
           new TableDesign(
@@ -58,8 +61,9 @@ private final TableDesign favoredTable;
                       .toList())));
     }
     favoredColumns = Stream.generate(() -> choices.pickElement(Table.COLUMNS)).limit(4).toList();
-favoredTable = choices.pickElement(tables);
-queries = new QueryGenerator(
+    favoredTable = choices.pickElement(tables);
+    queries =
+        new QueryGenerator(
             choices, tables.stream().map(table -> table.toTable(table.name)).toList());
     changes = new ChangeGenerator(choices, queries);
   }
@@ -69,11 +73,19 @@ queries = new QueryGenerator(
   }
 
   TableDesign pickTable() {
-    return choices.nextChance(50) ? favoredTable : choices.pickElement(tables); }
+    return choices.nextChance(50) ? favoredTable : choices.pickElement(tables);
+  }
 
-Column pickColumn() { return choices.pickElement(choices.nextChance(60) ? favoredColumns : Table.COLUMNS); }
+  Column pickColumn() {
+    return choices.pickElement(choices.nextChance(60) ? favoredColumns : Table.COLUMNS);
+  }
 
-Column pickKeyColumn() { return Stream.generate(this::pickColumn).filter(column -> column.type().canBeKey()).findFirst().orElseThrow(); }
+  Column pickKeyColumn() {
+    return Stream.generate(this::pickColumn)
+        .filter(column -> column.type().canBeKey())
+        .findFirst()
+        .orElseThrow();
+  }
 
   /** Returns a statement of the current session that both Wharf and the model run. */
   Statement createStatement(String sql) {
@@ -145,9 +157,11 @@ Column pickKeyColumn() { return Stream.generate(this::pickColumn).filter(column 
     addAction(Step.Action.Kind.MARK, ++markCount);
   }
 
-  int getLastMark() { return markCount; }
+  int getLastMark() {
+    return markCount;
+  }
 
-/** Favors recent marks. */
+  /** Favors recent marks. */
   int pickMark() {
     return markCount - choices.nextInt(choices.nextChance(70) ? Math.min(3, markCount) : markCount);
   }

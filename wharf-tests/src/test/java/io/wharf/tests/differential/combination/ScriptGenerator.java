@@ -11,7 +11,7 @@ import java.util.List;
 /** Turns a seed into a script. It lists every operation and table trait. */
 final class ScriptGenerator {
   private static final int OPERATION_COUNT = 60;
-private static final int OPERATIONS_PER_MARK = 8;
+  private static final int OPERATIONS_PER_MARK = 8;
 
   private static final List<TableTrait> TRAITS =
       List.of(new LayoutTrait(), new IndexTrait(), new UniqueKeyTrait(), new EraseKeyTrait());
@@ -24,23 +24,25 @@ private static final int OPERATIONS_PER_MARK = 8;
         register(8, PINNED_SNAPSHOT, new DashboardQuery()),
         register(8, PINNED_SNAPSHOT, new RepeatedQuery()),
         register(2, PINNED_SNAPSHOT, new UnmodeledQuery()),
-register(4, PINNED_SNAPSHOT, new BulkInsert()),
+        register(4, PINNED_SNAPSHOT, new BulkInsert()),
         register(6, PINNED_SNAPSHOT, new RandomChange()),
         register(8, PINNED_SNAPSHOT, new Correction()),
         register(1, TRANSACTION, new Truncation()),
         register(3, TRANSACTION, new SchemaChange()),
         register(1, TRANSACTION, new LayoutChange()),
+        register(1, TRANSACTION, new PrunedJoin()),
         register(3, TRANSACTION, new Erasure()),
         register(2, TRANSACTION, new Restoration()),
         register(3, TRANSACTION, new TimeTravel()),
         register(3, TRANSACTION, new ChangeFeed()),
         register(2, AUTOCOMMIT, new RowHistory()),
-register(3, AUTOCOMMIT, new FileLoad()),
-        
+        register(1, AUTOCOMMIT, new ReviewedMerge()),
+        register(3, AUTOCOMMIT, new FileLoad()),
         register(3, AUTOCOMMIT, new TransactionBlock()),
         register(3, AUTOCOMMIT, new ConcurrentTransactions()),
         register(2, AUTOCOMMIT, new KeyedTransaction()),
-        register(1, AUTOCOMMIT, new Rebuild()), register(1, AUTOCOMMIT, new TableSwap()),
+        register(1, AUTOCOMMIT, new Rebuild()),
+        register(1, AUTOCOMMIT, new TableSwap()),
         register(2, AUTOCOMMIT, new Compaction()),
         register(1, AUTOCOMMIT, new Purge()),
         register(1, AUTOCOMMIT, new Restart()),
@@ -66,13 +68,18 @@ register(3, AUTOCOMMIT, new FileLoad()),
     for (TableDesign table : script.tables) {
       script.drawTraits(table, TRAITS);
       String creation = table.toTable(table.name).formatCreate();
-      script.add(script.createStatement(creation + table.formatOptions()).withModel(creation + table.formatModelSetUp(table.name)));
+      script.add(
+          script
+              .createStatement(creation + table.formatOptions())
+              .withModel(creation + table.formatModelSetUp(table.name)));
       for (int count = 0; count < 3; count++) {
         BulkInsert.addInsert(script, table);
       }
     }
     for (int count = 0; count < OPERATION_COUNT; count++) {
-if (count % OPERATIONS_PER_MARK == 0) { script.addMark(); }
+      if (count % OPERATIONS_PER_MARK == 0) {
+        script.addMark();
+      }
       script.sessionIndex = choices.nextChance(25) ? 1 : 0;
       script.addOperation(AUTOCOMMIT);
     }

@@ -1,7 +1,8 @@
 package io.wharf.tests.differential.combination;
 
-import static java.util.Objects.requireNonNull;
 import static io.wharf.tests.differential.Outcome.executeRequired;
+import static java.util.Objects.requireNonNull;
+
 import io.wharf.tests.differential.Outcome;
 import io.wharf.tuning.FastPath;
 import java.sql.Connection;
@@ -27,7 +28,7 @@ final class Session implements AutoCloseable {
 
   private static final Outcome SKIPPED = createError("skipped");
 
-private final ScriptRun run;
+  private final ScriptRun run;
   private final int index;
   private final Connection postgres;
   private Connection wharf;
@@ -45,15 +46,21 @@ private final ScriptRun run;
 
     Optional<String> key = Optional.empty();
 
-/** Includes those that were skipped, failed or were rolled back to a savepoint. */
-final List<ModelTransaction.Entry> writes = new ArrayList<>();
+    /** Includes those that were skipped, failed or were rolled back to a savepoint. */
+    final List<ModelTransaction.Entry> writes = new ArrayList<>();
 
     /** The writes of the first run that a retry has yet to repeat. Null unless it is a retry. */
     @Nullable Deque<ModelTransaction.Entry> storedWrites;
 
-    Block(ModelTransaction model) { this.model = model; }
+    Block(ModelTransaction model) {
+      this.model = model;
+    }
 
-void recordOutcome(Statement statement, Outcome outcome) { if (statement.isWrite()) { writes.add(new ModelTransaction.Entry(statement, outcome)); } }
+    void recordOutcome(Statement statement, Outcome outcome) {
+      if (statement.isWrite()) {
+        writes.add(new ModelTransaction.Entry(statement, outcome));
+      }
+    }
   }
 
   Session(ScriptRun run, int index) throws SQLException {
@@ -134,12 +141,14 @@ void recordOutcome(Statement statement, Outcome outcome) { if (statement.isWrite
     Outcome expected = current.model.execute(statement);
     if (expected.isInconclusive()) {
       current.model.reject();
-      run.countStatement(statement, "skipped"); current.recordOutcome(statement, SKIPPED);
+      run.countStatement(statement, "skipped");
+      current.recordOutcome(statement, SKIPPED);
       // The model has pinned its snapshot all the same.
       current.hasFailed = !Outcome.execute(wharf, "SELECT 1").isSuccess();
       return Optional.empty();
     }
-    Outcome actual = statement.sql().isEmpty() ? expected : executeOnWharf(statement); current.recordOutcome(statement, actual);
+    Outcome actual = statement.sql().isEmpty() ? expected : executeOnWharf(statement);
+    current.recordOutcome(statement, actual);
     if (actual.isSuccess()) {
       current.model.accept(statement, expected, actual);
     } else {
@@ -175,14 +184,19 @@ void recordOutcome(Statement statement, Outcome outcome) { if (statement.isWrite
     if (write.sql().isEmpty()) {
       return Optional.empty();
     }
-    ModelTransaction.Entry stored = requireNonNull(current.storedWrites).poll(); if (stored != null && stored.outcome().equals(SKIPPED)) { return Optional.empty(); }
+    ModelTransaction.Entry stored = requireNonNull(current.storedWrites).poll();
+    if (stored != null && stored.outcome().equals(SKIPPED)) {
+      return Optional.empty();
+    }
     Outcome actual = executeOnWharf(write);
     current.hasFailed = !actual.isSuccess();
     run.countStatement(write, "retried");
     if (isAllowedRefusal(write, actual, current)) {
       return Optional.empty();
     }
-    if (stored == null || !stored.outcome().isSuccess() || !stored.statement().sql().equals(write.sql())) {
+    if (stored == null
+        || !stored.outcome().isSuccess()
+        || !stored.statement().sql().equals(write.sql())) {
       // A write without a stored result fails, for its key or for a reason of its own.
       return actual.isSuccess()
           ? Difference.find("retry", write, KEY_MISUSE, actual)
@@ -229,7 +243,8 @@ void recordOutcome(Statement statement, Outcome outcome) { if (statement.isWrite
     // Committing a key without all of its writes would end the connection.
     boolean lacksWrites =
         ended.storedWrites == null
-            ? ended.key.isPresent() && ended.writes.stream().noneMatch(write -> write.outcome().isSuccess())
+            ? ended.key.isPresent()
+                && ended.writes.stream().noneMatch(write -> write.outcome().isSuccess())
             : !ended.storedWrites.isEmpty();
     if (statement.sql().equals("ROLLBACK") || ended.hasFailed || lacksWrites) {
       executeRequired(wharf, lacksWrites ? "ROLLBACK" : statement.sql());

@@ -57,20 +57,27 @@ final class ShapeExpander {
     List<Column> columns = Column.qualifyAll(alias, Table.COLUMNS);
     return switch (name) {
       case "KEY" -> alias + "." + script.pickKeyColumn().sql();
-      case "KEYS" -> Column.formatList(Column.qualifyAll(alias, choices.generateList(4, script::pickColumn).stream().distinct().toList()));
+      case "KEYS" ->
+          Column.formatList(
+              Column.qualifyAll(
+                  alias, choices.generateList(4, script::pickColumn).stream().distinct().toList()));
       case "CALLS" ->
           String.join(", ", choices.generateList(3, () -> generateCall(script, columns)));
       case "FILTER" -> choices.nextChance(30) ? "true" : expressions.generatePredicate(columns, 0);
       case "LOOKUP" -> {
         Column key = script.pickColumn();
-        yield "%s.%s IN (%s)".formatted(alias, key.sql(),
+        yield "%s.%s IN (%s)"
+            .formatted(
+                alias,
+                key.sql(),
                 String.join(
                     ", ", choices.generateList(2, () -> expressions.generateConstant(key.type()))));
       }
       case "MATCH" -> {
- Column key = script.pickColumn();
- yield "%s.%s = b.%c".formatted(alias, key.sql(), expressions.pickFamilyMember(key.type()).letter);
-}
+        Column key = script.pickColumn();
+        yield "%s.%s = b.%c"
+            .formatted(alias, key.sql(), expressions.pickFamilyMember(key.type()).letter);
+      }
       default -> throw new IllegalArgumentException("unknown part $" + name);
     };
   }

@@ -86,9 +86,11 @@ record Statement(
     return sql.startsWith("SELECT") || sql.startsWith("WITH") || sql.startsWith("(");
   }
 
-  boolean isWrite() { return !isQuery() && !sql.isEmpty(); }
+  boolean isWrite() {
+    return !isQuery() && !sql.isEmpty();
+  }
 
-boolean usesParameters() {
+  boolean usesParameters() {
     return flags.contains(Flag.PARAMETERS);
   }
 

@@ -29,9 +29,9 @@ final class TableDesign {
   final List<String> fileNames = new ArrayList<>();
 
   /** A name that a column has had, by its present name. */
-final Map<String, String> formerNames = new HashMap<>();
+  final Map<String, String> formerNames = new HashMap<>();
 
-/** The greatest id that a load has used. */
+  /** The greatest id that a load has used. */
   int lastId;
 
   TableDesign(String name, int rowCount, Column eraseKey) {
@@ -49,9 +49,14 @@ final Map<String, String> formerNames = new HashMap<>();
     return options.isEmpty() ? "" : " WITH (" + String.join(", ", options) + ")";
   }
 
-  /** Returns the model's statements that must follow the creation of the table as {@code tableName}. */
+  /**
+   * Returns the model's statements that must follow the creation of the table as {@code tableName}.
+   */
   String formatModelSetUp(String tableName) {
-    return Stream.concat(Stream.of("CALL model.register_table('$TABLE', '" + eraseKey.sql() + "')"), modelStatements.stream())
-        .map(sql -> "; " + sql.replace("$TABLE", tableName)).collect(Collectors.joining());
+    return Stream.concat(
+            Stream.of("CALL model.register_table('$TABLE', '" + eraseKey.sql() + "')"),
+            modelStatements.stream())
+        .map(sql -> "; " + sql.replace("$TABLE", tableName))
+        .collect(Collectors.joining());
   }
 }

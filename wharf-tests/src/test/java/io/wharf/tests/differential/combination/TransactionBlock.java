@@ -12,10 +12,17 @@ final class TransactionBlock implements Operation {
       addWithOptionalUndo(script, () -> script.addOperation(Scope.TRANSACTION));
     }
     script.add(choices.nextChance(80) ? "COMMIT" : "ROLLBACK");
-    script.addContentCheck(script.pickTable()); }
+    script.addContentCheck(script.pickTable());
+  }
 
-/** At times rolls the steps of {@code generation} back to a savepoint. */
-static void addWithOptionalUndo(ScriptBuilder script, Runnable generation) {
-  if (script.choices.nextChance(25)) { script.add("SAVEPOINT s"); generation.run(); script.add("ROLLBACK TO s"); } else { generation.run(); }
-}
+  /** At times rolls the steps of {@code generation} back to a savepoint. */
+  static void addWithOptionalUndo(ScriptBuilder script, Runnable generation) {
+    if (script.choices.nextChance(25)) {
+      script.add("SAVEPOINT s");
+      generation.run();
+      script.add("ROLLBACK TO s");
+    } else {
+      generation.run();
+    }
+  }
 }

@@ -5,7 +5,8 @@ import io.wharf.tests.differential.Choices;
 /** A unique key. Like a deferrable constraint, it is checked at the end of each statement. */
 final class UniqueKeyTrait implements TableTrait {
   @Override
-  public void apply(TableDesign table, ScriptBuilder script) { Choices choices = script.choices;
+  public void apply(TableDesign table, ScriptBuilder script) {
+    Choices choices = script.choices;
     if (choices.nextChance(30)) {
       String columns = choices.pickText("id", "id, t", "i, id", "id, d, u");
       table.options.add("unique_key = '" + columns + "'");

@@ -1,7 +1,5 @@
 package io.wharf.tests.differential.combination;
 
-
-
 /** A query that PostgreSQL lacks. It is only compared with its result without fast paths. */
 final class UnmodeledQuery implements Operation {
   private static final String SHAPES =
@@ -14,6 +12,9 @@ final class UnmodeledQuery implements Operation {
 
   @Override
   public void addSteps(ScriptBuilder script) {
-    script.addQuery(script.createStatement(ShapeExpander.expandAny(script, SHAPES, script.pickTable().name)).withoutModel());
+    script.addQuery(
+        script
+            .createStatement(ShapeExpander.expandAny(script, SHAPES, script.pickTable().name))
+            .withoutModel());
   }
 }

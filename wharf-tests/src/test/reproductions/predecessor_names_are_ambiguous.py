@@ -1,6 +1,4 @@
-"""A table's former name may be a staging name, so a purge misses one dropped table and ends the history of an unrelated one.
-Erased values also remain in a copy without a shared name, in a table that is replaced or dropped late, and in the log beside a damaged file.
-"""
+"""A copy that is dropped after the purge keeps its files. No other dropped table does, whatever its names."""
 import shutil
 
 from _clock import restart_coordinator
@@ -11,7 +9,7 @@ COPY = "CREATE TABLE s (LIKE %(t)s INCLUDING ALL);INSERT INTO s TABLE %(t)s;BEGI
 REBUILD = COPY + "DROP TABLE %(t)s;ALTER TABLE s RENAME TO %(t)s;COMMIT"
 EXCHANGE = COPY + "ALTER TABLE %(t)s RENAME TO old;ALTER TABLE s RENAME TO %(t)s;ALTER TABLE old RENAME TO s;COMMIT;DROP TABLE s"
 NAME = "fresh" if IS_CONTROL else "t"
-# The statements after the creation of t, and whether the key 42 of that table must stay readable.
+# The statements after the creation of t, and whether the key 42 of that table must stay readable with wharf.ignore_erasures.
 CASES = {
     "missed": (["ALTER TABLE t RENAME TO old", "CREATE TABLE t (LIKE old INCLUDING ALL)", "INSERT INTO t TABLE old", "DROP TABLE old",
                 *(["ERASE FROM t WHERE id = 42"] if IS_CONTROL else []), "ALTER TABLE t RENAME TO u"], False),
@@ -21,7 +19,7 @@ CASES = {
     "exchanged": ([*(REBUILD % {"t": "t"}).split(";"), "ALTER TABLE t RENAME TO u", *((REBUILD if IS_CONTROL else EXCHANGE) % {"t": "u"}).split(";")], False),
 }
 ERASE = "ERASE FROM %s WHERE id = '{key}'"
-PURGE = ["OPTIMIZE t PURGE", "VACUUM t"]
+PURGE = ["OPTIMIZE t PURGE", "VACUUM t", "VACUUM DROPPED"]
 REPLACE = ["DROP TABLE t", "ALTER TABLE s RENAME TO t"]
 # The statements after the creation of t, after which no file of the store may hold its key.
 FILE_CASES = {
@@ -63,7 +61,12 @@ def check_history() -> None:
                 connection.execute(statement.format(version=version))
                 if statement.startswith("RESTORE"):
                     version = fetch_rows(connection, "SELECT max(sequence) FROM system.commits")[0][0]
-            if (fetch_rows_or_error(connection, f"SELECT id FROM t FOR VERSION AS OF {version}") == [(42,)]) != is_readable:
+            query = f"SELECT id FROM t FOR VERSION AS OF {version}"
+            is_hidden = fetch_rows_or_error(connection, query) != [(42,)]
+            connection.execute("SET wharf.ignore_erasures = on")
+            is_retained = fetch_rows_or_error(connection, query) == [(42,)]
+            connection.execute("RESET wharf.ignore_erasures")
+            if not is_hidden or (is_readable and not is_retained):
                 failed_names.append(name)
         for name, statements in FILE_CASES.items():
             key = f"key_of_{name}"

@@ -382,6 +382,7 @@ public final class LogRedactor {
           ARCHIVE_KEYS,
           REASSIGN_ERASE_KEY,
           SET_ERASURE_GUARD,
+          RESET_CLOCK,
           RECORD_ADOPTION,
           EDIT_ADOPTIONS,
           ADD_LEDGER_DIGESTS,

@@ -133,8 +133,7 @@ public final class CheckpointCodec {
         Stored.Checkpoint.Table.newBuilder()
             .setDefinition(DefinitionCodec.encodeTable(table.definition))
             .setNextRowId(table.nextRowId);
-    table.files.visitAdoptedLocations(
-        digest -> stored.addAdoptedLocations(ValueCodec.encodeUuid(digest)));
+
     stored.putAllDistinctSketches(encodeDistinctSketches(table));
     for (FileVersion file : table.getFiles()) {
       long fileId = file.file().id();
@@ -180,8 +179,7 @@ public final class CheckpointCodec {
                 stored.getFilesCount() >= TableEditor.MIN_PARALLEL_FILE_COUNT)
             .map(CheckpointCodec::decodeFileVersion)
             .toList(),
-        index -> stored.getFiles(index).getFirstDeleteMillis(),
-        stored.getAdoptedLocationsList().stream().map(ValueCodec::decodeUuid).toList());
+        index -> stored.getFiles(index).getFirstDeleteMillis());
     stored
         .getDistinctSketchesMap()
         .forEach(

@@ -4,7 +4,6 @@ import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.DeletionVector;
 import io.wharf.storage.file.FileVersion;
 import io.wharf.storage.index.SpanningIndex;
-import io.wharf.table.model.LocationAliases;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -13,11 +12,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
-import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.UnaryOperator;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PMap;
 import org.pcollections.TreePMap;
@@ -114,9 +110,6 @@ final class FileIndex {
   /** No earlier chunk has a free slot. */
   private final int firstOpenChunk;
 
-  /** The halves of the digest of each location that was ever adopted, which outlives its file. */
-  private final LongPairSet adoptedLocations;
-
   /** By id. At most one covers a live file. */
   final PMap<Long, SpanningIndex> spanningIndexes;
 
@@ -128,30 +121,8 @@ final class FileIndex {
     liveRowCount = editor.liveRowCount;
     descriptorBytes = editor.descriptorBytes;
     firstOpenChunk = editor.firstOpenChunk;
-    adoptedLocations = editor.adoptedLocations;
+
     spanningIndexes = editor.spanningIndexes;
-  }
-
-  static UUID digestLocation(String location) {
-    return LocationAliases.computeDigest(location);
-  }
-
-  boolean hasAdopted(String location) {
-    return hasDigest(digestLocation(location));
-  }
-
-  boolean hasDigest(UUID digest) {
-    return adoptedLocations.contains(
-        digest.getMostSignificantBits(), digest.getLeastSignificantBits());
-  }
-
-  /** Returns the low halves of the digests whose high half is {@code highBits}. */
-  List<Long> listDigestValues(long highBits) {
-    return adoptedLocations.listValues(highBits);
-  }
-
-  void visitAdoptedLocations(Consumer<UUID> visitor) {
-    adoptedLocations.forEach((high, low) -> visitor.accept(new UUID(high, low)));
   }
 
   int getFileCount() {
@@ -164,10 +135,6 @@ final class FileIndex {
 
   long getDescriptorBytes() {
     return descriptorBytes;
-  }
-
-  int getAdoptedLocationCount() {
-    return adoptedLocations.getSize();
   }
 
   /** Returns the estimated heap bytes of this index that {@code newer} does not share. */
@@ -322,7 +289,7 @@ final class FileIndex {
     private long liveRowCount;
     private long descriptorBytes;
     private int firstOpenChunk;
-    private LongPairSet adoptedLocations = LongPairSet.EMPTY;
+
     private PMap<Long, SpanningIndex> spanningIndexes = TreePMap.empty();
 
     private Editor() {}
@@ -336,7 +303,7 @@ final class FileIndex {
       liveRowCount = base.liveRowCount;
       descriptorBytes = base.descriptorBytes;
       firstOpenChunk = base.firstOpenChunk;
-      adoptedLocations = base.adoptedLocations;
+
       spanningIndexes = base.spanningIndexes;
     }
 
@@ -345,16 +312,10 @@ final class FileIndex {
         throw new IllegalArgumentException("file " + version.file().id() + " is already live");
       }
       slots = slots.plus(version.file().id(), occupySlot(version, firstDeleteMillis));
-      if (version.file().adoption() != null) {
-        addAdoptedLocation(digestLocation(version.file().objectName()));
-      }
     }
 
-    /** Fills an empty index with the distinct files and location digests of a checkpoint. */
-    void restoreFiles(
-        List<FileVersion> versions,
-        IntToLongFunction firstDeleteMillisByIndex,
-        List<UUID> locationDigests) {
+    /** Fills an empty index with the distinct files of a checkpoint. */
+    void restoreFiles(List<FileVersion> versions, IntToLongFunction firstDeleteMillisByIndex) {
       long[] idsAndSlots = new long[2 * versions.size()];
       for (int index = 0; index < versions.size(); index++) {
         idsAndSlots[2 * index] = versions.get(index).file().id();
@@ -362,11 +323,6 @@ final class FileIndex {
             occupySlot(versions.get(index), firstDeleteMillisByIndex.applyAsLong(index));
       }
       slots = LongPairSet.of(idsAndSlots);
-      LongStream.Builder halves = LongStream.builder();
-      locationDigests.forEach(
-          digest ->
-              halves.add(digest.getMostSignificantBits()).add(digest.getLeastSignificantBits()));
-      adoptedLocations = LongPairSet.of(halves.build().toArray());
     }
 
     /** Returns the slot's index among those of all chunks. */
@@ -438,11 +394,6 @@ final class FileIndex {
       } else if (!isTrusted && slot < 0) {
         untrustedSlots = untrustedSlots.plus(fileId, findSlot(slots, fileId));
       }
-    }
-
-    void addAdoptedLocation(UUID digest) {
-      adoptedLocations =
-          adoptedLocations.plus(digest.getMostSignificantBits(), digest.getLeastSignificantBits());
     }
 
     /**

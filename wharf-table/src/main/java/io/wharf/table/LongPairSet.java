@@ -1,9 +1,7 @@
 package io.wharf.table;
 
 import io.wharf.vector.Hashing;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * A set of pairs of longs, at about 17 bytes each, where a tree of boxed values takes 90.
@@ -80,15 +78,6 @@ final class LongPairSet {
     long[] bucket = getBucket(key);
     int index = findKey(bucket, key);
     return index < bucket.length && bucket[index] == key ? bucket[index + 1] : absentValue;
-  }
-
-  List<Long> listValues(long key) {
-    long[] bucket = getBucket(key);
-    List<Long> values = new ArrayList<>();
-    for (int i = findKey(bucket, key); i < bucket.length && bucket[i] == key; i += 2) {
-      values.add(bucket[i + 1]);
-    }
-    return values;
   }
 
   boolean contains(long key, long value) {

@@ -237,8 +237,6 @@ public final class SnapshotEditor {
       }
       case Change.AdvancePurge step -> advancePurge(step);
       case Change.ReassignEraseKey(long tableId) -> addKeyReassignments(tableId, sequence);
-      case Change.EditAdoptions edit ->
-          putTable(getTable(edit.tableId()).addAdoptedLocations(edit.addedDigests()));
       case Change.LedgerChange _ -> {}
       case Change.AddResidualCopies added -> residualCopies = residualCopies.addCopies(added);
       case Change.RemoveResidualCopies removed -> removeResidualCopies(removed);

@@ -19,7 +19,6 @@ import io.wharf.vector.Ordering;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.function.IntToLongFunction;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
@@ -108,10 +107,7 @@ final class TableEditor {
    * Restores the files of a checkpoint, which have no sketches. Decoding their statistics is most
    * of a restart's work, so it runs in parallel.
    */
-  void restoreFiles(
-      List<FileVersion> versions,
-      IntToLongFunction firstDeleteMillisByIndex,
-      List<UUID> locationDigests) {
+  void restoreFiles(List<FileVersion> versions, IntToLongFunction firstDeleteMillisByIndex) {
     TableState empty = new TableState(definition, FileIndex.EMPTY, 0, Map.of());
     mergeEditorStatistics(
         StreamSupport.stream(versions.spliterator(), versions.size() >= MIN_PARALLEL_FILE_COUNT)
@@ -119,7 +115,7 @@ final class TableEditor {
                 () -> new TableEditor(empty, 0, 0),
                 (editor, version) -> editor.mergeStatistics(version.file(), true),
                 TableEditor::mergeEditorStatistics));
-    files.restoreFiles(versions, firstDeleteMillisByIndex, locationDigests);
+    files.restoreFiles(versions, firstDeleteMillisByIndex);
     for (FileVersion version : versions) {
       files.setTrusted(version.file().id(), version.file().isTrusted(definition));
     }
@@ -141,10 +137,6 @@ final class TableEditor {
     if (columnStatistics.containsKey(fieldId)) {
       columnStatistics.computeIfPresent(fieldId, (_, column) -> column.withDistinctSketch(sketch));
     }
-  }
-
-  void restoreAdoptedLocation(UUID digest) {
-    files.addAdoptedLocation(digest);
   }
 
   /** Follows the calls that restore the files. */

@@ -22,7 +22,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -89,31 +88,6 @@ public final class TableState {
   /** Returns a row id above that of every row that the table has had. */
   public long getNextRowId() {
     return nextRowId;
-  }
-
-  /**
-   * Returns whether the file at {@code location} was adopted since the last TRUNCATE, live or not.
-   */
-  public boolean hasAdopted(String location) {
-    return files.hasAdopted(location);
-  }
-
-  /** Returns whether some rows of the file at {@code location} may have come from another table. */
-  public boolean mayHaveCopied(String location) {
-    return files.hasDigest(AdoptionHistory.toCopyMarker(FileIndex.digestLocation(location)));
-  }
-
-  /** Returns whether the table has an adopted location or a copy marker. */
-  public boolean hasAdoptedLocations() {
-    return files.getAdoptedLocationCount() > listSourceTableIds().size();
-  }
-
-  /**
-   * Returns the tables with adopted locations from which rows have reached this one since its last
-   * TRUNCATE, directly or through other tables.
-   */
-  public List<Long> listSourceTableIds() {
-    return files.listDigestValues(AdoptionHistory.SOURCE_MARKER_BITS);
   }
 
   public List<FileVersion> getFiles() {
@@ -224,12 +198,6 @@ public final class TableState {
     return files.pruneByIndexes(List.of(), files.spanningIndexes.keySet(), List.of());
   }
 
-  TableState addAdoptedLocations(List<UUID> digests) {
-    FileIndex.Editor editor = new FileIndex.Editor(files);
-    digests.forEach(editor::addAdoptedLocation);
-    return new TableState(definition, editor.build(), nextRowId, columnStatistics);
-  }
-
   TableState replaceIndexes(Change.ReplaceIndexes change) {
     FileIndex.Editor editor = new FileIndex.Editor(files);
     SpanningIndex added = change.added();
@@ -261,7 +229,7 @@ public final class TableState {
   private TableState rebuildIndex(long sequence, LongUnaryOperator deleteTimeMapper) {
     TableEditor editor =
         new TableEditor(new TableState(definition, FileIndex.EMPTY, nextRowId, Map.of()), 0, 0);
-    files.visitAdoptedLocations(editor::restoreAdoptedLocation);
+
     getFiles()
         .forEach(
             file ->

@@ -55,8 +55,11 @@ public final class PostgresInstance implements AutoCloseable {
   }
 
   public Connection connect() throws SQLException {
-    return DriverManager.getConnection(
-        "jdbc:postgresql://127.0.0.1:" + port + "/postgres?user=wharf");
+    return DriverManager.getConnection(getUrl());
+  }
+
+  public String getUrl() {
+    return "jdbc:postgresql://127.0.0.1:" + port + "/postgres?user=wharf";
   }
 
   @Override

@@ -17,6 +17,9 @@ import java.util.List;
 
 /** PostgreSQL and a cluster. The cluster runs in this process, and so shares its fast paths. */
 final class Servers implements AutoCloseable {
+  /** The driver's choice of format depends on a connection's history, and changes a value's text. */
+  private static final String TEXT_FORMAT = "&binaryTransfer=false";
+
   private final Path directory;
   private final PostgresInstance postgres;
 
@@ -49,14 +52,14 @@ final class Servers implements AutoCloseable {
   }
 
   Connection connectToPostgres() throws SQLException {
-    return postgres.connect();
+    return DriverManager.getConnection(postgres.getUrl() + TEXT_FORMAT);
   }
 
   Connection connectToWharf(int coordinatorIndex) throws SQLException {
     return DriverManager.getConnection(
         "jdbc:postgresql://127.0.0.1:"
             + cluster.getClientPort(coordinatorIndex)
-            + "/wharf?user=wharf");
+            + "/wharf?user=wharf" + TEXT_FORMAT);
   }
 
   @Override

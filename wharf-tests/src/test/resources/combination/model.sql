@@ -27,7 +27,7 @@ FROM pg_attribute WHERE attnum > 0 AND NOT attisdropped;
 
 CREATE FUNCTION model.record_columns() RETURNS void LANGUAGE sql AS $$
   INSERT INTO model.initial_defaults
-  SELECT relation, number, coalesce(pg_get_expr(adbin, adrelid), 'NULL')
+  SELECT relation, number, format('(%s)::%s', coalesce(pg_get_expr(adbin, adrelid), 'NULL'), type)
   FROM model.tables JOIN model.columns USING (relation) LEFT JOIN pg_attrdef ON (adrelid, adnum) = (relation, number)
   ON CONFLICT DO NOTHING;
   INSERT INTO model.column_names

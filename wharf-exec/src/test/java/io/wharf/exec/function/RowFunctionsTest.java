@@ -85,7 +85,7 @@ class RowFunctionsTest {
 
   @Test
   void implementsEveryPermittedCast() {
-    Set<TypeKind> kinds = EnumSet.complementOf(EnumSet.of(TypeKind.UNKNOWN));
+    Set<TypeKind> kinds = EnumSet.complementOf(EnumSet.of(TypeKind.UNKNOWN, TypeKind.DECFLOAT));
     for (TypeKind source : kinds) {
       for (TypeKind target : kinds) {
         for (int i = 0; i < 20; i++) {

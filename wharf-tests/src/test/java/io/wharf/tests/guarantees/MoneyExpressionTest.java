@@ -30,6 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
  * rows with 80 fractional digits.
  */
 @Tag("tools")
+@SuppressWarnings("BigDecimalEquals") // The scale is part of each compared result.
 class MoneyExpressionTest {
   private static final long SEED = Long.getLong("wharf.money.seed", 1);
   private static final int EXPRESSION_COUNT = Integer.getInteger("wharf.money.expressions", 400);

@@ -133,7 +133,7 @@ class SqlScriptTest {
       throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
-      statement.execute("DROP SCHEMA IF EXISTS script, other CASCADE");
+      statement.execute("BEGIN; SET LOCAL wharf.ignore_erasures = on; DROP SCHEMA IF EXISTS script, other CASCADE; COMMIT");
       statement.execute("CREATE SCHEMA script");
       statement.execute("SET search_path = script");
       statement.execute("SET TIME ZONE 'UTC'");

@@ -68,7 +68,11 @@ abstract class RollupTestBase {
   @AfterEach
   void dropTables() throws IOException {
     cluster.reset();
-    cluster.connect(0).execute("SET LOCAL wharf.ignore_erasures = on; DROP TABLE IF EXISTS events", "SET LOCAL wharf.ignore_erasures = on; DROP TABLE IF EXISTS sites");
+    cluster
+        .connect(0)
+        .execute(
+            "SET LOCAL wharf.ignore_erasures = on; DROP TABLE IF EXISTS events",
+            "SET LOCAL wharf.ignore_erasures = on; DROP TABLE IF EXISTS sites");
   }
 
   void createEvents(String partitioning) {

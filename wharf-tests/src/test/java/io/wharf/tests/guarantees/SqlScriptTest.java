@@ -133,7 +133,8 @@ class SqlScriptTest {
       throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
-      statement.execute("BEGIN; SET LOCAL wharf.ignore_erasures = on; DROP SCHEMA IF EXISTS script, other CASCADE; COMMIT");
+      statement.execute(
+          "BEGIN; SET LOCAL wharf.ignore_erasures = on; DROP SCHEMA IF EXISTS script, other CASCADE; COMMIT");
       statement.execute("CREATE SCHEMA script");
       statement.execute("SET search_path = script");
       statement.execute("SET TIME ZONE 'UTC'");

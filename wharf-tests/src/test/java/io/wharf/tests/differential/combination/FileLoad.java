@@ -57,7 +57,7 @@ final class FileLoad implements Operation {
       // A file can be older than a rename.
       String column = choices.pickElement(Table.COLUMNS).sql();
       // The model's trigger knows the erase key by name.
-boolean isRenamed = choices.nextChance(30) && !column.equals(table.eraseKey.sql());
+      boolean isRenamed = choices.nextChance(30) && !column.equals(table.eraseKey.sql());
       if (isRenamed) {
         script.add(
             "ALTER TABLE %s RENAME %s TO %s_%s".formatted(table.name, column, column, fileName));

@@ -17,7 +17,9 @@ import java.util.List;
 
 /** PostgreSQL and a cluster. The cluster runs in this process, and so shares its fast paths. */
 final class Servers implements AutoCloseable {
-  /** The driver's choice of format depends on a connection's history, and changes a value's text. */
+  /**
+   * The driver's choice of format depends on a connection's history, and changes a value's text.
+   */
   private static final String TEXT_FORMAT = "&binaryTransfer=false";
 
   private final Path directory;
@@ -59,7 +61,8 @@ final class Servers implements AutoCloseable {
     return DriverManager.getConnection(
         "jdbc:postgresql://127.0.0.1:"
             + cluster.getClientPort(coordinatorIndex)
-            + "/wharf?user=wharf" + TEXT_FORMAT);
+            + "/wharf?user=wharf"
+            + TEXT_FORMAT);
   }
 
   @Override

@@ -78,7 +78,8 @@ class LoadedValuesTest extends ExternalFileTestBase {
           footer ->
               footer.addToKey_value_metadata(new KeyValue("org.apache.spark.legacyDateTime")));
     }
-    client.execute("CREATE TABLE t (v " + type + ")", formatCopy("late"), formatAddFiles("late"));
+    client.execute(
+        "CREATE TABLE t (v " + type + ")", formatCopy("late"), formatAddFiles("late", "add"));
 
     assertThat(client.tryExecute(formatCopy("early"))).isEqualTo("22008");
     assertThat(client.tryExecute(formatAddFiles("early"))).isEqualTo("22008");
@@ -90,7 +91,8 @@ class LoadedValuesTest extends ExternalFileTestBase {
   void loadsDirectoryWhoseNameHasBrackets(String pattern) throws IOException {
     writeFile("run[1]/a.parquet", "SELECT 1 AS v");
     writeFile("run1/a.parquet", "SELECT 2 AS v");
-    client.execute("CREATE TABLE t (v integer)", formatCopy(pattern), formatAddFiles(pattern));
+    client.execute(
+        "CREATE TABLE t (v integer)", formatCopy(pattern), formatAddFiles(pattern, "add"));
 
     assertThat(client.query("TABLE t")).isEqualTo("1, 1");
   }
@@ -102,7 +104,7 @@ class LoadedValuesTest extends ExternalFileTestBase {
         "SET TimeZone = 'Asia/Tokyo'",
         "CREATE TABLE t (id integer, v timestamptz) WITH (partitioning = 'v')",
         formatCopy(""),
-        formatAddFiles(""));
+        formatAddFiles("", "add"));
 
     assertThat(client.queryLong("SELECT count(*) FROM t WHERE v = '2026-01-01Z'")).isEqualTo(2);
   }

@@ -8,6 +8,7 @@ import io.wharf.coordinator.client.MemoryAccount;
 import io.wharf.coordinator.progress.StatementProgress;
 import io.wharf.coordinator.scheduler.Cancellation;
 import io.wharf.coordinator.settings.Setting;
+import io.wharf.coordinator.transaction.KeyedTransaction;
 import io.wharf.coordinator.transaction.TransactionController;
 import io.wharf.coordinator.transaction.WriteIntent;
 import io.wharf.coordinator.transaction.WriteResult;
@@ -111,7 +112,7 @@ public final class StatementLifecycle {
     } catch (WharfException e) {
       KeyedStatement keyed = KeyedStatement.tryCreate(session, source, List.of());
       if (keyed == null) {
-        throw e;
+        throw explainFailure(e);
       }
       keyed.handleDescriptionFailure(e, source, declaredTypes);
       return null;
@@ -170,12 +171,19 @@ public final class StatementLifecycle {
     } catch (RuntimeException e) {
       if (keyed != null) {
         keyed.recordFailure(e);
+      } else if (e instanceof WharfException failure) {
+        throw explainFailure(failure);
       }
       throw e;
     } finally {
       binder.resetReadBarrier();
       session.objects().getStatementMemory().close();
     }
+  }
+
+  private WharfException explainFailure(WharfException failure) {
+    KeyedTransaction keyed = session.transactions().findKeyedTransaction();
+    return keyed == null ? failure : keyed.explainFailure(failure);
   }
 
   private <T> T callWithViewMemory(Supplier<T> statement) {

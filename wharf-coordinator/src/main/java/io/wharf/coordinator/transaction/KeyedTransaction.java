@@ -92,6 +92,28 @@ public final class KeyedTransaction {
     return firstRun != null;
   }
 
+  /**
+   * Returns {@code failure}, with its likely cause if a retry names a missing table or column. The
+   * SQLSTATE stays, because the first run may have received and handled the same error.
+   */
+  public WharfException explainFailure(WharfException failure) {
+    if (firstRun == null
+        || firstRun.key().aborted()
+        || (failure.getSqlState() != SqlState.UNDEFINED_TABLE
+            && failure.getSqlState() != SqlState.UNDEFINED_COLUMN)) {
+      return failure;
+    }
+    return new WharfException(
+            failure.getSqlState(),
+            "%s: idempotency key \"%s\" is already committed at version %d, so this retry sees every change of its first run"
+                .formatted(
+                    failure.getMessage(),
+                    firstRun.key().getUnqualifiedName(),
+                    firstRun.result().sequence()),
+            failure)
+        .withPosition(failure.getPosition());
+  }
+
   /** Returns the stored key of a retry. */
   public IdempotencyKeys.Entry getFirstRun() {
     return requireNonNull(firstRun, "the transaction is no retry");

@@ -82,6 +82,29 @@ class IdempotencyReplayTest extends InProcessClusterTest {
   }
 
   @Test
+  void keyStaysUnusedIfEveryWriteWasRolledBack() throws SQLException {
+    List<String> job = List.of("SAVEPOINT s", "DELETE FROM t", "ROLLBACK TO s");
+    assertThat(runJob(first, getSchemaName(), job)).containsExactly("0", "2", "0", "0");
+    first.execute(INSERT);
+    assertThat(runJob(second, getSchemaName(), job)).containsExactly("0", "3", "0", "0");
+    second.execute("BEGIN", setKey(), "DELETE FROM t WHERE id = 1", "COMMIT");
+    assertDurableResult(ROWS, "2 0, 3 0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"simple", "extended"})
+  void queryOfTableThatTheFirstRunDroppedNamesTheCommittedKey(String mode) {
+    first.execute("CREATE TABLE staging AS SELECT 3 AS id");
+    first.execute("BEGIN", setKey(), "TABLE staging", "DROP TABLE staging", "COMMIT");
+    SqlClient retry =
+        cluster.connect(
+            1, "user=wharf&preferQueryMode=%s&currentSchema=%s".formatted(mode, getSchemaName()));
+    retry.execute("BEGIN", setKey());
+    assertThatThrownBy(() -> retry.execute("TABLE staging"))
+        .hasMessageContainingAll("SQLSTATE 42P01", "is already committed at version");
+  }
+
+  @Test
   void overlappingRunFailsBeforeItReadsBothRuns() {
     second.execute("BEGIN", setKey(), INSERT);
     first.execute("BEGIN", setKey(), INSERT, "COMMIT");

@@ -73,6 +73,11 @@ final class ModelTransaction {
     return hasConflict;
   }
 
+  /** Returns whether a write has succeeded, and was not rolled back to a savepoint. */
+  boolean hasWrite() {
+    return entries.stream().anyMatch(entry -> entry.statement().isWrite());
+  }
+
   void createSavepoint() {
     savepointEntryCount = entries.size();
   }

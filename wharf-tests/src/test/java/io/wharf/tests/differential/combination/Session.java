@@ -254,7 +254,10 @@ final class Session implements AutoCloseable {
     Outcome actual = executeOnWharf(statement);
     run.countStatement(statement, actual.isSuccess() ? "succeeded" : "refused");
     if (actual.isSuccess()) {
-      ended.key.ifPresent(key -> run.writesByKey.putIfAbsent(key, ended.writes));
+      // A key whose writes were all rolled back to a savepoint stays unused.
+      if (ended.model.hasWrite()) {
+        ended.key.ifPresent(key -> run.writesByKey.putIfAbsent(key, ended.writes));
+      }
       return ended.model.commit();
     }
     ended.model.rollBack();

@@ -10,6 +10,7 @@ import io.wharf.coordinator.client.ClientChannel;
 import io.wharf.coordinator.client.ClientSession;
 import io.wharf.coordinator.client.SessionService;
 import io.wharf.coordinator.commit.CommitService;
+import io.wharf.coordinator.commit.JoinOptions;
 import io.wharf.coordinator.erasure.Purger;
 import io.wharf.coordinator.maintenance.AdoptedFileVerifier;
 import io.wharf.coordinator.maintenance.Compactor;
@@ -81,7 +82,7 @@ public final class Coordinator implements SessionService, AutoCloseable {
   private Coordinator(
       NodeConfiguration configuration,
       Node node,
-      boolean previousListIsStopped,
+      JoinOptions joinOptions,
       TableImporter importer,
       AdmissionLimits admissionLimits) {
     this.node = node;
@@ -103,8 +104,9 @@ public final class Coordinator implements SessionService, AutoCloseable {
         CommitService.start(
             node.store(),
             node.rpc(),
+            configuration.localDirectory(),
             configuration.coordinators(),
-            previousListIsStopped,
+            joinOptions,
             readPredicates,
             node.storeCheck()::requireNoOtherStore);
     scheduler.setLogPositionSource(commits::getLogPosition);
@@ -173,18 +175,14 @@ public final class Coordinator implements SessionService, AutoCloseable {
             monitoring);
   }
 
-  /**
-   * Returns once the coordinator has read the log to its tail and can serve sessions.
-   *
-   * @param previousListIsStopped see {@link CommitService#start}
-   */
+  /** Returns once the coordinator has read the log to its tail and can serve sessions. */
   public static Coordinator start(
       NodeConfiguration configuration,
       Node node,
-      boolean previousListIsStopped,
+      JoinOptions joinOptions,
       TableImporter importer,
       AdmissionLimits admissionLimits) {
-    return new Coordinator(configuration, node, previousListIsStopped, importer, admissionLimits);
+    return new Coordinator(configuration, node, joinOptions, importer, admissionLimits);
   }
 
   /** A reachable worker may be new, and so hold no roster of those with another list. */

@@ -9,6 +9,7 @@ import io.wharf.storage.file.FileVersion;
 import io.wharf.table.access.AccessControl;
 import io.wharf.table.format.AccessCodec;
 import io.wharf.table.format.ChangeCodec;
+import io.wharf.table.format.CoordinatorsCodec;
 import io.wharf.table.format.DefinitionCodec;
 import io.wharf.table.format.Envelope;
 import io.wharf.table.format.ErasureCodec;
@@ -39,7 +40,7 @@ public final class CheckpointCodec {
             .setCommitter(snapshot.committer)
             .addAllSchemaNames(snapshot.getSchemaNames())
             .setFileLedger(FileLedgerCodec.encode(snapshot.fileLedger))
-            .setCoordinators(ChangeCodec.encodeCoordinators(snapshot.coordinators))
+            .setCoordinators(CoordinatorsCodec.encode(snapshot.coordinators))
             .addFences(
                 ChangeCodec.encodeWatermark(
                     new Change.RaiseWatermark(null, snapshot.warehouseWatermark)));
@@ -85,7 +86,7 @@ public final class CheckpointCodec {
     editor.fileLedger = FileLedgerCodec.decode(checkpoint);
     editor.time = LogTimeCodec.decodeTime(checkpoint);
     editor.committer = checkpoint.getCommitter();
-    editor.coordinators = ChangeCodec.decodeCoordinators(checkpoint.getCoordinators());
+    editor.coordinators = CoordinatorsCodec.decode(checkpoint.getCoordinators());
     editor.access =
         AccessControl.restore(
             checkpoint.getAccessList().stream().map(AccessCodec::decode).toList());

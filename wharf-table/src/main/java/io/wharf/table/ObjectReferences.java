@@ -90,8 +90,7 @@ public final class ObjectReferences {
           Change.LedgerChange _,
           Change.AddResidualCopies _,
           Change.RemoveResidualCopies _,
-          Change.ProposeCoordinators _,
-          Change.ActivateCoordinators _ -> {}
+          Change.SetCoordinators _ -> {}
     }
   }
 

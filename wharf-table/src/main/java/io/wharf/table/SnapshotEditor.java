@@ -262,11 +262,9 @@ public final class SnapshotEditor {
       case Change.Release(UUID ownerId) -> release(ownerId);
       case Change.ResetClock _ -> time = time.requestReset(sequence);
       case Change.RaiseWatermark raise -> raiseWatermark(raise);
-      case Change.ProposeCoordinators(List<String> proposed) ->
-          coordinators = new Coordinators(coordinators.active(), proposed);
-      case Change.ActivateCoordinators(Coordinators expected) -> {
-        if (coordinators.equals(expected)) {
-          coordinators = new Coordinators(expected.proposed(), List.of());
+      case Change.SetCoordinators(Coordinators next) -> {
+        if (next.version() == coordinators.version() + 1) {
+          coordinators = next;
         }
       }
     }

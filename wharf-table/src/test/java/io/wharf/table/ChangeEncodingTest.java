@@ -20,8 +20,10 @@ import io.wharf.table.model.Coordinators;
 import io.wharf.table.model.ErasureBatch;
 import io.wharf.table.model.ErasureGuard;
 import io.wharf.table.model.GcWatermark;
+import io.wharf.table.model.Incarnation;
 import io.wharf.table.model.KeyRun;
 import io.wharf.table.model.LoadedFile;
+import io.wharf.table.model.ProcessIdentity;
 import io.wharf.table.model.Reservation;
 import io.wharf.table.model.ResidualCopy;
 import io.wharf.table.model.ScanRead;
@@ -104,12 +106,18 @@ class ChangeEncodingTest {
     assertEncoding(
         new Change.AdvancePurge(7, ErasureBatch.State.REWRITTEN, 3, 4, 5),
         "92011a090700000000000000120952455752495454454e180320042805");
-    assertEncoding(new Change.ProposeCoordinators(List.of("a:1")), "8201051203613a31");
-    assertEncoding(
-        new Change.ActivateCoordinators(new Coordinators(List.of("a:1"), List.of("b:2"))),
-        "8a010a0a03613a311203623a32");
 
     // The first release lacks these changes, or some of their components.
+    Incarnation incarnation =
+        new Incarnation(
+            new UUID(1, 2),
+            "a:1",
+            Incarnation.State.ADMITTED,
+            true,
+            new ProcessIdentity("l", "n", 4));
+    assertEncoding(
+        new Change.SetCoordinators(new Coordinators(3, List.of("a:1"), List.of(incarnation))),
+        "d2053608031203613a311a2d0a120901000000000000001102000000000000001203613a311a0841444d495454454420012a016c32016e3804");
     assertEncoding(Change.Erase.of(7, 2), "ca010b0907000000000000001002");
     assertEncoding(
         new Change.RecordAdoption(

@@ -15,7 +15,6 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.Stream;
 
 /**
  * The schemas of this coordinator's sessions' temporary tables, which are ordinary tables in the
@@ -74,7 +73,7 @@ public final class TemporarySchemas {
       return !liveSchemaNames.contains(schemaName);
     }
     return commits.isCommitter()
-        && Stream.concat(coordinators.active().stream(), coordinators.proposed().stream())
+        && coordinators.active().stream()
             .noneMatch(address -> schemaName.startsWith(getPrefix(address)));
   }
 

@@ -37,6 +37,7 @@ import io.wharf.table.model.CommitRecord;
 import io.wharf.table.model.Reservation;
 import io.wharf.table.model.StatementSummary;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -48,11 +49,15 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A coordinator's access to the log: snapshots, commits, reservations and collection. Calls block.
  */
 public final class CommitService implements ManagedCache, AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CommitService.class);
+
   /** Holds 8 small snapshots, or fewer large ones, and at least one. */
   private static final int OLD_SNAPSHOT_BYTES = Math.toIntExact(CommitLog.DEFAULT_HISTORY_BYTES);
 
@@ -65,6 +70,7 @@ public final class CommitService implements ManagedCache, AutoCloseable {
   private final CommitLog log;
   private final CommitRuntime runtime;
   private final LogFollower follower;
+  private final CoordinatorMembership membership;
   private final ReadBarrier readBarrier;
   private final Validator validator;
   private final CommitQueue queue;
@@ -86,17 +92,23 @@ public final class CommitService implements ManagedCache, AutoCloseable {
   /** Null unless a listed coordinator has another store, when neither knows which one is right. */
   private volatile @Nullable String storeConflict;
 
-  private CommitService(CommitLog log, CommitRuntime runtime, PredicateEvaluator evaluator) {
+  private CommitService(
+      CommitLog log,
+      CommitRuntime runtime,
+      List<String> addresses,
+      JoinOptions options,
+      PredicateEvaluator evaluator) {
     this.runtime = runtime;
     this.log = log;
-    follower = new LogFollower(log, runtime);
-    readBarrier = new ReadBarrier(log, follower, runtime.clock());
+    follower = new LogFollower(log, runtime, options.isProbeOnly());
     validator = new Validator(log, evaluator, follower::prefetchManifest);
     queue = new CommitQueue(log, validator, follower.getAddress(), runtime.clock());
     handover = new LeaseHandover(log, runtime, follower, queue);
     ReservationWaiters waiters = new ReservationWaiters(log, runtime.clock());
     log.addListener(waiters::handleEntry);
     router = new CommitRouter(log, runtime, follower, waiters);
+    membership = new CoordinatorMembership(log, runtime, follower, router, addresses, options);
+    readBarrier = new ReadBarrier(log, follower, membership, runtime.clock());
     reservations = new PredicateLockManager(log, runtime, follower, router, waiters);
     summaries = new LogSummaries(log, LogSummaries.DEFAULT_SEGMENT_ENTRIES);
     collector = new GarbageCollector(log, summaries, router::commit);
@@ -124,19 +136,18 @@ public final class CommitService implements ManagedCache, AutoCloseable {
   }
 
   /**
-   * Reads the log to its tail, registers with {@code runtime}, and makes {@code coordinators} the
-   * logged list.
+   * Reads the log to its tail, registers with {@code transport}, and joins as a new incarnation.
+   * Its admission makes {@code coordinators} the logged list. Until then it serves only reads.
    *
    * @param coordinators all coordinators, including this node
    * @param storeCheck throws if one of the given coordinators has another store
-   * @param previousListIsStopped the administrator's declaration that no coordinator of a
-   *     different, logged list is running; needed only if none of them answers
    */
   public static CommitService start(
       ObjectStore store,
       Transport transport,
+      Path localDirectory,
       List<NodeAddress> coordinators,
-      boolean previousListIsStopped,
+      JoinOptions options,
       PredicateEvaluator evaluator,
       Consumer<List<NodeAddress>> storeCheck) {
     Environment environment = Environment.createSystem(store, Thread::startVirtualThread);
@@ -152,9 +163,9 @@ public final class CommitService implements ManagedCache, AutoCloseable {
     CommitService service =
         start(
             log,
-            CommitRuntime.createSystem(transport),
+            CommitRuntime.createSystem(transport, localDirectory),
             coordinators,
-            previousListIsStopped,
+            options,
             evaluator);
     service.startTask("store check", HOUSEKEEPING_INTERVAL, () -> service.checkPeers(storeCheck));
     return service;
@@ -164,19 +175,20 @@ public final class CommitService implements ManagedCache, AutoCloseable {
       Environment environment,
       CommitRuntime runtime,
       List<NodeAddress> coordinators,
-      boolean previousListIsStopped,
+      JoinOptions options,
       PredicateEvaluator evaluator) {
-    return start(openLog(environment), runtime, coordinators, previousListIsStopped, evaluator);
+    return start(openLog(environment), runtime, coordinators, options, evaluator);
   }
 
   private static CommitService start(
       CommitLog log,
       CommitRuntime runtime,
       List<NodeAddress> coordinators,
-      boolean previousListIsStopped,
+      JoinOptions options,
       PredicateEvaluator evaluator) {
     NodeAddress address = runtime.transport().getAddress();
     if (!coordinators.contains(address)) {
+      runtime.exitDetector().close();
       throw WharfException.format(
           SqlState.CONFIG_FILE_ERROR,
           "the coordinator list %s lacks this node's address %s",
@@ -184,20 +196,16 @@ public final class CommitService implements ManagedCache, AutoCloseable {
           address);
     }
 
-    CommitService service = new CommitService(log, runtime, evaluator);
+    List<String> addresses =
+        coordinators.stream().map(NodeAddress::toString).distinct().sorted().toList();
+    CommitService service = new CommitService(log, runtime, addresses, options, evaluator);
     service.startTasks();
     try {
-      CoordinatorList.install(
-          coordinators.stream().map(NodeAddress::toString).distinct().sorted().toList(),
-          previousListIsStopped,
-          service.log,
-          service.follower,
-          service.router,
-          runtime);
+      service.requireAdmission();
     } catch (WharfException e) {
-      service.close();
-      throw e;
+      LOGGER.warn("serving only reads until this coordinator is admitted: {}", e.getMessage());
     }
+    service.startTask("admission", HOUSEKEEPING_INTERVAL, service.membership::tryAdmission);
     return service;
   }
 
@@ -307,14 +315,9 @@ public final class CommitService implements ManagedCache, AutoCloseable {
           request.snapshotSequence(), 0, summary.commandTag(), summary.rowCount());
     }
     requireNoStoreConflict();
-    if (!isListed()) {
-      throw WharfException.format(
-          SqlState.READ_ONLY_SQL_TRANSACTION,
-          "node %s cannot commit: it was removed from the coordinator list",
-          follower.getAddress());
-    }
+    requireAdmission();
     CommitOutcome.Committed committed = router.commit(request, lockTimeout, cancellationCheck);
-    if (!isListed()) {
+    if (!isAdmitted()) {
       throw CommitRouter.createUnknownError(
           request, "this node was removed from the coordinator list");
     }
@@ -340,6 +343,7 @@ public final class CommitService implements ManagedCache, AutoCloseable {
    */
   public ReservationLease reserve(
       Reservation reservation, Duration lockTimeout, Runnable cancellationCheck) {
+    requireAdmission();
     return reservations.reserve(reservation, lockTimeout, cancellationCheck);
   }
 
@@ -360,7 +364,8 @@ public final class CommitService implements ManagedCache, AutoCloseable {
 
   /** Returns whether this node should run maintenance. Briefly, two nodes may both think so. */
   public boolean isCommitter() {
-    return listResponsiveCoordinators().indexOf(runtime.transport().getAddress()) == 0;
+    return isAdmitted()
+        && listResponsiveCoordinators().indexOf(runtime.transport().getAddress()) == 0;
   }
 
   /** Returns the listed coordinators that respond, beginning with the one that runs maintenance. */
@@ -386,6 +391,9 @@ public final class CommitService implements ManagedCache, AutoCloseable {
 
   /** See {@link GarbageCollector#collect}. */
   public CollectionReport collectGarbage(OptionalLong tableId, Duration retention, boolean dryRun) {
+    if (!dryRun) {
+      requireAdmission();
+    }
     return callStore(() -> collector.collect(tableId, retention, dryRun));
   }
 
@@ -464,10 +472,17 @@ public final class CommitService implements ManagedCache, AutoCloseable {
     return validator.subtractRows(included, excluded);
   }
 
+  /** Logs that this incarnation has stopped, so that a successor on any host is admitted. */
+  public void logStop() {
+    membership.logStop();
+  }
+
   @Override
   public void close() {
+    follower.stopReporting();
     tasks.forEach(PeriodicTask::close);
     queue.close();
+    runtime.exitDetector().close();
   }
 
   private void startTask(String name, Duration delay, Runnable action) {
@@ -492,11 +507,19 @@ public final class CommitService implements ManagedCache, AutoCloseable {
     startTask("garbage collection", HOUSEKEEPING_INTERVAL, this::collectIfDue);
   }
 
-  /**
-   * Returns whether this node is in the logged coordinator list, without which it cannot commit.
-   */
+  /** Returns false if this incarnation was removed, replaced or stopped. */
   public boolean isListed() {
-    return log.getLatest().getCoordinators().active().contains(follower.getAddress());
+    return membership.awaitsFirstAdmission(log.getLatest()) || isAdmitted();
+  }
+
+  /** Returns whether this incarnation may acknowledge the commits that it has applied. */
+  public boolean isAdmitted() {
+    return membership.isAdmitted(log.getLatest());
+  }
+
+  /** See {@link CoordinatorMembership#requireAdmission}. */
+  public void requireAdmission() {
+    membership.requireAdmission();
   }
 
   private void probeLog() {

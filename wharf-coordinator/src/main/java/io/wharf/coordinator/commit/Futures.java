@@ -1,6 +1,7 @@
 package io.wharf.coordinator.commit;
 
 import java.util.List;
+import java.util.NoSuchElementException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -10,6 +11,9 @@ final class Futures {
 
   /** Returns a future that succeeds with the first of {@code futures}, or fails if all fail. */
   static CompletableFuture<Void> anySuccess(List<CompletableFuture<Void>> futures) {
+    if (futures.isEmpty()) {
+      return CompletableFuture.failedFuture(new NoSuchElementException("futures is empty"));
+    }
     CompletableFuture<Void> result = new CompletableFuture<>();
     AtomicInteger remainingCount = new AtomicInteger(futures.size());
     for (CompletableFuture<Void> future : futures) {

@@ -4,6 +4,7 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.protocol.commit.CommitMessages.FetchLogTail;
 import io.wharf.protocol.commit.CommitMessages.GetLogSequence;
+import io.wharf.protocol.commit.CommitMessages.LogReport;
 import io.wharf.protocol.commit.CommitMessages.LogTail;
 import io.wharf.protocol.commit.CommitMessages.PrefetchManifest;
 import io.wharf.protocol.commit.CommitMessages.PushLogEntry;
@@ -14,15 +15,18 @@ import io.wharf.rpc.Transport;
 import io.wharf.table.Snapshot;
 import io.wharf.table.log.AppliedEntry;
 import io.wharf.table.log.CommitLog;
+import io.wharf.table.model.Incarnation;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
 
 /** Exchanges log entries with the other coordinators, and tracks which of them respond. */
 final class LogFollower {
@@ -37,6 +41,8 @@ final class LogFollower {
   private final Transport transport;
   private final Clock clock;
   private final String address;
+  private final UUID incarnationId;
+  private final boolean isProbeOnly;
   private final RequestCoalescer storeProbes;
   private final Map<String, Integer> missedHeartbeats = new ConcurrentHashMap<>();
 
@@ -47,12 +53,15 @@ final class LogFollower {
   private final AtomicBoolean isCatchingUp = new AtomicBoolean();
 
   private volatile CompletableFuture<Void> nextEntry = new CompletableFuture<>();
+  private volatile boolean hasStoppedReporting;
 
-  LogFollower(CommitLog log, CommitRuntime runtime) {
+  LogFollower(CommitLog log, CommitRuntime runtime, boolean isProbeOnly) {
+    this.isProbeOnly = isProbeOnly;
     this.log = log;
     this.transport = runtime.transport();
     this.clock = runtime.clock();
     address = transport.getAddress().toString();
+    incarnationId = log.getEnvironment().createId();
     storeProbes =
         new RequestCoalescer(
             () ->
@@ -63,13 +72,26 @@ final class LogFollower {
   void registerHandlers() {
     log.addListener(this::announceEntry);
     transport.register(PushLogEntry.class, this::handlePush);
-    transport.registerNonBlocking(GetLogSequence.class, _ -> log.getLatest().getSequence());
+    transport.registerNonBlocking(GetLogSequence.class, _ -> createReport());
     transport.register(FetchLogTail.class, this::handleFetch);
     transport.register(PrefetchManifest.class, this::handlePrefetch);
   }
 
   String getAddress() {
     return address;
+  }
+
+  UUID getIncarnationId() {
+    return incarnationId;
+  }
+
+  /** Must precede any proof that this incarnation has exited. */
+  void stopReporting() {
+    hasStoppedReporting = true;
+  }
+
+  boolean hasStoppedReporting() {
+    return hasStoppedReporting;
   }
 
   /** Returns the other active coordinators. */
@@ -87,7 +109,7 @@ final class LogFollower {
   void sendHeartbeats() {
     for (String peer : getPeers(log.getLatest())) {
       missedHeartbeats.merge(peer, 1, (missed, _) -> Math.min(missed + 1, MAX_MISSED_HEARTBEATS));
-      var _ = fetchEntries(peer, false).thenAccept(this::readUnlessCatchingUp);
+      var _ = fetchEntries(peer, false).thenAccept(tail -> readUnlessCatchingUp(tail.sequence()));
     }
   }
 
@@ -108,26 +130,84 @@ final class LogFollower {
   }
 
   /**
-   * Like {@link #fetchTail}, but faster if the local log is not behind. The future may complete on
-   * a network thread.
+   * Completes once the local log has everything that {@code member} had after this call, and fails
+   * if another incarnation replies. The future may complete on a network thread.
    */
-  CompletableFuture<Void> catchUpWith(String peer) {
+  CompletableFuture<Void> catchUpWith(Incarnation member) {
+    CompletableFuture<LogReport> reply =
+        member.address().equals(address)
+            ? CompletableFuture.supplyAsync(this::createReport, Runnable::run)
+            : transport.callNonBlocking(NodeAddress.parse(member.address()), new GetLogSequence());
+    return reply.thenCompose(
+        report -> {
+          requireIncarnation(member, report.incarnationId());
+          // A second process at the address may answer the fetch, with a shorter log.
+          return report.sequence() <= log.getLatest().getSequence()
+              ? CompletableFuture.completedFuture(null)
+              : fetchEntries(member.address(), false)
+                  .thenRun(() -> requireSequence(report.sequence()));
+        });
+  }
+
+  /**
+   * Completes once a witness of {@code snapshot}, at an address that {@code addressFilter} accepts,
+   * has applied it. Every later read then includes it.
+   */
+  CompletableFuture<Void> replicateToWitness(Snapshot snapshot, Predicate<String> addressFilter) {
+    return Futures.anySuccess(
+        snapshot.getCoordinators().listWitnesses().stream()
+            .filter(
+                witness ->
+                    !witness.address().equals(address) && addressFilter.test(witness.address()))
+            .map(witness -> replicateTo(witness, snapshot.getSequence()))
+            .toList());
+  }
+
+  private CompletableFuture<Void> replicateTo(Incarnation witness, long sequence) {
     return transport
-        .callNonBlocking(NodeAddress.parse(peer), new GetLogSequence())
-        .thenCompose(
-            sequence ->
-                sequence <= log.getLatest().getSequence()
-                    ? CompletableFuture.completedFuture(null)
-                    : fetchTail(peer, false));
+        .call(NodeAddress.parse(witness.address()), new FetchLogTail(sequence, true))
+        .thenAccept(
+            tail -> {
+              requireIncarnation(witness, tail.incarnationId());
+              if (tail.sequence() < sequence) {
+                throw WharfException.format(
+                    SqlState.CANNOT_CONNECT_NOW,
+                    "the store of coordinator %s lacks log entry %d",
+                    witness.address(),
+                    sequence);
+              }
+            });
+  }
+
+  private static void requireIncarnation(Incarnation expected, UUID actualId) {
+    if (!expected.id().equals(actualId)) {
+      throw WharfException.format(
+          SqlState.CANNOT_CONNECT_NOW,
+          "coordinator %s is incarnation %s, but the log lists %s",
+          expected.address(),
+          actualId,
+          expected.id());
+    }
+  }
+
+  private LogReport createReport() {
+    if (isProbeOnly || hasStoppedReporting) {
+      throw WharfException.format(
+          SqlState.CANNOT_CONNECT_NOW,
+          "coordinator %s %s",
+          address,
+          isProbeOnly ? "runs with --probe-only" : "has stopped");
+    }
+    return new LogReport(incarnationId, log.getLatest().getSequence());
   }
 
   /** Completes once the local log has everything that {@code peer} had after this call. */
   CompletableFuture<Void> fetchTail(String peer, boolean probesStore) {
-    return fetchEntries(peer, probesStore).thenAccept(this::requireSequence);
+    return fetchEntries(peer, probesStore).thenAccept(tail -> requireSequence(tail.sequence()));
   }
 
-  /** Applies the entries that {@code peer} has in memory, and returns its sequence. */
-  private CompletableFuture<Long> fetchEntries(String peer, boolean probesStore) {
+  /** Applies the entries that {@code peer} has in memory, and returns its last reply. */
+  private CompletableFuture<LogTail> fetchEntries(String peer, boolean probesStore) {
     long afterSequence = log.getLatest().getSequence();
     return transport
         .call(NodeAddress.parse(peer), new FetchLogTail(afterSequence, probesStore))
@@ -146,7 +226,7 @@ final class LogFollower {
                   && log.getLatest().getSequence() < tail.sequence()) {
                 return fetchEntries(peer, false);
               }
-              return CompletableFuture.completedFuture(tail.sequence());
+              return CompletableFuture.completedFuture(tail);
             });
   }
 
@@ -205,6 +285,7 @@ final class LogFollower {
       clock.join(probeStore());
     }
     return new LogTail(
+        incarnationId,
         log.getLatest().getSequence(),
         log.getEntriesAfter(fetch.afterSequence(), MAX_ENTRIES_PER_REPLY));
   }

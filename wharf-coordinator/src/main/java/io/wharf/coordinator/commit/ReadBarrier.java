@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -20,8 +21,8 @@ import java.util.stream.Collectors;
  * or by a peer, finds the next slot absent. Each later confirmation is a hedge for the earlier
  * ones.
  *
- * <p>The reports of all coordinators' highest sequences count only while the store answers none of
- * them (P7), because they miss the commits of a second process at a listed address.
+ * <p>While the store answers no coordinator (P7), the reports of all listed incarnations confirm it
+ * instead. {@link CoordinatorMembership} explains why they miss no commit.
  */
 final class ReadBarrier {
   private static final long STORE_HEDGE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -35,6 +36,7 @@ final class ReadBarrier {
 
   private final CommitLog log;
   private final LogFollower follower;
+  private final CoordinatorMembership membership;
   private final Clock clock;
   private final RequestCoalescer peerReports = new RequestCoalescer(this::collectPeerReports);
   private final RequestCoalescer peerProbes = new RequestCoalescer(this::probeThroughPeers);
@@ -42,7 +44,8 @@ final class ReadBarrier {
   /** The ticks since the first probe after the last one that succeeded, here or on a peer. */
   private final AtomicInteger unansweredTickCount = new AtomicInteger(NO_PENDING_PROBE);
 
-  ReadBarrier(CommitLog log, LogFollower follower, Clock clock) {
+  ReadBarrier(CommitLog log, LogFollower follower, CoordinatorMembership membership, Clock clock) {
+    this.membership = membership;
     this.clock = clock;
     this.log = log;
     this.follower = follower;
@@ -50,11 +53,20 @@ final class ReadBarrier {
 
   Snapshot getFreshSnapshot() {
     Snapshot snapshot = catchUpWithLog();
-    // No confirmation asks a node that has left the list. Unless a listed one also has this
-    // snapshot, a later read could miss a commit that this one returns.
-    if (!snapshot.getCoordinators().active().contains(follower.getAddress())
-        && !awaitConfirmation(
-            new ArrayList<>(), peerProbes.requestRound(), BARRIER_TIMEOUT_NANOS)) {
+    if (membership.isAdmitted(snapshot) || !snapshot.getCoordinators().allowsReports()) {
+      return snapshot;
+    }
+    // Other readers may not ask this incarnation. Unless a witness also has this snapshot, a later
+    // read could miss an unacknowledged commit that this one returns. Before the first admission,
+    // all witnesses may be lost for good, and the read proceeds without one.
+    boolean isWitnessOptional = membership.awaitsFirstAdmission(snapshot);
+    Predicate<String> isAsked = peer -> !isWitnessOptional || follower.isResponsive(peer);
+    boolean isReplicated =
+        awaitSuccess(
+            follower.replicateToWitness(snapshot, isAsked),
+            BARRIER_TIMEOUT_NANOS,
+            () -> follower.getPeers(snapshot).stream().anyMatch(isAsked));
+    if (!isReplicated && !isWitnessOptional) {
       throw WharfException.format(
           SqlState.CANNOT_CONNECT_NOW,
           "node %s was removed from the coordinator list, and none of coordinators %s confirms version %d",
@@ -162,19 +174,21 @@ final class ReadBarrier {
     return future.isDone() && !future.isCompletedExceptionally();
   }
 
-  /** The reports prove freshness only if the coordinator list is the same after catching up. */
+  /** The reports prove freshness only if the membership view is the same after catching up. */
   private CompletableFuture<Void> collectPeerReports() {
-    Snapshot known = log.getLatest();
-
+    Coordinators view = log.getLatest().getCoordinators();
+    if (!view.allowsReports()) {
+      return CompletableFuture.failedFuture(
+          new WharfException(
+              SqlState.CANNOT_CONNECT_NOW, "a listed coordinator is stopped or probe-only"));
+    }
     return CompletableFuture.allOf(
-            follower.getPeers(known).stream()
+            view.incarnations().stream()
                 .map(follower::catchUpWith)
                 .toArray(CompletableFuture<?>[]::new))
         .thenRun(
             () -> {
-              Coordinators coordinators = log.getLatest().getCoordinators();
-              if (!coordinators.proposed().isEmpty()
-                  || !coordinators.equals(known.getCoordinators())) {
+              if (log.getLatest().getCoordinators().version() != view.version()) {
                 throw new WharfException(
                     SqlState.CANNOT_CONNECT_NOW, "the coordinator list is changing");
               }

@@ -65,6 +65,8 @@ public record Monitoring(
     metrics.addGauge(
         "wharf.ready", "1 if /ready answers 200", () -> readiness.findProblem().isEmpty() ? 1 : 0);
     metrics.addGauge(
+        "wharf.admitted", "1 if this coordinator may commit", () -> commits.isAdmitted() ? 1 : 0);
+    metrics.addGauge(
         "wharf.committer",
         "1 if this coordinator batches commits",
         () -> commits.isCommitter() ? 1 : 0);
@@ -108,8 +110,7 @@ public record Monitoring(
           Change.LedgerChange _,
           Change.AddResidualCopies _,
           Change.RemoveResidualCopies _,
-          Change.ProposeCoordinators _,
-          Change.ActivateCoordinators _ ->
+          Change.SetCoordinators _ ->
           false;
       case Change.CreateSchema _,
           Change.DropSchema _,

@@ -42,6 +42,8 @@ final class TransactionCommitter {
       IdempotencyKeys.Entry firstRun,
       Settings settings,
       Cancellation cancellation) {
+    // This acknowledges the first run, which its own coordinator may not have applied.
+    commits.requireAdmission();
     commits.commit(request, settings.lockTimeout, cancellation::throwIfRequested);
     channel.bufferNotice(
         "idempotency key \"%s\" is already committed; nothing was applied again"

@@ -92,7 +92,10 @@ class CatchUpTest {
             new CommitOracle(loop),
             CommitBug.NONE,
             () -> 0);
-    node.process.execute(() -> node.start(COORDINATORS, _ -> false));
+    node.process.execute(
+        () ->
+            node.start(
+                COORDINATORS, JoinOptions.DEFAULT, new SimulatedExitDetector(0, _ -> false)));
     loop.runFor(SECONDS.toNanos(5));
     return node;
   }

@@ -6,6 +6,7 @@ import io.wharf.error.WharfException;
 import io.wharf.table.Snapshot;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.CommitRecord;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -19,6 +20,16 @@ import java.util.stream.Collectors;
  */
 final class CommitOracle {
   static final int KEY_COUNT = 4;
+
+  private static final Set<SqlState> ALLOWED_STATES =
+      EnumSet.of(
+          SqlState.SERIALIZATION_FAILURE,
+          SqlState.LOCK_NOT_AVAILABLE,
+          SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+          SqlState.CANNOT_CONNECT_NOW,
+          SqlState.IO_ERROR,
+          SqlState.DISK_FULL,
+          SqlState.READ_ONLY_SQL_TRANSACTION);
 
   /** {@code replacedRows} is null for an insert, which reads nothing. */
   private record Write(Set<Long> replacedRows, long minSequence) {}
@@ -47,14 +58,22 @@ final class CommitOracle {
     return rows.stream().filter(row -> row % KEY_COUNT == key).collect(Collectors.toSet());
   }
 
-  /** Checks that a read includes every commit that any client had observed before it began. */
+  /**
+   * Checks that a read includes every commit that any client had observed before it began. A read
+   * before its coordinator's first admission is checked too, but does not count as an observation.
+   */
   Snapshot readFreshSnapshot(CommitService service) {
+    boolean isJoining = service.isListed() && !service.isAdmitted();
     long minSequence = observedSequence;
     Snapshot snapshot = service.getFreshSnapshot();
     long sequence = snapshot.getSequence();
     loop.checkInvariant(
         sequence >= minSequence, "stale read: version %d after %d", sequence, minSequence);
-    observedSequence = Math.max(observedSequence, sequence);
+    if (isJoining) {
+      loop.countEvent("ReadBeforeAdmission");
+    } else {
+      observedSequence = Math.max(observedSequence, sequence);
+    }
     Set<Long> rows = listRows(snapshot);
     loop.checkInvariant(
         readRowsBySequence.computeIfAbsent(sequence, _ -> rows).equals(rows),
@@ -79,6 +98,13 @@ final class CommitOracle {
   void recordFailure(long row, WharfException failure) {
     if (failure.getSqlState() != SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
       failures.put(row, failure);
+    }
+  }
+
+  void recordError(WharfException error) {
+    loop.countEvent(error.getSqlState().name());
+    if (!ALLOWED_STATES.contains(error.getSqlState())) {
+      loop.recordFailure(error);
     }
   }
 

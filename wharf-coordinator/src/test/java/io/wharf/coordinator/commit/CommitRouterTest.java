@@ -9,6 +9,7 @@ import io.wharf.protocol.commit.CommitMessages.SubmitCommit;
 import io.wharf.protocol.commit.CommitMessages.SubmitReply;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.RpcNode;
+import io.wharf.rpc.SystemClock;
 import io.wharf.storage.MemoryObjectStore;
 import io.wharf.storage.file.DataFile;
 import io.wharf.table.Environment;
@@ -39,7 +40,14 @@ class CommitRouterTest {
     try (RpcNode rpc =
         new RpcNode(new NodeAddress("127.0.0.1", 1), RpcNode.ANY_WAREHOUSE, "", null)) {
       rpc.register(SubmitCommit.class, this::handleSubmit);
-      CommitRouter router = createRouter(CommitRuntime.createSystem(rpc));
+      CommitRouter router =
+          createRouter(
+              new CommitRuntime(
+                  rpc,
+                  SystemClock.INSTANCE,
+                  Thread::startVirtualThread,
+                  Thread::startVirtualThread,
+                  new SimulatedExitDetector(0, _ -> false)));
       CompletableFuture<?> first =
           CompletableFuture.runAsync(
               () -> router.commit(createRequest("first", LARGE_BYTES)), Thread::startVirtualThread);
@@ -79,7 +87,10 @@ class CommitRouterTest {
                 new MemoryObjectStore(), new Random(1), () -> 0, Runnable::run),
             CommitLog.DEFAULT_HISTORY_BYTES);
     return new CommitRouter(
-        log, runtime, new LogFollower(log, runtime), new ReservationWaiters(log, runtime.clock()));
+        log,
+        runtime,
+        new LogFollower(log, runtime, false),
+        new ReservationWaiters(log, runtime.clock()));
   }
 
   /** The name of the request's one file makes its descriptor at least {@code byteCount} large. */

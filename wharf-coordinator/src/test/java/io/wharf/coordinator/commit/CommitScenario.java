@@ -3,13 +3,10 @@ package io.wharf.coordinator.commit;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.coordinator.simulation.EventLoop;
 import io.wharf.coordinator.simulation.SimulatedNetwork;
 import io.wharf.coordinator.simulation.SimulatedProcess;
-import io.wharf.error.Completions;
-import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.storage.MemoryObjectStore;
@@ -22,13 +19,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -40,15 +33,6 @@ final class CommitScenario {
   private static final long FAULT_PHASE_NANOS = SECONDS.toNanos(15);
   private static final long MAX_FAULT_NANOS = SECONDS.toNanos(15);
   private static final int CLIENTS_PER_COORDINATOR = 3;
-  private static final Set<SqlState> ALLOWED_STATES =
-      EnumSet.of(
-          SqlState.SERIALIZATION_FAILURE,
-          SqlState.LOCK_NOT_AVAILABLE,
-          SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
-          SqlState.CANNOT_CONNECT_NOW,
-          SqlState.IO_ERROR,
-          SqlState.DISK_FULL,
-          SqlState.READ_ONLY_SQL_TRANSACTION);
 
   private final EventLoop loop;
   private final CommitBug bug;
@@ -58,6 +42,9 @@ final class CommitScenario {
 
   /** The last process at each address. One that has left the list keeps serving its clients. */
   private final Map<NodeAddress, SimulatedCoordinator> nodes = new LinkedHashMap<>();
+
+  /** Indexed by PID. */
+  private final List<SimulatedProcess> processes = new ArrayList<>();
 
   /** One element for each running client. */
   private final List<SimulatedProcess> clientProcesses = new ArrayList<>();
@@ -81,12 +68,12 @@ final class CommitScenario {
   void run() {
     changeList(List.of(), loop.getRandom().nextInt(1, 5));
     loop.runFor(SECONDS.toNanos(3));
-    runToCompletion(
-        drawNode(),
-        node ->
-            node.service.commit(
-                CommitRequest.of(0, "CREATE TABLE", new Change.CreateTable(TestCluster.TABLE)),
-                Duration.ZERO));
+    drawNode()
+        .runToCompletion(
+            node ->
+                node.service.commit(
+                    CommitRequest.of(0, "CREATE TABLE", new Change.CreateTable(TestCluster.TABLE)),
+                    Duration.ZERO));
     loop.runFor(SECONDS.toNanos(1));
     runFaultPhase();
     loop.checkInvariant(
@@ -107,9 +94,9 @@ final class CommitScenario {
       loop.runFor(SECONDS.toNanos(30));
     }
     for (NodeAddress address : configuredList) {
-      runToCompletion(
-          nodes.get(address),
-          node -> node.write(node.service.begin(false), 0, true, Duration.ZERO));
+      nodes
+          .get(address)
+          .runToCompletion(node -> node.write(node.service.begin(false), 0, true, Duration.ZERO));
     }
     loop.runFor(SECONDS.toNanos(4));
     try {
@@ -205,13 +192,18 @@ final class CommitScenario {
         new SimulatedCoordinator(
             loop, network.startProcess(address), store, oracle, bug, () -> faultProbability);
     nodes.put(address, node);
+    ExitDetector exitDetector =
+        new SimulatedExitDetector(processes.size(), pid -> !processes.get(pid).isAlive());
+    processes.add(node.process);
     node.process.execute(
         () -> {
           try {
-            node.start(list, peer -> !nodes.get(peer).process.isAlive());
+            node.start(list, JoinOptions.DEFAULT, exitDetector);
+            // ReplacementScenario has the clients of an incarnation that is not yet admitted.
+            node.service.requireAdmission();
             startClients(node);
           } catch (WharfException e) {
-            recordError(e);
+            oracle.recordError(e);
             loop.schedule(0, () -> restartNode(node, SECONDS.toNanos(1)));
           }
         });
@@ -233,26 +225,11 @@ final class CommitScenario {
           node.runRandomStatement();
         }
       } catch (WharfException e) {
-        recordError(e);
+        oracle.recordError(e);
       }
       node.process.sleep(loop.drawNanos(MILLISECONDS.toNanos(1), SECONDS.toNanos(2)));
     }
     clientProcesses.remove(node.process);
-  }
-
-  private void recordError(WharfException error) {
-    loop.countEvent(error.getSqlState().name());
-    if (!ALLOWED_STATES.contains(error.getSqlState())) {
-      loop.recordFailure(error);
-    }
-  }
-
-  private void runToCompletion(
-      SimulatedCoordinator node, Consumer<SimulatedCoordinator> statement) {
-    CompletableFuture<Void> end =
-        CompletableFuture.runAsync(() -> statement.accept(node), node.process);
-    assertThat(loop.runUntil(end::isDone, MINUTES.toNanos(1))).as("the statement ends").isTrue();
-    Completions.join(end);
   }
 
   private boolean isStarting(SimulatedCoordinator node) {

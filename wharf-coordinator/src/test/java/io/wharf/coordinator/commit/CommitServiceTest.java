@@ -12,6 +12,7 @@ import io.wharf.table.commit.CommitRequest;
 import io.wharf.table.commit.Transaction;
 import io.wharf.table.model.Reservation;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class CommitServiceTest {
@@ -31,8 +33,8 @@ class CommitServiceTest {
   private Node second;
 
   @BeforeEach
-  void startCluster() throws IOException {
-    cluster = new TestCluster(2);
+  void startCluster(@TempDir Path directory) throws IOException {
+    cluster = new TestCluster(directory, 2);
     first = cluster.nodes.get(0);
     second = cluster.nodes.get(1);
   }
@@ -232,8 +234,24 @@ class CommitServiceTest {
     second.kill();
 
     Node third = cluster.createNode();
+    third.localDirectory = second.localDirectory;
     third.start(List.of(third));
 
+    assertThat(cluster.countRows(third)).isOne();
+    cluster.write(third, -1, 2);
+    assertThat(cluster.countRows(third)).isEqualTo(2);
+  }
+
+  @Test
+  void freePortsDoNotProveThatCoordinatorsHaveExited() throws IOException {
+    cluster.write(first, -1, 1);
+    first.kill();
+    second.kill();
+
+    Node third = cluster.createNode();
+    third.start(List.of(third));
+
+    assertThrows(SqlState.READ_ONLY_SQL_TRANSACTION, () -> cluster.write(third, -1, 2));
     assertThat(cluster.countRows(third)).isOne();
   }
 

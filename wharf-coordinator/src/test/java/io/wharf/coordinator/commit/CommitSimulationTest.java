@@ -32,12 +32,37 @@ class CommitSimulationTest {
   @Test
   void seedReplaysExactly() {
     Seeds.assertExactReplay(createScenario(CommitBug.NONE));
+    Seeds.assertExactReplay(createScenario(ReplacementBug.NONE));
   }
 
   @ParameterizedTest
   @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
   void catchesPlantedBug(CommitBug bug) {
     Seeds.assertAnyFails(createScenario(bug), bug.messagePattern);
+  }
+
+  @Test
+  void noReplacementOfCoordinatorsCausesStaleRead() {
+    Seeds.assertAllPass(
+        200,
+        createScenario(ReplacementBug.NONE),
+        "Committed",
+        "DuplicateAddress",
+        "LoggedStop",
+        "Declaration",
+        "LateWrite",
+        "ReadBeforeAdmission",
+        "READ_ONLY_SQL_TRANSACTION");
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
+  void catchesPlantedReplacementBug(ReplacementBug bug) {
+    Seeds.assertAnyFails(createScenario(bug), "stale read");
+  }
+
+  private static Consumer<EventLoop> createScenario(ReplacementBug bug) {
+    return loop -> new ReplacementScenario(loop, bug).run();
   }
 
   private static Consumer<EventLoop> createScenario(CommitBug bug) {

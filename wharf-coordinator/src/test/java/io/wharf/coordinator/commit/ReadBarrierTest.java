@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wharf.coordinator.simulation.EventLoop;
@@ -28,6 +29,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -36,12 +38,14 @@ class ReadBarrierTest {
   private static final NodeAddress FIRST = new NodeAddress("coordinator", 1);
   private static final NodeAddress SECOND = new NodeAddress("coordinator", 2);
   private static final NodeAddress THIRD = new NodeAddress("coordinator", 3);
+  private static final JoinOptions PROBE_ONLY = new JoinOptions(false, true);
   private static final long STEP_NANOS = SECONDS.toNanos(5);
 
   private final EventLoop loop = new EventLoop(0);
   private final SimulatedNetwork network = new SimulatedNetwork(loop);
   private final ObjectStore store = new MemoryObjectStore();
   private boolean isStoreSilent;
+  private JoinOptions options = JoinOptions.DEFAULT;
 
   @Test
   void refusesReportsOfOldListAfterChange() {
@@ -97,7 +101,8 @@ class ReadBarrierTest {
   }
 
   @Test
-  void eachProcessAtOneAddressReadsTheCommitsOfTheOther() {
+  void eachProbeOnlyProcessAtOneAddressReadsTheCommitsOfTheOther() {
+    options = PROBE_ONLY;
     loop.runScenario(
         () -> {
           SimulatedCoordinator replaced = startNode(FIRST, List.of(FIRST));
@@ -110,7 +115,8 @@ class ReadBarrierTest {
   }
 
   @Test
-  void coordinatorsThatAgreeStillReadTheCommitsOfTheirReplacement() {
+  void probeOnlyCoordinatorsThatAgreeStillReadTheCommitsOfTheirReplacement() {
+    options = PROBE_ONLY;
     loop.runScenario(
         () -> {
           SimulatedCoordinator replaced = startNode(FIRST, List.of(FIRST, SECOND));
@@ -119,6 +125,96 @@ class ReadBarrierTest {
               startNode(new SimulatedNetwork(loop), FIRST, List.of(FIRST, SECOND));
           replaced.store.outageEndNanos = Long.MAX_VALUE;
           assertReadsCommit(replaced, replacement);
+        });
+  }
+
+  @Test
+  void probeOnlyCoordinatorsRefuseReadsWithoutTheStore() {
+    options = PROBE_ONLY;
+    loop.runScenario(
+        () -> {
+          SimulatedCoordinator first = startNode(FIRST, List.of(FIRST, SECOND));
+          options = JoinOptions.DEFAULT;
+          SimulatedCoordinator second = startNode(SECOND, List.of(FIRST, SECOND));
+          first.store.outageEndNanos = Long.MAX_VALUE;
+          second.store.outageEndNanos = Long.MAX_VALUE;
+
+          assertReadIsRefused(first, "probe-only");
+          assertReadIsRefused(second, "probe-only");
+        });
+  }
+
+  @Test
+  void replacementsWithoutProofReadButCommitOnlyAfterDeclaration() {
+    loop.runScenario(
+        () -> {
+          List<NodeAddress> list = List.of(FIRST, SECOND);
+          SimulatedCoordinator lost = startNode(FIRST, list);
+          UUID lostId =
+              lost.service.getLastKnownSnapshot().getCoordinators().incarnations().getFirst().id();
+          startNode(SECOND, list).process.crash();
+          lost.process.crash();
+          SimulatedCoordinator first = startNode(FIRST, list);
+          SimulatedCoordinator second = startNode(SECOND, list);
+          assertThat(readSnapshot(first)).isCompleted();
+          assertCommitIsRefused(first, "wharf declare-stopped");
+          assertCommitIsRefused(second, lostId.toString());
+
+          assertThatCode(
+                  () ->
+                      StopDeclaration.declareStopped(
+                          Environment.createSteady(store, loop.getRandom(), () -> 0, Runnable::run),
+                          lostId))
+              .doesNotThrowAnyException();
+          loop.runFor(STEP_NANOS);
+
+          assertThat(first.service.isAdmitted()).isTrue();
+          assertReadsCommit(first, second);
+        });
+  }
+
+  @Test
+  void loggedStopAdmitsSuccessorOnlyWhileItIsListed() {
+    loop.runScenario(
+        () -> {
+          SimulatedCoordinator stopped = startNode(FIRST, List.of(FIRST));
+          stopped.process.execute(stopped.service::logStop);
+          loop.runFor(STEP_NANOS);
+          stopped.process.crash();
+          SimulatedCoordinator successor = startNode(SECOND, List.of(SECOND));
+          assertReadsCommit(successor, successor);
+          successor.process.crash();
+
+          assertCommitIsRefused(startNode(THIRD, List.of(THIRD)), "wharf declare-stopped");
+        });
+  }
+
+  @Test
+  void replacedProcessStopsCommittingAndDoesNotRejoin() {
+    loop.runScenario(
+        () -> {
+          List<NodeAddress> list = List.of(FIRST, SECOND);
+          SimulatedCoordinator replaced = startNode(FIRST, list);
+          startNode(SECOND, list);
+          SimulatedCoordinator replacement = startNode(FIRST, list);
+
+          assertCommitIsRefused(replaced, "replaced by another process");
+          assertReadsCommit(replaced, replacement);
+        });
+  }
+
+  @Test
+  void removedCoordinatorRejoinsOnceItsAddressIsListedAgain() {
+    loop.runScenario(
+        () -> {
+          SimulatedCoordinator removed = startNode(FIRST, List.of(FIRST));
+          startNode(SECOND, List.of(SECOND));
+          assertCommitIsRefused(removed, "removed from the coordinator list");
+
+          SimulatedCoordinator third = startNode(THIRD, List.of(FIRST, SECOND, THIRD));
+
+          assertReadsCommit(third, removed);
+          assertThat(third.service.listCoordinators()).containsExactly(FIRST, SECOND, THIRD);
         });
   }
 
@@ -216,6 +312,14 @@ class ReadBarrierTest {
     assertThat(readSnapshot(reader).join().findTable(TestCluster.TABLE_ID)).isNotNull();
   }
 
+  private void assertCommitIsRefused(SimulatedCoordinator node, String reason) {
+    CompletableFuture<?> commit = startTableCreation(node);
+    assertThat(loop.runUntil(commit::isDone, STEP_NANOS)).isTrue();
+    assertThatThrownBy(() -> Completions.join(commit))
+        .hasFieldOrPropertyWithValue("sqlState", SqlState.READ_ONLY_SQL_TRANSACTION)
+        .hasMessageContaining(reason);
+  }
+
   private boolean hasObject(String name) {
     try {
       return store.get(name) != null;
@@ -251,7 +355,7 @@ class ReadBarrierTest {
     SimulatedCoordinator node =
         new SimulatedCoordinator(
             loop, process, nodeStore, new CommitOracle(loop), CommitBug.NONE, () -> 0);
-    node.process.execute(() -> node.start(list, _ -> false));
+    node.process.execute(() -> node.start(list, options, new SimulatedExitDetector(0, _ -> false)));
     loop.runFor(STEP_NANOS);
     return node;
   }

@@ -17,15 +17,22 @@ public final class SimulatedCommits {
       SimulatedProcess process,
       ObjectStore sharedStore,
       List<NodeAddress> coordinators) {
+    // These simulations start a process only after the one at its address has exited.
+    int index = coordinators.indexOf(process.getAddress());
     return CommitService.start(
         Environment.createSteady(
             new SimulatedStore(sharedStore, loop, process, () -> 0),
             loop.getRandom(),
             () -> loop.getNanos() / 1_000_000,
             Runnable::run),
-        new CommitRuntime(process.getTransport(), process, process, process, _ -> false),
+        new CommitRuntime(
+            process.getTransport(),
+            process,
+            process,
+            process,
+            new SimulatedExitDetector(index, pid -> pid == index)),
         coordinators,
-        false,
+        JoinOptions.DEFAULT,
         (_, _) -> true);
   }
 }

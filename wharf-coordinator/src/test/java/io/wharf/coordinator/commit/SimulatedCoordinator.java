@@ -1,13 +1,17 @@
 package io.wharf.coordinator.commit;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.coordinator.simulation.EventLoop;
 import io.wharf.coordinator.simulation.SimulatedProcess;
+import io.wharf.error.Completions;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.protocol.commit.CommitMessages;
+import io.wharf.protocol.commit.CommitMessages.LogReport;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.Request;
 import io.wharf.statistics.ColumnStatistics;
@@ -30,9 +34,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.roaringbitmap.RoaringBitmap;
 
 /** One process with the production {@link CommitService}, and the statements of its clients. */
@@ -64,14 +68,21 @@ final class SimulatedCoordinator {
     process.getTransport().setInterceptor((_, request, sender) -> sendWithBug(request, sender));
   }
 
-  void start(List<NodeAddress> coordinators, Predicate<NodeAddress> isStopped) {
+  void start(List<NodeAddress> coordinators, JoinOptions options, ExitDetector exitDetector) {
     // wharf-table joins the calls that it gives to its executor, so they run in the calling fiber.
     Environment environment =
         Environment.createSteady(
             store, loop.getRandom(), () -> loop.getNanos() / 1_000_000, Runnable::run);
     CommitRuntime runtime =
-        new CommitRuntime(process.getTransport(), process, process, process, isStopped);
-    service = CommitService.start(environment, runtime, coordinators, false, this::matchesAnyRow);
+        new CommitRuntime(process.getTransport(), process, process, process, exitDetector);
+    service = CommitService.start(environment, runtime, coordinators, options, this::matchesAnyRow);
+  }
+
+  /** Runs the event loop until {@code statement} has ended on this process. */
+  void runToCompletion(Consumer<SimulatedCoordinator> statement) {
+    CompletableFuture<Void> end = CompletableFuture.runAsync(() -> statement.accept(this), process);
+    assertThat(loop.runUntil(end::isDone, MINUTES.toNanos(1))).as("the statement ends").isTrue();
+    Completions.join(end);
   }
 
   /** Runs a query, an insert, or a statement that replaces all rows of a key by a new one. */
@@ -147,7 +158,10 @@ final class SimulatedCoordinator {
       Request<?> request, Function<Request<?>, CompletableFuture<?>> sender) {
     return switch (request) {
       case CommitMessages.GetLogSequence _ when bug == CommitBug.STALE_PEER_REPORT ->
-          sender.apply(request).thenApply(sequence -> (Long) sequence - 1);
+          sender
+              .apply(request)
+              .thenApply(LogReport.class::cast)
+              .thenApply(report -> new LogReport(report.incarnationId(), report.sequence() - 1));
       case CommitMessages.SubmitCommit submit when bug == CommitBug.UNMARKED_RESUBMISSION ->
           sender.apply(replaceRequest(submit, submit.request(), false));
       case CommitMessages.SubmitCommit submit

@@ -25,6 +25,8 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -58,6 +60,7 @@ final class TestCluster implements AutoCloseable {
   final class Node {
     final NodeAddress address;
     final RpcNode rpc;
+    Path localDirectory = Files.createTempDirectory(directory, "node");
     CommitService service;
     volatile boolean storeIsDown;
 
@@ -88,8 +91,9 @@ final class TestCluster implements AutoCloseable {
           CommitService.start(
               new NodeStore(this),
               rpc,
+              localDirectory,
               coordinators.stream().map(node -> node.address).toList(),
-              false,
+              JoinOptions.DEFAULT,
               (read, files) -> {
                 evaluationAction.run();
                 return matchesAnyRow(read, files);
@@ -209,11 +213,13 @@ final class TestCluster implements AutoCloseable {
 
   final List<Node> nodes = new ArrayList<>();
 
+  private final Path directory;
   private final ObjectStore store = new MemoryObjectStore();
   private final Map<Long, long[]> keysByFileId = new ConcurrentHashMap<>();
 
   /** Starts coordinators with an empty table of one column. The first holds the lease. */
-  TestCluster(int nodeCount) throws IOException {
+  TestCluster(Path directory, int nodeCount) throws IOException {
+    this.directory = directory;
     for (int i = 0; i < nodeCount; i++) {
       createNode();
     }

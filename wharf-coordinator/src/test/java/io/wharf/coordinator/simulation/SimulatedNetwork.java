@@ -37,7 +37,7 @@ public final class SimulatedNetwork {
     return loop;
   }
 
-  /** Starts a process at {@code address}, where none is running. */
+  /** Starts a process at {@code address}. An earlier one can still call, but gets no new call. */
   public SimulatedProcess startProcess(NodeAddress address) {
     SimulatedProcess process = new SimulatedProcess(this, address);
     processes.put(address, process);

@@ -135,7 +135,7 @@ public final class SimulatedTransport implements Transport {
     Call(NodeAddress target, Request<?> request) {
       this.target = target;
       this.request = request;
-      this.receiver = network.findProcess(target);
+      this.receiver = target.equals(address) ? process : network.findProcess(target);
     }
 
     CompletableFuture<?> send() {

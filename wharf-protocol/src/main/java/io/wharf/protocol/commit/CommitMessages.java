@@ -19,7 +19,10 @@ public final class CommitMessages {
   public record PrefetchManifest(String objectName) implements Request<Acknowledgement> {}
 
   /** Asks for the peer's highest sequence. */
-  public record GetLogSequence() implements Request<Long> {}
+  public record GetLogSequence() implements Request<LogReport> {}
+
+  /** An incarnation's highest sequence. A stopped or probe-only incarnation gives no report. */
+  public record LogReport(UUID incarnationId, long sequence) {}
 
   /**
    * Asks for the peer's highest sequence, and for its entries.
@@ -33,7 +36,7 @@ public final class CommitMessages {
    *
    * @param entries the first entries after the requested sequence; possibly not all of them
    */
-  public record LogTail(long sequence, List<byte[]> entries) {}
+  public record LogTail(UUID incarnationId, long sequence, List<byte[]> entries) {}
 
   /** Keeps reservations from expiring. */
   public record RenewReservations(List<UUID> ownerIds) implements Request<Acknowledgement> {}

@@ -7,6 +7,7 @@ import io.wharf.coordinator.Coordinator;
 import io.wharf.coordinator.client.ClientChannel;
 import io.wharf.coordinator.client.ClientSession;
 import io.wharf.coordinator.client.StatementResult;
+import io.wharf.coordinator.commit.JoinOptions;
 import io.wharf.coordinator.workload.AdmissionLimits;
 import io.wharf.iceberg.IcebergImporter;
 import io.wharf.rpc.NodeAddress;
@@ -115,7 +116,7 @@ final class CompilerWarmUp implements ClientChannel {
             Coordinator.start(
                 configuration,
                 Node.open(configuration),
-                false,
+                JoinOptions.DEFAULT,
                 new IcebergImporter(),
                 AdmissionLimits.DEFAULT);
         Worker _ = Worker.start(configure(findFreeAddress(), coordinatorAddress));

@@ -1,6 +1,7 @@
 package io.wharf.server.cli;
 
 import io.wharf.coordinator.Coordinator;
+import io.wharf.coordinator.commit.JoinOptions;
 import io.wharf.coordinator.workload.AdmissionLimits;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
@@ -55,8 +56,14 @@ final class CoordinatorCommand extends NodeCommand {
   @Option(
       names = "--previous-coordinators-stopped",
       description =
-          "Declares that no coordinator of the previous --coordinators list runs. Needed only if none of them answers.")
-  boolean previousListIsStopped;
+          "Declares that no previous coordinator runs, if none of them answers. Give it for one start only.")
+  boolean arePreviousStopped;
+
+  @Option(
+      names = "--probe-only",
+      description =
+          "Makes every read ask the store, so that lost coordinators can be replaced without proof of their exit. Reads then fail while the store is down.")
+  boolean isProbeOnly;
 
   @Mixin ClientOptions clientOptions = new ClientOptions();
 
@@ -79,7 +86,11 @@ final class CoordinatorCommand extends NodeCommand {
     Node node = Node.open(configuration);
     Coordinator coordinator =
         Coordinator.start(
-            configuration, node, previousListIsStopped, new IcebergImporter(), admissionLimits);
+            configuration,
+            node,
+            new JoinOptions(arePreviousStopped, isProbeOnly),
+            new IcebergImporter(),
+            admissionLimits);
     // /ready must not answer before the SQL port does.
     PostgresServer server = new PostgresServer(serverOptions, coordinator);
     HttpServer httpServer =
@@ -102,6 +113,7 @@ final class CoordinatorCommand extends NodeCommand {
         () -> {
           server.close();
           httpServer.close();
+          coordinator.getCommits().logStop();
           coordinator.close();
         });
   }

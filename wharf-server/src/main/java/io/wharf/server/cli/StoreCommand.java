@@ -1,5 +1,6 @@
 package io.wharf.server.cli;
 
+import io.wharf.coordinator.commit.StopDeclaration;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.protocol.cache.LocalDirectoryId;
@@ -9,6 +10,7 @@ import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.ObjectStore;
 import io.wharf.storage.ObjectStores;
 import io.wharf.storage.S3Options;
+import io.wharf.table.Environment;
 import io.wharf.table.backup.Backup;
 import io.wharf.table.backup.CopyReport;
 import io.wharf.table.backup.Restore;
@@ -23,6 +25,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -118,6 +121,29 @@ abstract class StoreCommand implements Callable<Integer> {
             "checked %d objects, %d bytes: %d damaged%n",
             report.objectCount(), report.byteCount(), report.corruptions().size());
         return report.corruptions().isEmpty() ? 0 : CORRUPTION_EXIT_CODE;
+      }
+    }
+  }
+
+  @Command(
+      name = "declare-stopped",
+      description =
+          "Declares that a lost coordinator process no longer runs, so that its successors can commit.")
+  static final class DeclareStoppedCommand extends StoreCommand {
+    @Parameters(paramLabel = "INCARNATION", description = "An id from the error of a commit.")
+    UUID incarnationId = new UUID(0, 0);
+
+    @Override
+    public Integer call() throws IOException {
+      try (ObjectStore store = openExisting(storeUri, s3Options.toS3Options())) {
+        String address =
+            StopDeclaration.declareStopped(
+                Environment.createSystem(store, Thread::startVirtualThread), incarnationId);
+        specification
+            .commandLine()
+            .getOut()
+            .printf("declared incarnation %s at %s stopped%n", incarnationId, address);
+        return 0;
       }
     }
   }

@@ -22,6 +22,7 @@ import picocli.CommandLine.ScopeType;
       DrainCommand.Group.class,
       StoreCommand.VerifyCommand.class,
       StoreCommand.ForgetNodeCommand.class,
+      StoreCommand.DeclareStoppedCommand.class,
       StoreCommand.BackupCommand.class,
       StoreCommand.RestoreCommand.class
     },

@@ -58,8 +58,7 @@ final class NameConflicts {
           Change.LedgerChange _,
           Change.AddResidualCopies _,
           Change.RemoveResidualCopies _,
-          Change.ProposeCoordinators _,
-          Change.ActivateCoordinators _ ->
+          Change.SetCoordinators _ ->
           false;
     };
   }
@@ -97,8 +96,7 @@ final class NameConflicts {
           Change.LedgerChange _,
           Change.AddResidualCopies _,
           Change.RemoveResidualCopies _,
-          Change.ProposeCoordinators _,
-          Change.ActivateCoordinators _ ->
+          Change.SetCoordinators _ ->
           null;
     };
   }

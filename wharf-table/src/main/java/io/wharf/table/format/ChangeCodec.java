@@ -95,11 +95,8 @@ public final class ChangeCodec {
                       removed.tableId(), removed.sequence(), removed.copies()));
           case Change.ResetClock _ -> stored.setResetClock(true);
           case Change.RaiseWatermark raise -> stored.setRaiseFence(encodeWatermark(raise));
-          case Change.ProposeCoordinators(List<String> proposed) ->
-              stored.setProposeCoordinators(
-                  Stored.Coordinators.newBuilder().addAllProposed(proposed));
-          case Change.ActivateCoordinators(Coordinators expected) ->
-              stored.setActivateCoordinators(encodeCoordinators(expected));
+          case Change.SetCoordinators(Coordinators next) ->
+              stored.setSetCoordinators(CoordinatorsCodec.encode(next));
         })
         .build();
   }
@@ -177,11 +174,10 @@ public final class ChangeCodec {
           ErasureCodec.decodeRemovedCopies(stored.getRemoveResidualCopies());
       case RESET_CLOCK -> new Change.ResetClock();
       case RAISE_FENCE -> decodeWatermark(stored.getRaiseFence());
-      case PROPOSE_COORDINATORS ->
-          new Change.ProposeCoordinators(
-              decodeCoordinators(stored.getProposeCoordinators()).proposed());
-      case ACTIVATE_COORDINATORS ->
-          new Change.ActivateCoordinators(decodeCoordinators(stored.getActivateCoordinators()));
+      case PROPOSE_COORDINATORS, ACTIVATE_COORDINATORS ->
+          throw new IllegalArgumentException("the caller must skip a change of the address list");
+      case SET_COORDINATORS ->
+          new Change.SetCoordinators(CoordinatorsCodec.decode(stored.getSetCoordinators()));
       case MANIFEST_NAME, KIND_NOT_SET ->
           throw WharfException.format(
               SqlState.DATA_CORRUPTED,
@@ -205,17 +201,5 @@ public final class ChangeCodec {
     return new Change.RaiseWatermark(
         stored.hasTableId() ? stored.getTableId() : null,
         new GcWatermark(stored.getStatementSequence(), stored.getSnapshotSequence()));
-  }
-
-  public static Stored.Coordinators encodeCoordinators(Coordinators coordinators) {
-    return Stored.Coordinators.newBuilder()
-        .addAllActive(coordinators.active())
-        .addAllProposed(coordinators.proposed())
-        .build();
-  }
-
-  public static Coordinators decodeCoordinators(Stored.Coordinators stored) {
-    return new Coordinators(
-        List.copyOf(stored.getActiveList()), List.copyOf(stored.getProposedList()));
   }
 }

@@ -375,6 +375,7 @@ public final class LogRedactor {
           RAISE_FENCE,
           PROPOSE_COORDINATORS,
           ACTIVATE_COORDINATORS,
+          SET_COORDINATORS,
           ADVANCE_PURGE,
           ACCESS,
           ERASE,

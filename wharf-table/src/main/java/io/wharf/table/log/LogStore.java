@@ -203,7 +203,9 @@ public final class LogStore {
         manifestNames.add(change.getManifestName());
         Change prefetched = manifests.asMap().remove(change.getManifestName());
         changes.add(prefetched != null ? prefetched : readManifest(change.getManifestName()));
-      } else if (!change.hasIdempotency()) {
+      } else if (!change.hasIdempotency()
+          && !change.hasProposeCoordinators()
+          && !change.hasActivateCoordinators()) {
         changes.add(ChangeCodec.decode(change));
       }
     }

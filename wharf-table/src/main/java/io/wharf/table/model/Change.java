@@ -250,9 +250,6 @@ public sealed interface Change {
   /** Declares that the clock of the next entry is right, even if it is behind the log. */
   record ResetClock() implements Change {}
 
-  /** Announces the next coordinator list, which suspends read barriers by peers. */
-  record ProposeCoordinators(List<String> proposed) implements Change {}
-
-  /** Makes the proposed list active, if the coordinators are still {@code expected}. */
-  record ActivateCoordinators(Coordinators expected) implements Change {}
+  /** Replaces the membership view, if it has the version before that of {@code next}. */
+  record SetCoordinators(Coordinators next) implements Change {}
 }

@@ -1,12 +1,87 @@
 package io.wharf.table.model;
 
+import io.wharf.table.model.Incarnation.State;
 import java.util.List;
+import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The addresses of the nodes that may acknowledge commits.
+ * The membership view of the coordinators, and its transitions.
  *
- * @param proposed the next list, or empty if no change is in progress
+ * <p>Invariant: once a view has a witness, every later view has one, because only an admission
+ * removes witnesses.
+ *
+ * @param version the number of transitions that led to this view
+ * @param active the sorted addresses of the coordinator list that is in effect
  */
-public record Coordinators(List<String> active, List<String> proposed) {
-  public static final Coordinators NONE = new Coordinators(List.of(), List.of());
+public record Coordinators(long version, List<String> active, List<Incarnation> incarnations) {
+  /** The view of a new or restored warehouse, and of one that an earlier release wrote. */
+  public static final Coordinators NONE = new Coordinators(0, List.of(), List.of());
+
+  /** Returns null if the view does not list {@code id}. */
+  public @Nullable Incarnation findIncarnation(UUID id) {
+    for (Incarnation incarnation : incarnations) {
+      if (incarnation.id().equals(id)) {
+        return incarnation;
+      }
+    }
+    return null;
+  }
+
+  public boolean hasState(UUID id, State state) {
+    Incarnation incarnation = findIncarnation(id);
+    return incarnation != null && incarnation.state() == state;
+  }
+
+  /** Returns the incarnations that are or were admitted. An admission relies on one of them. */
+  public List<Incarnation> listWitnesses() {
+    return incarnations.stream().filter(other -> other.state() != State.JOINING).toList();
+  }
+
+  /**
+   * Returns false if the log itself shows that reports prove neither this view nor an earlier one
+   * to be fresh: it has no witness, or one that gives no reports.
+   */
+  public boolean allowsReports() {
+    List<Incarnation> witnesses = listWitnesses();
+    return !witnesses.isEmpty()
+        && witnesses.stream()
+            .noneMatch(witness -> witness.state() == State.STOPPED || witness.isProbeOnly());
+  }
+
+  /** Lists {@code joiner} as joining, in place of any other joining incarnation at its address. */
+  public Coordinators addJoiner(Incarnation joiner) {
+    return putIncarnation(
+        active,
+        joiner.withState(State.JOINING),
+        other -> other.state() != State.JOINING || !other.address().equals(joiner.address()));
+  }
+
+  /** Admits {@code joiner}, and removes the others at its address or outside {@code addresses}. */
+  public Coordinators admitJoiner(Incarnation joiner, List<String> addresses) {
+    return putIncarnation(
+        addresses,
+        joiner.withState(State.ADMITTED),
+        other -> addresses.contains(other.address()) && !other.address().equals(joiner.address()));
+  }
+
+  /** Records the exit of {@code listed}. That of a joining incarnation proves nothing. */
+  public Coordinators recordStop(Incarnation listed) {
+    return listed.state() == State.JOINING
+        ? new Coordinators(
+            version + 1,
+            active,
+            incarnations.stream().filter(Predicate.not(listed::equals)).toList())
+        : putIncarnation(active, listed.withState(State.STOPPED), _ -> true);
+  }
+
+  private Coordinators putIncarnation(
+      List<String> addresses, Incarnation added, Predicate<Incarnation> isKept) {
+    Stream<Incarnation> others =
+        incarnations.stream().filter(other -> !other.id().equals(added.id())).filter(isKept);
+    return new Coordinators(
+        version + 1, addresses, Stream.concat(others, Stream.of(added)).toList());
+  }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.wharf.coordinator.Coordinator;
 import io.wharf.coordinator.commit.CommitService;
+import io.wharf.coordinator.commit.JoinOptions;
 import io.wharf.coordinator.erasure.Purger;
 import io.wharf.coordinator.maintenance.Compactor;
 import io.wharf.coordinator.monitoring.Monitoring;
@@ -331,8 +332,12 @@ public final class InProcessCluster implements AutoCloseable {
     }
     Coordinator coordinator =
         Coordinator.start(
-            // An unpacked store lists ports that another test may be using.
-            configuration, node, true, new IcebergImporter(), AdmissionLimits.DEFAULT);
+            configuration,
+            node,
+            // An earlier cluster on this store had this PID. A restart has the directory lock.
+            new JoinOptions(coordinators[index] == null, false),
+            new IcebergImporter(),
+            AdmissionLimits.DEFAULT);
     PostgresServer server =
         new PostgresServer(
             new ServerOptions(

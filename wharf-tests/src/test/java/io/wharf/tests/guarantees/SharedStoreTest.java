@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wharf.coordinator.Coordinator;
+import io.wharf.coordinator.commit.JoinOptions;
 import io.wharf.coordinator.monitoring.NodeStatus;
 import io.wharf.coordinator.workload.AdmissionLimits;
 import io.wharf.iceberg.IcebergImporter;
@@ -140,7 +141,7 @@ class SharedStoreTest {
         Coordinator.start(
             configuration,
             Node.open(configuration, cluster.store),
-            true,
+            JoinOptions.DEFAULT,
             new IcebergImporter(),
             AdmissionLimits.DEFAULT)) {
       Concurrency.waitUntil(
@@ -183,7 +184,7 @@ class SharedStoreTest {
 
   private static Coordinator startCoordinator(NodeConfiguration configuration, Node node) {
     return Coordinator.start(
-        configuration, node, false, new IcebergImporter(), AdmissionLimits.DEFAULT);
+        configuration, node, JoinOptions.DEFAULT, new IcebergImporter(), AdmissionLimits.DEFAULT);
   }
 
   private ObjectStore copyStore() throws IOException {

@@ -1,0 +1,269 @@
+package io.wharf.coordinator.commit;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.wharf.coordinator.simulation.EventLoop;
+import io.wharf.coordinator.simulation.SimulatedNetwork;
+import io.wharf.error.WharfException;
+import io.wharf.protocol.commit.CommitMessages.FetchLogTail;
+import io.wharf.protocol.commit.CommitMessages.GetLogSequence;
+import io.wharf.protocol.commit.CommitMessages.LogReport;
+import io.wharf.protocol.commit.CommitMessages.LogTail;
+import io.wharf.rpc.NodeAddress;
+import io.wharf.rpc.Request;
+import io.wharf.storage.MemoryObjectStore;
+import io.wharf.table.Environment;
+import io.wharf.table.commit.CommitRequest;
+import io.wharf.table.log.CommitLog;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.Incarnation;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/**
+ * One seed's replacements of coordinators: second processes at an address, two networks that share
+ * only the store, lost disks, logged stops and declarations, beside pauses, store outages and late
+ * writes. At the end all processes are lost, and one declaration lets a new one commit.
+ */
+final class ReplacementScenario {
+  private static final int FAULT_COUNT = 24;
+  private static final int MAX_RUNNING_COUNT = 6;
+  private static final List<NodeAddress> ADDRESSES =
+      IntStream.range(0, 3).mapToObj(port -> new NodeAddress("coordinator", port)).toList();
+
+  private final EventLoop loop;
+  private final ReplacementBug bug;
+  private final CommitOracle oracle;
+  private final List<SimulatedNetwork> networks;
+  private final Environment environment;
+
+  /** Indexed by PID. */
+  private final List<SimulatedCoordinator> nodes = new ArrayList<>();
+
+  private List<NodeAddress> configuredList = ADDRESSES.subList(0, 2);
+  private double faultProbability;
+  private double probeOnlyProbability;
+  private boolean runsClients;
+
+  ReplacementScenario(EventLoop loop, ReplacementBug bug) {
+    this.loop = loop;
+    this.bug = bug;
+    oracle = new CommitOracle(loop);
+    networks = List.of(new SimulatedNetwork(loop), new SimulatedNetwork(loop));
+    environment =
+        Environment.createSteady(
+            new MemoryObjectStore(),
+            loop.getRandom(),
+            () -> loop.getNanos() / 1_000_000,
+            Runnable::run);
+  }
+
+  void run() {
+    configuredList.forEach(address -> startNode(networks.getFirst(), address, false));
+    loop.runFor(SECONDS.toNanos(3));
+    nodes
+        .getFirst()
+        .runToCompletion(
+            node ->
+                node.service.commit(
+                    CommitRequest.of(0, "CREATE TABLE", new Change.CreateTable(TestCluster.TABLE)),
+                    Duration.ZERO));
+    faultProbability = loop.drawElement(List.of(0.0, 0.0, 0.03));
+    probeOnlyProbability = loop.drawElement(List.of(0.0, 0.0, 0.3));
+    networks.forEach(network -> network.setMessageFaults(faultProbability, faultProbability));
+    runsClients = true;
+    for (int count = 0; count < FAULT_COUNT; count++) {
+      injectFault();
+      loop.runFor(loop.drawNanos(MILLISECONDS.toNanos(10), SECONDS.toNanos(3)));
+    }
+
+    runsClients = false;
+    faultProbability = 0;
+    listRunningNodes().forEach(node -> node.process.crash());
+    loop.runFor(SECONDS.toNanos(10));
+    startNode(new SimulatedNetwork(loop), configuredList.getFirst(), false);
+    loop.runFor(SECONDS.toNanos(5));
+    declareExitedWitnessStopped();
+    nodes
+        .getLast()
+        .runToCompletion(node -> node.write(node.service.begin(false), 0, true, Duration.ZERO));
+    try {
+      CommitLog log = CommitLog.open(environment, CommitLog.DEFAULT_HISTORY_BYTES);
+      oracle.checkLog(log.readCommits(0, log.getLatest().getSequence()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void injectFault() {
+    List<SimulatedCoordinator> running = listRunningNodes();
+    if (running.isEmpty() || (running.size() < MAX_RUNNING_COUNT && loop.drawBoolean(0.35))) {
+      startReplacement(running);
+      return;
+    }
+    SimulatedCoordinator node = loop.drawElement(running);
+    long durationNanos = loop.drawNanos(SECONDS.toNanos(1), SECONDS.toNanos(15));
+    long endNanos = loop.getNanos() + durationNanos;
+    switch (loop.getRandom().nextInt(8)) {
+      case 0 -> {
+        node.process.crash();
+        if (configuredList.contains(node.process.getAddress()) && loop.drawBoolean(0.5)) {
+          replaceInBothNetworks(node.process.getAddress(), endNanos);
+        }
+      }
+      case 1 -> {
+        // The process keeps running, as one that is paused before its exit does.
+        if (node.service != null) {
+          loop.countEvent("LoggedStop");
+          node.process.execute(node.service::logStop);
+        }
+      }
+      case 2 -> node.process.pause(durationNanos);
+      case 3 -> networks.getFirst().addRandomPartition(node.process.getAddress(), durationNanos);
+      case 4 -> declareExitedWitnessStopped();
+      default -> running.forEach(other -> other.store.outageEndNanos = endNanos);
+    }
+  }
+
+  private void startReplacement(List<SimulatedCoordinator> running) {
+    NodeAddress address = loop.drawElement(ADDRESSES);
+    if (!configuredList.contains(address) || loop.drawBoolean(0.2)) {
+      configuredList =
+          ADDRESSES.stream()
+              .filter(other -> other.equals(address) || loop.drawBoolean(0.7))
+              .toList();
+    }
+    if (running.stream().anyMatch(node -> node.process.getAddress().equals(address))) {
+      loop.countEvent("DuplicateAddress");
+    }
+    startNode(networks.get(loop.drawBoolean(0.25) ? 1 : 0), address, loop.drawBoolean(0.5));
+    long endNanos = loop.getNanos() + loop.drawNanos(SECONDS.toNanos(3), SECONDS.toNanos(15));
+    if (loop.drawBoolean(0.3)) {
+      // It answers at its address, but cannot log its join.
+      nodes.getLast().store.diskFullEndNanos = endNanos;
+    } else if (loop.drawBoolean(0.5)) {
+      // The others can learn of the join only from messages.
+      running.forEach(other -> other.store.outageEndNanos = endNanos);
+    }
+  }
+
+  /** One successor answers the peers but cannot join. The other has the proof and the store. */
+  private void replaceInBothNetworks(NodeAddress address, long endNanos) {
+    startNode(networks.getFirst(), address, false);
+    nodes.getLast().store.diskFullEndNanos = endNanos;
+    loop.runFor(SECONDS.toNanos(1));
+    listRunningNodes().forEach(node -> node.store.outageEndNanos = endNanos);
+    startNode(networks.getLast(), address, true);
+  }
+
+  private List<SimulatedCoordinator> listRunningNodes() {
+    return nodes.stream().filter(node -> node.process.isAlive()).toList();
+  }
+
+  private void declareExitedWitnessStopped() {
+    try {
+      CommitLog log = CommitLog.open(environment, CommitLog.DEFAULT_HISTORY_BYTES);
+      for (Incarnation witness : log.getLatest().getCoordinators().listWitnesses()) {
+        if (!nodes.get(Math.toIntExact(witness.process().pid())).process.isAlive()) {
+          loop.countEvent("Declaration");
+          StopDeclaration.declareStopped(environment, witness.id());
+          return;
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void startNode(SimulatedNetwork network, NodeAddress address, boolean detectsExits) {
+    SimulatedCoordinator node =
+        new SimulatedCoordinator(
+            loop,
+            network.startProcess(address),
+            environment.store(),
+            oracle,
+            CommitBug.NONE,
+            () -> faultProbability);
+    node.process
+        .getTransport()
+        .setInterceptor((target, request, sender) -> sendWithBug(node, target, request, sender));
+    ExitDetector exitDetector =
+        new SimulatedExitDetector(
+            nodes.size(),
+            pid ->
+                (detectsExits && !nodes.get(pid).process.isAlive())
+                    || (bug == ReplacementBug.FALSE_EXIT_PROOF
+                        && nodes.get(pid).process.getAddress().equals(address)));
+    nodes.add(node);
+    List<NodeAddress> list = configuredList;
+    JoinOptions options = new JoinOptions(false, loop.drawBoolean(probeOnlyProbability));
+    node.process.execute(
+        () -> {
+          try {
+            node.start(list, options, exitDetector);
+          } catch (WharfException e) {
+            oracle.recordError(e);
+            loop.schedule(0, node.process::crash);
+            return;
+          }
+          node.process.execute(() -> runClient(node, () -> oracle.readFreshSnapshot(node.service)));
+          runClient(node, node::runRandomStatement);
+        });
+  }
+
+  private void runClient(SimulatedCoordinator node, Runnable statement) {
+    while (node.process.isAlive()) {
+      try {
+        if (runsClients) {
+          statement.run();
+        }
+      } catch (WharfException e) {
+        oracle.recordError(e);
+      }
+      node.process.sleep(loop.drawNanos(MILLISECONDS.toNanos(5), SECONDS.toNanos(1)));
+    }
+  }
+
+  private CompletableFuture<?> sendWithBug(
+      SimulatedCoordinator node,
+      NodeAddress target,
+      Request<?> request,
+      Function<Request<?>, CompletableFuture<?>> sender) {
+    return switch (request) {
+      case GetLogSequence _ when bug == ReplacementBug.REPORT_BY_ADDRESS ->
+          sender
+              .apply(request)
+              .thenApply(LogReport.class::cast)
+              .thenApply(report -> new LogReport(findListedId(node, target), report.sequence()));
+      case FetchLogTail _ when bug == ReplacementBug.WITNESS_BY_ADDRESS && node.service != null ->
+          sender
+              .apply(request)
+              .thenApply(LogTail.class::cast)
+              .thenApply(
+                  tail -> new LogTail(findListedId(node, target), tail.sequence(), tail.entries()));
+      case FetchLogTail(long sequence, boolean probesStore)
+          when bug == ReplacementBug.WITNESS_WITHOUT_ENTRY && probesStore && node.service == null ->
+          sender
+              .apply(new FetchLogTail(sequence, false))
+              .thenApply(LogTail.class::cast)
+              .thenApply(tail -> new LogTail(tail.incarnationId(), sequence, List.of()));
+      default -> sender.apply(request);
+    };
+  }
+
+  private static UUID findListedId(SimulatedCoordinator node, NodeAddress address) {
+    return node.service.getLastKnownSnapshot().getCoordinators().listWitnesses().stream()
+        .filter(witness -> witness.address().equals(address.toString()))
+        .map(Incarnation::id)
+        .findFirst()
+        .orElse(new UUID(0, 0));
+  }
+}

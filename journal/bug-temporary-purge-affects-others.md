@@ -16,4 +16,6 @@ a transaction without a reservation is refused anyway, was not built: the login 
 **Cost.** `VACUUM x` leaves the batch of a temporary table `rewritten`. The later completion still empties the caches and `system.queries`, and can fail a
 transaction that is over an hour old.
 
-**Test.** `PurgeDerivedDataTest.purgeOfTemporaryTableWaitsForStatementsOfOtherUsers`. `temporary_purge_clears_queries.py` is expected to fail.
+**Test.** `PurgeDerivedDataTest.purgeOfTemporaryTableWaitsForStatementsOfOtherUsers`.
+
+**Later.** Statements and cached results now record their tables, so a purge redacts or drops only those of its own table. A statement without a live table is redacted too, because its literals may belong to any.

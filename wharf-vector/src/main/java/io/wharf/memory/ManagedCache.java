@@ -10,11 +10,17 @@ public interface ManagedCache {
   sealed interface Invalidation {}
 
   /**
-   * No erased value may remain: a cache keeps only what derives from live files and objects.
+   * No erased value may remain: a cache keeps only what derives from live files and objects, or
+   * from unaffected tables alone.
    *
    * @param sequence the commits up to it may name erased values
+   * @param isUnaffectedTable accepts the ids of the live tables that this purge does not concern
    */
-  record Purge(long sequence, LongPredicate isLiveFile, LongPredicate isLiveObject)
+  record Purge(
+      long sequence,
+      LongPredicate isLiveFile,
+      LongPredicate isLiveObject,
+      LongPredicate isUnaffectedTable)
       implements Invalidation {}
 
   /** Tables were dropped. It only frees space, so a cache may keep entries that it cannot find. */

@@ -10,11 +10,13 @@ import io.wharf.rpc.Transport;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,8 +68,14 @@ public final class CacheRegistry {
     try {
       return task.get();
     } finally {
-      ManagedCache.Purge purge = startedPurgeCount.get() > earlierPurgeCount ? lastPurge : null;
-      if (purge != null) {
+      ManagedCache.Purge last = startedPurgeCount.get() > earlierPurgeCount ? lastPurge : null;
+      if (last != null) {
+        // Several purges, of different tables, may have overlapped the task.
+        ManagedCache.Purge purge =
+            startedPurgeCount.get() == earlierPurgeCount + 1
+                ? last
+                : new ManagedCache.Purge(
+                    last.sequence(), last.isLiveFile(), last.isLiveObject(), _ -> false);
         taskCaches.forEach(cache -> cache.invalidate(purge));
       }
     }
@@ -81,11 +89,14 @@ public final class CacheRegistry {
   }
 
   LocalDirectoryId applyPurge(RetainCachedFiles request) {
+    Set<Long> missedTableIds = listMissedTables(request.purgeSequences());
     ManagedCache.Purge purge =
         new ManagedCache.Purge(
             request.purgeSequences().values().stream().reduce(0L, Math::max),
             createMembershipTest(request.fileIds()),
-            createMembershipTest(request.objectHashes()));
+            createMembershipTest(request.objectHashes()),
+            createMembershipTest(request.unaffectedTableIds())
+                .and(id -> !missedTableIds.contains(id)));
     lastPurge = purge;
     startedPurgeCount.incrementAndGet();
     try {
@@ -107,8 +118,14 @@ public final class CacheRegistry {
   }
 
   boolean hasMissedPurge(HasMissedPurge request) {
-    return request.purgeSequences().entrySet().stream()
-        .anyMatch(purge -> purge.getValue() > purgeSequences.getOrDefault(purge.getKey(), 0L));
+    return !listMissedTables(request.purgeSequences()).isEmpty();
+  }
+
+  private Set<Long> listMissedTables(Map<Long, Long> sequencesByTableId) {
+    return sequencesByTableId.entrySet().stream()
+        .filter(purge -> purge.getValue() > purgeSequences.getOrDefault(purge.getKey(), 0L))
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
   }
 
   /** Shrinks caches until they have evicted {@code bytes}, and returns what they evicted. */

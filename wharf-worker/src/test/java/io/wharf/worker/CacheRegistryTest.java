@@ -7,15 +7,18 @@ import io.wharf.memory.ManagedCache;
 import io.wharf.protocol.cache.EvictCachedFiles;
 import io.wharf.protocol.cache.HasMissedPurge;
 import io.wharf.protocol.cache.RetainCachedFiles;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class CacheRegistryTest {
   private static final RetainCachedFiles PURGE =
-      new RetainCachedFiles(new long[] {1, 3}, new long[] {20}, Map.of(7L, 40L, 8L, 50L));
+      new RetainCachedFiles(
+          new long[] {1, 3}, new long[] {20}, new long[] {8, 9}, Map.of(7L, 40L, 8L, 50L));
 
   private final CacheRegistry registry = new CacheRegistry(null);
   private final List<FakeCache> caches = List.of(new FakeCache(), new FakeCache(), new FakeCache());
@@ -67,6 +70,21 @@ class CacheRegistryTest {
     assertThat(caches).extracting(cache -> cache.purgeSequence).containsOnly(50L);
     assertThat(registry.hasMissedPurge(new HasMissedPurge(PURGE.purgeSequences()))).isFalse();
     assertThat(registry.hasMissedPurge(new HasMissedPurge(Map.of(7L, 41L)))).isTrue();
+  }
+
+  @Test
+  void purgeAlsoAffectsTablesWhosePurgeWasMissed() {
+    List<Long> unaffectedIds = new ArrayList<>();
+    registry.registerCache(
+        invalidation ->
+            LongStream.of(7, 8, 9)
+                .filter(((ManagedCache.Purge) invalidation).isUnaffectedTable())
+                .forEach(unaffectedIds::add));
+
+    registry.applyPurge(PURGE);
+    registry.applyPurge(PURGE);
+
+    assertThat(unaffectedIds).containsExactly(9L, 8L, 9L);
   }
 
   @Test

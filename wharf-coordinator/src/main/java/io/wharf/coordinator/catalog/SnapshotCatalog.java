@@ -2,6 +2,7 @@ package io.wharf.coordinator.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import io.wharf.coordinator.progress.StatementProgress;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.TableDefinition;
@@ -186,6 +187,7 @@ public final class SnapshotCatalog implements Catalog, Statistics {
     lookups.addRelation(schemaName, name);
     TableState table = snapshot.findTable(schemaName, name);
     if (table != null) {
+      StatementProgress.publishTable(table.getDefinition().id());
       return new Table(table.getDefinition());
     }
     ViewDefinition view = snapshot.findView(schemaName, name);

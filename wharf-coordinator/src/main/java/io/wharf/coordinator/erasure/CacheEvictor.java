@@ -12,8 +12,11 @@ import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.NodeUnreachableException;
 import io.wharf.rpc.Request;
 import io.wharf.rpc.RpcNode;
+import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TableKind;
 import io.wharf.table.ObjectReferences;
 import io.wharf.table.Snapshot;
+import io.wharf.table.TableState;
 import io.wharf.table.model.ErasureBatch;
 import java.time.Duration;
 import java.util.HashMap;
@@ -59,7 +62,7 @@ final class CacheEvictor {
     Snapshot snapshot = commits.getLastKnownSnapshot();
     Map<Long, Long> allSequences = getPurgeSequences(snapshot);
     purgeSequences.forEach((id, sequence) -> allSequences.merge(id, sequence, Math::max));
-    RetainCachedFiles request = createRequest(snapshot, allSequences);
+    RetainCachedFiles request = createRequest(snapshot, allSequences, purgeSequences.keySet());
     List<NodeAddress> coordinators =
         snapshot.getCoordinators().active().stream().map(NodeAddress::parse).toList();
     return awaitReplies(
@@ -83,7 +86,8 @@ final class CacheEvictor {
     if (presentNodes.isEmpty()) {
       return Set.of();
     }
-    RetainCachedFiles request = createRequest(snapshot, getPurgeSequences(snapshot));
+    Map<Long, Long> purgeSequences = getPurgeSequences(snapshot);
+    RetainCachedFiles request = createRequest(snapshot, purgeSequences, purgeSequences.keySet());
     return awaitReplies(presentNodes.stream().map(node -> callWithRetries(node, request)).toList());
   }
 
@@ -113,7 +117,8 @@ final class CacheEvictor {
                         })
                     .join());
     if (!answers.isEmpty()) {
-      RetainCachedFiles request = createRequest(commits.getFreshSnapshot(), purgeSequences);
+      RetainCachedFiles request =
+          createRequest(commits.getFreshSnapshot(), purgeSequences, purgeSequences.keySet());
       awaitReplies(
           answers.keySet().stream().map(worker -> callWithRetries(worker, request)).toList());
     }
@@ -133,7 +138,7 @@ final class CacheEvictor {
   }
 
   private static RetainCachedFiles createRequest(
-      Snapshot snapshot, Map<Long, Long> purgeSequences) {
+      Snapshot snapshot, Map<Long, Long> purgeSequences, Set<Long> purgedTableIds) {
     LongStream.Builder objectHashes = LongStream.builder();
     snapshot
         .getTables()
@@ -148,6 +153,13 @@ final class CacheEvictor {
             .sorted()
             .toArray(),
         objectHashes.build().sorted().toArray(),
+        snapshot.getTables().stream()
+            .map(TableState::getDefinition)
+            .filter(table -> TableKind.of(table) == TableKind.USER)
+            .mapToLong(TableDefinition::id)
+            .filter(id -> !purgedTableIds.contains(id))
+            .sorted()
+            .toArray(),
         purgeSequences);
   }
 

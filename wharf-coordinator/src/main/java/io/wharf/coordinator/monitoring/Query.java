@@ -16,6 +16,10 @@ public final class Query {
   final UUID statementId;
   final CommandKind command;
   final String text;
+
+  /** Whether the text can name nothing but a role or a transaction mode. */
+  final boolean isFreeOfValues;
+
   final long startMillis = System.currentTimeMillis();
   final long startNanos = System.nanoTime();
   final StatementProgress progress = new StatementProgress();
@@ -25,7 +29,15 @@ public final class Query {
   /** The stages when they were last shown, which count the rows of unfinished tasks. */
   volatile List<StageStatus> shownStages = List.of();
 
-  Query(long id, int processId, String user, UUID statementId, CommandKind command, String text) {
+  Query(
+      long id,
+      int processId,
+      String user,
+      UUID statementId,
+      CommandKind command,
+      String text,
+      boolean isFreeOfValues) {
+    this.isFreeOfValues = isFreeOfValues;
     this.statementId = statementId;
     this.id = id;
     this.processId = processId;

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -22,22 +23,44 @@ final class QueryHistory {
   private static final int NOTABLE_HISTORY_LENGTH = 200;
   private static final int MAX_TOTAL_FULL_TEXT_LENGTH = 4 << 20;
 
+  private static final String REDACTED_TEXT = "<redacted by a purge>";
+
+  /** A statement, which several histories share. Guarded by the {@link QueryHistory}. */
+  private static final class Entry {
+    final List<Long> tableIds;
+    final boolean isFreeOfValues;
+    QueryStatus status;
+
+    Entry(QueryStatus status, List<Long> tableIds, boolean isFreeOfValues) {
+      this.status = status;
+      this.tableIds = tableIds;
+      this.isFreeOfValues = isFreeOfValues;
+    }
+
+    /** The literals of a statement without a known table may belong to any table. */
+    boolean survivesPurge(LongPredicate isUnaffectedTable) {
+      return tableIds.isEmpty()
+          ? isFreeOfValues && status.findConflictMessage() == null
+          : tableIds.stream().allMatch(isUnaffectedTable::test);
+    }
+  }
+
   // Separate histories, so that fast queries do not displace the statements that matter.
   @GuardedBy("this")
-  private final Deque<QueryStatus> recentHistory = new ArrayDeque<>();
+  private final Deque<Entry> recentHistory = new ArrayDeque<>();
 
   @GuardedBy("this")
-  private final Deque<QueryStatus> slowHistory = new ArrayDeque<>();
+  private final Deque<Entry> slowHistory = new ArrayDeque<>();
 
   @GuardedBy("this")
-  private final Deque<QueryStatus> conflictHistory = new ArrayDeque<>();
+  private final Deque<Entry> conflictHistory = new ArrayDeque<>();
 
   @GuardedBy("this")
-  private final Deque<QueryStatus> writeHistory = new ArrayDeque<>();
+  private final Deque<Entry> writeHistory = new ArrayDeque<>();
 
   /** Identifies the holder of a reservation however long its session is idle. */
   @GuardedBy("this")
-  private final Map<Integer, QueryStatus> lastWritesByProcessId = new HashMap<>();
+  private final Map<Integer, Entry> lastWritesByProcessId = new HashMap<>();
 
   /** The latest texts that are longer than those of their statuses. */
   @GuardedBy("this")
@@ -46,17 +69,20 @@ final class QueryHistory {
   @GuardedBy("this")
   private long totalFullTextLength;
 
-  synchronized void addStatement(QueryStatus status, String fullText) {
-    appendBounded(recentHistory, status, RECENT_HISTORY_LENGTH);
+  /** {@code tableIds} is empty if the statement names no table, or could not be bound. */
+  synchronized void addStatement(
+      QueryStatus status, String fullText, List<Long> tableIds, boolean isFreeOfValues) {
+    Entry entry = new Entry(status, tableIds, isFreeOfValues);
+    appendBounded(recentHistory, entry, RECENT_HISTORY_LENGTH);
     if (status.isSlow()) {
-      appendBounded(slowHistory, status, NOTABLE_HISTORY_LENGTH);
+      appendBounded(slowHistory, entry, NOTABLE_HISTORY_LENGTH);
     }
     if (status.findConflictMessage() != null) {
-      appendBounded(conflictHistory, status, NOTABLE_HISTORY_LENGTH);
+      appendBounded(conflictHistory, entry, NOTABLE_HISTORY_LENGTH);
     }
     if (status.command() != CommandKind.SELECT) {
-      appendBounded(writeHistory, status, RECENT_HISTORY_LENGTH);
-      lastWritesByProcessId.put(status.processId(), status);
+      appendBounded(writeHistory, entry, RECENT_HISTORY_LENGTH);
+      lastWritesByProcessId.put(status.processId(), entry);
     }
     if (fullText.length() > status.text().length()) {
       fullTextsById.put(status.id(), fullText);
@@ -74,20 +100,24 @@ final class QueryHistory {
   synchronized List<QueryStatus> listLatest(int limit) {
     return Stream.of(recentHistory, slowHistory, conflictHistory)
         .flatMap(history -> history.reversed().stream().limit(limit))
+        .map(entry -> entry.status)
         .toList();
   }
 
   /** A statement may be listed more than once. */
   synchronized List<QueryStatus> listMatching(Predicate<QueryStatus> filter) {
+    return streamEntries().map(entry -> entry.status).filter(filter).toList();
+  }
+
+  @GuardedBy("this")
+  private Stream<Entry> streamEntries() {
     return Stream.of(
             recentHistory,
             slowHistory,
             conflictHistory,
             writeHistory,
             lastWritesByProcessId.values())
-        .flatMap(Collection::stream)
-        .filter(filter)
-        .toList();
+        .flatMap(Collection::stream);
   }
 
   synchronized String getFullText(QueryStatus status) {
@@ -98,15 +128,21 @@ final class QueryHistory {
     lastWritesByProcessId.remove(processId);
   }
 
-  synchronized void clear() {
-    List.of(recentHistory, slowHistory, conflictHistory, writeHistory).forEach(Deque::clear);
-    lastWritesByProcessId.clear();
-    fullTextsById.clear();
-    totalFullTextLength = 0;
+  /**
+   * Removes the text, plans and conflict message of each statement that may quote an erased value.
+   */
+  synchronized void redactStatements(LongPredicate isUnaffectedTable) {
+    for (Entry entry : streamEntries().toList()) {
+      if (!entry.survivesPurge(isUnaffectedTable)) {
+        entry.status = entry.status.withoutValues(REDACTED_TEXT);
+        String fullText = fullTextsById.remove(entry.status.id());
+        totalFullTextLength -= fullText == null ? 0 : fullText.length();
+      }
+    }
   }
 
-  private static void appendBounded(Deque<QueryStatus> history, QueryStatus status, int maxLength) {
-    history.addLast(status);
+  private static void appendBounded(Deque<Entry> history, Entry entry, int maxLength) {
+    history.addLast(entry);
     if (history.size() > maxLength) {
       history.removeFirst();
     }

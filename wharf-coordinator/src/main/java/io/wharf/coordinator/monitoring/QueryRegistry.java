@@ -12,6 +12,7 @@ import io.wharf.protocol.task.FetchScanProgress;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.sql.ast.AccessCommand;
 import io.wharf.sql.ast.Command;
+import io.wharf.sql.ast.SessionCommand;
 import io.wharf.sql.ast.Statement;
 import io.wharf.text.UriCredentials;
 import java.util.List;
@@ -82,7 +83,7 @@ public final class QueryRegistry implements ManagedCache {
   public void invalidate(Invalidation invalidation) {
     switch (invalidation) {
       // The texts of ended statements may hold erased values.
-      case Purge _ -> history.clear();
+      case Purge purge -> history.redactStatements(purge.isUnaffectedTable());
       case Drop _ -> {}
     }
   }
@@ -102,7 +103,11 @@ public final class QueryRegistry implements ManagedCache {
             user,
             statementId,
             CommandKind.classify(statement),
-            redactedText.substring(0, Math.min(redactedText.length(), MAX_FULL_TEXT_LENGTH)));
+            redactedText.substring(0, Math.min(redactedText.length(), MAX_FULL_TEXT_LENGTH)),
+            statement instanceof AccessCommand.RoleDefinition
+                || statement instanceof SessionCommand.Begin
+                || statement instanceof SessionCommand.Commit
+                || statement instanceof SessionCommand.Rollback);
     runningQueries.put(query.id, query);
     return query;
   }
@@ -121,7 +126,7 @@ public final class QueryRegistry implements ManagedCache {
             < query.shownStages.stream().mapToLong(StageStatus::scannedRowCount).sum()) {
       status = status.withContent(query.shownStages, status.text());
     }
-    history.addStatement(status, query.text);
+    history.addStatement(status, query.text, query.progress.listTableIds(), query.isFreeOfValues);
     runningQueries.remove(query.id);
     endListener.accept(status);
     if (error != null && error.getSqlState() == SqlState.INTERNAL_ERROR) {

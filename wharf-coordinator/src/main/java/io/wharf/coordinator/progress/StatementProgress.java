@@ -6,7 +6,9 @@ import io.wharf.error.WharfException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,27 @@ public final class StatementProgress {
   private volatile boolean queued;
   private volatile boolean hiddenFromUser;
   private volatile boolean canceled;
+  private volatile boolean isFullyBound;
+  private final Set<Long> tableIds = ConcurrentHashMap.newKeySet(2);
+
+  /** Records that the current statement names or creates the table {@code tableId}. */
+  public static void publishTable(long tableId) {
+    if (CURRENT.isBound()) {
+      CURRENT.get().tableIds.add(tableId);
+    }
+  }
+
+  /** Records that all names of the current statement have been resolved. */
+  public static void publishBinding() {
+    if (CURRENT.isBound()) {
+      CURRENT.get().isFullyBound = true;
+    }
+  }
+
+  /** Returns the ids of the statement's tables, or an empty list unless it was bound. */
+  public List<Long> listTableIds() {
+    return isFullyBound ? List.copyOf(tableIds) : List.of();
+  }
 
   /** Replaces the stages of the current statement's plan {@code planId}. */
   public static void publishStages(UUID planId, List<StageProgress> stages) {

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -110,9 +111,12 @@ final class ChangeLog {
     }
   }
 
-  synchronized void recordPurge() {
+  synchronized void recordPurge(LongPredicate isUnaffectedTable) {
     purgeSequence = getSnapshot().getSequence();
-    closeTables(_ -> true);
+    closeTables(
+        table ->
+            !isUnaffectedTable.test(table.definition.id())
+                || !table.joinedTableIds.stream().allMatch(isUnaffectedTable::test));
   }
 
   private boolean awaitSequence(long sequence) {
@@ -149,7 +153,11 @@ final class ChangeLog {
   }
 
   /** Returns null if a joined table has changed since the recorded snapshot {@code sequence}. */
-  @Nullable List<Long> findJoinedVersions(RollupPlan plan, long sequence) {
+  synchronized @Nullable List<Long> findJoinedVersions(RollupPlan plan, long sequence) {
+    TrackedTable table = tables.get(plan.scan().tableId());
+    if (table != null) {
+      plan.listJoinedScans().forEach(scan -> table.joinedTableIds.add(scan.tableId()));
+    }
     List<Long> versions = Lists.mapAll(plan.listJoinedScans(), scan -> getVersion(scan.tableId()));
     return versions.stream().anyMatch(version -> version > sequence) ? null : versions;
   }

@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -208,7 +209,7 @@ public final class RollupCache implements ManagedCache, AutoCloseable {
   @Override
   public void invalidate(Invalidation invalidation) {
     switch (invalidation) {
-      case Purge _ -> clear();
+      case Purge purge -> retainTables(purge.isUnaffectedTable());
       case Drop _ -> {}
     }
   }
@@ -240,7 +241,11 @@ public final class RollupCache implements ManagedCache, AutoCloseable {
 
   /** Drops all keys, entries and changed rows. Running queries and fetches add none afterward. */
   public void clear() {
-    log.recordPurge();
+    retainTables(_ -> false);
+  }
+
+  private void retainTables(LongPredicate isUnaffectedTable) {
+    log.recordPurge(isUnaffectedTable);
     releaseClosedTables();
   }
 

@@ -35,6 +35,10 @@ final class TrackedTable {
   final RollupPartitioning partitioning;
   final long startSequence;
   final long creationNanos;
+
+  /** The tables that its rollups join, whose purges close it too. */
+  final Set<Long> joinedTableIds = ConcurrentHashMap.newKeySet();
+
   private final Map<List<Value>, Partition> partitions = new ConcurrentHashMap<>();
   private final Map<Field, Long> lastUseNanosByField = new ConcurrentHashMap<>();
   private final Set<Field> unannouncedFields = ConcurrentHashMap.newKeySet();

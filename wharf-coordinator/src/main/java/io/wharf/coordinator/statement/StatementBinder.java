@@ -3,6 +3,7 @@ package io.wharf.coordinator.statement;
 import io.wharf.coordinator.catalog.CatalogLookups;
 import io.wharf.coordinator.catalog.CatalogSources;
 import io.wharf.coordinator.catalog.SnapshotCatalog;
+import io.wharf.coordinator.progress.StatementProgress;
 import io.wharf.coordinator.scheduler.Cancellation;
 import io.wharf.coordinator.settings.Setting;
 import io.wharf.coordinator.transaction.TransactionController;
@@ -103,6 +104,7 @@ final class StatementBinder {
           && (lookups.requiresFreshSnapshot() || !readsOnlyExplicitVersions(bound))) {
         throw freshnessFailure;
       }
+      StatementProgress.publishBinding();
       return new Bound(scope, bound);
     } catch (WharfException e) {
       recordBinding(scope, false);

@@ -7,6 +7,7 @@ import io.wharf.coordinator.client.ClientSession.TransactionStatus;
 import io.wharf.coordinator.client.MemoryAccount;
 import io.wharf.coordinator.commit.CommitService;
 import io.wharf.coordinator.commit.ReservationLease;
+import io.wharf.coordinator.progress.StatementProgress;
 import io.wharf.coordinator.scheduler.Cancellation;
 import io.wharf.coordinator.settings.SessionSettings;
 import io.wharf.coordinator.settings.Setting;
@@ -315,6 +316,11 @@ public final class TransactionController {
 
   /** Records what the current statement read and changed. */
   public void recordChanges(List<ScanRead> reads, List<Change> changes) {
+    for (Change change : changes) {
+      if (change instanceof Change.CreateTable create) {
+        StatementProgress.publishTable(create.definition().id());
+      }
+    }
     getTransaction()
         .record(reads, new PrivilegeCommands(user.getAuthorizer()).addOwnership(changes));
   }

@@ -30,7 +30,7 @@ class ChangeLogTest {
     long purgeSequence = recordChange(new Change.CreateTable(SimulatedTables.KINDS));
     assertThat(log.trackTableOfPeer(tableId, earlierSequence)).isNotNull();
 
-    log.recordPurge();
+    log.recordPurge(_ -> false);
 
     assertThat(log.trackTableOfPeer(tableId, earlierSequence)).isNull();
     assertThat(log.trackTableOfPeer(tableId, purgeSequence)).isNotNull();

@@ -39,6 +39,11 @@ public final class ByteBoundedCache {
     default boolean belongsToFile(LongPredicate isLive) {
       return false;
     }
+
+    /** Returns whether the key and value derive only from tables that {@code filter} accepts. */
+    default boolean belongsToTables(LongPredicate filter) {
+      return false;
+    }
   }
 
   private final long ownBytes;
@@ -96,10 +101,13 @@ public final class ByteBoundedCache {
         Integer.MAX_VALUE);
   }
 
-  void retainFiles(LongPredicate isLive) {
+  void retainFiles(LongPredicate isLive, LongPredicate isUnaffectedTable) {
     purgeCount.incrementAndGet();
     fence.recordPurge();
-    entries.asMap().keySet().removeIf(key -> !key.belongsToFile(isLive));
+    entries
+        .asMap()
+        .keySet()
+        .removeIf(key -> !key.belongsToFile(isLive) && !key.belongsToTables(isUnaffectedTable));
   }
 
   void remove(Key<?> key) {

@@ -241,18 +241,18 @@ public final class DataCache implements ManagedCache {
   @Override
   public void invalidate(Invalidation invalidation) {
     switch (invalidation) {
-      case Purge purge -> retainFiles(purge.isLiveFile());
+      case Purge purge -> retainFiles(purge.isLiveFile(), purge.isUnaffectedTable());
       case Drop drop -> evictFiles(drop.isDroppedFile());
     }
   }
 
   /** Drops everything but the content of the files that {@code isLive} accepts. */
-  void retainFiles(LongPredicate isLive) {
+  void retainFiles(LongPredicate isLive, LongPredicate isUnaffectedTable) {
     bundler.dissolveAll();
-    cache.retainFiles(isLive);
-    contents.retainFiles(isLive);
-    results.retainFiles(isLive);
-    packedTables.retainFiles(isLive);
+    cache.retainFiles(isLive, isUnaffectedTable);
+    contents.retainFiles(isLive, isUnaffectedTable);
+    results.retainFiles(isLive, isUnaffectedTable);
+    packedTables.retainFiles(isLive, isUnaffectedTable);
   }
 
   /**

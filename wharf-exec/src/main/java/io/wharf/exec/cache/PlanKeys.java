@@ -10,6 +10,7 @@ import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.function.LongPredicate;
 
 /**
  * The rules for using a plan as a cache key. Such a key must also hold the session's {@link
@@ -85,5 +86,11 @@ public final class PlanKeys {
 
   private static Type getScalarType(Type type) {
     return type.isArray() ? type.getElementType() : type;
+  }
+
+  /** Returns whether {@code root} scans a table, and none that {@code filter} refuses. */
+  public static boolean scansOnly(PlanNode root, LongPredicate filter) {
+    List<PlanNode.Scan> scans = PlanNodes.collect(root, PlanNode.Scan.class);
+    return !scans.isEmpty() && scans.stream().allMatch(scan -> filter.test(scan.tableId()));
   }
 }

@@ -20,6 +20,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongPredicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,11 @@ public final class CachedBuild {
       EvaluationContext.Conventions conventions)
       implements ByteBoundedCache.Key<Entry> {
     @Override
+    public boolean belongsToTables(LongPredicate filter) {
+      return PlanKeys.scansOnly(plan, filter);
+    }
+
+    @Override
     public Class<Entry> getValueClass() {
       return Entry.class;
     }
@@ -58,6 +64,11 @@ public final class CachedBuild {
   private record PackingKey(Key table, List<Version> versions)
       implements ByteBoundedCache.Key<Boolean> {
     private static final long BYTES_PER_VERSION = 32;
+
+    @Override
+    public boolean belongsToTables(LongPredicate filter) {
+      return table.belongsToTables(filter);
+    }
 
     @Override
     public Class<Boolean> getValueClass() {

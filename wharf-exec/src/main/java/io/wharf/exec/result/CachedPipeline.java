@@ -5,11 +5,13 @@ import io.wharf.exec.cache.PlanKeys;
 import io.wharf.sql.plan.EvaluationContext;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
 import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.DeletionVector;
 import io.wharf.storage.file.FileVersion;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,11 @@ final class CachedPipeline {
       EvaluationContext.Conventions conventions)
       implements ByteBoundedCache.Key<CachedPipeline> {
     @Override
+    public boolean belongsToTables(LongPredicate filter) {
+      return PlanKeys.scansOnly(plan, filter);
+    }
+
+    @Override
     public Class<CachedPipeline> getValueClass() {
       return CachedPipeline.class;
     }
@@ -53,6 +60,11 @@ final class CachedPipeline {
   private record EntryKey(CachedPipeline pipeline, long fileId)
       implements ByteBoundedCache.Key<Entry> {
     @Override
+    public boolean belongsToTables(LongPredicate filter) {
+      return pipeline.tableIds.stream().allMatch(filter::test);
+    }
+
+    @Override
     public Class<Entry> getValueClass() {
       return Entry.class;
     }
@@ -66,18 +78,21 @@ final class CachedPipeline {
   }
 
   private final ByteBoundedCache cache;
+  private final List<Long> tableIds;
   private final AtomicLong useCount = new AtomicLong();
 
   /** The rows of the files whose states were cached, minus those of the rejected files. */
   private final AtomicLong admissionBalance = new AtomicLong();
 
-  private CachedPipeline(ByteBoundedCache cache) {
+  private CachedPipeline(ByteBoundedCache cache, PlanNode plan) {
+    this.tableIds =
+        PlanNodes.collect(plan, PlanNode.Scan.class).stream().map(PlanNode.Scan::tableId).toList();
     this.cache = cache;
   }
 
   /** Returns the pipeline of {@code key}, and counts one use of it. */
   static CachedPipeline acquire(ByteBoundedCache cache, Key key) {
-    CachedPipeline pipeline = cache.get(key, () -> new CachedPipeline(cache));
+    CachedPipeline pipeline = cache.get(key, () -> new CachedPipeline(cache, key.plan()));
     pipeline.useCount.incrementAndGet();
     return pipeline;
   }

@@ -81,7 +81,7 @@ final class ByteBoundedCacheTest {
         cache.get(
             new TextKey(1),
             () -> {
-              cache.retainFiles(_ -> false);
+              cache.retainFiles(_ -> false, _ -> false);
               return "erased";
             });
 

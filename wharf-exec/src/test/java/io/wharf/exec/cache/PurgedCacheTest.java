@@ -26,7 +26,7 @@ class PurgedCacheTest {
     assertThat(cache.getResults().getRetainedBytes()).isPositive();
     assertThat(cache.getPackedTables().getRetainedBytes()).isPositive();
 
-    cache.retainFiles(_ -> true);
+    cache.retainFiles(_ -> true, _ -> true);
 
     assertThat(cache.getRetainedBytes()).isZero();
   }

@@ -30,7 +30,7 @@ class PurgeOverlapTest {
     ByteBoundedCache results = cache.getResults();
     try (PlanFixture context = new PlanFixture(directory)) {
       TaskRuntime earlier = new TaskRuntime(null, null, context);
-      cache.invalidate(new ManagedCache.Purge(1, _ -> false, _ -> false));
+      cache.invalidate(new ManagedCache.Purge(1, _ -> false, _ -> false, _ -> false));
 
       assertThat(
               earlier

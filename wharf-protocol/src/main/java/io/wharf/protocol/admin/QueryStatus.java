@@ -139,6 +139,17 @@ public record QueryStatus(
   }
 
   public QueryStatus withContent(List<StageStatus> newStages, String newText) {
+    return copy(failure, newStages, newText);
+  }
+
+  /** Drops everything that can quote a row, and shows {@code placeholder} as the text. */
+  public QueryStatus withoutValues(String placeholder) {
+    return copy(
+        failure == null ? null : new Failure(failure.sqlState(), null), List.of(), placeholder);
+  }
+
+  private QueryStatus copy(
+      @Nullable Failure newFailure, List<StageStatus> newStages, String newText) {
     return new QueryStatus(
         id,
         coordinator,
@@ -150,7 +161,7 @@ public record QueryStatus(
         elapsedNanos,
         phase,
         blockerId,
-        failure,
+        newFailure,
         newStages,
         hidesStages,
         newText);

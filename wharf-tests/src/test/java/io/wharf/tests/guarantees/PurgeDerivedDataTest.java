@@ -91,6 +91,49 @@ class PurgeDerivedDataTest {
           return cluster.getCommits().getFreshSnapshot().getErasures().values().stream()
               .allMatch(batches -> batches.getLast().state() == ErasureBatch.State.PURGED);
         });
+    assertThat(
+            client.query(
+                "SELECT count(*) FROM system.queries WHERE query = 'CREATE USER reader' OR query LIKE 'MERGE INTO other%'"))
+        .isEqualTo("2");
+  }
+
+  @Test
+  void purgeRedactsOnlyStatementsThatMayQuoteItsTable() {
+    client.execute(
+        "CREATE TABLE other (name text)",
+        "CREATE TABLE t WITH (erase_key = 'name') AS SELECT 'secret' AS name UNION ALL SELECT name FROM other",
+        "CREATE VIEW v AS TABLE t",
+        "CREATE TEMP TABLE staging (name text)",
+        "INSERT INTO staging VALUES ('secret')",
+        "DROP TABLE staging",
+        "INSERT INTO other VALUES ('kept')",
+        "SELECT 'secret'",
+        "SET application_name = 'secret'",
+        "SELECT * FROM other JOIN v USING (name) WHERE name = 'secret'",
+        "SELECT * FROM t WHERE name = '" + " ".repeat(5000) + "secret'");
+    assertThat(client.tryExecute("SELECT * FROM other, misspelled WHERE name = 'secret'"))
+        .isEqualTo("42P01");
+
+    client.execute("ERASE FROM t WHERE name = 'secret'", "OPTIMIZE t PURGE", "VACUUM t");
+
+    assertThat(client.query("SELECT query FROM system.queries"))
+        .contains("INSERT INTO other VALUES ('kept')", "<redacted by a purge>")
+        .doesNotContain("secret", "WHERE name");
+  }
+
+  @Test
+  void purgeKeepsCachedAggregatesOfOtherTables() {
+    client.execute(
+        "CREATE TABLE t WITH (erase_key = 'id') AS SELECT generate_series(1, 2) AS id",
+        "CREATE TABLE other AS SELECT n % 3 AS id FROM generate_series(1, 100000) n");
+    String query = "SELECT id, count(*) FROM other GROUP BY 1";
+    Concurrency.waitUntil(
+        "the aggregates are cached",
+        () -> client.query("EXPLAIN ANALYZE " + query).contains("hits: 1 partitions"));
+
+    client.execute("ERASE FROM t WHERE id = 1", "OPTIMIZE t PURGE", "VACUUM t");
+
+    assertThat(client.query("EXPLAIN ANALYZE " + query)).contains("hits: 1 partitions");
   }
 
   /** Three attempts at intervals of 500 ms end before the restart. */
@@ -154,7 +197,8 @@ class PurgeDerivedDataTest {
     client.execute(create, "ERASE FROM t WHERE id = 1", "OPTIMIZE t PURGE");
     CommitService commits = cluster.getCommits();
     commits.invalidate(
-        new ManagedCache.Purge(commits.getFreshSnapshot().getSequence(), _ -> true, _ -> true));
+        new ManagedCache.Purge(
+            commits.getFreshSnapshot().getSequence(), _ -> true, _ -> true, _ -> false));
     AtomicInteger readCount = new AtomicInteger();
     cluster.setInterceptor(
         call -> {

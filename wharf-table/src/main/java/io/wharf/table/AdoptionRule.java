@@ -122,8 +122,8 @@ public final class AdoptionRule {
 
   /** Returns why the table may have rows of {@code file}, or null if it cannot. */
   private @Nullable String findRefusalReason(LoadedFile file) {
-    if (file.fingerprints().stream()
-        .anyMatch(digest -> tableDigests.contains(digest) || addedFingerprints.contains(digest))) {
+    if (file.hasKnownContent(
+        digest -> tableDigests.contains(digest) || addedFingerprints.contains(digest))) {
       return "another of its files has the same size and footer";
     }
     UUID link = file.linkDigest();
@@ -132,7 +132,7 @@ public final class AdoptionRule {
     }
     if (hasWrittenRows
         && (ledger.contains(file.pathDigest())
-            || file.fingerprints().stream().anyMatch(ledger::contains)
+            || file.hasKnownContent(ledger::contains)
             || (link != null && ledger.contains(link)))) {
       return "the warehouse has loaded that file before, and the table has had rows from other sources than ADD FILES";
     }

@@ -52,12 +52,12 @@ final class FileLedgerCodec {
 
   /**
    * Formats 1 to 3 stored only each table's path digests. A table counts as having written rows
-   * unless its live adopted files account for all its row ids, or it has neither files nor digests.
+   * unless its live adopted files account for all its row ids.
    */
   private static FileLedger deriveLedger(Stored.Checkpoint checkpoint) {
     FileLedger ledger = new FileLedger(DigestSet.EMPTY, TreePMap.empty(), true);
     for (Stored.Checkpoint.Table table : checkpoint.getTablesList()) {
-      if (table.getFilesCount() > 0 || table.getAdoptedLocationsCount() > 0) {
+      if (table.getNextRowId() > 0 || table.getAdoptedLocationsCount() > 0) {
         long adoptedRowCount =
             table.getFilesList().stream()
                 .map(Stored.Checkpoint.File::getFile)

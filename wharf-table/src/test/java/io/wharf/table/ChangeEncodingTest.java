@@ -122,7 +122,9 @@ class ChangeEncodingTest {
     assertEncoding(
         new Change.RecordAdoption(
             7,
-            List.of(new LoadedFile(new UUID(1, 0), List.of(new UUID(2, 0)), new UUID(3, 0), true)),
+            List.of(
+                new LoadedFile(
+                    new UUID(1, 0), List.of(new UUID(2, 0)), null, new UUID(3, 0), true)),
             true),
         "e20330"
             + "090700000000000000"

@@ -40,11 +40,13 @@ public record FileFingerprints(Snapshot snapshot, TableDefinition table) {
       ParquetIdentity identity = identities.next();
       if (identity.hasRows()) {
         String realPath = ExternalFiles.resolveLinks(file.location());
+        List<UUID> fingerprints =
+            computeFingerprints(identity, file.location(), name -> names.findField(name) != null);
         loadedFiles.put(
             new LoadedFile(
                 LocationAliases.computeDigest(realPath),
-                computeFingerprints(
-                    identity, file.location(), name -> names.findField(name) != null),
+                fingerprints,
+                fingerprints.contains(identity.contentDigest()) ? null : identity.contentDigest(),
                 new LinkHistory(snapshot.getFileLedger(), table.id())
                     .findLinkDigest(file.location(), realPath),
                 isExport(identity)),

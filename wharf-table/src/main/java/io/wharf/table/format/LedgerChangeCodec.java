@@ -43,6 +43,9 @@ final class LedgerChangeCodec {
             .setPathDigest(ValueCodec.encodeUuid(file.pathDigest()))
             .addAllFingerprints(encodeDigests(file.fingerprints()))
             .setExported(file.isExport());
+    Optional.ofNullable(file.contentDigest())
+        .map(ValueCodec::encodeUuid)
+        .ifPresent(stored::setContentDigest);
     Optional.ofNullable(file.linkDigest())
         .map(ValueCodec::encodeUuid)
         .ifPresent(stored::setLinkDigest);
@@ -58,6 +61,9 @@ final class LedgerChangeCodec {
                     new LoadedFile(
                         ValueCodec.decodeUuid(file.getPathDigest()),
                         decodeDigests(file.getFingerprintsList()),
+                        file.hasContentDigest()
+                            ? ValueCodec.decodeUuid(file.getContentDigest())
+                            : null,
                         file.hasLinkDigest() ? ValueCodec.decodeUuid(file.getLinkDigest()) : null,
                         file.getExported()))
             .toList(),

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,12 +13,24 @@ import org.jspecify.annotations.Nullable;
  * @param pathDigest of its real path
  * @param fingerprints of its content and the values in its directory names. Different files can
  *     share one, so a match never causes a skip
+ * @param contentDigest the fingerprint that it has under a path without directory values, or null
+ *     if that is among {@code fingerprints}. It is looked up, but never added to the ledger
  * @param linkDigest of the path with symbolic links that named it, or null. It is looked up, since
  *     log formats 1 and 2 recorded such paths, but never added to the ledger
  * @param isExport whether COPY TO of this warehouse may have written it
  */
 public record LoadedFile(
-    UUID pathDigest, List<UUID> fingerprints, @Nullable UUID linkDigest, boolean isExport) {
+    UUID pathDigest,
+    List<UUID> fingerprints,
+    @Nullable UUID contentDigest,
+    @Nullable UUID linkDigest,
+    boolean isExport) {
+  /** Returns whether a fingerprint or the content digest satisfies {@code isKnown}. */
+  public boolean hasKnownContent(Predicate<UUID> isKnown) {
+    return fingerprints.stream().anyMatch(isKnown)
+        || (contentDigest != null && isKnown.test(contentDigest));
+  }
+
   /** Returns the path digests and fingerprints of {@code files}. */
   public static List<UUID> listDigests(Collection<LoadedFile> files) {
     List<UUID> digests = new ArrayList<>();

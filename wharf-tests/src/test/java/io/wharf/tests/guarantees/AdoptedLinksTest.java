@@ -55,7 +55,11 @@ class AdoptedLinksTest extends ExternalFileTestBase {
   void purgeWaitsForFormerTargetOfLinkInStoredPath(boolean compactsFirst) throws IOException {
     writeFile("day2/b.parquet", "SELECT 3 AS id");
     Path original = adoptPathWithLink(compactsFirst);
-    client.execute(compactsFirst ? formatAddFiles("latest/", "skip") : "OPTIMIZE t");
+    if (compactsFirst) {
+      assertOptionDecides("latest/", "1, 2", "1, 1, 2, 2");
+    } else {
+      client.execute("OPTIMIZE t");
+    }
     moveLink("day2");
     client.execute("ERASE FROM t WHERE id = 1", "OPTIMIZE t PURGE", "VACUUM t");
 
@@ -89,7 +93,7 @@ class AdoptedLinksTest extends ExternalFileTestBase {
     client.execute(formatAddFiles("latest/"), "OPTIMIZE t", formatAddFiles("latest/"));
 
     moveLink("disk2");
-    assertThat(client.tryExecute(formatAddFiles("latest/"))).isEqualTo("55000");
+    assertOptionDecides("latest/", "1, 2", "1, 1, 2, 2");
     for (String target : new String[] {"day2", "day1", "day2"}) {
       moveLink(target);
       client.execute(formatAddFiles("latest/"));
@@ -102,12 +106,10 @@ class AdoptedLinksTest extends ExternalFileTestBase {
   void listsNoLinkThatMovedToLiveFile(String readingTable) throws IOException {
     writeFile("day2/a.parquet", "SELECT 3 AS id");
     Path original = adoptPathWithLink(true);
-    client.execute(
-        formatAddFiles("latest/", "skip"),
-        "ERASE FROM t WHERE id = 1",
-        "OPTIMIZE t PURGE",
-        "VACUUM t",
-        "VACUUM DROPPED");
+    assertOptionDecides("latest/", "1, 2", "1, 1, 2, 2");
+    // Expires the tables that other tests have dropped, so that only an original delays the purge.
+    client.execute("VACUUM DROPPED");
+    client.execute("ERASE FROM t WHERE id = 1", "OPTIMIZE t PURGE", "VACUUM t");
     moveLink("day2");
     client.execute(
         "CREATE TABLE IF NOT EXISTS other (id integer) WITH (auto_compaction = false)",
@@ -141,6 +143,11 @@ class AdoptedLinksTest extends ExternalFileTestBase {
 
     assertThat(client.query("SELECT state FROM system.erasures WHERE table_name = 'sharing'"))
         .isEqualTo("residual");
+    assertThat(
+            client.query(
+                "SELECT location FROM system.residual_copies WHERE table_name = 'sharing' AND location LIKE '%s/%%'"
+                    .formatted(directory)))
+        .contains(directory + "/latest/a.parquet");
     client.execute("SET LOCAL wharf.ignore_erasures = on; DROP TABLE sharing");
   }
 

@@ -449,11 +449,22 @@ class AdoptedLocationsTest extends ExternalFileTestBase {
   void repeatedRebuildAdoptsTheSameFilesWithOption(String script) {
     client.execute("CREATE TABLE s AS SELECT 4 AS id");
     for (int generation = 0; generation < 3; generation++) {
-      client.execute(
-          script
-              .replace("'%s'", "'%s' WITH (copied_files = 'add')")
-              .formatted(original)
-              .split(";"));
+      for (String statement : script.formatted(original).split(";")) {
+        if (generation == 0 || !statement.contains("ADD FILES")) {
+          client.execute(statement);
+          continue;
+        }
+        String query =
+            "SELECT id FROM %s ORDER BY id".formatted(statement.contains("TABLE u") ? "u" : "t");
+        assertThat(client.tryExecute(statement)).isEqualTo("55000");
+        assertThat(client.query(query)).isEqualTo("4");
+        client.execute("BEGIN", statement + " WITH (copied_files = 'skip')", statement);
+        assertThat(client.query(query)).isEqualTo("4");
+        client.execute("ROLLBACK", statement + " WITH (copied_files = 'add')");
+      }
+      assertThat(client.query("SELECT id FROM t ORDER BY id")).isEqualTo("1, 2, 3, 4");
+
+      client.execute(formatAddFiles(""));
 
       assertThat(client.query("SELECT id FROM t ORDER BY id")).isEqualTo("1, 2, 3, 4");
     }

@@ -56,17 +56,55 @@ class FileLedgerTest extends ExternalFileTestBase {
     assertOptionDecides("lake/", "1, 2, 3", "1, 1, 2, 2, 3, 3");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"COPY t FROM '%s' (FORMAT parquet)", "ALTER TABLE t ADD FILES '%s'"})
+  void refusesFileThatMovedIntoPartitionDirectory(String load) throws IOException {
+    Path file = writeFile("incoming/a.parquet", "SELECT unnest([1, 2]) AS id, 7 AS day");
+    createPartitionedTable();
+    client.execute(load.formatted(file), "OPTIMIZE t");
+    Files.move(file, Files.createDirectories(directory.resolve("days/day=7")).resolve("a.parquet"));
+
+    assertOptionDecides("days/", "1, 2", "1, 1, 2, 2");
+  }
+
+  @Test
+  void refusesFileOfPartitionDirectoryThatClientHasSent() throws Exception {
+    createPartitionedTable();
+    sendFile(writeFile("days/day=7/a.parquet", "SELECT unnest([1, 2]) AS id, 7 AS day"));
+
+    assertOptionDecides("days/", "1, 2", "1, 1, 2, 2");
+  }
+
+  private void createPartitionedTable() {
+    runScript(
+        "DROP TABLE t; CREATE TABLE t (id integer, day integer) WITH (partitioning = 'day', auto_compaction = false)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "BEGIN;"})
+  void refusesFileThatCopyHasLoadedIntoTemporaryTable(String begin) {
+    runScript(
+        begin
+            + "CREATE TEMP TABLE s (id integer); COPY s FROM '$/lake/' (FORMAT parquet); INSERT INTO t TABLE s; DROP TABLE s; COMMIT");
+
+    assertOptionDecides("lake/", "1, 2, 3", "1, 1, 2, 2, 3, 3");
+  }
+
   @Test
   void refusesFileThatClientHasSent() throws Exception {
-    try (InputStream input = Files.newInputStream(original)) {
+    sendFile(original);
+
+    assertOptionDecides("lake/", "1, 2, 3", "1, 1, 2, 2, 3, 3");
+  }
+
+  private static void sendFile(Path file) throws Exception {
+    try (InputStream input = Files.newInputStream(file)) {
       client
           .getConnection()
           .unwrap(PGConnection.class)
           .getCopyAPI()
           .copyIn("COPY t FROM STDIN (FORMAT parquet)", input);
     }
-
-    assertOptionDecides("lake/", "1, 2, 3", "1, 1, 2, 2, 3, 3");
   }
 
   @ParameterizedTest

@@ -17,6 +17,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The ledger survives an upgrade from {@code released/adoptions.sql}, a restart and a backup. */
@@ -116,6 +117,60 @@ class FileLedgerUpgradeTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, false", "1, true", "2, false", "2, true"})
+  void decidesOnFilesThatEarlierFormatHasAdopted(int format, boolean expiresHistory)
+      throws Exception {
+    unpackLake();
+    try (ObjectStore store =
+            ReleasedStoreTest.unpackStore("adoptions-%d.tar.gz".formatted(format), directory);
+        InProcessCluster cluster = new InProcessCluster(directory, store)) {
+      SqlClient client = cluster.connect(1);
+      assertThat(addFiles(client, "live", LAKE_DIRECTORY, "live/")).isEqualTo("2, 3");
+      if (expiresHistory) {
+        client.execute("VACUUM RETAIN '0 seconds'");
+        cluster.close();
+        cluster.restartNodes();
+        client = cluster.connect(0);
+      }
+
+      assertThat(addFiles(client, "expired", LAKE_DIRECTORY, "refusing/")).isEqualTo("22, 23");
+      assertThat(addFiles(client, "late", LAKE_DIRECTORY, "late/")).isEqualTo("71, 72, 73");
+      for (String pattern : List.of("linked/", "latest/")) {
+        assertThat(addFiles(client, "linked", LAKE_DIRECTORY, pattern)).isEqualTo("61, 62, 63");
+      }
+      // Each has a table, a pattern and the ids that the table keeps.
+      for (String[] refusal :
+          new String[][] {
+            {"compacted", "linked/", "62, 63"},
+            {"emptied", "live/", ""},
+            {"survivor", "dropped/", "51, 52, 53"},
+            {"rebuilt", "rebuilt/", "12, 13"},
+            {"late_copy", "late/", "71, 72, 73"}
+          }) {
+        assertThat(addFiles(client, refusal[0], LAKE_DIRECTORY, refusal[1]))
+            .as(refusal[0])
+            .isEqualTo("55000");
+        client.execute(
+            "ALTER TABLE %s ADD FILES '%s/%s' WITH (copied_files = 'skip')"
+                .formatted(refusal[0], LAKE_DIRECTORY, refusal[1]));
+        assertThat(addFiles(client, refusal[0], LAKE_DIRECTORY, refusal[1])).isEqualTo(refusal[2]);
+      }
+      assertThat(addFiles(client, "compacted", LAKE_DIRECTORY, "latest/")).isEqualTo("62, 63");
+      for (String table : List.of("live", "late", "linked")) {
+        Path copy =
+            Files.copy(
+                LAKE_DIRECTORY.resolve(table + "/a.parquet"),
+                directory.resolve(table + ".parquet"));
+        assertThat(addFiles(client, table, directory, copy.getFileName().toString()))
+            .as("a copy of the file of %s", table)
+            .isEqualTo("55000");
+      }
+      assertThat(addFiles(client, "rebuilt", LAKE_DIRECTORY, "unused/"))
+          .isEqualTo("12, 13, 81, 82, 83");
+    }
+  }
+
   private void assertDecisions(SqlClient client) {
     Path copies = directory.resolve("lake");
     assertThat(addFiles(client, "live", LAKE_DIRECTORY, "live/")).isEqualTo("2, 3");
@@ -150,8 +205,13 @@ class FileLedgerUpgradeTest {
         : state;
   }
 
-  /** Concurrent builds share the lake, so it appears by an atomic rename. */
   private ObjectStore unpackStoreAndLake() throws Exception {
+    unpackLake();
+    return ReleasedStoreTest.unpackStore("adoptions.tar.gz", directory);
+  }
+
+  /** Concurrent builds share the lake, so it appears by an atomic rename. */
+  private static void unpackLake() throws Exception {
     if (!Files.exists(LAKE_DIRECTORY)) {
       Path staging =
           Files.createTempDirectory(Files.createDirectories(LAKE_DIRECTORY.getParent()), null);
@@ -164,6 +224,5 @@ class FileLedgerUpgradeTest {
         }
       }
     }
-    return ReleasedStoreTest.unpackStore("adoptions.tar.gz", directory);
   }
 }

@@ -16,11 +16,23 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The alias of an adopted file's location does not prove that the file is deleted. */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class RedactedLocationsTest {
   private static final String STATES = "SELECT DISTINCT state FROM system.erasures";
 
+  private static final String LAST_STATE =
+      "SELECT state FROM system.erasures WHERE table_name = 't' ORDER BY last_sequence DESC LIMIT 1";
+
+  /** All tables wait for a dropped table's originals, which would hide a loss in the transfer. */
+  @Parameter private boolean dropsReplacedTables;
+
+  private int rebuildCount;
   private @TempDir Path directory;
   private @TempDir Path lake;
   private Path original;
@@ -76,7 +88,11 @@ class RedactedLocationsTest {
 
   private void assertPurgeWaitsForOriginal() throws IOException {
     purgeKey(1);
-    assertThat(client.query(STATES)).contains("residual");
+    assertThat(client.query(LAST_STATE)).isEqualTo("residual");
+    assertThat(client.query("SELECT DISTINCT kind FROM system.residual_copies"))
+        .isEqualTo("adopted_file");
+    assertThat(client.query("SELECT location FROM system.residual_copies WHERE table_name = 't'"))
+        .contains(original.toString());
 
     Files.delete(original);
     client.execute("VACUUM");
@@ -90,14 +106,17 @@ class RedactedLocationsTest {
   }
 
   private void rebuildTable() {
+    String replacedName = "t_old" + rebuildCount++;
     client.execute(
         "CREATE TABLE rebuilt (LIKE t INCLUDING ALL)",
         "INSERT INTO rebuilt SELECT * FROM t",
         "BEGIN",
         "ERASE FROM rebuilt LIKE t",
-        "ALTER TABLE t RENAME TO t_old",
+        "ALTER TABLE t RENAME TO " + replacedName,
         "ALTER TABLE rebuilt RENAME TO t",
-        "COMMIT",
-        "DROP TABLE t_old");
+        "COMMIT");
+    if (dropsReplacedTables) {
+      client.execute("DROP TABLE " + replacedName);
+    }
   }
 }

@@ -449,7 +449,7 @@ class AdoptedLocationsTest extends ExternalFileTestBase {
   void repeatedRebuildAdoptsTheSameFilesWithOption(String script) {
     client.execute("CREATE TABLE s AS SELECT 4 AS id");
     for (int generation = 0; generation < 3; generation++) {
-      for (String statement : script.formatted(original).split(";")) {
+      for (String statement : script.formatted(original).split(";", -1)) {
         if (generation == 0 || !statement.contains("ADD FILES")) {
           client.execute(statement);
           continue;

@@ -4,11 +4,14 @@ import static io.wharf.simulator.S3Reply.formatElement;
 
 import io.wharf.error.WharfException;
 import io.wharf.storage.ObjectStore;
+import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -18,15 +21,21 @@ import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32;
+import java.util.zip.CRC32C;
+import javax.xml.parsers.DocumentBuilderFactory;
+import javax.xml.parsers.ParserConfigurationException;
+import org.w3c.dom.NodeList;
+import org.xml.sax.SAXException;
 
 /**
- * Executes S3 requests on an object store. Unlike S3, every bucket exists, a listing has one page,
- * a range must lie inside its object, and unfinished multipart uploads are lost in a restart.
+ * Executes S3 requests on an object store. Unlike S3, every bucket exists, a range must lie inside
+ * its object, and unfinished multipart uploads are lost in a restart.
  */
 final class S3Service {
   private static final Pattern RANGE = Pattern.compile("bytes=(\\d+)-(\\d+)");
 
   private final ObjectStore store;
+  private final ObjectListings listings;
   private final Function<S3Request, String> getObjectName;
   private final Map<String, Upload> uploadsById = new ConcurrentHashMap<>();
 
@@ -35,11 +44,15 @@ final class S3Service {
 
   S3Service(ObjectStore store, Function<S3Request, String> getObjectName) {
     this.store = store;
+    listings = new ObjectListings(store);
     this.getObjectName = getObjectName;
   }
 
   S3Reply execute(S3Request request) {
     try {
+      if (hasWrongChecksum(request)) {
+        return S3Reply.ofError(400, "BadDigest", request.key());
+      }
       String uploadId = request.parameters().get("uploadId");
       if (uploadId != null) {
         return continueUpload(request, uploadId);
@@ -52,9 +65,16 @@ final class S3Service {
         case "GET" ->
             hasUploads
                 ? listUploads(request)
-                : request.key().isEmpty() ? listObjects(request) : getObject(request);
+                : request.key().isEmpty()
+                    ? listings.listPage(request, getObjectName.apply(request))
+                    : getObject(request);
         case "PUT" -> putObject(request);
-        case "POST" -> hasUploads ? startUpload(request) : refuseUnsupported(request);
+        case "POST" ->
+            hasUploads
+                ? startUpload(request)
+                : request.parameters().containsKey("delete")
+                    ? deleteObjects(request)
+                    : refuseUnsupported(request);
         case "DELETE" -> {
           store.delete(getObjectName.apply(request));
           yield S3Reply.ofStatus(204);
@@ -123,18 +143,43 @@ final class S3Service {
     return "\"%x-%d\"".formatted(checksum.getValue(), content.length);
   }
 
-  private S3Reply listObjects(S3Request request) throws IOException {
-    String bucketPrefix = getObjectName.apply(request);
-    StringBuilder children = new StringBuilder(formatElement("IsTruncated", false));
-    for (ObjectStore.ObjectInfo object :
-        store.list(bucketPrefix + request.parameters().getOrDefault("prefix", ""))) {
-      children
-          .append("<Contents>")
-          .append(formatElement("Key", object.name().substring(bucketPrefix.length())))
-          .append(formatElement("Size", object.size()))
-          .append("</Contents>");
+  /** Reports every key as deleted, or fails as a whole. */
+  private S3Reply deleteObjects(S3Request request) throws IOException {
+    NodeList keys;
+    try {
+      DocumentBuilderFactory parsers = DocumentBuilderFactory.newDefaultInstance();
+      parsers.setFeature("http://apache.org/xml/features/disallow-doctype-decl", true);
+      keys =
+          parsers
+              .newDocumentBuilder()
+              .parse(new ByteArrayInputStream(request.body().array()))
+              .getElementsByTagName("Key");
+    } catch (ParserConfigurationException | SAXException e) {
+      return S3Reply.ofError(400, "MalformedXML", e.toString());
     }
-    return S3Reply.ofXml(200, "ListBucketResult", children);
+    if (keys.getLength() > ObjectStore.MAX_DELETION_COUNT) {
+      return S3Reply.ofError(400, "MalformedXML", keys.getLength() + " keys exceed the limit");
+    }
+    List<String> names = new ArrayList<>();
+    StringBuilder children = new StringBuilder();
+    for (int index = 0; index < keys.getLength(); index++) {
+      String key = keys.item(index).getTextContent();
+      names.add(getObjectName.apply(request) + key);
+      children.append("<Deleted>").append(formatElement("Key", key)).append("</Deleted>");
+    }
+    store.deleteAll(names);
+    return S3Reply.ofXml(200, "DeleteResult", children);
+  }
+
+  private static boolean hasWrongChecksum(S3Request request) {
+    String expected = request.headers().getFirst("x-amz-checksum-crc32c");
+    if (expected == null) {
+      return false;
+    }
+    CRC32C checksum = new CRC32C();
+    checksum.update(request.body().duplicate());
+    return ByteBuffer.wrap(Base64.getDecoder().decode(expected)).getInt()
+        != (int) checksum.getValue();
   }
 
   private S3Reply startUpload(S3Request request) {

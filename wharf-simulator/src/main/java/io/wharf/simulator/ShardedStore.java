@@ -1,5 +1,7 @@
 package io.wharf.simulator;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import io.wharf.storage.ObjectStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -40,9 +42,14 @@ record ShardedStore(List<ObjectStore> shards) implements ObjectStore {
 
   @Override
   public List<ObjectInfo> list(String prefix) throws IOException {
+    return listAfter(prefix, "");
+  }
+
+  @Override
+  public List<ObjectInfo> listAfter(String prefix, String startName) throws IOException {
     List<ObjectInfo> objects = new ArrayList<>();
     for (ObjectStore shard : shards) {
-      objects.addAll(shard.list(prefix));
+      objects.addAll(shard.listAfter(prefix, startName));
     }
     objects.sort(Comparator.comparing(ObjectInfo::name));
     return objects;
@@ -51,6 +58,14 @@ record ShardedStore(List<ObjectStore> shards) implements ObjectStore {
   @Override
   public void delete(String name) throws IOException {
     getShard(name).delete(name);
+  }
+
+  @Override
+  public void deleteAll(List<String> names) throws IOException {
+    for (List<String> group :
+        names.stream().collect(groupingBy(name -> getShardIndex(name, shards.size()))).values()) {
+      getShard(group.getFirst()).deleteAll(group);
+    }
   }
 
   @Override

@@ -42,6 +42,9 @@ public final class StoreServer implements AutoCloseable {
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
 
   private volatile StoreFaults faults = StoreFaults.NONE;
+  private volatile RequestRateLimits rateLimits =
+      new RequestRateLimits(
+          RequestRateLimits.S3_READS_PER_SECOND, RequestRateLimits.S3_WRITES_PER_SECOND);
 
   /** Starts a server that holds all objects. */
   public StoreServer(InetSocketAddress address, Path directory) throws IOException {
@@ -85,6 +88,10 @@ public final class StoreServer implements AutoCloseable {
     this.faults = faults;
   }
 
+  public void setRateLimits(RequestRateLimits rateLimits) {
+    this.rateLimits = rateLimits;
+  }
+
   @Override
   public void close() {
     server.stop(0);
@@ -103,8 +110,8 @@ public final class StoreServer implements AutoCloseable {
       StoreFaults current = faults;
       Thread.sleep(current.getLatencyMillis(request.method()) + current.drawDelayMillis());
       S3Reply reply =
-          current.drawError()
-              ? S3Reply.ofError(503, "SlowDown", "injected fault")
+          current.drawError() || !rateLimits.tryAdmit(request)
+              ? S3Reply.ofError(503, "SlowDown", "injected fault or rate limit")
               : clientService.execute(request);
       Thread.sleep(current.drawDelayMillis());
       if (!current.drawLostReply()) {

@@ -59,6 +59,14 @@ public final class StoreServerCommand implements Callable<Integer> {
   @Option(names = "--delay-ms", description = "See --delay-percent.")
   long delayMillis = 12_000;
 
+  @Option(
+      names = "--max-read-rate",
+      description = "GET requests a second for each prefix, on all servers together.")
+  int maxReadRate = RequestRateLimits.S3_READS_PER_SECOND;
+
+  @Option(names = "--max-write-rate", description = "The same for other requests.")
+  int maxWriteRate = RequestRateLimits.S3_WRITES_PER_SECOND;
+
   public static void main(String[] arguments) {
     System.exit(new CommandLine(new StoreServerCommand()).execute(arguments));
   }
@@ -75,6 +83,10 @@ public final class StoreServerCommand implements Callable<Integer> {
               lostReplyPercent,
               delayPercent,
               delayMillis));
+      int shardCount = Math.max(1, shardUrls.size());
+      server.setRateLimits(
+          new RequestRateLimits(
+              Math.ceilDiv(maxReadRate, shardCount), Math.ceilDiv(maxWriteRate, shardCount)));
       System.out.printf("serving %s on %s:%d%n", directory, host, server.getPort());
       Thread.currentThread().join();
     }

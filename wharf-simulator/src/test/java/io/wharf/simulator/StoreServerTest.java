@@ -26,6 +26,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -101,11 +103,77 @@ final class StoreServerTest {
 
   @Test
   void assemblesAMultipartUpload() throws IOException {
-    byte[] content = new byte[17 << 20];
+    byte[] content = new byte[81 << 20];
     new Random(1).nextBytes(content);
-    clients.getFirst().put("large", List.of(ByteBuffer.wrap(content)));
+    clients
+        .getFirst()
+        .put(
+            "large",
+            List.of(
+                ByteBuffer.wrap(content, 0, 1000),
+                ByteBuffer.wrap(content, 1000, content.length - 1000)));
     clients.getFirst().removeAbandonedWrites(Duration.ZERO);
     assertThat(Arrays.equals(clients.getLast().get("large"), content)).isTrue();
+  }
+
+  @Test
+  void listsInPagesAndDeletesInBatches() throws IOException {
+    ObjectStore store = clients.getFirst();
+    List<String> names = IntStream.range(0, 1100).mapToObj("data/%04d"::formatted).toList();
+    assertThat(
+            names.stream().gather(Gatherers.mapConcurrent(16, name -> writeAndRead(store, name))))
+        .isEqualTo(names);
+
+    assertThat(store.list("data/")).extracting(ObjectStore.ObjectInfo::name).isEqualTo(names);
+    assertThat(store.listAfter("data/", "data/0049"))
+        .extracting(ObjectStore.ObjectInfo::name)
+        .isEqualTo(names.subList(50, 1100));
+    assertThatThrownBy(() -> store.deleteAll(names))
+        .hasMessageContaining("1100 keys exceed the limit");
+    store.deleteAll(names.subList(0, 1000));
+    assertThat(store.list("data/"))
+        .extracting(ObjectStore.ObjectInfo::name)
+        .isEqualTo(names.subList(1000, 1100));
+  }
+
+  @Test
+  void throttlesEachPrefixUntilTheNextSecond() throws IOException {
+    AtomicLong clockSeconds = new AtomicLong();
+    servers.getFirst().setRateLimits(new RequestRateLimits(2, 1, clockSeconds::get));
+    ObjectStore store = clients.getFirst();
+
+    assertThat(store.putIfAbsent("log/1", new byte[1])).isTrue();
+    assertThatThrownBy(() -> store.putIfAbsent("log/2", new byte[1])).hasMessageContaining("503");
+    assertThat(store.putIfAbsent("data/1", new byte[1])).isTrue();
+    assertThat(store.get("log/2")).isNull();
+    clockSeconds.incrementAndGet();
+    assertThat(store.putIfAbsent("log/2", new byte[1])).isTrue();
+  }
+
+  @Test
+  void writeOutlastsRestartOfTheServer() throws IOException {
+    InetSocketAddress address =
+        new InetSocketAddress(InetAddress.getLoopbackAddress(), servers.getFirst().getPort());
+    servers.removeFirst().close();
+    // The check runs at least once before each retry. The SDK alone makes at most four attempts.
+    AtomicInteger checkCount = new AtomicInteger();
+    Runnable check =
+        () -> {
+          if (checkCount.incrementAndGet() == 20) {
+            try {
+              servers.add(new StoreServer(address, directory.resolve("restarted")));
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+          }
+        };
+    URI endpoint = URI.create("http://127.0.0.1:" + address.getPort());
+
+    try (ObjectStore store =
+        new S3ObjectStore("lake", "", StoreServer.getClientOptions(endpoint))) {
+      assertThat(CancellationScope.callWithCheck(check, () -> writeAndRead(store, "log/1")))
+          .isEqualTo("log/1");
+    }
   }
 
   @Test

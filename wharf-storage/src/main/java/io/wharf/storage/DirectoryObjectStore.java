@@ -19,6 +19,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -261,14 +262,30 @@ public final class DirectoryObjectStore implements ObjectStore {
 
   @Override
   public void delete(String name) throws IOException {
-    Path path = resolve(name);
-    // A replacement that compared the object before its deletion must not restore it.
-    while (Files.deleteIfExists(path)) {
-      abortStagedWrites(getStagingPrefix(name) + REPLACEMENT_TAG, null);
-    }
-    // A purge is logged after its deletions. An earlier caller may have failed before its sync.
-    if (Files.isDirectory(getParent(path))) {
-      LocalFiles.syncDirectory(getParent(path));
+    deleteAll(List.of(name));
+  }
+
+  @Override
+  public void deleteAll(List<String> names) throws IOException {
+    Set<Path> directories = new HashSet<>();
+    try {
+      StoreSteps.attemptAll(
+          names,
+          name -> {
+            Path path = resolve(name);
+            directories.add(getParent(path));
+            // A replacement that compared the object before its deletion must not restore it.
+            while (Files.deleteIfExists(path)) {
+              abortStagedWrites(getStagingPrefix(name) + REPLACEMENT_TAG, null);
+            }
+          });
+    } finally {
+      // A purge is logged after its deletions. An earlier caller may have failed before its sync.
+      for (Path directory : directories) {
+        if (Files.isDirectory(directory)) {
+          LocalFiles.syncDirectory(directory);
+        }
+      }
     }
     requireMounted();
   }

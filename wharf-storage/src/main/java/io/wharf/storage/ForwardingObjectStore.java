@@ -7,7 +7,10 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Passes every call to another store. {@link #getRange} calls {@link #readRange}. */
+/**
+ * Passes every call to another store. {@link #getRange} calls {@link #readRange}, and {@link
+ * #deleteAll} calls {@link #delete}, so that no call bypasses an override.
+ */
 public abstract class ForwardingObjectStore implements ObjectStore {
   private final ObjectStore delegate;
 
@@ -60,6 +63,11 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   @Override
   public void delete(String name) throws IOException {
     delegate.delete(name);
+  }
+
+  /** For a subclass whose {@link #deleteAll} keeps the batch. */
+  protected final void forwardDeleteAll(List<String> names) throws IOException {
+    delegate.deleteAll(names);
   }
 
   @Override

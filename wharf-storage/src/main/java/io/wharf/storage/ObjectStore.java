@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * exception is SQLSTATE 53100, a full disk, which means that it had no effect.
  */
 public interface ObjectStore extends AutoCloseable {
+  /** The limit of S3's DeleteObjects. */
+  int MAX_DELETION_COUNT = 1000;
+
   /** An entry of a listing. */
   record ObjectInfo(String name, long size) {}
 
@@ -71,6 +74,14 @@ public interface ObjectStore extends AutoCloseable {
 
   /** Deletes an object if it exists. */
   void delete(String name) throws IOException;
+
+  /**
+   * Deletes up to {@link #MAX_DELETION_COUNT} objects, in no order. If the store refuses some, the
+   * others are still deleted.
+   */
+  default void deleteAll(List<String> names) throws IOException {
+    StoreSteps.attemptAll(names, this::delete);
+  }
 
   /**
    * Frees the space of writes that started more than {@code minimumAge} ago and never completed. It

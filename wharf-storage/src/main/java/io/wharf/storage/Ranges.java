@@ -3,6 +3,7 @@ package io.wharf.storage;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Operations on byte ranges that all object stores share. */
@@ -36,20 +37,30 @@ public final class Ranges {
   static void forEachBlock(List<ByteBuffer> parts, int blockSize, BlockConsumer consumer)
       throws IOException {
     ByteBuffer block = ByteBuffer.allocate(Math.clamp(computeSize(parts), 1, blockSize));
+    for (List<ByteBuffer> group : split(parts, blockSize)) {
+      group.forEach(block::put);
+      consumer.accept(block.array(), block.position());
+      block.clear();
+    }
+  }
+
+  /** Returns views of {@code parts} in groups of {@code groupSize} bytes, but for the last one. */
+  static List<List<ByteBuffer>> split(List<ByteBuffer> parts, int groupSize) {
+    List<List<ByteBuffer>> groups = new ArrayList<>();
+    int freeBytes = 0;
     for (ByteBuffer part : parts) {
       for (int position = part.position(); position < part.limit(); ) {
-        int length = Math.min(block.remaining(), part.limit() - position);
-        block.put(part.slice(position, length));
-        position += length;
-        if (!block.hasRemaining()) {
-          consumer.accept(block.array(), block.position());
-          block.clear();
+        if (freeBytes == 0) {
+          groups.add(new ArrayList<>());
+          freeBytes = groupSize;
         }
+        int length = Math.min(freeBytes, part.limit() - position);
+        groups.getLast().add(part.slice(position, length));
+        position += length;
+        freeBytes -= length;
       }
     }
-    if (block.position() > 0) {
-      consumer.accept(block.array(), block.position());
-    }
+    return groups;
   }
 
   static EOFException createPastEndError(String name, long offset, int length) {

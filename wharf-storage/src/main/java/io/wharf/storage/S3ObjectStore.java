@@ -2,13 +2,11 @@ package io.wharf.storage;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -23,27 +21,24 @@ import software.amazon.awssdk.core.ResponseBytes;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
-import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
-import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.MultipartUpload;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
-import software.amazon.awssdk.services.s3.model.NoSuchUploadException;
+import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import software.amazon.awssdk.services.s3.model.S3Error;
 import software.amazon.awssdk.services.s3.model.S3Exception;
-import software.amazon.awssdk.services.s3.model.UploadPartRequest;
 
 /**
  * An object store under a prefix of an S3 bucket. Put-if-absent is {@code If-None-Match: *}. Every
  * request ends within a timeout, and only "no such key" means that an object is absent.
  */
 public final class S3ObjectStore implements ObjectStore {
-  private static final int PART_BYTES = 16 * 1024 * 1024;
 
   /**
    * A PUT of this size sends {@code Expect: 100-continue}, or a server that refuses it early would
@@ -68,7 +63,6 @@ public final class S3ObjectStore implements ObjectStore {
           "(data|iceberg/tables|iceberg/locations)/\\d+/.*|(checkpoints|backup|gc/summaries)/\\d{20}.*|log/\\d{20}");
 
   private static final int MAX_CONFLICT_ATTEMPTS = 8;
-  private static final int NOT_FOUND = 404;
   private static final int CONFLICT = 409;
   private static final int INSUFFICIENT_STORAGE = 507;
   private static final int PRECONDITION_FAILED = 412;
@@ -81,6 +75,7 @@ public final class S3ObjectStore implements ObjectStore {
   }
 
   private final S3Client client;
+  private final S3Uploads uploads;
   private final S3RetryStrategy retryStrategy;
   private final String bucket;
   private final String keyPrefix;
@@ -90,7 +85,7 @@ public final class S3ObjectStore implements ObjectStore {
     this(bucket, keyPrefix, options, RETRY_TIMEOUT);
   }
 
-  /** Retries throttled requests and server errors for {@code retryTimeout}. */
+  /** Retries no request for longer than {@code retryTimeout}. */
   public S3ObjectStore(String bucket, String keyPrefix, S3Options options, Duration retryTimeout)
       throws IOException {
     this.retryStrategy = new S3RetryStrategy(retryTimeout);
@@ -128,62 +123,15 @@ public final class S3ObjectStore implements ObjectStore {
     } catch (SdkException e) {
       throw createFailure("open", "", e);
     }
+    uploads = new S3Uploads(client, bucket);
   }
 
   @Override
   public void put(String name, List<ByteBuffer> parts) throws IOException {
     try {
-      if (Ranges.computeSize(parts) <= PART_BYTES) {
-        client.putObject(describePut(name).build(), toBody(Ranges.concatenate(parts)));
-      } else {
-        putMultipart(keyPrefix + name, parts, 1);
-      }
+      uploads.put(keyPrefix + name, parts);
     } catch (SdkException e) {
       throw createFailure("write", name, e);
-    }
-  }
-
-  private void putMultipart(String key, List<ByteBuffer> parts, int attempt) throws IOException {
-    String uploadId =
-        client.createMultipartUpload(request -> request.bucket(bucket).key(key)).uploadId();
-    try {
-      List<CompletedPart> completed = new ArrayList<>();
-      Ranges.forEachBlock(
-          parts,
-          PART_BYTES,
-          (block, length) -> {
-            int partNumber = completed.size() + 1;
-            UploadPartRequest request =
-                UploadPartRequest.builder()
-                    .bucket(bucket)
-                    .key(key)
-                    .uploadId(uploadId)
-                    .partNumber(partNumber)
-                    .build();
-            String tag = client.uploadPart(request, toBody(block, length)).eTag();
-            completed.add(CompletedPart.builder().partNumber(partNumber).eTag(tag).build());
-          });
-      client.completeMultipartUpload(
-          request ->
-              request
-                  .bucket(bucket)
-                  .key(key)
-                  .uploadId(uploadId)
-                  .multipartUpload(upload -> upload.parts(completed)));
-    } catch (RuntimeException e) {
-      // removeAbandonedWrites aborted the upload.
-      if (e instanceof SdkException reply
-          && hasStatus(reply, NOT_FOUND)
-          && attempt < MAX_CONFLICT_ATTEMPTS) {
-        putMultipart(key, parts, attempt + 1);
-        return;
-      }
-      try {
-        abortUpload(key, uploadId);
-      } catch (RuntimeException abortFailure) {
-        e.addSuppressed(abortFailure);
-      }
-      throw e;
     }
   }
 
@@ -194,8 +142,7 @@ public final class S3ObjectStore implements ObjectStore {
       if (!Arrays.equals(current.asByteArrayUnsafe(), expected)) {
         return false;
       }
-      client.putObject(
-          describePut(name).ifMatch(current.response().eTag()).build(), toBody(content));
+      uploads.putWhole(describePut(name).ifMatch(current.response().eTag()), content);
       return true;
     } catch (SdkException e) {
       if (e instanceof NoSuchKeyException
@@ -227,7 +174,7 @@ public final class S3ObjectStore implements ObjectStore {
   private PutOutcome putConditionally(String name, byte[] content) throws IOException {
     for (int attempt = 1; ; attempt++) {
       try {
-        client.putObject(describePut(name).ifNoneMatch("*").build(), toBody(content));
+        uploads.putWhole(describePut(name).ifNoneMatch("*"), content);
         return PutOutcome.CREATED;
       } catch (SdkException e) {
         if (hasStatus(e, PRECONDITION_FAILED)) {
@@ -307,8 +254,6 @@ public final class S3ObjectStore implements ObjectStore {
           .contents()
           .stream()
           .map(object -> new ObjectInfo(object.key().substring(keyPrefix.length()), object.size()))
-          // The simulated service ignores the start.
-          .filter(object -> startName.isEmpty() || object.name().compareTo(startName) > 0)
           .sorted(Comparator.comparing(ObjectInfo::name))
           .toList();
     } catch (SdkException e) {
@@ -326,6 +271,35 @@ public final class S3ObjectStore implements ObjectStore {
   }
 
   @Override
+  public void deleteAll(List<String> names) throws IOException {
+    if (names.isEmpty()) {
+      return;
+    }
+    List<ObjectIdentifier> objects =
+        names.stream()
+            .map(name -> ObjectIdentifier.builder().key(keyPrefix + name).build())
+            .toList();
+    List<S3Error> errors;
+    try {
+      errors =
+          client
+              .deleteObjects(
+                  request -> request.bucket(bucket).delete(deletion -> deletion.objects(objects)))
+              .errors();
+    } catch (SdkException e) {
+      throw createFailure("delete the batch of", names.getFirst(), e);
+    }
+    // The status is 200 even if every key has an error.
+    if (!errors.isEmpty()) {
+      S3Error first = errors.getFirst();
+      throw new IOException(
+          "could not delete %d of %d objects, such as s3://%s/%s: %s: %s"
+              .formatted(
+                  errors.size(), names.size(), bucket, first.key(), first.code(), first.message()));
+    }
+  }
+
+  @Override
   public void removeAbandonedWrites(Duration minimumAge) throws IOException {
     Instant cutoff = Instant.now().minus(minimumAge);
     try {
@@ -335,7 +309,7 @@ public final class S3ObjectStore implements ObjectStore {
               .uploads()) {
         if (upload.initiated().isBefore(cutoff)
             && OWN_NAME.matcher(upload.key().substring(keyPrefix.length())).matches()) {
-          abortUpload(upload.key(), upload.uploadId());
+          uploads.abort(upload.key(), upload.uploadId());
         }
       }
     } catch (SdkException e) {
@@ -378,30 +352,12 @@ public final class S3ObjectStore implements ObjectStore {
     client.close();
   }
 
-  private void abortUpload(String key, String uploadId) {
-    try {
-      client.abortMultipartUpload(request -> request.bucket(bucket).key(key).uploadId(uploadId));
-    } catch (NoSuchUploadException _) {
-      // It has completed, or another node has aborted it.
-    }
-  }
-
   private PutObjectRequest.Builder describePut(String name) {
-    return PutObjectRequest.builder().bucket(bucket).key(keyPrefix + name);
+    return PutObjectRequest.builder().key(keyPrefix + name);
   }
 
   private GetObjectRequest.Builder describeGet(String name) {
     return GetObjectRequest.builder().bucket(bucket).key(keyPrefix + name);
-  }
-
-  private static RequestBody toBody(byte[] content) {
-    return toBody(content, content.length);
-  }
-
-  /** Unlike {@code RequestBody.fromBytes}, this does not copy {@code content}. */
-  private static RequestBody toBody(byte[] content, int length) {
-    return RequestBody.fromContentProvider(
-        () -> new ByteArrayInputStream(content, 0, length), length, "application/octet-stream");
   }
 
   private static boolean hasStatus(SdkException failure, int statusCode) {

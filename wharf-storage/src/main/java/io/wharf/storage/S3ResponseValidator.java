@@ -13,6 +13,7 @@ import software.amazon.awssdk.http.Abortable;
 import software.amazon.awssdk.http.SdkHttpResponse;
 import software.amazon.awssdk.services.s3.model.CompleteMultipartUploadResponse;
 import software.amazon.awssdk.services.s3.model.CreateMultipartUploadResponse;
+import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
 import software.amazon.awssdk.services.s3.model.ListMultipartUploadsResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
@@ -74,6 +75,7 @@ final class S3ResponseValidator implements ExecutionInterceptor {
       case CreateMultipartUploadResponse upload -> upload.uploadId() != null;
       case UploadPartResponse part -> part.eTag() != null;
       case CompleteMultipartUploadResponse upload -> upload.eTag() != null;
+      case DeleteObjectsResponse deletion -> deletion.hasDeleted() || deletion.hasErrors();
       default -> true;
     };
   }

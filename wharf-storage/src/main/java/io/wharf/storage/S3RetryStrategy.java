@@ -2,10 +2,12 @@ package io.wharf.storage;
 
 import io.wharf.error.CancellationScope;
 import io.wharf.error.Completions;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.exception.SdkServiceException;
 import software.amazon.awssdk.retries.api.AcquireInitialTokenRequest;
@@ -22,7 +24,12 @@ import software.amazon.awssdk.retries.api.TokenAcquisitionFailedException;
 /**
  * Retries a request that the service throttles or fails with a server error until a timeout, with
  * exponential backoff and full jitter. S3 throttles a prefix until it has repartitioned it, which
- * outlasts any small attempt count. Other failures keep the SDK's default strategy. Thread-safe.
+ * outlasts any small attempt count. Failed connections are retried during the first seconds of an
+ * outage, which a restart of the service needs. Other failures keep the SDK's default strategy.
+ * Thread-safe.
+ *
+ * <p>An outage has one deadline for all requests, so a caller that repeats a call does not wait
+ * again.
  */
 final class S3RetryStrategy implements RetryStrategy {
   private static final Set<Integer> THROTTLING_STATUS_CODES = Set.of(429, 503);
@@ -31,12 +38,25 @@ final class S3RetryStrategy implements RetryStrategy {
   private static final BackoffStrategy BACKOFF =
       BackoffStrategy.exponentialDelay(Duration.ofMillis(20), MAX_DELAY);
 
+  private static final Duration MAX_OUTAGE_TIMEOUT = Duration.ofSeconds(10);
+  private static final BackoffStrategy CONNECTION_BACKOFF =
+      BackoffStrategy.exponentialDelay(Duration.ofMillis(20), Duration.ofMillis(400));
+
+  /** After an outage's deadline, these still pass the closed connections of the pool. */
+  private static final int MIN_CONNECTION_ATTEMPTS = 3;
+
+  /** Failed connections without a reply between them. */
+  private record Outage(long startNanos, long lastFailureNanos) {}
+
   private record Token(RetryToken defaultToken, long startNanos, int attempt)
       implements RetryToken {}
 
   private final RetryStrategy defaultStrategy = AwsRetryStrategy.defaultRetryStrategy();
   private final Duration timeout;
   private volatile long throttledUntilNanos = System.nanoTime();
+
+  /** Null after a reply. */
+  private volatile @Nullable Outage outage;
 
   S3RetryStrategy(Duration timeout) {
     this.timeout = timeout;
@@ -59,6 +79,15 @@ final class S3RetryStrategy implements RetryStrategy {
     Token token = (Token) request.token();
     int statusCode =
         request.failure() instanceof SdkServiceException reply ? reply.statusCode() : 0;
+    if (statusCode != 0) {
+      outage = null;
+    } else if (hasIoCause(request.failure())) {
+      if (!recordConnectionFailure(token) && token.attempt() >= MIN_CONNECTION_ATTEMPTS) {
+        throw new TokenAcquisitionFailedException(
+            "the service is unreachable", token, request.failure());
+      }
+      return delayRetry(token, CONNECTION_BACKOFF);
+    }
     if (THROTTLING_STATUS_CODES.contains(statusCode)) {
       throttledUntilNanos = System.nanoTime() + 2 * MAX_DELAY.toNanos();
     } else if (!SERVER_ERROR_STATUS_CODES.contains(statusCode)) {
@@ -72,8 +101,31 @@ final class S3RetryStrategy implements RetryStrategy {
       throw new TokenAcquisitionFailedException(
           "the retry timeout of " + timeout + " has expired", token, request.failure());
     }
+    return delayRetry(token, BACKOFF);
+  }
+
+  private static boolean hasIoCause(@Nullable Throwable failure) {
+    return failure != null && (failure instanceof IOException || hasIoCause(failure.getCause()));
+  }
+
+  /**
+   * Returns whether the outage and the request are within the timeout. A long pause ends an outage.
+   */
+  private boolean recordConnectionFailure(Token token) {
+    long nowNanos = System.nanoTime();
+    long timeoutNanos = Math.min(timeout.toNanos(), MAX_OUTAGE_TIMEOUT.toNanos());
+    Outage known = outage;
+    long startNanos =
+        known == null || nowNanos - known.lastFailureNanos() > timeout.toNanos()
+            ? nowNanos
+            : known.startNanos();
+    outage = new Outage(startNanos, nowNanos);
+    return Math.max(nowNanos - startNanos, nowNanos - token.startNanos()) < timeoutNanos;
+  }
+
+  private static RefreshRetryTokenResponse delayRetry(Token token, BackoffStrategy backoff) {
     int attempt = token.attempt() + 1;
-    sleepUnlessCanceled(BACKOFF.computeDelay(attempt));
+    sleepUnlessCanceled(backoff.computeDelay(attempt));
     return RefreshRetryTokenResponse.create(
         new Token(token.defaultToken(), token.startNanos(), attempt), Duration.ZERO);
   }
@@ -90,6 +142,7 @@ final class S3RetryStrategy implements RetryStrategy {
 
   @Override
   public RecordSuccessResponse recordSuccess(RecordSuccessRequest request) {
+    outage = null;
     return defaultStrategy.recordSuccess(
         RecordSuccessRequest.create(((Token) request.token()).defaultToken()));
   }

@@ -52,6 +52,20 @@ abstract class ObjectStoreContract {
   }
 
   @Test
+  void deletesBatchWithAbsentNames() throws IOException {
+    for (String name : List.of("data/1/a", "data/1/b&<c", "data/2/a", "log/1")) {
+      putText(name, name);
+    }
+
+    store.deleteAll(List.of());
+    store.deleteAll(List.of("data/1/b&<c", "data/3/absent", "data/2/a"));
+
+    assertThat(store.list(""))
+        .extracting(ObjectStore.ObjectInfo::name)
+        .containsExactly("data/1/a", "log/1");
+  }
+
+  @Test
   void replacesOnlyTheExpectedContent() throws IOException {
     byte[] first = "first".getBytes(UTF_8);
     byte[] second = "second".getBytes(UTF_8);

@@ -117,4 +117,14 @@ final class MeteredObjectStore extends ForwardingObjectStore {
           return true;
         });
   }
+
+  @Override
+  public void deleteAll(List<String> names) throws IOException {
+    deletions.measure(
+        0,
+        () -> {
+          forwardDeleteAll(names);
+          return true;
+        });
+  }
 }

@@ -136,6 +136,11 @@ final class RelayingObjectStore extends ForwardingObjectStore {
     }
   }
 
+  @Override
+  public void deleteAll(List<String> names) throws IOException {
+    forwardDeleteAll(names);
+  }
+
   private static RelayStoreCall createPut(String name, List<ByteBuffer> parts, long size) {
     ByteBuffer content = ByteBuffer.allocate((int) size);
     parts.forEach(part -> content.put(part.duplicate()));

@@ -70,6 +70,12 @@ final class WarehouseCheckingStore extends ForwardingObjectStore {
     super.delete(name);
   }
 
+  @Override
+  public void deleteAll(List<String> names) throws IOException {
+    requireWarehouse();
+    forwardDeleteAll(names);
+  }
+
   private void requireWarehouse() throws IOException {
     if (!isRemote && startsWithKnownEntry()) {
       return;

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -301,18 +302,29 @@ public final class GarbageCollector {
   /** Throws the error of a refused deletion after the other objects are deleted. */
   static void deleteObjects(Environment environment, List<ObjectStore.ObjectInfo> garbage) {
     DeferredFailure refusal = new DeferredFailure();
-    environment.runInParallel(
-        garbage,
-        object -> {
-          try {
-            environment.store().delete(object.name());
-          } catch (IOException e) {
-            // This throws in an outage, in which each further deletion would wait for its timeout.
-            byte[] _ = environment.store().get(PROGRESS_NAME);
-            refusal.recordFailure(e);
-          }
-        });
+    // S3 counts each name against its prefix's write rate, so the batches run one at a time.
+    for (List<String> batch :
+        garbage.stream()
+            .map(ObjectStore.ObjectInfo::name)
+            .gather(Gatherers.windowFixed(ObjectStore.MAX_DELETION_COUNT))
+            .toList()) {
+      try {
+        environment.store().deleteAll(batch);
+      } catch (IOException e) {
+        // In an outage, each further batch would wait for its timeout.
+        requireReachableStore(environment);
+        refusal.recordFailure(e);
+      }
+    }
     refusal.throwIfFailed();
+  }
+
+  private static void requireReachableStore(Environment environment) {
+    try {
+      byte[] _ = environment.store().get(PROGRESS_NAME);
+    } catch (IOException e) {
+      throw WharfException.from(e);
+    }
   }
 
   private void completeCollection(long horizon, long listingMillis) throws IOException {

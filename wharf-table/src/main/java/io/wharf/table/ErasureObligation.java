@@ -93,7 +93,8 @@ public record ErasureObligation(
       TableState last = end.findTable(table.id());
       if (last != null && erase.sourceId() != 0 && erase.sourceId() != table.id()) {
         heirIds.computeIfAbsent(erase.sourceId(), _ -> new ArrayList<>()).add(table.id());
-        if (erasedNames.getOrDefault(erase.sourceId(), Set.of()).contains(last.definition.name())) {
+        TableDefinition source = requireNonNull(definitions.get(erase.sourceId()));
+ if (source.name().equals(last.definition.name()) || erasedNames.getOrDefault(erase.sourceId(), Set.of()).contains(last.definition.name())) {
           // The table replaces its source, so the erasures do not concern its staging name.
           return;
         }

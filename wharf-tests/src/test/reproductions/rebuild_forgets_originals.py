@@ -5,7 +5,8 @@ import pyarrow.parquet
 from harness import Cluster, expect_equal, run_case
 
 CREATE = "CREATE TABLE t (id bigint) WITH (erase_key = 'id', auto_compaction = false);"
-PURGE = "ERASE FROM t WHERE id = %d; OPTIMIZE t PURGE; VACUUM t;"
+PURGE = "ERASE FROM t WHERE id = %d; OPTIMIZE t PURGE; VACUUM t; VACUUM DROPPED;"
+LAST_STATE = "SELECT state FROM system.erasures ORDER BY last_sequence DESC LIMIT 1"
 # Each script follows the copy of t into s, and ends with the copy back.
 SCRIPTS = {
     "control": "DROP TABLE t;" + CREATE + "INSERT INTO t TABLE s;",
@@ -27,8 +28,12 @@ def check_originals() -> None:
             version = connection.execute("SELECT max(sequence) FROM system.commits").fetchone()[0]
             for statement in (script.format(version=version) + PURGE % 2).split(";")[:-1]:
                 connection.execute(statement)
-            if connection.execute("SELECT state FROM system.erasures ORDER BY last_sequence DESC LIMIT 1").fetchone()[0] == "purged":
+            if connection.execute(LAST_STATE).fetchone()[0] == "purged":
                 purged_cases.append(case)
+            # Nothing else may keep this batch, or that of the next case, from completing.
+            path.unlink()
+            connection.execute("VACUUM t")
+            expect_equal(connection.execute(LAST_STATE).fetchone()[0], "purged", f"state of {case} without its original")
         expect_equal(purged_cases, [], "cases that are purged beside their original")
 
 

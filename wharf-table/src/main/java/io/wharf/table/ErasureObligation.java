@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
 import io.wharf.table.model.Change;
+import io.wharf.table.model.ErasureGuard.Name;
 import io.wharf.table.model.Securable;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -22,7 +24,7 @@ import java.util.TreeSet;
  * @param heirIds the permanent tables that survive, and ran {@code ERASE ... LIKE} on it
  */
 public record ErasureObligation(
-    TableDefinition table, String ownerName, Set<String> lostNames, List<Long> heirIds) {
+    TableDefinition table, String ownerName, Set<Name> lostNames, List<Long> heirIds) {
   /** Returns the obligations of the transaction that applies {@code changes} to {@code base}. */
   public static List<ErasureObligation> listAll(Snapshot base, List<Change> changes) {
     return new Finder(base, base.overlay(changes)).listObligations(changes);
@@ -33,7 +35,7 @@ public record ErasureObligation(
     private final Snapshot end;
     private final Map<Long, TableDefinition> definitions = new HashMap<>();
     private final Map<Securable, String> ownerNames = new HashMap<>();
-    private final Map<Long, Set<String>> erasedNames = new TreeMap<>();
+    private final Map<Long, Set<Name>> erasedNames = new TreeMap<>();
     private final Map<Long, List<Long>> heirIds = new HashMap<>();
 
     Finder(Snapshot base, Snapshot end) {
@@ -48,13 +50,17 @@ public record ErasureObligation(
       erasedNames.forEach(
           (tableId, names) -> {
             TableDefinition table = requireNonNull(definitions.get(tableId));
+            if (!hasTombstones(end, table)) {
+              return;
+            }
             boolean isLive = end.findTable(tableId) != null;
             if (isLive) {
-              names.remove(table.name());
+              names.remove(Name.of(table));
             }
             if (!isLive
                 || !List.copyOf(names).equals(base.getErasureGuard(tableId).reservedNames())
-                || names.stream().anyMatch(name -> end.hasRelation(table.schemaName(), name))) {
+                || names.stream()
+                    .anyMatch(name -> end.hasRelation(name.schemaName(), name.name()))) {
               Securable object = Securable.ofTable(tableId);
               obligations.add(
                   new ErasureObligation(
@@ -94,12 +100,15 @@ public record ErasureObligation(
       if (last != null && erase.sourceId() != 0 && erase.sourceId() != table.id()) {
         heirIds.computeIfAbsent(erase.sourceId(), _ -> new ArrayList<>()).add(table.id());
         TableDefinition source = requireNonNull(definitions.get(erase.sourceId()));
- if (source.name().equals(last.definition.name()) || erasedNames.getOrDefault(erase.sourceId(), Set.of()).contains(last.definition.name())) {
+        Name lastName = Name.of(last.definition);
+        if (Name.of(source).equals(lastName)
+            || findCommittedName(source.id()).filter(lastName::equals).isPresent()
+            || erasedNames.getOrDefault(source.id(), Set.of()).contains(lastName)) {
           // The table replaces its source, so the erasures do not concern its staging name.
           return;
         }
       }
-      erasedNames.computeIfAbsent(table.id(), _ -> new TreeSet<>()).add(table.name());
+      erasedNames.computeIfAbsent(table.id(), _ -> new TreeSet<>()).add(Name.of(table));
     }
 
     private void addCommittedTable(long tableId) {
@@ -107,15 +116,24 @@ public record ErasureObligation(
       if (state == null || definitions.putIfAbsent(tableId, state.definition) != null) {
         return;
       }
-      TableState tombstones = base.findTable(TableKeys.describeTombstones(state.definition).id());
-      if (tombstones != null
-          && tombstones.getLiveRowCount() > 0
+      if (hasTombstones(base, state.definition)
           && !base.getErasureGuard(tableId).isReleased()
           && !TableDefinition.isTemporarySchema(state.definition.schemaName())) {
-        Set<String> names = new TreeSet<>(base.getErasureGuard(tableId).reservedNames());
-        names.add(state.definition.name());
+        Set<Name> names = new TreeSet<>(base.getErasureGuard(tableId).reservedNames());
+        // Another relation's name must not make every later transaction fail.
+        names.removeIf(name -> base.hasRelation(name.schemaName(), name.name()));
+        names.add(Name.of(state.definition));
         erasedNames.put(tableId, names);
       }
+    }
+
+    private Optional<Name> findCommittedName(long tableId) {
+      return Optional.ofNullable(base.findTable(tableId)).map(table -> Name.of(table.definition));
+    }
+
+    private static boolean hasTombstones(Snapshot snapshot, TableDefinition table) {
+      TableState tombstones = snapshot.findTable(TableKeys.describeTombstones(table).id());
+      return tombstones != null && tombstones.getLiveRowCount() > 0;
     }
   }
 }

@@ -264,14 +264,20 @@ public final class Snapshot {
   }
 
   public ErasureGuard getErasureGuard(long tableId) {
-    return erasureGuards.getOrDefault(tableId, ErasureGuard.DEFAULT);
+    ErasureGuard guard = erasureGuards.get(tableId);
+    return guard == null
+        ? ErasureGuard.DEFAULT
+        : guard.qualifyNames(requireNonNull(tables.get(tableId)).definition);
   }
 
   /** Returns the tables whose {@link ErasureGuard} reserves the name, in ascending order. */
   public List<Long> listReservingTables(String schemaName, String name) {
     return erasureGuards.keySet().stream()
-        .filter(id -> getErasureGuard(id).reservedNames().contains(name))
-        .filter(id -> requireNonNull(tables.get(id)).definition.schemaName().equals(schemaName))
+        .filter(
+            id ->
+                getErasureGuard(id)
+                    .reservedNames()
+                    .contains(new ErasureGuard.Name(schemaName, name)))
         .toList();
   }
 

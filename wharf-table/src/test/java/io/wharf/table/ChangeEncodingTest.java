@@ -149,8 +149,13 @@ class ChangeEncodingTest {
         "b204270a1b09010000000000000010021803200428053006380740084809500a"
             + "12080b00000000000000");
     assertEncoding(
-        new Change.SetErasureGuard(7, new ErasureGuard(true, List.of("t"))),
+        new Change.SetErasureGuard(
+            7, new ErasureGuard(true, List.of(new ErasureGuard.Name("", "t")))),
         "92030e09070000000000000010011a0174");
+    assertEncoding(
+        new Change.SetErasureGuard(
+            7, new ErasureGuard(true, List.of(new ErasureGuard.Name("s", "t")))),
+        "92031209070000000000000010011a017492030173");
     assertEncoding(new Change.ReassignEraseKey(7), "e9010700000000000000");
     assertEncoding(
         new Change.ReplaceView(

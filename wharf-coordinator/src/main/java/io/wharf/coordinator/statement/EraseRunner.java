@@ -87,17 +87,22 @@ public final class EraseRunner {
     if (copy.createsTable()) {
       initialScope.transactions().recordChanges(List.of(), List.of(new Change.CreateTable(table)));
       long _ = copyTombstones(initialScope.refreshSnapshot(), copy);
-      recordCopiedTombstones(initialScope, table);
+      recordCopiedTombstones(initialScope, table, true);
       return Results.ofWrite(new WriteResult("CREATE TABLE", 0));
     }
     long rowCount = repeatErasures(initialScope, copy);
     return Results.ofWrite(new WriteResult("ERASE " + rowCount, rowCount));
   }
 
-  /** The tombstones of a new table hide no row, and may be dropped with it. */
-  private static void recordCopiedTombstones(StatementScope scope, TableDefinition table) {
+  /**
+   * The tombstones of a new table hide no row. If {@code isReleased}, they may be dropped with it.
+   */
+  private static void recordCopiedTombstones(
+      StatementScope scope, TableDefinition table, boolean isReleased) {
     recordChange(scope, Change.Erase.of(table.id(), 0));
-    recordChange(scope, new Change.SetErasureGuard(table.id(), ErasureGuard.RELEASED));
+    if (isReleased) {
+      recordChange(scope, new Change.SetErasureGuard(table.id(), ErasureGuard.RELEASED));
+    }
   }
 
   /**
@@ -210,7 +215,14 @@ public final class EraseRunner {
       long _ =
           runPart(
               scope.refreshSnapshot(), EraseSteps.bindRestoredTombstones(restore, scope.binding()));
-      recordCopiedTombstones(scope, restore.getTable());
+      recordCopiedTombstones(
+          scope,
+          restore.getTable(),
+          scope
+              .catalog()
+              .getPastSnapshot(restore.sequence())
+              .getErasureGuard(restore.source().id())
+              .isReleased());
     }
     return Results.ofWrite(new WriteResult("RESTORE " + rowCount, rowCount));
   }

@@ -17,13 +17,12 @@ import io.wharf.table.commit.CatalogRead;
 import io.wharf.table.commit.Transaction;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.ErasureGuard;
+import io.wharf.table.model.ErasureGuard.Name;
 import io.wharf.table.model.ScanRead;
 import io.wharf.table.model.Securable;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 
@@ -31,7 +30,7 @@ import java.util.function.Supplier;
  * Meets the {@link ErasureObligation}s of a transaction that is about to commit, or throws 55000.
  *
  * <p>Invariant: unless its owner sets {@code wharf.ignore_erasures}, a permanent table keeps every
- * tombstone of an erased table, and so does the next relation under that table's name.
+ * tombstone of an erased table, and so does the next relation under any name that the table lost.
  */
 final class ErasureTransfer {
   private record Repetition(TableDefinition source, TableDefinition target) {}
@@ -44,7 +43,7 @@ final class ErasureTransfer {
   private final List<TableSuccession> successions;
   private final List<Repetition> repetitions = new ArrayList<>();
   private final Map<Long, ErasureGuard> guards = new TreeMap<>();
-  private final Set<Long> receiverIds = new HashSet<>();
+  private final Map<Long, List<Name>> inheritedNames = new TreeMap<>();
 
   private ErasureTransfer(EraseRunner erasures, StatementScope scope) {
     this.erasures = erasures;
@@ -88,14 +87,22 @@ final class ErasureTransfer {
       }
       if (previous != null && TableKeys.findEraseKey(previous.getDefinition()) != null) {
         TableDefinition table = previous.getDefinition();
-        transaction.recordCatalogReads(
-            List.of(new CatalogRead.Guard(table.id(), base.getErasureGuard(table.id()))));
+        recordGuardRead(transaction, table.id());
+        if (!TableDefinition.isTemporarySchema(table.schemaName())) {
+          // DROP SCHEMA and DROP OWNED name no table, so the validation of reads may be suspended.
+          transaction.beginDurableWrite();
+        }
         if (obligations.stream().noneMatch(known -> known.table().id() == table.id())) {
           transaction.record(
               List.of(ScanRead.ofWholeTable(TableKeys.describeTombstones(table))), List.of());
         }
       }
     }
+  }
+
+  private static void recordGuardRead(Transaction transaction, long tableId) {
+    transaction.recordCatalogReads(
+        List.of(new CatalogRead.Guard(tableId, transaction.getBase().getErasureGuard(tableId))));
   }
 
   private static void recordNameRead(Transaction transaction, String schemaName, String name) {
@@ -109,53 +116,78 @@ final class ErasureTransfer {
     recordAbsenceReads(transaction, obligations);
     obligations.forEach(this::planObligation);
     runRepetitions();
-    for (long tableId : receiverIds) {
-      guards.put(
-          tableId,
-          new ErasureGuard(
-              false, guards.getOrDefault(tableId, end.getErasureGuard(tableId)).reservedNames()));
-    }
+    inheritedNames.forEach(
+        (tableId, names) -> {
+          names.addAll(guards.getOrDefault(tableId, end.getErasureGuard(tableId)).reservedNames());
+          guards.put(tableId, new ErasureGuard(false, names));
+        });
     guards.forEach(
-        (tableId, guard) ->
-            transaction.record(List.of(), List.of(new Change.SetErasureGuard(tableId, guard))));
+        (tableId, guard) -> {
+          recordGuardRead(transaction, tableId);
+          transaction.record(List.of(), List.of(new Change.SetErasureGuard(tableId, guard)));
+        });
   }
 
   private void planObligation(ErasureObligation obligation) {
     TableDefinition source = obligation.table();
-    ErasureGuard committedGuard = base.getErasureGuard(source.id());
-    transaction.recordCatalogReads(List.of(new CatalogRead.Guard(source.id(), committedGuard)));
+    recordGuardRead(transaction, source.id());
+    List<Name> committedNames = base.getErasureGuard(source.id()).reservedNames();
     boolean isIgnored = isIgnored(source);
-    boolean hasSuccessor = false;
-    List<String> reservedNames = new ArrayList<>();
-    for (String name : obligation.lostNames()) {
-      if (!end.hasRelation(source.schemaName(), name)) {
-        if (!isIgnored || committedGuard.reservedNames().contains(name)) {
-          reservedNames.add(name);
+    boolean isDropped = end.findTable(source.id()) == null;
+    List<Long> successorIds = new ArrayList<>();
+    List<Name> freeNames = new ArrayList<>();
+    for (Name name : obligation.lostNames()) {
+      TableState holder = end.findTable(name.schemaName(), name.name());
+      if (!end.hasRelation(name.schemaName(), name.name())) {
+        if (!isIgnored || committedNames.contains(name)) {
+          freeNames.add(name);
+        }
+      } else if (holder != null) {
+        TableDefinition target = holder.getDefinition();
+        // Its tombstones are no longer a copy, even if it gets none of the source's.
+        inheritNames(target.id(), List.of());
+        if (!isIgnored) {
+          planNameTransfer(obligation, target);
+          // A table that lost the name earlier may be in use under its present one.
+          if (isDropped || !committedNames.contains(name)) {
+            successorIds.add(target.id());
+          }
         }
       } else if (!isIgnored) {
-        planNameTransfer(obligation, name);
-        // A table that lost the name earlier may be in use under its present one.
-        hasSuccessor |=
-            end.findTable(source.id()) == null || !committedGuard.reservedNames().contains(name);
+        throw createNameError(source, name.name(), "a view cannot hold erasures");
       }
     }
-    if (end.findTable(source.id()) != null) {
+    if (!isDropped) {
       guards.put(
           source.id(),
-          hasSuccessor ? ErasureGuard.RELEASED : new ErasureGuard(false, reservedNames));
-    } else if (!isIgnored && !hasSuccessor) {
-      if (obligation.heirIds().isEmpty()) {
-        throw WharfException.format(
-            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-            "cannot drop table \"%s\", because its erased keys could be loaded again: in the same transaction, first run ERASE FROM <successor> LIKE %s, or as its owner discard the erasures with SET LOCAL wharf.ignore_erasures = on",
-            source.name(),
-            source.name());
-      }
-      for (long heirId : obligation.heirIds()) {
-        TableDefinition heir = requireNonNull(end.findTable(heirId)).getDefinition();
-        if (!erasures.hasAllTombstones(scope, heir, source)) {
-          repetitions.add(new Repetition(source, heir));
-        }
+          successorIds.isEmpty() ? new ErasureGuard(false, freeNames) : ErasureGuard.RELEASED);
+    }
+    if (!successorIds.isEmpty()) {
+      inheritNames(successorIds.getFirst(), freeNames);
+    } else if (isDropped && !isIgnored) {
+      planDrop(obligation);
+      inheritNames(obligation.heirIds().getFirst(), freeNames);
+    }
+  }
+
+  /** Guards the tombstones of the table {@code tableId}, which also reserves {@code names}. */
+  private void inheritNames(long tableId, List<Name> names) {
+    inheritedNames.computeIfAbsent(tableId, _ -> new ArrayList<>()).addAll(names);
+  }
+
+  private void planDrop(ErasureObligation obligation) {
+    TableDefinition source = obligation.table();
+    if (obligation.heirIds().isEmpty()) {
+      throw WharfException.format(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "cannot drop table \"%s\", because its erased keys could be loaded again: in the same transaction, first run ERASE FROM <successor> LIKE %s, or as its owner discard the erasures with SET LOCAL wharf.ignore_erasures = on",
+          source.name(),
+          source.name());
+    }
+    for (long heirId : obligation.heirIds()) {
+      TableDefinition heir = requireNonNull(end.findTable(heirId)).getDefinition();
+      if (!erasures.hasAllTombstones(scope, heir, source)) {
+        repetitions.add(new Repetition(source, heir));
       }
     }
   }
@@ -167,14 +199,8 @@ final class ErasureTransfer {
                 .isOwner(scope.binding().getAccessPolicy().role(), Securable.ofTable(source.id())));
   }
 
-  private void planNameTransfer(ErasureObligation obligation, String name) {
+  private void planNameTransfer(ErasureObligation obligation, TableDefinition target) {
     TableDefinition source = obligation.table();
-    TableState holder = end.findTable(source.schemaName(), name);
-    if (holder == null) {
-      throw createNameError(source, name, "a view cannot hold erasures");
-    }
-    TableDefinition target = holder.getDefinition();
-    receiverIds.add(target.id());
     if (TableKeys.findEraseKey(target) != null
         && erasures.hasAllTombstones(scope, target, source)) {
       return;

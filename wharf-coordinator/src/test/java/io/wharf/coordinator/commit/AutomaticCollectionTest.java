@@ -1,6 +1,5 @@
 package io.wharf.coordinator.commit;
 
-import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.coordinator.simulation.EventLoop;
@@ -10,10 +9,10 @@ import io.wharf.rpc.NodeAddress;
 import io.wharf.storage.MemoryObjectStore;
 import io.wharf.storage.ObjectStore;
 import io.wharf.table.Environment;
+import io.wharf.table.Snapshot;
 import io.wharf.table.gc.GarbageCollector;
 import io.wharf.table.log.CommitLog;
 import io.wharf.table.log.EntryBuilder;
-import io.wharf.table.model.GcWatermark;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -23,6 +22,8 @@ import org.junit.jupiter.api.Test;
 
 class AutomaticCollectionTest {
   private static final NodeAddress ADDRESS = new NodeAddress("coordinator", 1);
+
+  private static final Duration UPTIME = Duration.ofMinutes(2);
 
   private final EventLoop loop = new EventLoop(1);
   private final SimulatedNetwork network = new SimulatedNetwork(loop);
@@ -34,15 +35,19 @@ class AutomaticCollectionTest {
     loop.runScenario(
         () -> {
           loop.runFor(GarbageCollector.DEFAULT_RETENTION.toNanos());
-          for (int day = 0; day < 6; day++) {
-            assertThat(runCommitterAndWaitForOneDay().snapshotSequence()).isZero();
-          }
-          // Each run logs at least a minute, and the collection must be an hour overdue.
-          for (int day = 6; day < 13 + 60; day++) {
-            runCommitterAndWaitForOneDay();
+          Snapshot snapshot = runCommitterAndWaitForOneDay();
+          while (snapshot.getWarehouseWatermark().snapshotSequence() == 0) {
+            // A committer's first collection requires that history has been expired for an hour.
+            assertThat(Duration.ofMillis(snapshot.getRunningMillis()))
+                .isLessThan(GarbageCollector.DEFAULT_RETENTION.plusHours(1).plus(UPTIME));
+            long previousMillis = snapshot.getRunningMillis();
+            snapshot = runCommitterAndWaitForOneDay();
+            assertThat(Duration.ofMillis(snapshot.getRunningMillis() - previousMillis))
+                .isBetween(UPTIME.dividedBy(2), UPTIME);
           }
 
-          assertThat(runCommitterAndWaitForOneDay().snapshotSequence()).isPositive();
+          assertThat(Duration.ofMillis(snapshot.getRunningMillis()))
+              .isGreaterThanOrEqualTo(GarbageCollector.DEFAULT_RETENTION);
         });
   }
 
@@ -57,16 +62,16 @@ class AutomaticCollectionTest {
     log.append(new EntryBuilder(log, log.getLatest(), "").build());
   }
 
-  /** Returns the warehouse's watermark after an uptime of 2 minutes. */
-  private GcWatermark runCommitterAndWaitForOneDay() {
+  /** Returns the snapshot after {@link #UPTIME}. */
+  private Snapshot runCommitterAndWaitForOneDay() {
     SimulatedProcess process = network.startProcess(ADDRESS);
     CompletableFuture<CommitService> service =
         CompletableFuture.supplyAsync(
             () -> SimulatedCommits.startService(loop, process, store, List.of(ADDRESS)), process);
-    loop.runFor(MINUTES.toNanos(2));
+    loop.runFor(UPTIME.toNanos());
     assertThat(service).isCompleted();
     process.crash();
     loop.runFor(Duration.ofDays(1).plusHours(2).toNanos());
-    return service.join().getLastKnownSnapshot().getWarehouseWatermark();
+    return service.join().getLastKnownSnapshot();
   }
 }

@@ -5,6 +5,7 @@ import io.wharf.table.model.ErasureBatch;
 import io.wharf.table.model.ErasureGuard;
 import io.wharf.table.model.ResidualCopy;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The stored form of erasure batches, and of the steps of their purges. */
 public final class ErasureCodec {
@@ -57,16 +58,28 @@ public final class ErasureCodec {
   }
 
   public static Stored.ErasureGuard encodeGuard(long tableId, ErasureGuard guard) {
-    return Stored.ErasureGuard.newBuilder()
-        .setTableId(tableId)
-        .setReleased(guard.isReleased())
-        .addAllReservedNames(guard.reservedNames())
-        .build();
+    Stored.ErasureGuard.Builder stored =
+        Stored.ErasureGuard.newBuilder().setTableId(tableId).setReleased(guard.isReleased());
+    guard.reservedNames().forEach(name -> stored.addReservedNames(name.name()));
+    if (guard.reservedNames().stream().anyMatch(name -> !name.schemaName().isEmpty())) {
+      guard.reservedNames().forEach(name -> stored.addReservedSchemaNames(name.schemaName()));
+    }
+    return stored.build();
   }
 
   public static Change.SetErasureGuard decodeGuard(Stored.ErasureGuard stored) {
+    List<ErasureGuard.Name> names =
+        IntStream.range(0, stored.getReservedNamesCount())
+            .mapToObj(
+                index ->
+                    new ErasureGuard.Name(
+                        index < stored.getReservedSchemaNamesCount()
+                            ? stored.getReservedSchemaNames(index)
+                            : "",
+                        stored.getReservedNames(index)))
+            .toList();
     return new Change.SetErasureGuard(
-        stored.getTableId(), new ErasureGuard(stored.getReleased(), stored.getReservedNamesList()));
+        stored.getTableId(), new ErasureGuard(stored.getReleased(), names));
   }
 
   public static Stored.ResidualCopies encodeCopies(

@@ -34,7 +34,7 @@ class LaterErasuresTest {
   private static final String ERASE = "ERASE FROM t WHERE customer = 42;";
   private static final String SWAP =
       "CREATE TABLE u (LIKE t INCLUDING ALL); INSERT INTO u SELECT * FROM t;"
-          + "ALTER TABLE t RENAME TO old; ALTER TABLE u RENAME TO t;";
+          + "BEGIN; ALTER TABLE t RENAME TO old; ALTER TABLE u RENAME TO t; COMMIT;";
   private static final String REBUILD = SWAP + "DROP TABLE old;";
 
   @TempDir Path directory;
@@ -206,7 +206,6 @@ class LaterErasuresTest {
         "UPDATE t SET customer = 9 WHERE id = 4;" + ERASE + "OPTIMIZE t PURGE; VACUUM t"
       })
   void repeatsUnprovenErasuresOnlyOnRequest(String statements) throws IOException {
-    client.execute("SET wharf.ignore_erasures = on");
     client.execute(statements.split(";"));
     assertRefusal();
     assertRestoredIds(true, "2, 3, 4");
@@ -214,8 +213,8 @@ class LaterErasuresTest {
 
   @Test
   void refusesErasuresOfDroppedSuccessor() {
-    client.execute("SET wharf.ignore_erasures = on");
-    client.execute((REBUILD + ERASE + "DROP TABLE t").split(";"));
+    client.execute((REBUILD + ERASE).split(";"));
+    client.execute(SqlClient.ignoreErasures("DROP TABLE t"));
     assertRefusal();
   }
 

@@ -304,7 +304,7 @@ class PurgeTest {
         "ERASE FROM a WHERE id IN (1, 2); OPTIMIZE a PURGE",
         "DELETE FROM a WHERE id = 2; OPTIMIZE a PURGE; ERASE FROM a WHERE id = 1; OPTIMIZE a PURGE",
         "TRUNCATE a; ERASE FROM a WHERE id = 1; OPTIMIZE a PURGE",
-        "ERASE FROM a WHERE id = 1; DROP TABLE a"
+        "ERASE FROM a WHERE id = 1; BEGIN; SET LOCAL wharf.ignore_erasures = on; DROP TABLE a; COMMIT"
       })
   void purgeIsNotReportedWhileAdoptedOriginalExists(String statements, @TempDir Path lake)
       throws IOException {
@@ -315,7 +315,6 @@ class PurgeTest {
     client.execute(
         "CREATE TABLE a (id bigint) WITH (erase_key = 'id')",
         "ALTER TABLE a ADD FILES '%s'".formatted(original));
-    client.execute("SET wharf.ignore_erasures = on");
     client.execute(statements.split("; "));
     client.execute("VACUUM RETAIN '0 seconds'", "VACUUM RETAIN '0 seconds'");
     cluster.restartCoordinators();

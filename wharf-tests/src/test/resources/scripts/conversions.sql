@@ -256,7 +256,24 @@ SELECT round(sum(total * (1 - exp(-days / 10.0)))), round(sum(total * round(exp(
 SELECT count(*) FILTER (WHERE exp(-days / 10.0) > weight), count(*) FILTER (WHERE exp(-days / 10.0) > 1e-12) FROM t; -- rows: 1|1
 SELECT days FROM t ORDER BY price * exp(-days / 10.0) * quantity DESC LIMIT 1; -- rows: 0
 SELECT count(*) FROM t WHERE ln(2 + exp(-days / 10.0)) < 0.7 AND price / (1 + exp(-days / 10.0)) > 9; -- rows: 1
-SELECT left(max(abs(price / 3 * 3 - price) * 100)::text, 15) FROM t; -- rows: 0.0000000000000
+SELECT max(abs(price / 3 * 3 - price) * 100) BETWEEN 1e-31 AND 1e-14 FROM t; -- rows: t
+
+-- Wharf-only case: the error of a restored quotient is one unit of its 34th digit
+CREATE TABLE t (price numeric(12, 2));
+INSERT INTO t VALUES (10), (10);
+SELECT max(abs(price / 3 * 3 - price) * 100) FROM t; -- rows: 0.0000000000000000
+SELECT max(abs(price / 3 * 3 - price) * 1e33), min(price / 3 * 3) FROM t; -- rows: 1.0000000000000000|10.0000000000000000
+
+-- case: equal quotients are one key in groups, joins, set operations and windows
+CREATE TABLE t (id int, a numeric(20, 2), b numeric(20, 2));
+INSERT INTO t VALUES (1, 10, 3), (2, 20, 6), (3, -10, -3), (4, 0, -7), (5, 0, 7), (6, -10, 3), (7, NULL, 1), (8, 15, 6);
+SELECT min(id), count(*) FROM t GROUP BY a / b ORDER BY a / b; -- rows: 6|1 4|2 8|1 1|3 7|1
+SELECT count(DISTINCT a / b), round(sum(DISTINCT a / b), 12) FROM t; -- rows: 4|2.500000000000
+SELECT count(*) FROM t l JOIN t r ON l.a / l.b = r.a / r.b; -- rows: 15
+SELECT count(*) FROM (SELECT a / b FROM t EXCEPT VALUES (2.5), (0)) q; -- rows: 3
+SELECT dense_rank() OVER (ORDER BY a / b DESC), count(*) OVER (PARTITION BY a / b) FROM t ORDER BY id; -- rows: 2|3 2|3 2|3 4|2 4|2 5|1 1|1 3|1
+CREATE TABLE stored AS SELECT id, a / b AS ratio FROM t;
+SELECT count(*) FROM stored JOIN t ON ratio = a / b; -- rows: 15
 
 -- case: NULLIF beside text, and the max of varchar, are text
 CREATE TABLE t (a char(3), v varchar(6));

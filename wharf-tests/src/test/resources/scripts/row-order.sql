@@ -48,6 +48,11 @@ SELECT string_agg(DISTINCT channel, customer::text ORDER BY customer::text DESC)
 SELECT string_agg(DISTINCT channel, NULL) FROM visits GROUP BY ROLLUP (customer); -- rows: appweb appweb appweb
 SELECT string_agg(DISTINCT channel, '+'), string_agg(DISTINCT 'a', '+') FROM (SELECT * FROM visits ORDER BY channel DESC) v; -- rows: app+web|a
 
+-- case: a RANGE boundary beyond the largest float is an infinity
+CREATE TABLE readings AS SELECT v::float8 AS v FROM (VALUES ('-Infinity'), ('-1.5e308'), ('0'), ('1e308'), ('1.5e308'), ('Infinity'), ('NaN')) t(v);
+SELECT count(*) OVER (ORDER BY v RANGE BETWEEN 1e308 PRECEDING AND 1e308 FOLLOWING) FROM readings ORDER BY v; -- rows: 1 2 2 4 3 1 1
+SELECT count(*) OVER (ORDER BY v DESC RANGE BETWEEN 1e308 FOLLOWING AND UNBOUNDED FOLLOWING) FROM readings ORDER BY v; -- rows: 1 1 2 3 3 6 7
+
 -- case: RANGE frames with infinite and mixed-sign offsets
 CREATE TABLE readings AS SELECT v::float8 AS v FROM (VALUES ('-Infinity'), ('2'), ('Infinity'), ('NaN'), (NULL)) t(v);
 SELECT count(*) OVER (ORDER BY v RANGE BETWEEN CURRENT ROW AND 'Infinity' FOLLOWING) FROM readings ORDER BY v; -- rows: 3 2 1 1 1

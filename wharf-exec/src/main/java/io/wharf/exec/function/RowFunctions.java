@@ -29,6 +29,7 @@ final class RowFunctions {
   static RowFunction create(Call expression) {
     Type type = expression.type();
     return switch (expression.function()) {
+      case ADD_UNCHECKED -> call -> call.returnDouble(call.getDouble(0) + call.getDouble(1));
       case ADD -> ArithmeticFunctions.createAddition(expression, false);
       case SUBTRACT -> ArithmeticFunctions.createAddition(expression, true);
       case MULTIPLY -> ArithmeticFunctions.createMultiplication(expression);

@@ -11,6 +11,7 @@ import io.wharf.sql.binder.BoundWindowCall.Edge;
 import io.wharf.sql.collection.Lists;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.function.ResolvedSignature;
+import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.function.WindowFunction;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
@@ -192,11 +193,16 @@ final class WindowBinder {
     state.getParameters().inferFrom(offset);
     boolean subtracts = (bound.kind() == BoundKind.PRECEDING) != key.descending();
     Expression checked = checkOffset(offset);
-    Expression boundary =
-        FunctionCatalog.resolveOperator(subtracts ? "-" : "+", List.of(value, checked));
     if (!offsetType.equals(Type.DOUBLE)) {
-      return boundary;
+      return FunctionCatalog.resolveOperator(subtracts ? "-" : "+", List.of(value, checked));
     }
+    Expression boundary =
+        new Expression.Call(
+            ScalarFunction.ADD_UNCHECKED,
+            List.of(
+                Coercions.coerce(value, Type.DOUBLE, CastContext.IMPLICIT),
+                subtracts ? FunctionCatalog.resolveOperator("-", List.of(checked)) : checked),
+            Type.DOUBLE);
     // The sum of opposite infinities is NaN. As in PostgreSQL, such a bound excludes no number.
     Expression hasOppositeInfinities =
         new Expression.And(

@@ -30,6 +30,8 @@ public enum ScalarFunction {
   DIVIDE(
       "/",
       "N N -> N; float4 float8 -> float8; float8 float4 -> float8; interval float8 -> interval"),
+  /** Adds two {@code float8} values as IEEE 754 does, so an overflow gives an infinity. */
+  ADD_UNCHECKED("add_unchecked", ""),
   MODULO("% mod", "I I -> I; numeric numeric -> numeric"),
   NEGATE("-", "N -> N; interval -> interval"),
   BIT_AND("&", "I I -> I"),

@@ -112,9 +112,8 @@ public final class AdoptionRule {
       }
     }
     List<Change> changes = new ArrayList<>();
-    if (!added.isEmpty()) {
-      changes.add(new Change.RecordAdoption(table.id(), added, option == CopiedFiles.ADD));
-    }
+    // Also without files: a path was skipped by the set, so replacing that must cause a conflict.
+    changes.add(new Change.RecordAdoption(table.id(), added, option == CopiedFiles.ADD));
     changes.addAll(
         Change.EditAdoptions.planAddition(table.id(), LoadedFile.listDigests(skippedCopies)));
     return new Decision(added, changes);

@@ -301,6 +301,20 @@ class FileLedgerTest extends ExternalFileTestBase {
     assertThat(client.query(IDS)).isEqualTo("1, 2, 3, 4");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"RESTORE TABLE t TO VERSION AS OF %d", "TRUNCATE t"})
+  void skipConflictsWithReplacementOfAdoptedFiles(String replacement) {
+    long version = cluster.getCommits().getFreshSnapshot().getSequence();
+    client.execute(formatAddFiles("lake/"), "BEGIN", formatAddFiles("lake/"));
+    try (SqlClient other = cluster.connect(1)) {
+      other.execute(replacement.formatted(version));
+    }
+
+    assertThat(client.tryExecute("CREATE TABLE s (id integer); COMMIT")).isEqualTo("40001");
+    client.execute("ROLLBACK", formatAddFiles("lake/"));
+    assertThat(client.query(IDS)).isEqualTo("1, 2, 3");
+  }
+
   @Test
   void newFileCommitsBesideConcurrentInsert() {
     client.execute(formatAddFiles("other.parquet"), "BEGIN", formatAddFiles("lake/"));

@@ -26,4 +26,15 @@ A creation sequence for each table was not needed. The set of tables created sin
 
 The first version scanned the tombstones of a successor without an erase key, so the plain dbt swap failed with XX000. It had reached main before its tests.
 
+A second reading, and a random sequence test, found more:
+
+| Sequence | Fault | Correction |
+|---|---|---|
+| `ERASE FROM s LIKE t; DROP TABLE t`, then `CREATE TABLE t AS ...` | The customer returned under the name `t`. So it did under a name that a replaced table had reserved | The successor inherits the free names, also in another schema. The cost is a refusal when an unrelated table later takes such a name, for example `old` |
+| A `LIKE` copy takes the name under `wharf.ignore_erasures`, or a guarded table is restored | The table stayed a copy, so the next dbt run discarded its tombstones | Taking the name ends that state, and RESTORE keeps the state of its version |
+| A rebuild of a table without tombstones | It reserved its staging name. If that name was then taken, the first ERASE made every later CREATE TABLE fail | A table without tombstones reserves nothing, and a name that is taken is no obligation |
+| An ERASE, and the RESTORE of a dropped table, in one transaction | The RESTORE saw only committed erasures | The transaction's own count too |
+
+Two suspicions were wrong. A repeated ERASE does guard a `LIKE` copy. The session's check does not race with an ERASE, because the committer validates the reads of the tombstones and guards that it records.
+
 A purge still empties all users' result caches and statement history: `temporary_purge_clears_queries.py` remains open.

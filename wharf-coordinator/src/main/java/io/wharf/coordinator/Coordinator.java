@@ -117,7 +117,7 @@ public final class Coordinator implements SessionService, AutoCloseable {
     this.purger = new Purger(commits, compactor, node, membership, monitoring);
     FileFinder fileFinder = new FileFinder(node.storeReader());
     Indexer indexer = new Indexer(commits, scheduler, compactor, node.store(), fileFinder);
-    node.caches().registerCache(commits);
+    node.caches().registerCache(commits.getHistory());
     node.caches().registerCache(monitoring.registry());
     node.caches().registerCache(rollups);
     node.caches().serveRequests(node.rpc());

@@ -103,11 +103,13 @@ public final class LedgerUpgrade {
     if (!snapshot.getFileLedger().needsUpgrade()) {
       return true;
     }
-    Snapshot oldest = commits.getSnapshot(snapshot.getWarehouseWatermark().snapshotSequence());
+    Snapshot oldest =
+        commits.getHistory().getSnapshot(snapshot.getWarehouseWatermark().snapshotSequence());
     Set<String> listedLocations = listOriginals(snapshot);
     Set<String> locations = listOriginals(oldest);
     locations.addAll(listedLocations);
-    locations.addAll(commits.listAdoptedLocations(oldest.getSequence(), snapshot.getSequence()));
+    locations.addAll(
+        commits.getHistory().listAdoptedLocations(oldest.getSequence(), snapshot.getSequence()));
     Map<String, ParquetIdentity> identities = readIdentities(locations, cancellation);
 
     Set<UUID> digests = new TreeSet<>();

@@ -221,12 +221,12 @@ public final class SnapshotCatalog implements Catalog, Statistics {
     Snapshot committed = lookups.committed;
     long lastMillis = committed.getTimestampMillis();
     Instant time = Instant.ofEpochMilli(epochMillis);
-    services.commits().requireKnownTime(time);
+    services.commits().getHistory().requireKnownTime(time);
     // Later entries can still get such a timestamp, so only the statement's snapshot is stable.
     Snapshot past =
         epochMillis >= lastMillis
             ? lookups.selectNewestVersion()
-            : services.commits().getSnapshot(time);
+            : services.commits().getHistory().getSnapshot(time);
     // ALTER SYSTEM RESET CLOCK may have given later entries lower timestamps.
     if (past.getSequence() > committed.getSequence()) {
       past = lookups.selectNewestVersion();
@@ -327,7 +327,8 @@ public final class SnapshotCatalog implements Catalog, Statistics {
           MAX_REASSIGNING_ENTRY_COUNT,
           table.getDefinition().name());
     }
-    List<DataFile> files = new ArrayList<>(services.commits().readWrittenFiles(tableId, sequences));
+    List<DataFile> files =
+        new ArrayList<>(services.commits().getHistory().readWrittenFiles(tableId, sequences));
     if (!(range.end() instanceof ScanVersion.Past)) {
       files.addAll(lookups.listUncommittedFiles(tableId));
     }
@@ -364,6 +365,6 @@ public final class SnapshotCatalog implements Catalog, Statistics {
   }
 
   public Snapshot getPastSnapshot(long sequence) {
-    return pastSnapshots.computeIfAbsent(sequence, services.commits()::getSnapshot);
+    return pastSnapshots.computeIfAbsent(sequence, services.commits().getHistory()::getSnapshot);
   }
 }

@@ -1,6 +1,7 @@
 package io.wharf.coordinator.commit;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.wharf.coordinator.commit.PhaseTimers.Phase;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.protocol.commit.CommitMessages.CancelCommit;
@@ -24,28 +25,33 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The lease holder's side of a commit: each submission is prepared on its own thread, and one
- * thread commits all that are waiting as one entry. The lease belongs to the writer of the last
- * entry.
+ * The leader's side of a commit: each submission is prepared on its own thread, and one thread
+ * commits all that are waiting as one entry. The leader is the writer of the last entry.
  */
 final class CommitQueue implements AutoCloseable {
   private static final int MAX_BATCH_SIZE = 256;
   private static final long IDLE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  private record Waiter(Submission submission, boolean takesLease, CompletableFuture<Void> done) {}
+  private record Waiter(
+      Submission submission,
+      boolean takesLeadership,
+      long startNanos,
+      CompletableFuture<Void> done) {}
 
   private final CommitLog log;
   private final Validator validator;
   private final Committer committer;
   private final String address;
   private final Clock clock;
+  private final PhaseTimers timers;
   private final BlockingQueue<Waiter> waiters = new LinkedBlockingQueue<>();
   private final Map<Submission, UUID> statementIdsBySubmission = new ConcurrentHashMap<>();
 
   @GuardedBy("this")
   private boolean closed;
 
-  CommitQueue(CommitLog log, Validator validator, String address, Clock clock) {
+  CommitQueue(CommitLog log, Validator validator, String address, Clock clock, PhaseTimers timers) {
+    this.timers = timers;
     this.clock = clock;
     this.log = log;
     this.validator = validator;
@@ -57,7 +63,7 @@ final class CommitQueue implements AutoCloseable {
     executor.execute(this::commitBatches);
   }
 
-  boolean holdsLease() {
+  boolean isLeader() {
     return log.getLatest().getCommitter().equals(address);
   }
 
@@ -84,16 +90,20 @@ final class CommitQueue implements AutoCloseable {
 
   private SubmitReply runSubmission(SubmitCommit submit, Submission submission) {
     // A sender that is ahead saw an entry of this node that is written but not yet applied here.
-    boolean takesLease =
-        submit.takesLease() || submit.leaseSequence() > log.getLatest().getSequence();
-    while (submission.getOutcome() == null && (takesLease || holdsLease())) {
+    boolean takesLeadership =
+        submit.takesLeadership() || submit.leaderSequence() > log.getLatest().getSequence();
+    while (submission.getOutcome() == null && (takesLeadership || isLeader())) {
+      long startNanos = clock.getNanos();
       validator.prepare(submission);
+      timers.recordEnd(Phase.VALIDATION, startNanos);
       if (submission.getOutcome() == null) {
-        Waiter waiter = new Waiter(submission, takesLease, new CompletableFuture<>());
+        Waiter waiter =
+            new Waiter(submission, takesLeadership, clock.getNanos(), new CompletableFuture<>());
         enqueue(waiter);
         clock.join(waiter.done());
         // After another node's entry, the sender chooses again, and may forward to that node.
-        takesLease = submit.takesLease() && log.getLatest().getSequence() <= submit.leaseSequence();
+        takesLeadership =
+            submit.takesLeadership() && log.getLatest().getSequence() <= submit.leaderSequence();
       }
     }
     return new SubmitReply(submission.getOutcome(), log.getLatest().getSequence());
@@ -128,8 +138,11 @@ final class CommitQueue implements AutoCloseable {
 
   private void commitBatch(List<Waiter> batch) {
     try {
-      if (holdsLease() || batch.stream().anyMatch(Waiter::takesLease)) {
+      if (isLeader() || batch.stream().anyMatch(Waiter::takesLeadership)) {
+        long startNanos = clock.getNanos();
+        batch.forEach(waiter -> timers.recordEnd(Phase.QUEUE, waiter.startNanos()));
         committer.commit(batch.stream().map(Waiter::submission).toList());
+        timers.recordEnd(Phase.BATCH, startNanos);
       }
       batch.forEach(waiter -> waiter.done().complete(null));
     } catch (RuntimeException | Error e) {

@@ -29,8 +29,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The submitter's side of a commit: sends it to the lease holder, takes the lease if that node
- * fails, and waits for reservations.
+ * The submitter's side of a commit: sends it to the leader, takes over if that node fails, and
+ * waits for reservations.
  *
  * <p>Invariant: once a submission is abandoned or has an unknown outcome, every later one is marked
  * as resubmitted, so a failure is reported only after it is logged.
@@ -47,7 +47,7 @@ final class CommitRouter {
 
   /** The only unknown outcome that a slow validation causes. */
   private static final CommitOutcome.Unknown STALLED =
-      new CommitOutcome.Unknown("the lease holder responds, but has not replied to a commit");
+      new CommitOutcome.Unknown("the leader responds, but has not replied to a commit");
 
   private final CommitLog log;
   private final Transport transport;
@@ -56,8 +56,8 @@ final class CommitRouter {
   private final LogFollower follower;
   private final ReservationWaiters reservationWaiters;
 
-  /** The last lease holder that responded but could not commit, with the sequence at that time. */
-  private record Stall(String holder, long sequence) {}
+  /** The last leader that responded but could not commit, with the sequence at that time. */
+  private record Stall(String leader, long sequence) {}
 
   private final Semaphore largeSubmissions = new Semaphore(1, true);
   private final AtomicInteger activeCommitCount = new AtomicInteger();
@@ -235,12 +235,12 @@ final class CommitRouter {
       Runnable cancellationCheck) {
     while (true) {
       Snapshot known = log.getLatest();
-      String holder = known.getCommitter();
+      String leader = known.getCommitter();
       boolean forwards =
-          follower.getPeers(known).contains(holder)
-              && follower.isResponsive(holder)
-              && !lastStall.equals(new Stall(holder, known.getSequence()));
-      String target = forwards ? holder : follower.getAddress();
+          follower.getPeers(known).contains(leader)
+              && follower.isResponsive(leader)
+              && !lastStall.equals(new Stall(leader, known.getSequence()));
+      String target = forwards ? leader : follower.getAddress();
       CommitOutcome outcome;
       try {
         CompletableFuture<SubmitReply> call =
@@ -250,12 +250,12 @@ final class CommitRouter {
                     request,
                     known.getSequence(),
                     resubmitted,
-                    !target.equals(holder),
+                    !target.equals(leader),
                     abortRequest));
         SubmitReply reply =
             awaitReply(
                 call,
-                forwards ? holder : null,
+                forwards ? leader : null,
                 () -> forwardCancellation(request, target, cancellationCheck));
         if (reply != null) {
           follower.awaitSequence(reply.sequence(), target);
@@ -265,7 +265,7 @@ final class CommitRouter {
         outcome = new CommitOutcome.Unknown(String.valueOf(WharfException.from(e).getMessage()));
       }
       if (outcome instanceof CommitOutcome.Unknown) {
-        // The next attempt goes to the other of the two: the lease holder, or this node.
+        // The next attempt goes to the other of the two: the leader, or this node.
         lastStall = new Stall(target, log.getLatest().getSequence());
       }
       if (outcome != null) {
@@ -287,28 +287,28 @@ final class CommitRouter {
   }
 
   /**
-   * Throws if {@code holder} misses its heartbeats. Returns null if it writes no entry for too
+   * Throws if {@code leader} misses its heartbeats. Returns null if it writes no entry for too
    * long.
    *
-   * @param holder null if the call went to this node
+   * @param leader null if the call went to this node
    */
   private @Nullable SubmitReply awaitReply(
-      CompletableFuture<SubmitReply> call, @Nullable String holder, Runnable pollAction) {
+      CompletableFuture<SubmitReply> call, @Nullable String leader, Runnable pollAction) {
     long sequence = log.getLatest().getSequence();
     Deadline deadline = Deadline.after(clock, STALL_TIMEOUT);
     while (!clock.awaitCompletion(call, POLL_NANOS)) {
       pollAction.run();
-      if (holder == null) {
+      if (leader == null) {
         continue;
       }
       Snapshot known = log.getLatest();
-      if (known.getSequence() > sequence && known.getCommitter().equals(holder)) {
+      if (known.getSequence() > sequence && known.getCommitter().equals(leader)) {
         sequence = known.getSequence();
         deadline = Deadline.after(clock, STALL_TIMEOUT);
       }
-      if (!follower.isResponsive(holder)) {
+      if (!follower.isResponsive(leader)) {
         throw new NodeUnreachableException(
-            NodeAddress.parse(holder), "no reply to a commit", false);
+            NodeAddress.parse(leader), "no reply to a commit", false);
       }
       if (deadline.getRemainingNanos() <= 0) {
         return null;

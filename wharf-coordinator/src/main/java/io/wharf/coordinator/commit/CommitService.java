@@ -1,37 +1,26 @@
 package io.wharf.coordinator.commit;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.wharf.coordinator.commit.PhaseTimers.Phase;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.memory.ManagedCache;
 import io.wharf.protocol.commit.CommitMessages;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.PeriodicTask;
 import io.wharf.rpc.Transport;
 import io.wharf.storage.ObjectStore;
-import io.wharf.storage.file.DataFile;
 import io.wharf.table.Environment;
-import io.wharf.table.HeapSizes;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.commit.CommitRequest;
 import io.wharf.table.commit.PredicateEvaluator;
 import io.wharf.table.commit.Transaction;
 import io.wharf.table.commit.Validator;
-import io.wharf.table.gc.CollectionReport;
-import io.wharf.table.gc.GarbageCollector;
-import io.wharf.table.gc.LateObjectSweeper;
-import io.wharf.table.idempotency.KeyArchiver;
 import io.wharf.table.idempotency.KeyFinder;
 import io.wharf.table.log.AppliedEntry;
-import io.wharf.table.log.Checkpointer;
 import io.wharf.table.log.CommitLog;
 import io.wharf.table.log.LogPosition;
-import io.wharf.table.log.LogRedactor;
 import io.wharf.table.log.LogSummaries;
 import io.wharf.table.log.MaintenanceObjects;
-import io.wharf.table.model.Change;
 import io.wharf.table.model.CommitOutcome;
 import io.wharf.table.model.CommitRecord;
 import io.wharf.table.model.Reservation;
@@ -39,11 +28,7 @@ import io.wharf.table.model.StatementSummary;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
-import java.util.OptionalLong;
-import java.util.Set;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -53,20 +38,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A coordinator's access to the log: snapshots, commits, reservations and collection. Calls block.
+ * A coordinator's entry point to the log: fresh snapshots, commits and reservations. Calls block.
  */
-public final class CommitService implements ManagedCache, AutoCloseable {
+public final class CommitService implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(CommitService.class);
 
-  /** Holds 8 small snapshots, or fewer large ones, and at least one. */
-  private static final int OLD_SNAPSHOT_BYTES = Math.toIntExact(CommitLog.DEFAULT_HISTORY_BYTES);
-
-  private static final int MIN_SNAPSHOT_WEIGHT_BYTES = OLD_SNAPSHOT_BYTES / 8;
   private static final Duration HOUSEKEEPING_INTERVAL = Duration.ofSeconds(1);
-  private static final Duration COLLECTION_INTERVAL = Duration.ofHours(1);
-  private static final Duration FIRST_COLLECTION_DELAY = Duration.ofMinutes(1);
-  private static final Duration COLLECTION_RETRY_DELAY = Duration.ofMinutes(5);
-
   private final CommitLog log;
   private final CommitRuntime runtime;
   private final LogFollower follower;
@@ -75,19 +52,12 @@ public final class CommitService implements ManagedCache, AutoCloseable {
   private final Validator validator;
   private final CommitQueue queue;
   private final CommitRouter router;
-  private final LeaseHandover handover;
+  private final LeaderHandover handover;
   private final PredicateLockManager reservations;
-  private final LogSummaries summaries;
-  private final GarbageCollector collector;
-  private final LoadingCache<Long, Snapshot> oldSnapshots;
-  private final PastSnapshotMemory pastSnapshots;
+  private final LogMaintenance maintenance;
+  private final PastVersions history;
+  private final PhaseTimers timers;
   private final List<PeriodicTask> tasks = new CopyOnWriteArrayList<>();
-  private final Checkpointer checkpointer;
-  private final KeyArchiver keyArchiver;
-  private Deadline nextCollection;
-
-  /** The first collection runs early, and only if the earlier committers have left it overdue. */
-  private boolean isFirstCollection = true;
 
   /** Null unless a listed coordinator has another store, when neither knows which one is right. */
   private volatile @Nullable String storeConflict;
@@ -100,39 +70,20 @@ public final class CommitService implements ManagedCache, AutoCloseable {
       PredicateEvaluator evaluator) {
     this.runtime = runtime;
     this.log = log;
+    timers = new PhaseTimers(runtime.clock());
     follower = new LogFollower(log, runtime, options.isProbeOnly());
     validator = new Validator(log, evaluator, follower::prefetchManifest);
-    queue = new CommitQueue(log, validator, follower.getAddress(), runtime.clock());
-    handover = new LeaseHandover(log, runtime, follower, queue);
+    queue = new CommitQueue(log, validator, follower.getAddress(), runtime.clock(), timers);
+    handover = new LeaderHandover(log, runtime, follower, queue);
     ReservationWaiters waiters = new ReservationWaiters(log, runtime.clock());
     log.addListener(waiters::handleEntry);
     router = new CommitRouter(log, runtime, follower, waiters);
     membership = new CoordinatorMembership(log, runtime, follower, router, addresses, options);
-    readBarrier = new ReadBarrier(log, follower, membership, runtime.clock());
+    readBarrier = new ReadBarrier(log, follower, membership, runtime.clock(), timers);
     reservations = new PredicateLockManager(log, runtime, follower, router, waiters);
-    summaries = new LogSummaries(log, LogSummaries.DEFAULT_SEGMENT_ENTRIES);
-    collector = new GarbageCollector(log, summaries, router::commit);
-    checkpointer = new Checkpointer(log);
-    keyArchiver =
-        new KeyArchiver(
-            log,
-            change ->
-                router.commit(
-                    CommitRequest.of(log.getLatest().getSequence(), "ARCHIVE KEYS", change)));
-    nextCollection = Deadline.after(runtime.clock(), FIRST_COLLECTION_DELAY);
-    oldSnapshots =
-        Caffeine.newBuilder()
-            .maximumWeight(OLD_SNAPSHOT_BYTES)
-            .<Long, Snapshot>weigher(
-                (_, snapshot) ->
-                    Math.clamp(
-                        HeapSizes.estimateUnshared(snapshot, log.getLatest()),
-                        MIN_SNAPSHOT_WEIGHT_BYTES,
-                        OLD_SNAPSHOT_BYTES))
-            .build(log::loadSnapshot);
-    pastSnapshots =
-        new PastSnapshotMemory(
-            Runtime.getRuntime().maxMemory() / 4, log::getLatest, oldSnapshots::invalidateAll);
+    LogSummaries summaries = new LogSummaries(log, LogSummaries.DEFAULT_SEGMENT_ENTRIES);
+    maintenance = new LogMaintenance(log, summaries, router, membership, runtime.clock());
+    history = new PastVersions(log, summaries);
   }
 
   /**
@@ -155,11 +106,7 @@ public final class CommitService implements ManagedCache, AutoCloseable {
     // A copy of a store lists the coordinators of the original, which must get no commit from here.
     storeCheck.accept(
         parseCoordinators(log).stream().filter(peer -> !coordinators.contains(peer)).toList());
-    try {
-      MaintenanceObjects.deleteBeyondTail(log);
-    } catch (IOException e) {
-      throw WharfException.from(e);
-    }
+    StoreCalls.run(() -> MaintenanceObjects.deleteBeyondTail(log));
     CommitService service =
         start(
             log,
@@ -210,7 +157,7 @@ public final class CommitService implements ManagedCache, AutoCloseable {
   }
 
   private static CommitLog openLog(Environment environment) {
-    return callStore(() -> CommitLog.open(environment, CommitLog.DEFAULT_HISTORY_BYTES));
+    return StoreCalls.call(() -> CommitLog.open(environment, CommitLog.DEFAULT_HISTORY_BYTES));
   }
 
   private static List<NodeAddress> parseCoordinators(CommitLog log) {
@@ -255,32 +202,16 @@ public final class CommitService implements ManagedCache, AutoCloseable {
     return log.getLatest();
   }
 
-  /**
-   * Returns the snapshot at {@code sequence}, or throws 72000 or 53200. A table's history may be
-   * shorter than the warehouse's: see {@link Snapshot#requireRetained}.
-   */
-  public Snapshot getSnapshot(long sequence) {
-    Snapshot known = log.getLatest();
-    if (sequence == known.getSequence()) {
-      return known;
-    }
-    if (sequence < known.getWarehouseWatermark().snapshotSequence()) {
-      oldSnapshots.invalidate(sequence);
-      return callStore(() -> log.loadSnapshot(sequence));
-    }
-    Snapshot _ = oldSnapshots.getIfPresent(sequence); // Keeps a frequently read version cached.
-    return pastSnapshots.getSnapshot(sequence, () -> callStore(() -> oldSnapshots.get(sequence)));
+  public PastVersions getHistory() {
+    return history;
   }
 
-  /** Returns the last known snapshot that was committed by {@code time}, or throws 72000. */
-  public Snapshot getSnapshot(Instant time) {
-    return CommitLog.requireCommittedBy(
-        getSnapshot(callStore(() -> log.findSequenceAt(time))), time);
+  public LogMaintenance getMaintenance() {
+    return maintenance;
   }
 
-  /** See {@link CommitLog#requireKnownTime}. */
-  public void requireKnownTime(Instant time) {
-    log.requireKnownTime(log.getLatest(), time);
+  public PhaseTimers getTimers() {
+    return timers;
   }
 
   public KeyFinder getKeyFinder() {
@@ -316,7 +247,9 @@ public final class CommitService implements ManagedCache, AutoCloseable {
     }
     requireNoStoreConflict();
     requireAdmission();
+    long startNanos = runtime.clock().getNanos();
     CommitOutcome.Committed committed = router.commit(request, lockTimeout, cancellationCheck);
+    timers.recordEnd(Phase.COMMIT, startNanos);
     if (!isAdmitted()) {
       throw CommitRouter.createUnknownError(
           request, "this node was removed from the coordinator list");
@@ -385,86 +318,8 @@ public final class CommitService implements ManagedCache, AutoCloseable {
    * node's own statements still commit.
    */
   public void startDraining() {
-    handover.releaseLease();
-    startTask("lease handover", LogFollower.HEARTBEAT_INTERVAL, handover::releaseLease);
-  }
-
-  /** See {@link GarbageCollector#collect}. */
-  public CollectionReport collectGarbage(OptionalLong tableId, Duration retention, boolean dryRun) {
-    if (!dryRun) {
-      requireAdmission();
-    }
-    return callStore(() -> collector.collect(tableId, retention, dryRun));
-  }
-
-  /** See {@link GarbageCollector#expirePurgedHistory}. */
-  public void expirePurgedHistory(OptionalLong tableId, long nowMillis) {
-    try {
-      collector.expirePurgedHistory(tableId, nowMillis);
-    } catch (IOException e) {
-      throw WharfException.from(e);
-    }
-  }
-
-  /** See {@link GarbageCollector#resumeCollection}. */
-  public void resumeCollection() {
-    try {
-      collector.resumeCollection();
-    } catch (IOException e) {
-      throw WharfException.from(e);
-    }
-  }
-
-  /** See {@link LogRedactor}. */
-  public void redactLog() {
-    try {
-      LogRedactor.redact(log, summaries);
-    } catch (IOException e) {
-      throw WharfException.from(e);
-    }
-  }
-
-  /** See {@link LogRedactor#redactLocations}. */
-  public void redactLocations(List<Change.RemoveResidualCopies> removals) {
-    try {
-      LogRedactor.redactLocations(log, summaries, removals);
-    } catch (IOException e) {
-      throw WharfException.from(e);
-    }
-  }
-
-  public LateObjectSweeper createSweeper() {
-    return new LateObjectSweeper(log, summaries);
-  }
-
-  @Override
-  public void invalidate(Invalidation invalidation) {
-    switch (invalidation) {
-      case Purge purge -> forgetHistory(purge.sequence());
-      case Drop _ -> {}
-    }
-  }
-
-  /** Drops the commits up to {@code sequence}, and all past snapshots, from memory. */
-  private void forgetHistory(long sequence) {
-    log.forgetHistory(sequence);
-    oldSnapshots.invalidateAll();
-    pastSnapshots.clear();
-  }
-
-  /** See {@link LogSummaries#listAdoptedLocations}. */
-  public Set<String> listAdoptedLocations(long startSequence, long endSequence) {
-    return callStore(() -> summaries.listAdoptedLocations(startSequence, endSequence));
-  }
-
-  /** See {@link CommitLog#readChanges}. */
-  public List<Change> readChanges(long sequence) {
-    return callStore(() -> log.readChanges(sequence)).changes();
-  }
-
-  /** See {@link CommitLog#readWrittenFiles}. */
-  public List<DataFile> readWrittenFiles(long tableId, List<Long> sequences) {
-    return callStore(() -> log.readWrittenFiles(tableId, sequences));
+    handover.handOverLeadership();
+    startTask("leader handover", LogFollower.HEARTBEAT_INTERVAL, handover::handOverLeadership);
   }
 
   /** See {@link Validator#subtractRows}. */
@@ -495,7 +350,7 @@ public final class CommitService implements ManagedCache, AutoCloseable {
     transport.register(CommitMessages.SubmitCommit.class, queue::handleSubmit);
     transport.register(CommitMessages.CancelCommit.class, queue::handleCancel);
     transport.register(CommitMessages.RenewReservations.class, reservations::handleRenewal);
-    transport.register(CommitMessages.TakeLease.class, handover::handleTakeLease);
+    transport.register(CommitMessages.TakeLeadership.class, handover::handleTakeLeadership);
     queue.start(runtime.committerExecutor());
     startTask("coordinator heartbeat", LogFollower.HEARTBEAT_INTERVAL, follower::sendHeartbeats);
     startTask(
@@ -523,22 +378,15 @@ public final class CommitService implements ManagedCache, AutoCloseable {
   }
 
   private void probeLog() {
-    try {
-      log.verifyTail();
-    } catch (IOException e) {
-      throw WharfException.from(e);
-    }
+    StoreCalls.run(() -> log.verifyTail());
     runtime.clock().join(readBarrier.probeStore());
   }
 
   private void maintainKeyArchive() {
     try {
       if (isCommitter()) {
-        log.requireVerifiedTail();
-        keyArchiver.archiveIfDue();
+        maintenance.archiveKeysIfDue();
       }
-    } catch (IOException e) {
-      throw WharfException.from(e);
     } finally {
       getKeyFinder().prefetchIndexes();
     }
@@ -546,49 +394,15 @@ public final class CommitService implements ManagedCache, AutoCloseable {
 
   private void writeCheckpointIfDue() {
     log.requireVerifiedTail();
-    if (queue.holdsLease()) {
-      callStore(checkpointer::writeIfDue);
+    if (queue.isLeader()) {
+      maintenance.writeCheckpointIfDue();
     }
   }
 
   private void collectIfDue() {
     log.requireVerifiedTail();
-    if (!isCommitter()) {
-      return;
-    }
-    try {
-      if (log.getClock().needsEntry()) {
-        logClockReading();
-      }
-      if (nextCollection.getRemainingNanos() <= 0) {
-        nextCollection = Deadline.after(runtime.clock(), COLLECTION_RETRY_DELAY);
-        if (!isFirstCollection
-            || collector.isOverdue(GarbageCollector.DEFAULT_RETENTION, COLLECTION_INTERVAL)) {
-          collector.collectExpired(GarbageCollector.DEFAULT_RETENTION);
-        }
-        isFirstCollection = false;
-        nextCollection = Deadline.after(runtime.clock(), COLLECTION_INTERVAL);
-      }
-      summaries.writeIfDue();
-    } catch (IOException e) {
-      throw WharfException.from(e);
-    }
-  }
-
-  /** Logs an entry without changes, which {@link #commit} would skip. */
-  public void logClockReading() {
-    router.commit(CommitRequest.of(log.getLatest().getSequence(), "RECORD CLOCK"));
-  }
-
-  private interface StoreCall<T> {
-    T call() throws IOException;
-  }
-
-  private static <T> T callStore(StoreCall<T> call) {
-    try {
-      return call.call();
-    } catch (IOException | CompletionException e) {
-      throw WharfException.from(e);
+    if (isCommitter()) {
+      maintenance.collectIfDue();
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.wharf.coordinator.commit;
 
+import io.wharf.coordinator.commit.PhaseTimers.Phase;
 import io.wharf.error.CancellationScope;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
@@ -38,13 +39,20 @@ final class ReadBarrier {
   private final LogFollower follower;
   private final CoordinatorMembership membership;
   private final Clock clock;
+  private final PhaseTimers timers;
   private final RequestCoalescer peerReports = new RequestCoalescer(this::collectPeerReports);
   private final RequestCoalescer peerProbes = new RequestCoalescer(this::probeThroughPeers);
 
   /** The ticks since the first probe after the last one that succeeded, here or on a peer. */
   private final AtomicInteger unansweredTickCount = new AtomicInteger(NO_PENDING_PROBE);
 
-  ReadBarrier(CommitLog log, LogFollower follower, CoordinatorMembership membership, Clock clock) {
+  ReadBarrier(
+      CommitLog log,
+      LogFollower follower,
+      CoordinatorMembership membership,
+      Clock clock,
+      PhaseTimers timers) {
+    this.timers = timers;
     this.membership = membership;
     this.clock = clock;
     this.log = log;
@@ -52,7 +60,9 @@ final class ReadBarrier {
   }
 
   Snapshot getFreshSnapshot() {
-    Snapshot snapshot = catchUpWithLog();
+    long startNanos = clock.getNanos();
+    timers.recordEnd(catchUpWithLog(), startNanos);
+    Snapshot snapshot = log.getLatest();
     if (membership.isAdmitted(snapshot) || !snapshot.getCoordinators().allowsReports()) {
       return snapshot;
     }
@@ -113,7 +123,8 @@ final class ReadBarrier {
     return unansweredTickCount.get() < MAX_UNANSWERED_TICKS;
   }
 
-  private Snapshot catchUpWithLog() {
+  /** Returns the phase that names the proof. */
+  private Phase catchUpWithLog() {
     List<String> peers = follower.getPeers(log.getLatest());
     List<CompletableFuture<Void>> confirmations = new ArrayList<>();
     // The reports are requested at once, so that they are at hand if the probes fail.
@@ -124,18 +135,18 @@ final class ReadBarrier {
     long hedgeNanos = isStoreResponsive() || peers.isEmpty() ? STORE_HEDGE_NANOS : 0;
     if (awaitConfirmation(confirmations, probeStore(), hedgeNanos)
         || (peers.isEmpty() && awaitProbes(confirmations, MAX_UNANSWERED_TICKS_WITHOUT_PEERS))) {
-      return log.getLatest();
+      return Phase.BARRIER_STORE;
     }
     if (!peers.isEmpty()) {
       confirmations.add(trackProbe(peerProbes.requestRound()));
       if (awaitProbes(confirmations, MAX_UNANSWERED_TICKS)) {
-        return log.getLatest();
+        return Phase.BARRIER_STORE;
       }
       if (reports != null) {
         confirmations.add(reports);
       }
       if (awaitConfirmation(confirmations, peerReports.requestRound(), BARRIER_TIMEOUT_NANOS)) {
-        return log.getLatest();
+        return Phase.BARRIER_REPORTS;
       }
     }
     throw WharfException.format(

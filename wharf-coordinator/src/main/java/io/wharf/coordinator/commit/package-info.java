@@ -3,7 +3,7 @@
  * io.wharf.coordinator.commit.CommitService} is the entry point.
  *
  * <pre>
- * commit -> CommitRouter -> (RPC) -> CommitQueue of the lease holder -> log entry
+ * commit -> CommitRouter -> (RPC) -> CommitQueue of the leader -> log entry
  *                                                                          | push
  * getFreshSnapshot -> ReadBarrier -> the store, or else LogFollower <---'
  * </pre>

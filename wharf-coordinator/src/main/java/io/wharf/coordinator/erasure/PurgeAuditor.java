@@ -42,7 +42,7 @@ final class PurgeAuditor {
   PurgeAuditor(CommitService commits, ObjectStore store) {
     this.commits = commits;
     this.store = store;
-    sweeper = commits.createSweeper();
+    sweeper = commits.getMaintenance().createSweeper();
   }
 
   /** Returns by name the key sets of all statements that began before {@code sequence}. */

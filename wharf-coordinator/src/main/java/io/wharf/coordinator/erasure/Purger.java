@@ -114,7 +114,7 @@ public final class Purger {
   /** Logs a long step of the clock first, so that its delay survives restarts. */
   private void startRound(long nowMillis) {
     if (needsClockEntry(nowMillis)) {
-      commits.logClockReading();
+      commits.getMaintenance().logClockReading();
     }
     if (!needsClockEntry(nowMillis)) {
       Thread.startVirtualThread(() -> purgeIfDue(nowMillis));
@@ -204,18 +204,19 @@ public final class Purger {
    */
   public CollectionReport collectGarbage(OptionalLong tableId, Duration retention, boolean dryRun) {
     return dryRun
-        ? commits.collectGarbage(tableId, retention, true)
+        ? commits.getMaintenance().collectGarbage(tableId, retention, true)
         : completePurges(tableId, retention, System.currentTimeMillis());
   }
 
   /** A failed step keeps the batches REWRITTEN, but the other steps still remove their copies. */
   private CollectionReport completePurges(
       OptionalLong tableId, Duration retention, long nowMillis) {
-    commits.expirePurgedHistory(tableId, nowMillis);
+    commits.getMaintenance().expirePurgedHistory(tableId, nowMillis);
     Snapshot watermarked = commits.getLastKnownSnapshot();
     DeferredFailure failure = new DeferredFailure();
     List<CollectionReport> reports = new ArrayList<>();
-    failure.runStep(() -> reports.add(commits.collectGarbage(tableId, retention, false)));
+    failure.runStep(
+        () -> reports.add(commits.getMaintenance().collectGarbage(tableId, retention, false)));
     List<Change> steps = new ArrayList<>();
     List<PurgeRange> ranges = new ArrayList<>();
     for (long id : watermarked.getErasures().keySet()) {
@@ -242,8 +243,8 @@ public final class Purger {
       }
     }
     if (!steps.isEmpty()) {
-      failure.runStep(commits::resumeCollection);
-      failure.runStep(commits::redactLog);
+      failure.runStep(commits.getMaintenance()::resumeCollection);
+      failure.runStep(commits.getMaintenance()::redactLog);
       failure.runStep(
           () -> steps.addAll(0, redactLocations(residualCopies.evictRows(watermarked, ranges))));
       failure.runStep(
@@ -270,7 +271,7 @@ public final class Purger {
           .filter(table -> tableId.orElse(table.getKey()) == table.getKey())
           .flatMap(table -> table.getValue().stream())
           .anyMatch(batch -> batch.state() == State.CLOSED)) {
-        failure.runStep(commits::redactLog);
+        failure.runStep(commits.getMaintenance()::redactLog);
       }
       if (tableId.isEmpty() && retention.isZero()) {
         failure.runStep(auditor::deleteExpiredVersions);
@@ -309,7 +310,9 @@ public final class Purger {
 
   private void collectTable(long tableId) {
     CollectionReport _ =
-        commits.collectGarbage(OptionalLong.of(tableId), GarbageCollector.DEFAULT_RETENTION, false);
+        commits
+            .getMaintenance()
+            .collectGarbage(OptionalLong.of(tableId), GarbageCollector.DEFAULT_RETENTION, false);
   }
 
   /** A dropped table stays listed until neither the store, the log nor a cache has its values. */
@@ -324,9 +327,9 @@ public final class Purger {
             .map(ResidualCopy::parseDroppedTableId)
             .filter(id -> id != DroppedTables.UNRECORDED_ID)
             .collect(Collectors.toSet());
-    commits.resumeCollection();
+    commits.getMaintenance().resumeCollection();
     tableIds.stream().filter(snapshot::isExpiredTable).forEach(this::collectTable);
-    commits.redactLog();
+    commits.getMaintenance().redactLog();
     List<Change> changes =
         new ArrayList<>(
             residualCopies.evictRows(
@@ -439,14 +442,14 @@ public final class Purger {
       }
     }
     if (!removals.isEmpty()) {
-      commits.redactLocations(removals);
+      commits.getMaintenance().redactLocations(removals);
     }
     return redacted;
   }
 
   /** Throws 55000 if a copy remains, so that the next check backs off. */
   private void requireNoResidualCopy(long tableId, long nowMillis) {
-    commits.expirePurgedHistory(OptionalLong.of(tableId), nowMillis);
+    commits.getMaintenance().expirePurgedHistory(OptionalLong.of(tableId), nowMillis);
     removeExpiredResidualTables();
     recheckCopies(tableId);
     if (ResidualCopyTracker.findIncompleteRange(commits.getLastKnownSnapshot(), tableId) != null) {

@@ -8,6 +8,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.wharf.coordinator.commit.PhaseTimers.Phase;
 import io.wharf.protocol.admin.CommandKind;
 import io.wharf.protocol.admin.QueryStatus;
 import java.time.Duration;
@@ -30,6 +31,7 @@ public final class Metrics {
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final Map<CommandKind, Timer> durations = new EnumMap<>(CommandKind.class);
+  private final Map<Phase, Timer> phaseDurations = new EnumMap<>(Phase.class);
   private final Counter commitCounter =
       Counter.builder("wharf.commits")
           .description("Committed transactions of the whole cluster, without maintenance")
@@ -52,6 +54,15 @@ public final class Metrics {
           Timer.builder("wharf.statement.duration")
               .description("From the start of a statement to its last row or its commit")
               .tag("command", command.name().toLowerCase(Locale.ROOT))
+              .serviceLevelObjectives(DURATION_BUCKETS)
+              .register(registry));
+    }
+    for (Phase phase : Phase.values()) {
+      phaseDurations.put(
+          phase,
+          Timer.builder("wharf.phase.duration")
+              .description("The phases of read barriers and commits")
+              .tag("phase", phase.name().toLowerCase(Locale.ROOT))
               .serviceLevelObjectives(DURATION_BUCKETS)
               .register(registry));
     }
@@ -90,6 +101,10 @@ public final class Metrics {
         conflictCounter.increment();
       }
     }
+  }
+
+  void recordPhase(Phase phase, long durationNanos) {
+    requireNonNull(phaseDurations.get(phase)).record(durationNanos, TimeUnit.NANOSECONDS);
   }
 
   void recordCommit() {

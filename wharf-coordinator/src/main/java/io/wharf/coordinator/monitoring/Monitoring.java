@@ -48,6 +48,7 @@ public record Monitoring(
             }
           }
         });
+    commits.getTimers().setRecorder(metrics::recordPhase);
     addGauges(metrics, registry, commits, readiness);
     return new Monitoring(
         peers,

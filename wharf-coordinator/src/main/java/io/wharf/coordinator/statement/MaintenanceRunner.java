@@ -100,7 +100,7 @@ public final class MaintenanceRunner {
             CommitRequest.of(
                 commits.getFreshSnapshot().getSequence(), "RESET CLOCK", new Change.ResetClock()),
             Duration.ZERO);
-        commits.logClockReading();
+        commits.getMaintenance().logClockReading();
       }
     }
     return Results.ofTag("ALTER SYSTEM");

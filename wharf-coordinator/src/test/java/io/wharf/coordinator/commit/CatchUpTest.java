@@ -70,7 +70,9 @@ class CatchUpTest {
           CommitRequest.of(sequence, "CREATE SCHEMA", new Change.CreateSchema("s" + index));
       sequence = node.service.commit(request, Duration.ZERO).sequence();
     }
-    node.service.invalidate(new ManagedCache.Purge(sequence, _ -> true, _ -> true, _ -> false));
+    node.service
+        .getHistory()
+        .invalidate(new ManagedCache.Purge(sequence, _ -> true, _ -> true, _ -> false));
   }
 
   private ObjectStore createCountingStore() {

@@ -115,7 +115,7 @@ class CommitServiceTest {
   }
 
   @Test
-  void survivorTakesLeaseAndExpiresReservationOfKilledNode() throws IOException {
+  void survivorTakesOverAndExpiresReservationOfKilledNode() throws IOException {
     cluster.write(first, -1, 1, 2);
     var _ = reserve(first, first.service.begin(false), 2);
 
@@ -189,7 +189,7 @@ class CommitServiceTest {
   }
 
   @Test
-  void committerWithoutStoreHandsOverLeaseAndKeepsServing() {
+  void committerWithoutStoreHandsOverLeadershipAndKeepsServing() {
     first.storeIsDown = true;
 
     cluster.write(second, -1, 1);
@@ -209,7 +209,7 @@ class CommitServiceTest {
     second.storeIsDown = true;
 
     assertThrows(SqlState.CANNOT_CONNECT_NOW, second.service::getFreshSnapshot);
-    assertThat(second.service.getSnapshot(sequence))
+    assertThat(second.service.getHistory().getSnapshot(sequence))
         .isSameAs(second.service.getLastKnownSnapshot());
     assertThrows(
         SqlState.TRANSACTION_RESOLUTION_UNKNOWN,

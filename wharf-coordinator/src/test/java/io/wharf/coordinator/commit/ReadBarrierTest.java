@@ -280,14 +280,14 @@ class ReadBarrierTest {
   }
 
   @Test
-  void loserOfTheRaceForTheLeaseForwardsToTheWinner() {
+  void loserOfTheRaceForLeadershipForwardsToTheWinner() {
     loop.runScenario(
         () -> {
           List<NodeAddress> list = List.of(FIRST, SECOND, THIRD);
-          SimulatedCoordinator holder = startNode(FIRST, list);
+          SimulatedCoordinator leader = startNode(FIRST, list);
           SimulatedCoordinator winner = startNode(SECOND, list);
           SimulatedCoordinator loser = startNode(THIRD, list);
-          holder.process.crash();
+          leader.process.crash();
           loop.runFor(STEP_NANOS);
           CompletableFuture<?> commit = startTableCreation(loser);
           loop.runFor(MILLISECONDS.toNanos(1));

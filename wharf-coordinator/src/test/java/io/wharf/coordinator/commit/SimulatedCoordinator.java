@@ -182,6 +182,10 @@ final class SimulatedCoordinator {
   private static CommitMessages.SubmitCommit replaceRequest(
       CommitMessages.SubmitCommit submit, CommitRequest request, boolean resubmitted) {
     return new CommitMessages.SubmitCommit(
-        request, submit.leaseSequence(), resubmitted, submit.takesLease(), submit.abortRequest());
+        request,
+        submit.leaderSequence(),
+        resubmitted,
+        submit.takesLeadership(),
+        submit.abortRequest());
   }
 }

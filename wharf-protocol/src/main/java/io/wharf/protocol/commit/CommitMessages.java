@@ -44,23 +44,23 @@ public final class CommitMessages {
   /**
    * One submission of a statement.
    *
-   * @param leaseSequence the sequence at which the sender chose the receiver
-   * @param takesLease whether the receiver commits although another node wrote the last entry
+   * @param leaderSequence the sequence at which the sender chose the receiver
+   * @param takesLeadership whether the receiver commits although another node wrote the last entry
    * @param abortRequest null to commit; otherwise the refusal to log unless the request has
    *     committed
    */
   public record SubmitCommit(
       CommitRequest request,
-      long leaseSequence,
+      long leaderSequence,
       boolean resubmitted,
-      boolean takesLease,
+      boolean takesLeadership,
       CommitOutcome.@Nullable Aborted abortRequest)
       implements Request<SubmitReply> {}
 
   /**
    * The result of a submission.
    *
-   * @param outcome null if the receiver does not hold the lease; this copy was not logged then
+   * @param outcome null if the receiver is not the leader; this copy was not logged then
    * @param sequence the receiver's highest sequence
    */
   public record SubmitReply(@Nullable CommitOutcome outcome, long sequence) {}
@@ -70,5 +70,5 @@ public final class CommitMessages {
       implements Request<Acknowledgement> {}
 
   /** Asks a peer to become the committer, once it has read the log up to {@code sequence}. */
-  public record TakeLease(long sequence) implements Request<Long> {}
+  public record TakeLeadership(long sequence) implements Request<Long> {}
 }

@@ -41,7 +41,7 @@ public final class Committer {
   private static final int MAX_TOTAL_DEFERRALS = 6;
   private static final long EVALUATION_TIMEOUT_MILLIS = 200;
 
-  /** After twice this time without an entry, another coordinator takes the lease. */
+  /** After twice this time without an entry, another coordinator takes over. */
   private static final long LONG_EVALUATION_TIMEOUT_MILLIS = 1000;
 
   /** A submission in a tentative entry, and the checks on which its place there depends. */

@@ -46,17 +46,17 @@ class DrainTest {
   }
 
   @Test
-  void handsOverTheLeaseAndServesSessionsUntilAPoolValidatesThem() throws Exception {
-    int holderIndex = findLeaseHolder();
-    SqlClient busy = cluster.connect(holderIndex);
-    SqlClient pooled = cluster.connect(holderIndex);
+  void handsOverLeadershipAndServesSessionsUntilAPoolValidatesThem() throws Exception {
+    int leaderIndex = findLeader();
+    SqlClient busy = cluster.connect(leaderIndex);
+    SqlClient pooled = cluster.connect(leaderIndex);
     assertThat(pooled.getConnection().isValid(10)).isTrue();
 
-    CompletableFuture<Integer> drain = startDrain(holderIndex, LONG_TIMEOUT, LONG_TIMEOUT);
+    CompletableFuture<Integer> drain = startDrain(leaderIndex, LONG_TIMEOUT, LONG_TIMEOUT);
 
-    assertThat(findLeaseHolder()).isEqualTo(1 - holderIndex);
+    assertThat(findLeader()).isEqualTo(1 - leaderIndex);
     assertThat(busy.execute("INSERT INTO events VALUES (1)")).isEqualTo(1);
-    assertThat(findLeaseHolder()).isEqualTo(1 - holderIndex);
+    assertThat(findLeader()).isEqualTo(1 - leaderIndex);
     assertThat(pooled.getConnection().isValid(10)).isFalse();
     assertThat(drain).isNotDone();
     busy.close();
@@ -120,7 +120,7 @@ class DrainTest {
     }
   }
 
-  private static int findLeaseHolder() throws IOException {
+  private static int findLeader() throws IOException {
     Snapshot snapshot = StoreAudit.openLog(cluster.store).getLatest();
     return snapshot.getCoordinators().active().indexOf(snapshot.getCommitter());
   }

@@ -196,9 +196,11 @@ class PurgeDerivedDataTest {
     }
     client.execute(create, "ERASE FROM t WHERE id = 1", "OPTIMIZE t PURGE");
     CommitService commits = cluster.getCommits();
-    commits.invalidate(
-        new ManagedCache.Purge(
-            commits.getFreshSnapshot().getSequence(), _ -> true, _ -> true, _ -> false));
+    commits
+        .getHistory()
+        .invalidate(
+            new ManagedCache.Purge(
+                commits.getFreshSnapshot().getSequence(), _ -> true, _ -> true, _ -> false));
     AtomicInteger readCount = new AtomicInteger();
     cluster.setInterceptor(
         call -> {

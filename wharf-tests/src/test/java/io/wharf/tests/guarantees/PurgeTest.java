@@ -928,7 +928,11 @@ class PurgeTest {
     // A checkpoint that the store completes late.
     cluster.store.delete(LogStore.CHECKPOINT_PREFIX + LogStore.pad(listed.getSequence()));
     log.getLogStore().writeCheckpoint(listed);
-    cluster.getCommits().createSweeper().sweepTables(listed.getErasures().keySet(), false);
+    cluster
+        .getCommits()
+        .getMaintenance()
+        .createSweeper()
+        .sweepTables(listed.getErasures().keySet(), false);
     assertThat(findTraces()).isEmpty();
   }
 }

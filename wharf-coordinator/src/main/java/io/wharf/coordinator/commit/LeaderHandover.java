@@ -3,7 +3,7 @@ package io.wharf.coordinator.commit;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.protocol.commit.CommitMessages.SubmitCommit;
-import io.wharf.protocol.commit.CommitMessages.TakeLease;
+import io.wharf.protocol.commit.CommitMessages.TakeLeadership;
 import io.wharf.rpc.Clock;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.Transport;
@@ -16,11 +16,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Moves the committer lease off a coordinator that is about to exit. The lease belongs to the
- * writer of the last entry, so a peer takes it by logging a statement without changes.
+ * Moves the leadership off a coordinator that is about to exit. The leader is the writer of the
+ * last entry, so a peer takes it by logging a statement without changes.
  */
-final class LeaseHandover {
-  private static final Logger LOGGER = LoggerFactory.getLogger(LeaseHandover.class);
+final class LeaderHandover {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LeaderHandover.class);
   private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2000);
 
   private final CommitLog log;
@@ -30,7 +30,7 @@ final class LeaseHandover {
   private final CommitQueue queue;
   private volatile boolean draining;
 
-  LeaseHandover(CommitLog log, CommitRuntime runtime, LogFollower follower, CommitQueue queue) {
+  LeaderHandover(CommitLog log, CommitRuntime runtime, LogFollower follower, CommitQueue queue) {
     this.log = log;
     this.transport = runtime.transport();
     this.clock = runtime.clock();
@@ -38,35 +38,36 @@ final class LeaseHandover {
     this.queue = queue;
   }
 
-  /** Returns this node's highest sequence. A draining node leaves the lease where it is. */
-  long handleTakeLease(TakeLease request) {
+  /** Returns this node's highest sequence. A draining node refuses. */
+  long handleTakeLeadership(TakeLeadership request) {
     if (draining) {
       throw WharfException.format(
           SqlState.CANNOT_CONNECT_NOW, "coordinator %s is draining", follower.getAddress());
     }
     clock.join(follower.probeStore());
-    // No entry of the draining node ends the attempt, so its lease sequence is the maximum.
-    CommitRequest statement = CommitRequest.of(request.sequence(), "TAKE LEASE");
+    // No entry of the draining node ends the attempt, so its leader sequence is the maximum.
+    CommitRequest statement = CommitRequest.of(request.sequence(), "TAKE LEADERSHIP");
     return queue
         .handleSubmit(new SubmitCommit(statement, Long.MAX_VALUE, false, true, null))
         .sequence();
   }
 
-  /** Does nothing if this node does not hold the lease, or if no peer takes it. */
-  void releaseLease() {
+  /** Does nothing if this node is not the leader, or if no peer takes over. */
+  void handOverLeadership() {
     draining = true;
     for (String peer : follower.getPeers(log.getLatest())) {
-      if (queue.holdsLease() && follower.isResponsive(peer)) {
+      if (queue.isLeader() && follower.isResponsive(peer)) {
         try {
           CompletableFuture<Long> sequence =
-              transport.call(NodeAddress.parse(peer), new TakeLease(log.getLatest().getSequence()));
+              transport.call(
+                  NodeAddress.parse(peer), new TakeLeadership(log.getLatest().getSequence()));
           if (clock.awaitCompletion(sequence, TIMEOUT_NANOS)) {
             follower.awaitSequence(sequence.join(), peer);
           } else {
-            LOGGER.debug("coordinator {} did not take the lease in time", peer);
+            LOGGER.debug("coordinator {} did not take over in time", peer);
           }
         } catch (CompletionException | WharfException e) {
-          LOGGER.debug("coordinator {} did not take the lease", peer, e);
+          LOGGER.debug("coordinator {} did not take over", peer, e);
         }
       }
     }

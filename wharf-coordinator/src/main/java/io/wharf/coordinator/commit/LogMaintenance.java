@@ -1,0 +1,126 @@
+package io.wharf.coordinator.commit;
+
+import io.wharf.rpc.Clock;
+import io.wharf.table.commit.CommitRequest;
+import io.wharf.table.gc.CollectionReport;
+import io.wharf.table.gc.GarbageCollector;
+import io.wharf.table.gc.LateObjectSweeper;
+import io.wharf.table.idempotency.KeyArchiver;
+import io.wharf.table.log.Checkpointer;
+import io.wharf.table.log.CommitLog;
+import io.wharf.table.log.LogRedactor;
+import io.wharf.table.log.LogSummaries;
+import io.wharf.table.model.Change;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+
+/** Keeps the log bounded: checkpoints, the key archive, collection and redaction. Calls block. */
+public final class LogMaintenance {
+  private static final Duration COLLECTION_INTERVAL = Duration.ofHours(1);
+  private static final Duration FIRST_COLLECTION_DELAY = Duration.ofMinutes(1);
+  private static final Duration COLLECTION_RETRY_DELAY = Duration.ofMinutes(5);
+
+  private final CommitLog log;
+  private final LogSummaries summaries;
+  private final CommitRouter router;
+  private final CoordinatorMembership membership;
+  private final Clock clock;
+  private final GarbageCollector collector;
+  private final Checkpointer checkpointer;
+  private final KeyArchiver keyArchiver;
+  private Deadline nextCollection;
+
+  /** The first collection runs early, and only if the earlier leaders have left it overdue. */
+  private boolean isFirstCollection = true;
+
+  LogMaintenance(
+      CommitLog log,
+      LogSummaries summaries,
+      CommitRouter router,
+      CoordinatorMembership membership,
+      Clock clock) {
+    this.log = log;
+    this.summaries = summaries;
+    this.router = router;
+    this.membership = membership;
+    this.clock = clock;
+    collector = new GarbageCollector(log, summaries, router::commit);
+    checkpointer = new Checkpointer(log);
+    keyArchiver =
+        new KeyArchiver(
+            log,
+            change ->
+                router.commit(
+                    CommitRequest.of(log.getLatest().getSequence(), "ARCHIVE KEYS", change)));
+    nextCollection = Deadline.after(clock, FIRST_COLLECTION_DELAY);
+  }
+
+  /** See {@link GarbageCollector#collect}. */
+  public CollectionReport collectGarbage(OptionalLong tableId, Duration retention, boolean dryRun) {
+    if (!dryRun) {
+      membership.requireAdmission();
+    }
+    return StoreCalls.call(() -> collector.collect(tableId, retention, dryRun));
+  }
+
+  /** See {@link GarbageCollector#expirePurgedHistory}. */
+  public void expirePurgedHistory(OptionalLong tableId, long nowMillis) {
+    StoreCalls.run(() -> collector.expirePurgedHistory(tableId, nowMillis));
+  }
+
+  /** See {@link GarbageCollector#resumeCollection}. */
+  public void resumeCollection() {
+    StoreCalls.run(() -> collector.resumeCollection());
+  }
+
+  /** See {@link LogRedactor}. */
+  public void redactLog() {
+    StoreCalls.run(() -> LogRedactor.redact(log, summaries));
+  }
+
+  /** See {@link LogRedactor#redactLocations}. */
+  public void redactLocations(List<Change.RemoveResidualCopies> removals) {
+    StoreCalls.run(() -> LogRedactor.redactLocations(log, summaries, removals));
+  }
+
+  public LateObjectSweeper createSweeper() {
+    return new LateObjectSweeper(log, summaries);
+  }
+
+  /** Logs an entry without changes, which {@link CommitService#commit} would skip. */
+  public void logClockReading() {
+    router.commit(CommitRequest.of(log.getLatest().getSequence(), "RECORD CLOCK"));
+  }
+
+  void archiveKeysIfDue() {
+    log.requireVerifiedTail();
+    StoreCalls.run(keyArchiver::archiveIfDue);
+  }
+
+  void writeCheckpointIfDue() {
+    StoreCalls.call(checkpointer::writeIfDue);
+  }
+
+  /** One thread calls this at a time. */
+  void collectIfDue() {
+    if (log.getClock().needsEntry()) {
+      logClockReading();
+    }
+    if (nextCollection.getRemainingNanos() <= 0) {
+      nextCollection = Deadline.after(clock, COLLECTION_RETRY_DELAY);
+      StoreCalls.run(this::collectExpired);
+      isFirstCollection = false;
+      nextCollection = Deadline.after(clock, COLLECTION_INTERVAL);
+    }
+    StoreCalls.run(summaries::writeIfDue);
+  }
+
+  private void collectExpired() throws IOException {
+    if (!isFirstCollection
+        || collector.isOverdue(GarbageCollector.DEFAULT_RETENTION, COLLECTION_INTERVAL)) {
+      collector.collectExpired(GarbageCollector.DEFAULT_RETENTION);
+    }
+  }
+}

@@ -264,7 +264,11 @@ final class CommitRouter {
       } catch (CompletionException | WharfException e) {
         outcome = new CommitOutcome.Unknown(String.valueOf(WharfException.from(e).getMessage()));
       }
-      if (outcome instanceof CommitOutcome.Unknown) {
+      // A target that declines without a newer entry is this node under its former address.
+      if (outcome instanceof CommitOutcome.Unknown
+          || (outcome == null
+              && forwards
+              && log.getLatest().getSequence() == known.getSequence())) {
         // The next attempt goes to the other of the two: the leader, or this node.
         lastStall = new Stall(target, log.getLatest().getSequence());
       }

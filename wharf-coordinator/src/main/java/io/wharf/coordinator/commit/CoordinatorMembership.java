@@ -126,6 +126,12 @@ final class CoordinatorMembership {
   }
 
   private void commitStop() {
+    Snapshot first = log.getLatest();
+    Coordinators view = first.getCoordinators();
+    if (!hasJoined) {
+      // This takes the version of a join whose entry is still being written, or else follows it.
+      logView(first, new Coordinators(view.version() + 1, view.active(), view.incarnations()));
+    }
     while (true) {
       Snapshot known = log.getLatest();
       Incarnation listed = known.getCoordinators().findIncarnation(self.id());

@@ -13,17 +13,23 @@ import java.security.SecureRandom;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * An exclusive lock on a file in a coordinator's local directory.
  *
- * <p>Invariant: two open locks have different ids, unless a disk was cloned block by block. The id
- * includes the file's inode number and creation time, so a copy of the file has another id.
+ * <p>Invariant: two open locks have different ids, unless a disk was cloned, or taken from a
+ * running host. The id includes the file's inode number and creation time, so a copy of the file
+ * has another id.
  */
 final class DirectoryLock implements AutoCloseable {
   static final String FILE_NAME = "incarnation.lock";
 
   private static final int TOKEN_BYTES = 16;
+
+  /** The server of such a file system can give the lock away while its holder still runs. */
+  private static final Pattern NETWORK_FILE_SYSTEM =
+      Pattern.compile("(nfs|cifs|smb|ceph|fuse|9p|virtiofs|lustre|gpfs|gfs|ocfs|afs|beegfs).*");
 
   /** Closing any descriptor of a file releases the process's POSIX lock, so none opens twice. */
   private static final Set<Path> LOCKED_PATHS = new HashSet<>();
@@ -38,8 +44,13 @@ final class DirectoryLock implements AutoCloseable {
     this.id = id;
   }
 
-  /** Throws if another coordinator holds the lock of {@code directory}. */
+  /** Throws if another coordinator holds the lock of {@code directory}, or another host could. */
   static DirectoryLock acquire(Path directory) throws IOException {
+    String fileSystemType = Files.getFileStore(directory).type();
+    if (NETWORK_FILE_SYSTEM.matcher(fileSystemType).matches()) {
+      throw new IOException(
+          "%s is on a shared file system of type %s".formatted(directory, fileSystemType));
+    }
     Path path = directory.toRealPath().resolve(FILE_NAME);
     synchronized (LOCKED_PATHS) {
       if (LOCKED_PATHS.contains(path)) {

@@ -67,16 +67,19 @@ public final class LogMaintenance {
 
   /** See {@link GarbageCollector#expirePurgedHistory}. */
   public void expirePurgedHistory(OptionalLong tableId, long nowMillis) {
+    membership.requireAdmission();
     StoreCalls.run(() -> collector.expirePurgedHistory(tableId, nowMillis));
   }
 
   /** See {@link GarbageCollector#resumeCollection}. */
   public void resumeCollection() {
+    membership.requireAdmission();
     StoreCalls.run(() -> collector.resumeCollection());
   }
 
   /** See {@link LogRedactor}. */
   public void redactLog() {
+    membership.requireAdmission();
     StoreCalls.run(() -> LogRedactor.redact(log, summaries));
   }
 

@@ -305,6 +305,37 @@ class ReadBarrierTest {
         });
   }
 
+  @Test
+  void coordinatorThatRestartsUnderAnotherHostNameTakesOverFromItself() {
+    loop.runScenario(
+        () -> {
+          SimulatedCoordinator stopped = startNode(FIRST, List.of(FIRST));
+          stopped.process.execute(stopped.service::logStop);
+          loop.runFor(STEP_NANOS);
+          stopped.process.crash();
+
+          SimulatedProcess process = network.startProcess(SECOND);
+          SimulatedCoordinator renamed =
+              new SimulatedCoordinator(
+                  loop, process, store, new CommitOracle(loop), CommitBug.NONE, () -> 0);
+          process
+              .getTransport()
+              .setInterceptor(
+                  (target, request, sender) ->
+                      target.equals(FIRST)
+                          ? process.getTransport().call(SECOND, request)
+                          : sender.apply(request));
+          process.execute(
+              () ->
+                  renamed.start(
+                      List.of(SECOND), options, new SimulatedExitDetector(0, _ -> false)));
+          loop.runFor(STEP_NANOS);
+
+          assertThat(renamed.service).isNotNull();
+          assertReadsCommit(renamed, renamed);
+        });
+  }
+
   private void assertReadsCommit(SimulatedCoordinator reader, SimulatedCoordinator writer) {
     CompletableFuture<?> commit = startTableCreation(writer);
     assertThat(loop.runUntil(commit::isDone, STEP_NANOS)).isTrue();

@@ -84,13 +84,16 @@ final class CoordinatorCommand extends NodeCommand {
     }
     prepareHeap();
     Node node = Node.open(configuration);
+    StartupGuard guard = new StartupGuard();
     Coordinator coordinator =
-        Coordinator.start(
-            configuration,
-            node,
-            new JoinOptions(arePreviousStopped, isProbeOnly),
-            new IcebergImporter(),
-            admissionLimits);
+        guard.startCoordinator(
+            () ->
+                Coordinator.start(
+                    configuration,
+                    node,
+                    new JoinOptions(arePreviousStopped, isProbeOnly),
+                    new IcebergImporter(),
+                    admissionLimits));
     // /ready must not answer before the SQL port does.
     PostgresServer server = new PostgresServer(serverOptions, coordinator);
     HttpServer httpServer =
@@ -103,6 +106,7 @@ final class CoordinatorCommand extends NodeCommand {
         .continueWhileIdle(() -> getActivity(node, coordinator));
     NodeLifecycle lifecycle = new NodeLifecycle();
     lifecycle.registerHandler(node.rpc());
+    guard.release();
     return lifecycle.run(
         localDirectory,
         () -> {

@@ -11,6 +11,8 @@ import io.wharf.storage.ObjectStore;
 import io.wharf.table.model.Incarnation;
 import io.wharf.tests.TestCluster;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -77,10 +79,38 @@ class LostCoordinatorsTest {
         }
       }
     }
+    assertThat(listIncarnations())
+        .extracting(Incarnation::state)
+        .containsExactly(Incarnation.State.STOPPED, Incarnation.State.STOPPED);
+  }
+
+  @Test
+  void failedStartLogsItsStop() throws Exception {
+    try (ServerSocket usedSocket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      String address = "127.0.0.1:" + TestCluster.findFreePorts(1);
+      ProcessBuilder builder =
+          new ProcessBuilder(
+                  Path.of(System.getProperty("wharf.root"), "bin/wharf").toString(),
+                  "coordinator",
+                  "--address=" + address,
+                  "--coordinators=" + address,
+                  "--port=" + usedSocket.getLocalPort(),
+                  "--store=" + directory.resolve("store"),
+                  "--local-directory=" + directory.resolve("local"))
+              .redirectErrorStream(true)
+              .redirectOutput(directory.resolve("output").toFile());
+      builder.environment().put("WHARF_JAVA_OPTIONS", "-Xmx512m");
+
+      assertThat(builder.start().waitFor()).isNotZero();
+    }
+    assertThat(listIncarnations())
+        .extracting(Incarnation::state)
+        .containsExactly(Incarnation.State.STOPPED);
+  }
+
+  private List<Incarnation> listIncarnations() throws IOException {
     try (ObjectStore store = new DirectoryObjectStore(directory.resolve("store"))) {
-      assertThat(StoreAudit.openLog(store).getLatest().getCoordinators().incarnations())
-          .extracting(Incarnation::state)
-          .containsExactly(Incarnation.State.STOPPED, Incarnation.State.STOPPED);
+      return StoreAudit.openLog(store).getLatest().getCoordinators().incarnations();
     }
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.FieldNames;
+import io.wharf.schema.StoredViews;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
 import io.wharf.schema.TableKind;
@@ -215,6 +216,7 @@ public final class SnapshotEditor {
       case Change.AccessChange step -> access = access.apply(step, this::hasObject);
       case Change.ArchiveKeys archive -> idempotencyKeys = idempotencyKeys.addRun(archive);
       case Change.CreateTable(TableDefinition definition) -> {
+        checkStoredViews(definition);
         addTable(createEmptyTable(definition));
         droppedTables = droppedTables.recordCreation(definition.id());
       }
@@ -477,7 +479,13 @@ public final class SnapshotEditor {
     return new TableEditor(getTable(change.tableId()), dataSequence, time.timestampMillis());
   }
 
+  private void checkStoredViews(TableDefinition changed) {
+    StoredViews.checkErasableSources(
+        changed, tables.values().stream().map(TableState::getDefinition));
+  }
+
   private void alterTable(TableDefinition definition) {
+    checkStoredViews(definition);
     TableState table = getTable(definition.id());
     if (definition.schemaVersion() <= table.definition.schemaVersion()
         && !FieldNames.addsOnlyFormerNames(table.definition, definition)) {

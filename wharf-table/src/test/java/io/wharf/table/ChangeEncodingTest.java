@@ -168,7 +168,8 @@ class ChangeEncodingTest {
                 List.of(
                     new ViewDefinition.Source(
                         6, List.of("c"), List.of(Type.BIGINT), 7, List.of(1))),
-                0)),
+                0,
+                null)),
         "9a012f0a0176122a0a01731201771a016322075441424c452074280132140806120163180722"
             + "01012a080a06424947494e54");
     assertEncoding(

@@ -1,6 +1,7 @@
 package io.wharf.schema;
 
 import io.wharf.type.Type;
+import java.time.ZoneId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param sources one for each FROM entry of {@code queryText} that reads a relation; null for a
  *     built-in view, and for a stored one that has yet to be migrated
  * @param dialectVersion the rules by which {@code queryText} is bound, which docs/format.md lists
+ * @param materializedTimeZone null unless this is an incremental materialized view: the zone in
+ *     which its aggregates are maintained
  */
 public record ViewDefinition(
     String schemaName,
@@ -19,8 +22,13 @@ public record ViewDefinition(
     List<String> columnNames,
     String queryText,
     @Nullable List<Source> sources,
-    int dialectVersion) {
+    int dialectVersion,
+    @Nullable ZoneId materializedTimeZone) {
   public static final int CURRENT_DIALECT_VERSION = 2;
+
+  public boolean isMaterialized() {
+    return materializedTimeZone != null;
+  }
 
   public boolean isTemporary() {
     return TableDefinition.isTemporarySchema(schemaName);

@@ -54,8 +54,15 @@ public record Authorizer(
       return this;
     }
     requireOnSchema(view.schemaName(), Privilege.USAGE);
-    Securable object = identifyView(view);
-    require(object, Privilege.SELECT, "view " + view.name());
+    // Only a REFRESH binds the query of a stored materialized view, which is a table.
+    TableState stored = snapshot.findTable(view.schemaName(), view.name());
+    Securable object =
+        stored == null ? identifyView(view) : Securable.ofTable(stored.getDefinition().id());
+    if (stored == null) {
+      require(object, Privilege.SELECT, "view " + view.name());
+    } else {
+      requireOwner(stored.getDefinition());
+    }
     Role owner = getAccess().getRole(getAccess().getList(object).ownerName());
     return new Authorizer(owner, snapshot, temporarySchemaName, checkListener);
   }

@@ -90,6 +90,18 @@ public final class StatementPrivileges {
         user.requireOwner(rename.previous());
         user.requireCreate(rename.view().schemaName());
       }
+      case BoundStatement.StoreView store -> {
+        if (store.previous() == null) {
+          user.requireCreate(store.table().schemaName());
+        } else {
+          user.requireOwner(store.previous());
+        }
+      }
+      case BoundStatement.RefreshView refresh -> user.requireOwner(refresh.view());
+      case BoundStatement.DropMaterializedViews drop -> {
+        drop.tables().forEach(user::requireOwner);
+        drop.views().forEach(user::requireOwner);
+      }
       case BoundStatement.DropViews drop -> drop.views().forEach(user::requireOwner);
       case BoundStatement.CreateSchema _ -> user.requireOnDatabase(Privilege.CREATE);
       case BoundStatement.DropSchemas drop ->

@@ -1,9 +1,12 @@
 package io.wharf.coordinator.statement;
 
+import static java.util.Objects.requireNonNull;
+
 import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.coordinator.scheduler.PlanInputs;
 import io.wharf.coordinator.scheduler.Scheduler;
 import io.wharf.coordinator.transaction.WriteResult;
+import io.wharf.schema.TableDefinition;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.plan.LogicalStatement.Modification;
 import io.wharf.sql.plan.PlanNode;
@@ -25,6 +28,7 @@ interface ModificationKind {
           new Restore(modify.modification());
       case BoundStatement.Modify modify -> new Plain(modify.modification(), modify.kind());
       case BoundStatement.CreateTableAs create -> new CreateTableAs(create.modification());
+      case BoundStatement.StoreView store -> new StoreView(store);
       case BoundStatement.CopyFrom copy -> new CopyModification(copy, session, externalFiles);
       default ->
           throw new IllegalArgumentException(
@@ -91,6 +95,37 @@ interface ModificationKind {
       return command == BoundStatement.ModifyKind.INSERT
           ? new WriteResult("INSERT 0 " + rowCount, rowCount)
           : ModificationKind.super.createResult(rowCount);
+    }
+  }
+
+  /** CREATE or REFRESH of a stored materialized view. */
+  record StoreView(BoundStatement.StoreView statement) implements ModificationKind {
+    @Override
+    public Modification modification() {
+      return requireNonNull(statement.modification());
+    }
+
+    @Override
+    public String commandName() {
+      return (statement.previous() == null ? "CREATE" : "REFRESH") + " MATERIALIZED VIEW";
+    }
+
+    @Override
+    public List<Change> listInitialChanges() {
+      TableDefinition table = statement.table();
+      if (statement.previous() == null) {
+        return List.of(new Change.CreateTable(table));
+      }
+      Change truncation = new Change.Truncate(table.id());
+      return table.equals(statement.previous())
+          ? List.of(truncation)
+          : List.of(truncation, new Change.AlterTable(table));
+    }
+
+    @Override
+    public WriteResult createResult(long rowCount) {
+      return new WriteResult(
+          statement.previous() == null ? "SELECT " + rowCount : commandName(), rowCount);
     }
   }
 

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Passes a bound statement to the runner of its family. Thread-safe. */
 public final class StatementRunner {
@@ -152,7 +153,7 @@ public final class StatementRunner {
       case BoundStatement.CreateView create ->
           definitions.define(
               scope,
-              "CREATE VIEW",
+              create.view().isMaterialized() ? "CREATE MATERIALIZED VIEW" : "CREATE VIEW",
               create.replace()
                   ? List.of(new Change.ReplaceView(create.view().name(), create.view()))
                   : List.of(new Change.CreateView(create.view())));
@@ -161,10 +162,35 @@ public final class StatementRunner {
               scope,
               rename.commandTag(),
               List.of(new Change.ReplaceView(rename.previous().name(), rename.view())));
+      case BoundStatement.StoreView store -> runStoreView(scope, store);
+      case BoundStatement.RefreshView _ -> {
+        scope.transactions().completeNoOperation("REFRESH MATERIALIZED VIEW");
+        yield Results.ofTag("REFRESH MATERIALIZED VIEW");
+      }
+      case BoundStatement.DropMaterializedViews drop ->
+          definitions.define(
+              scope,
+              "DROP MATERIALIZED VIEW",
+              Stream.concat(
+                      drop.tables().stream().map(DefinitionRunner::dropTable),
+                      drop.views().stream().map(DefinitionRunner::dropView))
+                  .toList());
       case BoundStatement.DropViews drop ->
           definitions.define(
               scope, "DROP VIEW", drop.views().stream().map(DefinitionRunner::dropView).toList());
     };
+  }
+
+  private Results runStoreView(StatementScope scope, BoundStatement.StoreView store) {
+    ModificationKind kind = new ModificationKind.StoreView(store);
+    Results results =
+        store.modification() == null
+            ? definitions.define(scope, kind.commandName(), kind.listInitialChanges())
+            : modifications.run(scope, store);
+    if (store.notice() != null) {
+      scope.binding().sendNotice(store.notice());
+    }
+    return results;
   }
 
   private Results runExplain(StatementScope scope, BoundStatement.Explain explain) {

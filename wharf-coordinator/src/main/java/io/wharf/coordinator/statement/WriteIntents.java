@@ -70,6 +70,10 @@ final class WriteIntents {
 
   private static Effect getEffect(BoundStatement statement, boolean hasOnlyTemporaryTargets) {
     if (statement instanceof BoundStatement.NoOperation
+        || statement instanceof BoundStatement.RefreshView
+        || (statement instanceof BoundStatement.DropMaterializedViews(var tables, var incremental)
+            && tables.isEmpty()
+            && incremental.isEmpty())
         || (statement instanceof BoundStatement.DropTables drop && drop.tables().isEmpty())
         || (statement instanceof BoundStatement.DropIndexes indexes && indexes.tables().isEmpty())
         || (statement instanceof BoundStatement.DropViews views && views.views().isEmpty())) {
@@ -112,6 +116,8 @@ final class WriteIntents {
       case BoundStatement.AddFiles add -> List.of(add.table());
       case BoundStatement.ImportTable create -> List.of(create.target());
       case BoundStatement.DropTables drop -> drop.tables();
+      case BoundStatement.DropMaterializedViews drop -> drop.tables();
+      case BoundStatement.StoreView store -> List.of(store.table());
       case BoundStatement.Truncate truncate -> truncate.tables();
       case BoundStatement.DropIndexes drop -> drop.tables();
       case BoundStatement.ChangeAccess _,
@@ -121,6 +127,7 @@ final class WriteIntents {
           BoundStatement.CreateView _,
           BoundStatement.RenameView _,
           BoundStatement.DropViews _,
+          BoundStatement.RefreshView _,
           BoundStatement.NoOperation _ ->
           List.of();
       case BoundStatement.Select _,

@@ -4,6 +4,7 @@ import io.wharf.coordinator.access.Authorizer;
 import io.wharf.coordinator.system.AccessTables.Ownership;
 import io.wharf.coordinator.system.SystemTable.Column;
 import io.wharf.schema.Field;
+import io.wharf.schema.StoredViews;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableIndex;
 import io.wharf.schema.TableKind;
@@ -57,7 +58,30 @@ final class CatalogTables {
       long rowCount,
       Ownership ownership,
       boolean visible,
-      Map<String, String> comments) {}
+      Map<String, String> comments) {
+    @Nullable String findQueryText() {
+      ViewDefinition view = findView();
+      return view == null ? null : view.queryText();
+    }
+
+    private @Nullable ViewDefinition findView() {
+      if (relation instanceof Catalog.Table(TableDefinition table)) {
+        return StoredViews.findQuery(table);
+      }
+      return relation instanceof Catalog.View(ViewDefinition view) ? view : null;
+    }
+
+    /** Returns PostgreSQL's {@code relkind}. */
+    String getKind() {
+      if (relation instanceof Catalog.View(ViewDefinition view)) {
+        return view.isMaterialized() ? "m" : "v";
+      }
+      return relation instanceof Catalog.Table(TableDefinition table)
+              && StoredViews.isStoredView(table)
+          ? "m"
+          : "r";
+    }
+  }
 
   private record ColumnRow(RelationRow relation, int position, Field field) {
     @Nullable String findComment() {
@@ -123,12 +147,7 @@ final class CatalogTables {
                 Column.ofBoolean(
                     "temporary", row -> TableDefinition.isTemporarySchema(row.schema().name())),
                 Column.ofBoolean("visible", RelationRow::visible),
-                Column.ofText(
-                    "view_query",
-                    row ->
-                        row.relation() instanceof Catalog.View(ViewDefinition view)
-                            ? view.queryText()
-                            : null),
+                Column.ofText("view_query", RelationRow::findQueryText),
                 Column.ofBigint("row_count", RelationRow::rowCount),
                 Column.ofText("owner", row -> row.ownership().ownerName()),
                 Column.ofBigint("owner_oid", row -> row.ownership().ownerId()),
@@ -139,7 +158,13 @@ final class CatalogTables {
                     row ->
                         row.relation() instanceof Catalog.Table(TableDefinition table)
                             ? TableOptions.formatArray(table)
-                            : null))),
+                            : null),
+                Column.ofText("relation_kind", RelationRow::getKind),
+                Column.ofBoolean(
+                    "populated",
+                    row ->
+                        !(row.relation() instanceof Catalog.Table(TableDefinition table))
+                            || StoredViews.isPopulated(table)))),
         new SystemTable<>(
             "system.columns",
             this::listColumns,

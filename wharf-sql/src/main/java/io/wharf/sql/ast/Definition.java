@@ -58,16 +58,35 @@ public sealed interface Definition extends Statement {
   record CreateSchema(String name, boolean ifNotExists, @Nullable String ownerName)
       implements Definition {}
 
-  /** DROP VIEW if {@code view}, else DROP TABLE. */
-  record DropRelations(boolean view, List<QualifiedName> names, boolean ifExists)
+  /** CREATE MATERIALIZED VIEW. */
+  record CreateMaterializedView(
+      TableHeader header, List<String> columnNames, Query query, String queryText, boolean withData)
+      implements Definition {}
+
+  /** REFRESH MATERIALIZED VIEW. */
+  record RefreshView(QualifiedName name, boolean withData) implements Definition {}
+
+  /** What DROP, ALTER or COMMENT expects a name to refer to. */
+  enum RelationKind {
+    TABLE,
+    VIEW,
+    MATERIALIZED_VIEW;
+
+    public String getSqlName() {
+      return name().replace('_', ' ');
+    }
+  }
+
+  /** DROP of tables or views. */
+  record DropRelations(RelationKind kind, List<QualifiedName> names, boolean ifExists)
       implements Definition {}
 
   /** DROP SCHEMA. */
   record DropSchemas(List<String> names, boolean ifExists, boolean cascade) implements Definition {}
 
-  /** ALTER VIEW if {@code view}, else ALTER TABLE, which can rename a view too. */
+  /** ALTER of a table or view. ALTER TABLE can rename a view too. */
   record AlterTable(
-      boolean view, QualifiedName name, boolean ifExists, List<Alteration> alterations)
+      RelationKind kind, QualifiedName name, boolean ifExists, List<Alteration> alterations)
       implements Definition {}
 
   /** ALTER TABLE ... ADD FILES. */
@@ -83,6 +102,7 @@ public sealed interface Definition extends Statement {
     SCHEMA,
     TABLE,
     VIEW,
+    MATERIALIZED_VIEW,
     COLUMN
   }
 

@@ -133,6 +133,27 @@ public sealed interface BoundStatement {
   record CreateTableAs(LogicalStatement.Modification modification, List<Type> parameterTypes)
       implements BoundStatement {}
 
+  /**
+   * CREATE or REFRESH of a stored materialized view.
+   *
+   * @param previous null for CREATE
+   * @param modification null for WITH NO DATA
+   * @param notice null for REFRESH
+   */
+  record StoreView(
+      @Nullable TableDefinition previous,
+      TableDefinition table,
+      LogicalStatement.@Nullable Modification modification,
+      @Nullable String notice)
+      implements BoundStatement {}
+
+  /** REFRESH of an incremental materialized view. */
+  record RefreshView(ViewDefinition view) implements BoundStatement {}
+
+  /** DROP MATERIALIZED VIEW, with those of its stored and incremental views that exist. */
+  record DropMaterializedViews(List<TableDefinition> tables, List<ViewDefinition> views)
+      implements BoundStatement {}
+
   /** RESTORE of a dropped table, which creates a copy of {@code source} as of {@code sequence}. */
   record RestoreDropped(CreateTableAs creation, TableDefinition source, long sequence)
       implements BoundStatement {

@@ -68,7 +68,8 @@ public final class BuiltinCatalog {
                     view.columnNames(),
                     view.queryText(),
                     null,
-                    ViewDefinition.CURRENT_DIALECT_VERSION)));
+                    ViewDefinition.CURRENT_DIALECT_VERSION,
+                    null)));
       } else {
         Definition.CreateTable table = (Definition.CreateTable) statement;
         relations.put(

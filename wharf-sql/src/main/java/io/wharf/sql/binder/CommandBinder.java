@@ -55,10 +55,14 @@ final class CommandBinder {
       case Command.Prepare prepare -> bindPrepare(prepare);
       case Command.Execute execute -> bindExecute(execute);
       case Command.Truncate truncate ->
-          new BoundStatement.Truncate(resolveTables(truncate.tables()));
+          new BoundStatement.Truncate(
+              truncate.tables().stream()
+                  .map(state.getRelations()::resolveTable)
+                  .distinct()
+                  .toList());
       case Command.Optimize optimize ->
           new BoundStatement.Optimize(
-              state.getRelations().resolveTable(optimize.table()), optimize.purge());
+              state.getRelations().resolveTableOrStoredView(optimize.table()), optimize.purge());
       case Command.EraseLike erase -> EraseBinder.bind(erase, state);
       case Command.Erase erase -> EraseBinder.bind(erase, state);
       case Command.Restore restore -> HistoryBinder.bindRestore(restore, state);
@@ -78,7 +82,7 @@ final class CommandBinder {
   }
 
   private List<TableDefinition> resolveTables(List<QualifiedName> names) {
-    return names.stream().map(state.getRelations()::resolveTable).distinct().toList();
+    return names.stream().map(state.getRelations()::resolveTableOrStoredView).distinct().toList();
   }
 
   private BoundStatement bindCopyFrom(Command.CopyFrom copy) {

@@ -22,7 +22,7 @@ final class CommentBinder {
         RelationResolver.checkWritable(name);
         yield new BoundStatement.Comment(name, null, "", comment.text());
       }
-      case TABLE, VIEW, COLUMN -> {
+      case TABLE, VIEW, MATERIALIZED_VIEW, COLUMN -> {
         RelationResolver.Match match =
             relations.resolveRelation(comment.name(), state.getContext().getCatalog());
         RelationResolver.checkWritable(match.schemaName());
@@ -39,14 +39,8 @@ final class CommentBinder {
       Definition.Comment comment, Catalog.Relation relation, BindContext context) {
     String columnName = comment.columnName();
     if (columnName == null) {
-      boolean expectsView = comment.target() == Definition.CommentTarget.VIEW;
-      if (expectsView != (relation instanceof Catalog.View)) {
-        throw WharfException.format(
-            SqlState.WRONG_OBJECT_TYPE,
-            "\"%s\" is not a %s",
-            comment.name(),
-            expectsView ? "view" : "table");
-      }
+      RelationResolver.requireKind(
+          relation, Definition.RelationKind.valueOf(comment.target().name()), comment.name());
       return "";
     }
     if (relation instanceof Catalog.Table(TableDefinition table)) {

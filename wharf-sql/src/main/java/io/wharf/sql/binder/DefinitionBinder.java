@@ -20,6 +20,7 @@ import io.wharf.type.Type;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,8 @@ final class DefinitionBinder {
       case Definition.CreateTableLike create -> bindCreateTableLike(create);
       case Definition.CreateTableAs create -> bindCreateTableAs(create);
       case Definition.CreateView create -> bindCreateView(create);
+      case Definition.CreateMaterializedView create -> bindCreateMaterializedView(create);
+      case Definition.RefreshView refresh -> new MaterializedViewBinder(state).bindRefresh(refresh);
       case Definition.CreateSchema create -> bindCreateSchema(create);
       case Definition.DropRelations drop -> bindDropRelations(drop);
       case Definition.DropSchemas drop -> bindDropSchemas(drop);
@@ -114,7 +117,7 @@ final class DefinitionBinder {
     if (definition == null) {
       return new BoundStatement.NoOperation("CREATE TABLE");
     }
-    TableDefinition source = relations.resolveTable(create.source());
+    TableDefinition source = relations.resolveTableOrStoredView(create.source());
     state.getAccess().require(source, Privilege.SELECT);
     for (Field field : source.fields()) {
       definition.addColumn(field.name(), field.type(), field.nullable());
@@ -184,6 +187,15 @@ final class DefinitionBinder {
         builder.build(null, List.of()).withoutEraseGuard(), state.getParameters().getTypes());
   }
 
+  private BoundStatement bindCreateMaterializedView(Definition.CreateMaterializedView create) {
+    BoundQuery query =
+        bindDefiningQuery(create.query(), create.columnNames(), create.header().name());
+    TableDefinitionBuilder table = startTable(create.header());
+    return table == null
+        ? new BoundStatement.NoOperation("CREATE MATERIALIZED VIEW")
+        : new MaterializedViewBinder(state).bindCreate(create, table, query);
+  }
+
   private BoundQuery bindDefiningQuery(
       Query definingQuery, List<String> columnNames, QualifiedName name) {
     BoundQuery query = QueryBinder.bind(definingQuery, Scope.createRoot(state)).project(state);
@@ -222,7 +234,7 @@ final class DefinitionBinder {
     String name = create.name().name();
     ViewDefinition written =
         new ViewDefinition(
-            schemaName, name, create.columnNames(), create.queryText(), null, dialectVersion);
+            schemaName, name, create.columnNames(), create.queryText(), null, dialectVersion, null);
     BoundQuery query =
         relations.bindViewQuery(
             schemaName,
@@ -232,7 +244,8 @@ final class DefinitionBinder {
     Catalog.Relation existing = catalog.findRelation(schemaName, name);
     if (!create.orReplace()) {
       checkNameAvailable(schemaName, name);
-    } else if (existing instanceof Catalog.View(ViewDefinition replaced)) {
+    } else if (existing instanceof Catalog.View(ViewDefinition replaced)
+        && !replaced.isMaterialized()) {
       state.getAccess().requireOwner(replaced);
       StoredDefinitions.checkReplacement(replaced, query.columns(), state.getContext());
     } else if (existing != null) {
@@ -260,7 +273,7 @@ final class DefinitionBinder {
   }
 
   private BoundStatement bindDropRelations(Definition.DropRelations drop) {
-    String kind = drop.view() ? "view" : "table";
+    String kind = drop.kind().getSqlName().toLowerCase(Locale.ROOT);
     Set<TableDefinition> tables = new LinkedHashSet<>();
     Set<ViewDefinition> views = new LinkedHashSet<>();
     for (QualifiedName name : drop.names()) {
@@ -273,17 +286,19 @@ final class DefinitionBinder {
             SqlState.UNDEFINED_TABLE, "%s \"%s\" does not exist", kind, name);
       }
       RelationResolver.checkWritable(match.schemaName());
-      switch (match.relation()) {
-        case Catalog.Table(TableDefinition table) when !drop.view() -> tables.add(table);
-        case Catalog.View(ViewDefinition view) when drop.view() -> views.add(view);
-        default ->
-            throw WharfException.format(
-                SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a %s", name, kind);
+      RelationResolver.requireKind(match.relation(), drop.kind(), name);
+      if (match.relation() instanceof Catalog.View(ViewDefinition view)) {
+        views.add(view);
+      } else {
+        tables.add(((Catalog.Table) match.relation()).definition());
       }
     }
-    return drop.view()
-        ? new BoundStatement.DropViews(List.copyOf(views))
-        : new BoundStatement.DropTables(List.copyOf(tables));
+    return switch (drop.kind()) {
+      case TABLE -> new BoundStatement.DropTables(List.copyOf(tables));
+      case VIEW -> new BoundStatement.DropViews(List.copyOf(views));
+      case MATERIALIZED_VIEW ->
+          new BoundStatement.DropMaterializedViews(List.copyOf(tables), List.copyOf(views));
+    };
   }
 
   private BoundStatement bindDropSchemas(Definition.DropSchemas drop) {
@@ -298,22 +313,29 @@ final class DefinitionBinder {
   }
 
   private BoundStatement bindAlterTable(Definition.AlterTable alter) {
-    String commandTag = alter.view() ? "ALTER VIEW" : "ALTER TABLE";
+    String commandTag = "ALTER " + alter.kind().getSqlName();
     if (alter.ifExists() && relations.findRelation(alter.name(), catalog) == null) {
       return new BoundStatement.NoOperation(commandTag);
     }
-    if (relations.resolveRelation(alter.name(), catalog).relation()
-        instanceof Catalog.View(ViewDefinition view)) {
-      return bindRenameView(view, alter.alterations(), commandTag);
+    Catalog.Relation relation = relations.resolveRelation(alter.name(), catalog).relation();
+    if (alter.kind() != Definition.RelationKind.TABLE) {
+      RelationResolver.requireKind(relation, alter.kind(), alter.name());
     }
-    if (alter.view()) {
-      throw WharfException.format(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a view", alter.name());
-    }
-    return bindAlterations(relations.resolveTable(alter.name()), alter.alterations(), commandTag);
+    return relation instanceof Catalog.View(ViewDefinition view)
+        ? bindRenameView(view, alter.alterations(), commandTag)
+        : bindAlterations(
+            relations.resolveTableOrStoredView(alter.name()), alter.alterations(), commandTag);
   }
 
   private BoundStatement bindCreateIndex(Definition.CreateIndex create) {
-    TableDefinition table = relations.resolveTable(create.table());
+    // PostgreSQL needs an index for a concurrent refresh. An incremental view has no rows to index.
+    if (relations.resolveRelation(create.table(), catalog).relation()
+            instanceof Catalog.View(ViewDefinition view)
+        && view.isMaterialized()) {
+      state.getAccess().requireOwner(view);
+      return new BoundStatement.NoOperation("CREATE INDEX");
+    }
+    TableDefinition table = relations.resolveTableOrStoredView(create.table());
     return create.ifNotExists() && indexes.isNameTaken(table, requireNonNull(create.index().name()))
         ? new BoundStatement.NoOperation("CREATE INDEX")
         : bindAlterations(table, List.of(create.index()), "CREATE INDEX");
@@ -321,6 +343,7 @@ final class DefinitionBinder {
 
   private BoundStatement bindAlterations(
       TableDefinition previous, List<Definition.Alteration> alterations, String commandTag) {
+    MaterializedViewBinder.checkAlterations(previous, alterations);
     TableDefinitionBuilder definition = new TableDefinitionBuilder(previous);
     for (Definition.Alteration alteration : alterations) {
       switch (alteration) {
@@ -360,6 +383,7 @@ final class DefinitionBinder {
     }
     TableDefinition table = definition.build();
 
+    MaterializedViewBinder.checkKeys(table);
     List<Integer> uniqueKey = Lists.mapAll(TableKeys.getUniqueKey(table), Field::id);
     boolean addsKey =
         !uniqueKey.isEmpty()
@@ -390,7 +414,8 @@ final class DefinitionBinder {
             view.columnNames(),
             view.queryText(),
             view.sources(),
-            view.dialectVersion()),
+            view.dialectVersion(),
+            view.materializedTimeZone()),
         commandTag);
   }
 

@@ -3,6 +3,7 @@ package io.wharf.sql.binder;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
+import io.wharf.schema.StoredViews;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.ViewDefinition;
 import io.wharf.sql.ast.FromItem;
@@ -49,6 +50,12 @@ final class RelationBinder {
         switch (match.relation()) {
           case Catalog.Table(TableDefinition table) -> {
             state.getAccess().requireRead(table);
+            if (state.executes() && !StoredViews.isPopulated(table)) {
+              throw WharfException.format(
+                  SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                  "materialized view \"%s\" has not been populated: use REFRESH MATERIALIZED VIEW",
+                  table.name());
+            }
             yield exposeOutputs(
                 version instanceof ScanVersion.Past past
                     ? PastRows.scanVersion(table, past, state)

@@ -2,13 +2,17 @@ package io.wharf.sql.binder;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.schema.StoredViews;
 import io.wharf.schema.TableDefinition;
+import io.wharf.schema.ViewDefinition;
+import io.wharf.sql.ast.Definition;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.collection.Lists;
 import io.wharf.sql.parser.Parser;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -67,8 +71,42 @@ final class RelationResolver {
     return match;
   }
 
-  /** Returns the stored table that a statement changes or maintains. */
+  static Definition.RelationKind getKind(Catalog.Relation relation) {
+    if (relation instanceof Catalog.View(ViewDefinition view)) {
+      return view.isMaterialized()
+          ? Definition.RelationKind.MATERIALIZED_VIEW
+          : Definition.RelationKind.VIEW;
+    }
+    return relation instanceof Catalog.Table(TableDefinition table)
+            && StoredViews.isStoredView(table)
+        ? Definition.RelationKind.MATERIALIZED_VIEW
+        : Definition.RelationKind.TABLE;
+  }
+
+  static void requireKind(
+      Catalog.Relation relation, Definition.RelationKind kind, QualifiedName name) {
+    if (getKind(relation) != kind) {
+      throw WharfException.format(
+          SqlState.WRONG_OBJECT_TYPE,
+          "\"%s\" is not a %s",
+          name,
+          kind.getSqlName().toLowerCase(Locale.ROOT));
+    }
+  }
+
+  /** Returns the table whose rows a statement changes. */
   TableDefinition resolveTable(QualifiedName name) {
+    TableDefinition table = resolveTableOrStoredView(name);
+    if (StoredViews.isStoredView(table)) {
+      throw WharfException.format(
+              SqlState.WRONG_OBJECT_TYPE, "cannot change materialized view \"%s\"", name)
+          .withPosition(name.position());
+    }
+    return table;
+  }
+
+  /** Returns the table that a statement alters or maintains. */
+  TableDefinition resolveTableOrStoredView(QualifiedName name) {
     Match match = resolveRelation(name, context.getCatalog());
     checkWritable(match.schemaName());
     if (match.relation() instanceof Catalog.Table(TableDefinition table)) {

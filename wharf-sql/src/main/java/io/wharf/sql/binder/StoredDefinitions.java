@@ -32,7 +32,8 @@ public final class StoredDefinitions {
         view.columnNames(),
         view.queryText(),
         sources.getSources(),
-        view.dialectVersion());
+        view.dialectVersion(),
+        view.materializedTimeZone());
   }
 
   /** Returns the form to store of {@code view}, which has the query as it was written. */
@@ -52,7 +53,8 @@ public final class StoredDefinitions {
             view.columnNames(),
             text.rewrite(view.queryText(), view.isTemporary()),
             null,
-            view.dialectVersion()),
+            view.dialectVersion(),
+            view.materializedTimeZone()),
         context);
   }
 

@@ -106,6 +106,10 @@ final class TableDefinitionBuilder {
     return TargetColumns.resolveField(build(), columnName);
   }
 
+  void putProperties(Map<String, String> added) {
+    properties.putAll(added);
+  }
+
   void rename(String newName) {
     name = newName;
   }

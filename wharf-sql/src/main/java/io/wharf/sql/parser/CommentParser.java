@@ -28,13 +28,16 @@ final class CommentParser {
               new QualifiedName(null, null, tokens.expectIdentifier(), position),
               null,
               parseText());
-      case TABLE, VIEW ->
+      case TABLE, VIEW, MATERIALIZED_VIEW ->
           new Definition.Comment(target, tokens.parseQualifiedName(), null, parseText());
       case COLUMN -> parseColumnComment();
     };
   }
 
   private Definition.CommentTarget parseTarget() {
+    if (tokens.accept("materialized", "view")) {
+      return Definition.CommentTarget.MATERIALIZED_VIEW;
+    }
     for (Definition.CommentTarget target : Definition.CommentTarget.values()) {
       if (tokens.accept(target.name().toLowerCase(Locale.ROOT))) {
         return target;

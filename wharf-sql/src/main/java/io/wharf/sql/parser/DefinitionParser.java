@@ -29,7 +29,7 @@ final class DefinitionParser {
       Keywords.splitWords(
           """
           aggregate cast collation database domain event extension foreign function
-          index language materialized operator policy procedure publication recursive
+          index language operator policy procedure publication recursive
           routine rule schema sequence server statistics subscription system tablespace text trigger
           type unique unlogged view""");
 
@@ -58,6 +58,10 @@ final class DefinitionParser {
     }
     if (orReplace || temporary) {
       throw createObjectError("CREATE");
+    }
+    tokens.refuse("materialized", "CREATE MATERIALIZED VIEW");
+    if (tokens.accept("materialized", "view")) {
+      return parseCreateMaterializedView();
     }
     if (tokens.isAt("index") || tokens.isAt("unique")) {
       return indexes.parseCreateIndex();
@@ -88,14 +92,11 @@ final class DefinitionParser {
       boolean cascade = !tokens.accept("restrict") && tokens.accept("cascade");
       return new Definition.DropSchemas(names, ifExists, cascade);
     }
-    boolean view = tokens.isAt("view");
-    if (!tokens.acceptEither("view", "table")) {
-      throw createObjectError("DROP");
-    }
+    Definition.RelationKind kind = parseRelationKind("DROP");
     boolean ifExists = tokens.accept("if", "exists");
     List<QualifiedName> names = tokens.parseList(tokens::parseQualifiedName);
     tokens.acceptEither("cascade", "restrict");
-    return new Definition.DropRelations(view, names, ifExists);
+    return new Definition.DropRelations(kind, names, ifExists);
   }
 
   Statement parseAlter() {
@@ -105,20 +106,18 @@ final class DefinitionParser {
       tokens.next();
       return new Command.AlterSystem(Command.AlterSystem.Action.RESET_CLOCK);
     }
-    boolean view = tokens.accept("view");
-    if (!view && !tokens.accept("table")) {
-      throw createObjectError("ALTER");
-    }
+    Definition.RelationKind kind = parseRelationKind("ALTER");
     boolean ifExists = tokens.accept("if", "exists");
     tokens.accept("only");
     QualifiedName name = tokens.parseQualifiedName();
     if (tokens.isAt("owner", "to")) {
       return new AccessParser(tokens)
           .parseOwner(
-              view ? "ALTER VIEW" : "ALTER TABLE",
-              new AccessCommand.Relations(List.of(name), ifExists));
+              "ALTER " + kind.getSqlName(), new AccessCommand.Relations(List.of(name), ifExists));
     }
-    if (!view && tokens.isAt("add", "files") && tokens.peek(2).kind() == Token.Kind.STRING) {
+    if (kind == Definition.RelationKind.TABLE
+        && tokens.isAt("add", "files")
+        && tokens.peek(2).kind() == Token.Kind.STRING) {
       tokens.next();
       tokens.next();
       return new Definition.AddFiles(
@@ -135,7 +134,7 @@ final class DefinitionParser {
         alterations.add(parseAlteration());
       }
     } while (tokens.accept(","));
-    return new Definition.AlterTable(view, name, ifExists, alterations);
+    return new Definition.AlterTable(kind, name, ifExists, alterations);
   }
 
   private WharfException createObjectError(String command) {
@@ -189,12 +188,52 @@ final class DefinitionParser {
     TableHeader header = new TableHeader(name, temporary, ifNotExists, parseTableOptions());
     tokens.expect("as");
     Query query = expressions.getCollations().parseStoredColumns(queries::parseQuery);
+    return new Definition.CreateTableAs(header, columnNames, query, parseWithData());
+  }
+
+  private boolean parseWithData() {
     boolean withData = true;
     if (tokens.accept("with")) {
       withData = !tokens.accept("no");
       tokens.expect("data");
     }
-    return new Definition.CreateTableAs(header, columnNames, query, withData);
+    return withData;
+  }
+
+  private Definition parseCreateMaterializedView() {
+    boolean ifNotExists = parseIfNotExists();
+    QualifiedName name = tokens.parseQualifiedName();
+    List<String> columnNames = tokens.parseColumnNames();
+    TableHeader header =
+        new TableHeader(
+            name, false, ifNotExists, tokens.accept("with") ? parseOptions() : Map.of());
+    tokens.expect("as");
+    Token first = tokens.peek();
+    Query query = expressions.getCollations().parseStoredColumns(queries::parseQuery);
+    String queryText = tokens.getTextFrom(first);
+    return new Definition.CreateMaterializedView(
+        header, columnNames, query, queryText, parseWithData());
+  }
+
+  /** Every refresh is concurrent, because readers keep their snapshots. */
+  Definition parseRefresh() {
+    tokens.expect("refresh", "materialized");
+    tokens.expect("view");
+    tokens.accept("concurrently");
+    return new Definition.RefreshView(tokens.parseQualifiedName(), parseWithData());
+  }
+
+  private Definition.RelationKind parseRelationKind(String command) {
+    if (tokens.accept("materialized", "view")) {
+      return Definition.RelationKind.MATERIALIZED_VIEW;
+    }
+    if (tokens.accept("view")) {
+      return Definition.RelationKind.VIEW;
+    }
+    if (!tokens.accept("table")) {
+      throw createObjectError(command);
+    }
+    return Definition.RelationKind.TABLE;
   }
 
   private Map<String, String> parseTableOptions() {

@@ -24,7 +24,7 @@ public final class Parser {
   private static final Set<String> UNSUPPORTED_STATEMENTS =
       Keywords.splitWords(
           """
-          call checkpoint cluster do import listen load lock notify refresh reindex security""");
+          call checkpoint cluster do import listen load lock notify reindex security""");
 
   private final TokenStream tokens;
   private final QueryParser queries;
@@ -101,6 +101,7 @@ public final class Parser {
       case "create" -> new DefinitionParser(tokens, queries).parseCreate();
       case "drop" -> new DefinitionParser(tokens, queries).parseDrop();
       case "alter" -> new DefinitionParser(tokens, queries).parseAlter();
+      case "refresh" -> new DefinitionParser(tokens, queries).parseRefresh();
       case "comment" -> new CommentParser(tokens).parseComment();
       case "declare" -> new CursorParser(tokens, queries).parseDeclare();
       case "fetch", "move" -> new CursorParser(tokens, queries).parseFetch();

@@ -19,12 +19,12 @@ CREATE VIEW tables AS
 SELECT current_database() AS table_catalog, schema_name AS table_schema, name AS table_name,
   CASE WHEN temporary THEN 'LOCAL TEMPORARY' WHEN view_query IS NULL THEN 'BASE TABLE'
     ELSE 'VIEW' END AS table_type
-FROM system.relations WHERE schema_name <> 'system';
+FROM system.relations WHERE schema_name <> 'system' AND relation_kind <> 'm';
 
 CREATE VIEW views AS
 SELECT current_database() AS table_catalog, schema_name AS table_schema, name AS table_name,
   view_query AS view_definition, 'NONE' AS check_option, 'NO' AS is_updatable
-FROM system.relations WHERE view_query IS NOT NULL;
+FROM system.relations WHERE relation_kind = 'v';
 
 CREATE VIEW columns AS
 SELECT current_database() AS table_catalog, r.schema_name AS table_schema, r.name AS table_name,

@@ -24,13 +24,12 @@ SELECT oid, name AS relname, schema_oid AS relnamespace, 0::oid AS reltype, 0::o
   oid IN (SELECT relation_oid FROM system.index_columns) AS relhasindex, false AS relisshared,
   CASE WHEN temporary THEN 't' ELSE 'p' END AS relpersistence, kind AS relkind,
   0::int2 AS relchecks, false AS relhasrules, false AS relhastriggers, false AS relhassubclass,
-  false AS relrowsecurity, false AS relforcerowsecurity, true AS relispopulated,
+  false AS relrowsecurity, false AS relforcerowsecurity, populated AS relispopulated,
   'd' AS relreplident, false AS relispartition, access_list::text[] AS relacl,
   options::text[] AS reloptions, NULL::text AS relpartbound
-FROM (SELECT oid, name, schema_oid, owner_oid, temporary, row_count, access_list, options,
-      CASE WHEN view_query IS NULL THEN 'r' ELSE 'v' END AS kind
+FROM (SELECT oid, name, schema_oid, owner_oid, temporary, row_count, access_list, options, relation_kind AS kind, populated
     FROM system.relations
-    UNION ALL SELECT oid, name, schema_oid, owner_oid, temporary, 0, NULL, NULL, 'i' FROM pg_catalog.wharf_indexes) r;
+    UNION ALL SELECT oid, name, schema_oid, owner_oid, temporary, 0, NULL, NULL, 'i', true FROM pg_catalog.wharf_indexes) r;
 
 CREATE VIEW pg_index AS
 SELECT oid AS indexrelid, relation_oid AS indrelid, column_count AS indnatts, column_count AS indnkeyatts,
@@ -182,7 +181,13 @@ FROM system.relations WHERE view_query IS NULL;
 CREATE VIEW pg_views AS
 SELECT schema_name AS schemaname, name AS viewname, owner AS viewowner,
   view_query AS definition
-FROM system.relations WHERE view_query IS NOT NULL;
+FROM system.relations WHERE relation_kind = 'v';
+
+CREATE VIEW pg_matviews AS
+SELECT schema_name AS schemaname, name AS matviewname, owner AS matviewowner, NULL::name AS tablespace,
+  oid IN (SELECT relation_oid FROM system.index_columns) AS hasindexes, populated AS ispopulated,
+  view_query AS definition
+FROM system.relations WHERE relation_kind = 'm';
 
 -- Wharf has none of these objects, so the tables are empty.
 
@@ -201,7 +206,6 @@ CREATE TABLE pg_foreign_server (oid oid, srvname name);
 CREATE TABLE pg_foreign_table (ftrelid oid, ftserver oid, ftoptions text[]);
 CREATE TABLE pg_inherits (inhrelid oid, inhparent oid, inhseqno int, inhdetachpending bool);
 CREATE TABLE pg_language (oid oid, lanname name);
-CREATE TABLE pg_matviews (schemaname name, matviewname name, matviewowner name, definition text);
 CREATE TABLE pg_policies (schemaname name, tablename name, policyname name);
 CREATE TABLE pg_policy (oid oid, polname name, polrelid oid, polcmd "char", polpermissive bool,
   polroles oid[], polqual text, polwithcheck text);

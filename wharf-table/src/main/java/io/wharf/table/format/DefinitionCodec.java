@@ -13,9 +13,11 @@ import io.wharf.statistics.Domain;
 import io.wharf.table.model.Reservation;
 import io.wharf.table.model.ScanRead;
 import io.wharf.type.Value;
+import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -87,6 +89,7 @@ public final class DefinitionCodec {
         .addAllColumnNames(view.columnNames())
         .setQueryText(view.queryText())
         .setDialectVersion(view.dialectVersion())
+        .setMaterializedTimeZone(Objects.toString(view.materializedTimeZone(), ""))
         .setSourcesRecorded(view.sources() != null)
         .addAllSources(
             view.sources() == null
@@ -122,7 +125,10 @@ public final class DefinitionCodec {
                         source.getTableId(),
                         List.copyOf(source.getFieldIdsList())))
             : null,
-        view.getDialectVersion());
+        view.getDialectVersion(),
+        view.getMaterializedTimeZone().isEmpty()
+            ? null
+            : ZoneId.of(view.getMaterializedTimeZone()));
   }
 
   public static Stored.Reservation encodeReservation(Reservation reservation) {

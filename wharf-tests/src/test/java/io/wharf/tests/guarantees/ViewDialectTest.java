@@ -63,7 +63,8 @@ class ViewDialectTest extends InProcessClusterTest {
             view.columnNames(),
             view.queryText(),
             view.sources(),
-            dialectVersion);
+            dialectVersion,
+            null);
     cluster
         .getCommits()
         .commit(

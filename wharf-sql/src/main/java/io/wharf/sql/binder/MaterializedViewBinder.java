@@ -1,0 +1,199 @@
+package io.wharf.sql.binder;
+
+import static java.util.Objects.requireNonNull;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.schema.StoredViews;
+import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TableKeys;
+import io.wharf.schema.TableProperty;
+import io.wharf.schema.ViewDefinition;
+import io.wharf.sql.ast.Definition;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.LogicalStatement;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.RowOperation;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Binds CREATE and REFRESH MATERIALIZED VIEW. An incremental view is a view whose aggregates the
+ * coordinators maintain. Any other is a table: see {@link StoredViews}.
+ */
+final class MaterializedViewBinder {
+  private static final String INCREMENTAL_OPTION = "incremental";
+
+  private static final TableProperty<Boolean> INCREMENTAL =
+      new TableProperty<>(INCREMENTAL_OPTION, "true", TableProperty.AUTO_COMPACTION.parser());
+
+  private final BindState state;
+  private final BindContext context;
+
+  MaterializedViewBinder(BindState state) {
+    this.state = state;
+    this.context = state.getContext();
+  }
+
+  /** {@code table} has the view's name, and no column yet. */
+  BoundStatement bindCreate(
+      Definition.CreateMaterializedView create, TableDefinitionBuilder table, BoundQuery query) {
+    TableDefinition empty = table.build();
+    if (TableDefinition.isTemporarySchema(empty.schemaName())) {
+      throw new WharfException(
+          SqlState.FEATURE_NOT_SUPPORTED, "a materialized view cannot be temporary");
+    }
+    state.getParameters().checkUnused();
+    ViewDefinition view =
+        StoredDefinitions.resolveView(
+            new ViewDefinition(
+                empty.schemaName(),
+                empty.name(),
+                create.columnNames(),
+                create.queryText(),
+                null,
+                ViewDefinition.CURRENT_DIALECT_VERSION,
+                context.getConventions().timeZone()),
+            context);
+    Map<String, String> options = new LinkedHashMap<>(create.header().options());
+    String incrementalText = options.remove(INCREMENTAL_OPTION);
+    String obstacle =
+        incrementalText != null && !INCREMENTAL.parse(incrementalText)
+            ? "it has incremental = false"
+            : !options.isEmpty()
+                ? "it has table options"
+                : !state.isReusable()
+                    ? "it depends on the session"
+                    : IncrementalViews.findObstacle(query.plan());
+    if (obstacle == null) {
+      return new BoundStatement.CreateView(view, false);
+    }
+    if (incrementalText != null && INCREMENTAL.parse(incrementalText)) {
+      throw WharfException.format(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "materialized view \"%s\" cannot be incremental, because %s",
+          view.name(),
+          obstacle);
+    }
+    ResultColumnTypes types = new ResultColumnTypes(query.plan());
+    query
+        .columns()
+        .forEach(
+            column -> table.addColumn(column.name(), types.getColumnType(column.value()), true));
+    options.forEach(table::setOption);
+    table.markCreatedFromQuery();
+    table.putProperties(StoredViews.encodeQuery(view));
+    table.putProperties(
+        StoredViews.setSourceIds(
+            Map.of(), create.withData() ? collectSourceIds(query.plan()) : null));
+    TableDefinition stored = table.build();
+    checkKeys(stored);
+    return new BoundStatement.StoreView(
+        null,
+        stored,
+        create.withData() ? bindRows(stored, query) : null,
+        "materialized view \"%s\" is stored, and changes only at REFRESH, because %s"
+            .formatted(view.name(), obstacle));
+  }
+
+  BoundStatement bindRefresh(Definition.RefreshView refresh) {
+    Catalog.Relation relation =
+        state.getRelations().resolveRelation(refresh.name(), context.getCatalog()).relation();
+    RelationResolver.requireKind(
+        relation, Definition.RelationKind.MATERIALIZED_VIEW, refresh.name());
+    if (relation instanceof Catalog.View(ViewDefinition view)) {
+      return new BoundStatement.RefreshView(view);
+    }
+    TableDefinition previous = ((Catalog.Table) relation).definition();
+    ViewDefinition view = requireNonNull(StoredViews.findQuery(previous));
+    BoundQuery query =
+        !refresh.withData()
+            ? null
+            : state
+                .getAccess()
+                .bindInView(
+                    view, () -> RelationBinder.bindView(view, refresh.name().position(), state));
+    Map<String, String> properties =
+        StoredViews.setSourceIds(
+            previous.properties(), query == null ? null : collectSourceIds(query.plan()));
+    TableDefinition table =
+        properties.equals(previous.properties()) ? previous : previous.withProperties(properties);
+    return new BoundStatement.StoreView(
+        previous, table, query == null ? null : bindRows(table, query), null);
+  }
+
+  /**
+   * Throws 42809 unless each of {@code alterations} leaves the columns of a stored view as they
+   * are.
+   */
+  static void checkAlterations(TableDefinition table, List<Definition.Alteration> alterations) {
+    if (StoredViews.isStoredView(table)
+        && !alterations.stream()
+            .allMatch(
+                alteration ->
+                    alteration instanceof Definition.RenameTable
+                        || alteration instanceof Definition.RenameColumn
+                        || alteration instanceof Definition.AddIndex
+                        || alteration instanceof Definition.SetOptions)) {
+      throw WharfException.format(
+          SqlState.WRONG_OBJECT_TYPE,
+          "cannot change the columns of materialized view \"%s\"",
+          table.name());
+    }
+  }
+
+  /**
+   * Throws 0A000 if {@code table} is a stored view with an erase key, whose erasures REFRESH would
+   * undo.
+   */
+  static void checkKeys(TableDefinition table) {
+    if (StoredViews.isStoredView(table) && TableKeys.findEraseKey(table) != null) {
+      throw WharfException.format(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "materialized view \"%s\" cannot have an erase_key",
+          table.name());
+    }
+  }
+
+  private LogicalStatement.Modification bindRows(TableDefinition table, BoundQuery query) {
+    for (long sourceId : StoredViews.listSourceIds(table)) {
+      TableDefinition source = context.getCatalog().findDefinition(sourceId);
+      if (source != null) {
+        StoredViews.checkSource(table, source);
+      }
+    }
+    List<Expression> row =
+        new TargetColumns(table, state)
+            .completeRow(table.fields(), NamedValue.getValues(query.columns()));
+    return new ModificationBuilder(table, query.plan(), RowOperation.INSERT, row, state)
+        .build(null, List.of());
+  }
+
+  /** Includes the sources of the stored views that {@code root} reads. */
+  private Set<Long> collectSourceIds(PlanNode root) {
+    Set<Long> ids = new HashSet<>();
+    PlanNodes.visitAll(
+        root,
+        node -> {
+          if (node instanceof PlanNode.Scan scan && ids.add(scan.tableId())) {
+            TableDefinition source = context.getCatalog().findDefinition(scan.tableId());
+            ids.addAll(source == null ? List.of() : StoredViews.listSourceIds(source));
+          }
+          PlanNodes.getExpressions(node)
+              .forEach(expression -> addSubquerySourceIds(expression, ids));
+        });
+    return ids;
+  }
+
+  private void addSubquerySourceIds(Expression expression, Set<Long> ids) {
+    if (expression instanceof Expression.Subquery subquery) {
+      ids.addAll(collectSourceIds(subquery.plan()));
+    }
+    Expressions.getChildren(expression).forEach(child -> addSubquerySourceIds(child, ids));
+  }
+}

@@ -21,10 +21,15 @@ import java.util.TreeSet;
  *
  * @param table its last definition
  * @param lostNames the names that its erasures apply to, and that it does not have at the end
+ * @param hasErasedName whether it ends under a name that its erasures apply to
  * @param heirIds the permanent tables that survive, and ran {@code ERASE ... LIKE} on it
  */
 public record ErasureObligation(
-    TableDefinition table, String ownerName, Set<Name> lostNames, List<Long> heirIds) {
+    TableDefinition table,
+    String ownerName,
+    Set<Name> lostNames,
+    boolean hasErasedName,
+    List<Long> heirIds) {
   /** Returns the obligations of the transaction that applies {@code changes} to {@code base}. */
   public static List<ErasureObligation> listAll(Snapshot base, List<Change> changes) {
     return new Finder(base, base.overlay(changes)).listObligations(changes);
@@ -54,9 +59,7 @@ public record ErasureObligation(
               return;
             }
             boolean isLive = end.findTable(tableId) != null;
-            if (isLive) {
-              names.remove(Name.of(table));
-            }
+            boolean hasErasedName = isLive && names.remove(Name.of(table));
             if (!isLive
                 || !List.copyOf(names).equals(base.getErasureGuard(tableId).reservedNames())
                 || names.stream()
@@ -67,6 +70,7 @@ public record ErasureObligation(
                       table,
                       ownerNames.getOrDefault(object, base.access.getList(object).ownerName()),
                       names,
+                      hasErasedName,
                       heirIds.getOrDefault(tableId, List.of())));
             }
           });

@@ -129,6 +129,16 @@ public final class CatalogLookups {
     return files;
   }
 
+  /** Returns the tables in which the transaction has erased keys. */
+  Stream<Long> streamErasedTableIds() {
+    return uncommittedChanges.get().stream()
+        .flatMap(
+            change ->
+                change instanceof Change.Erase erase && erase.keyCount() > 0
+                    ? Stream.of(erase.tableId())
+                    : Stream.empty());
+  }
+
   void requireFreshSnapshot() {
     requiresFreshSnapshot = true;
   }

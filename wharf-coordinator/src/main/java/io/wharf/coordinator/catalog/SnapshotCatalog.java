@@ -129,7 +129,7 @@ public final class SnapshotCatalog implements Catalog, Statistics {
     TableState present = newest.findTable(tableId);
     if ((present == null || !present.getDefinition().name().equals(table.name()))
         && !lookups.ignoresErasures()) {
-      if (newest.precedesErasure(tableId)) {
+      if (newest.precedesErasure(tableId) || hasErasedFromOtherTable(tableId)) {
         throw WharfException.format(
             SqlState.SNAPSHOT_TOO_OLD,
             "version %d of table \"%s\" cannot be read, because the table was dropped or renamed, and may hold rows that were erased from another table: a superuser can read it after SET LOCAL wharf.ignore_erasures = on",
@@ -149,6 +149,13 @@ public final class SnapshotCatalog implements Catalog, Statistics {
             known -> known != null && TableKeys.findEraseKey(known.getDefinition()) != null)) {
       lookups.requireFreshSnapshot();
     }
+  }
+
+  /** Returns whether this transaction has run an ERASE on another permanent table. */
+  private boolean hasErasedFromOtherTable(long tableId) {
+    return lookups
+        .streamErasedTableIds()
+        .anyMatch(id -> id != tableId && !snapshot.isTemporaryTable(id));
   }
 
   private Snapshot getErasureSnapshot() {

@@ -157,12 +157,12 @@ final class ErasureTransfer {
         throw createNameError(source, name.name(), "a view cannot hold erasures");
       }
     }
+    boolean isReplaced = !successorIds.isEmpty() && !obligation.hasErasedName();
     if (!isDropped) {
       guards.put(
-          source.id(),
-          successorIds.isEmpty() ? new ErasureGuard(false, freeNames) : ErasureGuard.RELEASED);
+          source.id(), isReplaced ? ErasureGuard.RELEASED : new ErasureGuard(false, freeNames));
     }
-    if (!successorIds.isEmpty()) {
+    if (isReplaced) {
       inheritNames(successorIds.getFirst(), freeNames);
     } else if (isDropped && !isIgnored) {
       planDrop(obligation);

@@ -416,7 +416,7 @@ class AdoptedLocationsTest extends ExternalFileTestBase {
     client.execute("DROP TABLE t", CREATE_TABLE, "INSERT INTO t VALUES (2), (3)");
 
     assertThat(client.tryExecute(formatAddFiles(""))).isEqualTo("55000");
-    client.execute("ERASE FROM t WHERE id = 2", "OPTIMIZE t PURGE", "VACUUM t");
+    client.execute("ERASE FROM t WHERE id = 2", "OPTIMIZE t PURGE", "VACUUM t", "VACUUM DROPPED");
     assertThat(client.query(LAST_ERASURE_STATE)).isEqualTo("residual");
   }
 

@@ -93,6 +93,15 @@ class ErasureTransferTest extends InProcessClusterTest {
   }
 
   @Test
+  void replacedTableStaysGuardedUnderItsFormerName() {
+    first.execute(
+        "ALTER TABLE t RENAME TO u",
+        "ALTER TABLE u RENAME TO t; CREATE TABLE u (LIKE t INCLUDING ALL)");
+    assertThat(second.tryExecute("DROP TABLE t")).isEqualTo("55000");
+    assertThat(second.tryExecute("DROP TABLE u")).isEqualTo("55000");
+  }
+
+  @Test
   void successorInAnotherSchemaReservesName() {
     String successor = getSchemaName() + "_2.t";
     first.execute(

@@ -44,6 +44,16 @@ class ReplacedTableHistoryTest extends InProcessClusterTest {
   }
 
   @Test
+  void refusesDroppedTableAfterEraseOfSameTransaction() {
+    first.execute(SWAP, "DROP TABLE spare", "ALTER TABLE t RENAME TO u");
+    assertThat(
+            first.tryExecute(
+                "ERASE FROM u WHERE customer = 42; RESTORE TABLE t TO VERSION AS OF " + start))
+        .isEqualTo("72000");
+    assertThat(second.query("SELECT count(*) FROM u")).isEqualTo("2");
+  }
+
+  @Test
   void copyOfPastVersionConflictsWithErase() {
     first.execute("CREATE TABLE u (LIKE t)");
     first.execute("BEGIN", "INSERT INTO u SELECT * FROM t FOR VERSION AS OF " + start);

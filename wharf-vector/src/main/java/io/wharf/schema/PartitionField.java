@@ -41,6 +41,10 @@ public record PartitionField(int fieldId, Transform transform, int bucketCount) 
     BUCKET
   }
 
+  public boolean isBucket() {
+    return transform == Transform.BUCKET;
+  }
+
   /** Returns the type of the partition values of a column of {@code type}. */
   public Type getResultType(Type type) {
     return switch (transform) {

@@ -2,6 +2,7 @@ package io.wharf.schema;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Every partitioning that a table has had. A data file keeps the one that it was written with.
@@ -18,6 +19,11 @@ public record PartitionSpecs(List<List<PartitionField>> specs, int currentId) {
 
   public List<PartitionField> getSpec(int specId) {
     return specs.get(specId);
+  }
+
+  /** Returns the first bucket field of the current spec, or null if it has none. */
+  public @Nullable PartitionField findBucketField() {
+    return getSpec(currentId).stream().filter(PartitionField::isBucket).findFirst().orElse(null);
   }
 
   /** Makes {@code spec} the current one, under its former id if it has one. */

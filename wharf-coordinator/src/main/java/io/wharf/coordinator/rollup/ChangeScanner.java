@@ -162,7 +162,8 @@ final class ChangeScanner {
             Expression.TRUE,
             List.of(),
             false,
-            Lists.mapAll(columns, PlanNode.ScanColumn::variable));
+            Lists.mapAll(columns, PlanNode.ScanColumn::variable),
+            /* buckets= */ null);
     // A write or a query waits for these rows, so the priority is not BACKGROUND.
     runtime
         .runners()

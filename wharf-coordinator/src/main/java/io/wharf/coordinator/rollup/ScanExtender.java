@@ -75,7 +75,8 @@ final class ScanExtender {
             scan.filter(),
             scan.dynamicFilters(),
             scan.replicated(),
-            List.copyOf(outputs));
+            List.copyOf(outputs),
+            /* buckets= */ null);
     if (!tags.isEmpty()) {
       leaf =
           new PlanNode.Project(

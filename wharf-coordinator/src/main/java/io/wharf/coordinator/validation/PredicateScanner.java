@@ -213,7 +213,8 @@ final class PredicateScanner {
             new Expression.Or(flags.stream().map(Assignment::expression).toList()),
             List.of(),
             false,
-            List.copyOf(variables.values()));
+            List.copyOf(variables.values()),
+            /* buckets= */ null);
     PlanNode projection = new PlanNode.Project(scan, flags);
     return new PlanNode.Aggregate(
         projection, projection.outputs(), List.of(), PlanNode.Step.SINGLE);

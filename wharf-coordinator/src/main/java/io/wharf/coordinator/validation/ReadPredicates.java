@@ -178,6 +178,7 @@ public final class ReadPredicates implements PredicateEvaluator {
         scan.filter(),
         dynamicFilters,
         false,
-        List.of());
+        List.of(),
+        /* buckets= */ null);
   }
 }

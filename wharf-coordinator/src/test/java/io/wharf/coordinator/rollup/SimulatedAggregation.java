@@ -129,6 +129,7 @@ record SimulatedAggregation(
         Expression.TRUE,
         List.of(),
         table.equals(SimulatedTables.KINDS),
-        Lists.mapAll(List.of(columns), PlanNode.ScanColumn::variable));
+        Lists.mapAll(List.of(columns), PlanNode.ScanColumn::variable),
+        /* buckets= */ null);
   }
 }

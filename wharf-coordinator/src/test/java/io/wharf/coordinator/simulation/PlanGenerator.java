@@ -129,7 +129,8 @@ final class PlanGenerator {
         Expression.TRUE,
         List.of(),
         false,
-        List.of());
+        List.of(),
+        /* buckets= */ null);
   }
 
   private static PlanNode createUnion(List<PlanNode> inputs) {

@@ -84,7 +84,7 @@ final class PlanCompiler {
             case PARTIAL -> compilePartialAggregation(aggregate);
             case INTERMEDIATE ->
                 PartialAggregation.createMerger(runtime, aggregate, compile(aggregate.input()));
-            case SINGLE, FINAL ->
+            case SINGLE, DISJOINT, FINAL ->
                 new CompleteAggregation(
                     runtime,
                     aggregate,

@@ -90,7 +90,8 @@ public final class ScanService {
             Expression.TRUE,
             List.of(),
             false,
-            outputs);
+            outputs,
+            /* buckets= */ null);
     TableScan scan =
         new TableScan(
             cache,

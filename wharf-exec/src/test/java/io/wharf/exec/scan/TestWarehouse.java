@@ -100,7 +100,8 @@ public final class TestWarehouse extends SingleTaskContext {
         filter,
         dynamicFilters,
         false,
-        outputs.stream().map(TestWarehouse::toVariable).toList());
+        outputs.stream().map(TestWarehouse::toVariable).toList(),
+        /* buckets= */ null);
   }
 
   /** Passes {@code rows} to {@code sink} in full batches, without finishing it. */

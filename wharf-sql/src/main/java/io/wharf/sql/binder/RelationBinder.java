@@ -102,7 +102,8 @@ final class RelationBinder {
         Expression.TRUE,
         List.of(),
         false,
-        Lists.mapAll(columns, PlanNode.ScanColumn::variable));
+        Lists.mapAll(columns, PlanNode.ScanColumn::variable),
+        /* buckets= */ null);
   }
 
   /** Returns {@code scan} with {@code fields} as further outputs. */
@@ -117,7 +118,8 @@ final class RelationBinder {
         scan.filter(),
         scan.dynamicFilters(),
         scan.replicated(),
-        Lists.concatenate(scan.outputs(), Lists.mapAll(columns, PlanNode.ScanColumn::variable)));
+        Lists.concatenate(scan.outputs(), Lists.mapAll(columns, PlanNode.ScanColumn::variable)),
+        /* buckets= */ null);
   }
 
   private static List<PlanNode.ScanColumn> createColumns(List<Field> fields, BindState state) {

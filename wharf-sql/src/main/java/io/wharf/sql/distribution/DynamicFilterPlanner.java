@@ -128,7 +128,8 @@ final class DynamicFilterPlanner {
         scan.filter(),
         filters,
         replicated,
-        scan.outputs());
+        scan.outputs(),
+        /* buckets= */ null);
   }
 
   boolean filtersAnyScan(PlanNode root) {

@@ -58,7 +58,8 @@ final class EraseGuardPlanner {
                     scan.filter(),
                     List.of(new PlanNode.DynamicFilter(FILTER_ID, scan.outputs())),
                     false,
-                    scan.outputs()),
+                    scan.outputs(),
+                    /* buckets= */ null),
                 Fragment.Distribution.SOURCE));
   }
 

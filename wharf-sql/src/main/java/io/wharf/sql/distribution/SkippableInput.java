@@ -29,7 +29,8 @@ public record SkippableInput(Scan requiredScan, Set<Integer> emptiedIds, Set<Int
             requiredScan.filter(),
             /* dynamicFilters= */ List.of(),
             /* replicated= */ false,
-            /* outputs= */ List.of());
+            /* outputs= */ List.of(),
+            /* buckets= */ null);
     return new Fragment(
         0,
         RowLimit.keepFirstRows(scan, List.of(), 1),

@@ -77,7 +77,8 @@ final class ColumnPruner {
             scan.filter(),
             scan.dynamicFilters(),
             scan.replicated(),
-            retain(scan.outputs(), required));
+            retain(scan.outputs(), required),
+            /* buckets= */ null);
       }
       // COPY validates the columns that it reads, so a discarded one must still be read.
       case TopKeys _ -> throw new IllegalArgumentException("not a node of a logical plan: " + node);

@@ -125,7 +125,8 @@ public final class PlanCopier {
                   scan.dynamicFilters(),
                   filter -> new DynamicFilter(filter.filterId(), renameAll(filter.keys()))),
               scan.replicated(),
-              renameAll(scan.outputs()));
+              renameAll(scan.outputs()),
+              /* buckets= */ null);
       case ExternalInput input ->
           new ExternalInput(
               input.sourceName(),

@@ -60,7 +60,8 @@ final class RowFieldPushdown {
         filter,
         scan.dynamicFilters(),
         scan.replicated(),
-        outputs);
+        outputs,
+        /* buckets= */ null);
   }
 
   private Expression replaceLookups(Expression expression) {

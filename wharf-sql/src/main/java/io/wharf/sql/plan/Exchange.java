@@ -17,6 +17,11 @@ public record Exchange(
     BROADCAST,
     /** Rows with equal keys go to the same task. */
     HASH,
+    /**
+     * Each row goes to the task that scans the table bucket of its one key. The consumer has a scan
+     * with {@link PlanNode.ScanBuckets}.
+     */
+    BUCKET,
     /** Each row goes to any one task. */
     ARBITRARY
   }

@@ -3,6 +3,7 @@ package io.wharf.sql.plan;
 import static io.wharf.sql.collection.Lists.concatenate;
 import static io.wharf.sql.collection.Lists.mapAll;
 
+import io.wharf.schema.Bucketing;
 import io.wharf.schema.Field;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,12 +23,20 @@ public sealed interface PlanNode {
   record DynamicFilter(int filterId, List<Variable> keys) {}
 
   /**
+   * One of two scans that together read a table by the buckets of {@code key}. One reads the files
+   * that have a bucket, in tasks that get whole buckets. The residual one reads all other files,
+   * and sends their rows to those tasks. Both have the same scan id.
+   */
+  record ScanBuckets(Variable key, Bucketing bucketing, boolean isResidual) {}
+
+  /**
    * The live rows of a table that satisfy {@code filter}.
    *
    * @param scanId unique in the statement; tasks receive their files under it
    * @param version which state of the table the scan reads
    * @param columns the columns that {@code outputs}, {@code filter} and {@code dynamicFilters} use
    * @param replicated whether every task of the fragment reads all files, instead of its share
+   * @param buckets null, except in a distributed plan that divides the table's rows by bucket
    */
   record Scan(
       int scanId,
@@ -38,7 +47,8 @@ public sealed interface PlanNode {
       Expression filter,
       List<DynamicFilter> dynamicFilters,
       boolean replicated,
-      List<Variable> outputs)
+      List<Variable> outputs,
+      @Nullable ScanBuckets buckets)
       implements PlanNode {
     public static final ScanVersion CURRENT_VERSION = new ScanVersion.Current();
 
@@ -52,7 +62,8 @@ public sealed interface PlanNode {
           filter,
           dynamicFilters,
           replicated,
-          newOutputs);
+          newOutputs,
+          buckets);
     }
 
     public Scan withVersion(ScanVersion newVersion) {
@@ -65,7 +76,22 @@ public sealed interface PlanNode {
           filter,
           dynamicFilters,
           replicated,
-          outputs);
+          outputs,
+          buckets);
+    }
+
+    public Scan withBuckets(@Nullable ScanBuckets newBuckets) {
+      return new Scan(
+          scanId,
+          tableId,
+          tableName,
+          version,
+          columns,
+          filter,
+          dynamicFilters,
+          replicated,
+          outputs,
+          newBuckets);
     }
 
     public Scan withFilter(Expression newFilter) {
@@ -78,7 +104,8 @@ public sealed interface PlanNode {
           newFilter,
           dynamicFilters,
           replicated,
-          outputs);
+          outputs,
+          buckets);
     }
   }
 
@@ -155,11 +182,15 @@ public sealed interface PlanNode {
   /**
    * The role of an aggregation. PARTIAL turns rows into states, and INTERMEDIATE merges states.
    * Both may emit a group any number of times.
+   *
+   * <p>So may DISJOINT, which is PARTIAL for an input that is divided by the argument of its
+   * distinct counts. It emits their counts, which a later step adds, instead of their sets.
    */
   enum Step {
     SINGLE,
     PARTIAL,
 
+    DISJOINT,
     INTERMEDIATE,
     FINAL
   }

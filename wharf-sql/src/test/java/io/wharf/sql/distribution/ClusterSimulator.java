@@ -166,7 +166,7 @@ final class ClusterSimulator {
     List<List<List<Value>>> targets =
         switch (exchange.kind()) {
           case BROADCAST -> partitions;
-          case HASH ->
+          case HASH, BUCKET ->
               List.of(
                   partitions.get(
                       new SplittableRandom(

@@ -1,0 +1,70 @@
+package io.wharf.schema;
+
+import io.wharf.type.Type;
+import io.wharf.type.Value;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first bucket field of a table's current partitioning, by which its files are placed and its
+ * scans are divided.
+ *
+ * <p>Invariant: rows with equal keys have the same bucket, whichever partition or table they are
+ * in. A file has a bucket only if its own spec records one that determines it.
+ *
+ * @param valueIndexes by spec id, the index of a partition value that determines the bucket
+ */
+public record Bucketing(int fieldId, int bucketCount, Map<Integer, Integer> valueIndexes) {
+  /** The bucket of a file that may have rows of any. */
+  public static final int NO_BUCKET = -1;
+
+  /** The bucket of the rows whose key is NULL. */
+  public static final int NULL_BUCKET = 0;
+
+  /** Each bucket needs a shard of its own. */
+  public static final int MAX_BUCKET_COUNT = 1 << 14;
+
+  /**
+   * Returns null if the table has no buckets, or if they would leave more than half of {@code
+   * workerCount} workers without a file.
+   */
+  public static @Nullable Bucketing tryCreate(TableDefinition table, int workerCount) {
+    PartitionField key = table.partitionSpecs().findBucketField();
+    if (key == null
+        || key.bucketCount() > MAX_BUCKET_COUNT
+        || 2 * key.bucketCount() < workerCount) {
+      return null;
+    }
+    Map<Integer, Integer> valueIndexes = new HashMap<>();
+    List<List<PartitionField>> specs = table.partitionSpecs().specs();
+    for (int specId = 0; specId < specs.size(); specId++) {
+      for (int index = 0; index < specs.get(specId).size(); index++) {
+        PartitionField field = specs.get(specId).get(index);
+        if (field.isBucket()
+            && field.fieldId() == key.fieldId()
+            && field.bucketCount() % key.bucketCount() == 0) {
+          valueIndexes.putIfAbsent(specId, index);
+        }
+      }
+    }
+    return new Bucketing(key.fieldId(), key.bucketCount(), Map.copyOf(valueIndexes));
+  }
+
+  /** Returns the bucket of {@code key}, which may be NULL. */
+  public static int computeBucket(Type type, Value key, int bucketCount) {
+    return key.isNull() ? NULL_BUCKET : PartitionField.computeBucket(type, key, bucketCount);
+  }
+
+  /** Returns the bucket of a file's partition, or {@link #NO_BUCKET}. */
+  public int findBucket(int specId, List<Value> partitionValues) {
+    Integer index = valueIndexes.get(specId);
+    if (index == null || index >= partitionValues.size()) {
+      return NO_BUCKET;
+    }
+    return partitionValues.get(index) instanceof Value.LongValue(long bucket)
+        ? Math.floorMod(bucket, bucketCount)
+        : NULL_BUCKET;
+  }
+}

@@ -24,6 +24,7 @@ import io.wharf.worker.Node;
 import io.wharf.worker.NodeConfiguration;
 import io.wharf.worker.Worker;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.net.InetAddress;
@@ -377,7 +378,11 @@ public final class InProcessCluster implements AutoCloseable {
         Proxy.newProxyInstance(
             getClass().getClassLoader(),
             new Class<?>[] {ObjectStore.class},
-            (_, method, arguments) -> {
+            (proxy, method, arguments) -> {
+              // Interceptors see each deletion of a batch.
+              if (method.getName().equals("deleteAll")) {
+                return InvocationHandler.invokeDefault(proxy, method, arguments);
+              }
               if (method.getName().equals("close")) {
                 return closed.getAndSet(true);
               }

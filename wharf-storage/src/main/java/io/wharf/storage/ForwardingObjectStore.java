@@ -82,6 +82,11 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   }
 
   @Override
+  public boolean isRemote() {
+    return delegate.isRemote();
+  }
+
+  @Override
   public boolean isThrottled() {
     return delegate.isThrottled();
   }

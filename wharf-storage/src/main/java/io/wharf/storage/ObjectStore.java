@@ -103,6 +103,11 @@ public interface ObjectStore extends AutoCloseable {
   default void deleteNoncurrentVersions(String prefix, Predicate<String> nameFilter)
       throws IOException {}
 
+  /** Returns whether each call is a request to a service, and so takes milliseconds. */
+  default boolean isRemote() {
+    return false;
+  }
+
   /** Returns whether the service has throttled a request in the last few seconds. Never blocks. */
   default boolean isThrottled() {
     return false;

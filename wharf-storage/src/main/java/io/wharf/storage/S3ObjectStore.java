@@ -60,7 +60,7 @@ public final class S3ObjectStore implements ObjectStore {
   /** The objects that can exceed one part. Other programs may share a bucket's root. */
   private static final Pattern OWN_NAME =
       Pattern.compile(
-          "(data|iceberg/tables|iceberg/locations)/\\d+/.*|(checkpoints|backup|gc/summaries)/\\d{20}.*|log/\\d{20}");
+          "(data|iceberg/tables|iceberg/locations)/\\d+/.*|(checkpoints|backup|gc/summaries)/\\d{20}.*|log/([0-9a-f-]{36}/)?\\d{20}");
 
   private static final int MAX_CONFLICT_ATTEMPTS = 8;
   private static final int CONFLICT = 409;
@@ -340,6 +340,11 @@ public final class S3ObjectStore implements ObjectStore {
     } catch (SdkException e) {
       throw createFailure("list versions under", prefix, e);
     }
+  }
+
+  @Override
+  public boolean isRemote() {
+    return true;
   }
 
   @Override

@@ -37,6 +37,8 @@ public final class CheckpointCodec {
         Stored.Checkpoint.newBuilder()
             .setWarehouseId(ValueCodec.encodeUuid(snapshot.warehouseId))
             .setSequence(snapshot.sequence)
+            .setFormatVersion(snapshot.format.version())
+            .setLastFlatSequence(snapshot.format.lastFlatSequence())
             .setCommitter(snapshot.committer)
             .addAllSchemaNames(snapshot.getSchemaNames())
             .setFileLedger(FileLedgerCodec.encode(snapshot.fileLedger))
@@ -83,6 +85,9 @@ public final class CheckpointCodec {
         new SnapshotEditor(
             Snapshot.createEmpty(ValueCodec.decodeUuid(checkpoint.getWarehouseId())));
     editor.sequence = checkpoint.getSequence();
+    editor.format =
+        editor.format.recordVersion(
+            checkpoint.getFormatVersion(), checkpoint.getLastFlatSequence());
     editor.fileLedger = FileLedgerCodec.decode(checkpoint);
     editor.time = LogTimeCodec.decodeTime(checkpoint);
     editor.committer = checkpoint.getCommitter();

@@ -14,6 +14,7 @@ import io.wharf.table.model.ErasureBatch;
 import io.wharf.table.model.ErasureGuard;
 import io.wharf.table.model.GcWatermark;
 import io.wharf.table.model.IdempotencyKeys;
+import io.wharf.table.model.LogFormat;
 import io.wharf.table.model.LogTime;
 import io.wharf.table.model.Reservation;
 import io.wharf.table.model.SequenceRanges;
@@ -36,6 +37,7 @@ import org.pcollections.TreePMap;
 public final class Snapshot {
   final UUID warehouseId;
   final long sequence;
+  final LogFormat format;
   final LogTime time;
   final String committer;
   final RelationNames namespace;
@@ -61,6 +63,7 @@ public final class Snapshot {
   private Snapshot(UUID warehouseId) {
     this.warehouseId = warehouseId;
     sequence = -1;
+    format = LogFormat.UNRECORDED;
     time = LogTime.INITIAL;
     committer = "";
     namespace = RelationNames.EMPTY;
@@ -82,6 +85,7 @@ public final class Snapshot {
   Snapshot(SnapshotEditor editor) {
     warehouseId = editor.warehouseId;
     sequence = editor.sequence;
+    format = editor.format;
     time = editor.time;
     committer = editor.committer;
     namespace = editor.namespace;
@@ -108,6 +112,10 @@ public final class Snapshot {
     return sequence;
   }
 
+  public LogFormat getFormat() {
+    return format;
+  }
+
   public LogTime getTime() {
     return time;
   }
@@ -122,7 +130,7 @@ public final class Snapshot {
     return time.runningMillis();
   }
 
-  /** Returns the address of the node that wrote the last entry, which holds the committer lease. */
+  /** Returns the address of the node that wrote the last entry, which is the leader. */
   public String getCommitter() {
     return committer;
   }

@@ -21,6 +21,7 @@ import io.wharf.table.model.ErasureBatch;
 import io.wharf.table.model.ErasureGuard;
 import io.wharf.table.model.GcWatermark;
 import io.wharf.table.model.IdempotencyKeys;
+import io.wharf.table.model.LogFormat;
 import io.wharf.table.model.LogTime;
 import io.wharf.table.model.PositionDeleteDigest;
 import io.wharf.table.model.Reservation;
@@ -45,6 +46,7 @@ import org.pcollections.PMap;
 public final class SnapshotEditor {
   final UUID warehouseId;
   long sequence;
+  LogFormat format;
   LogTime time;
   String committer;
   RelationNames namespace;
@@ -66,6 +68,7 @@ public final class SnapshotEditor {
   public SnapshotEditor(Snapshot base) {
     warehouseId = base.warehouseId;
     sequence = base.sequence;
+    format = base.format;
     time = base.time;
     committer = base.committer;
     namespace = base.namespace;
@@ -132,6 +135,11 @@ public final class SnapshotEditor {
     for (Map.Entry<Long, TableState> table : tables.entrySet()) {
       tables = tables.plus(table.getKey(), table.getValue().mapDeleteTimes(mapper));
     }
+  }
+
+  /** Applies the {@code format_version} of the entry, or throws 0A000 if that is too new. */
+  public void recordFormatVersion(int version) {
+    format = format.recordVersion(version, sequence);
   }
 
   public Snapshot build() {

@@ -51,9 +51,9 @@ class ArchitectureTest {
           "ByteBoundedCache",
           "ChunkedKeys",
           "DiskCache",
+          "EntryDecoder",
           "FileBundler",
           "HotRollups",
-          "LogStore",
           "PreparedChanges",
           "RollupStore");
 

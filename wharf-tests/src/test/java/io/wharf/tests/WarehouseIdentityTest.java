@@ -123,7 +123,7 @@ class WarehouseIdentityTest {
       Files.delete(lastEntry);
 
       assertThatThrownBy(cluster::restartNodes)
-          .hasMessageContaining("log/" + lastEntry.getFileName())
+          .hasMessageContaining(directory.resolve("store").relativize(lastEntry).toString())
           .hasMessageContaining("log-position");
     }
   }
@@ -162,7 +162,7 @@ class WarehouseIdentityTest {
   }
 
   private Path findLastEntry() throws IOException {
-    try (Stream<Path> entries = Files.list(directory.resolve("store/log"))) {
+    try (Stream<Path> entries = Files.walk(directory.resolve("store/log"))) {
       return entries.max(Comparator.naturalOrder()).orElseThrow();
     }
   }

@@ -3,7 +3,7 @@ package io.wharf.worker;
 import io.wharf.storage.ForwardingObjectStore;
 import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
-import io.wharf.table.log.LogStore;
+import io.wharf.table.log.SlotNames;
 import io.wharf.table.log.WarehouseIds;
 import java.io.EOFException;
 import java.io.IOException;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * objects, and the log checks its tail before each entry.
  */
 final class WarehouseCheckingStore extends ForwardingObjectStore {
-  private static final String FIRST_ENTRY_NAME = LogStore.getSlotName(0);
+  private static final String FIRST_ENTRY_NAME = SlotNames.FIRST_NAME;
 
   private final UUID warehouseId;
   private final boolean isRemote;

@@ -292,7 +292,7 @@ final class LogFollower {
 
   private Acknowledgement handlePrefetch(PrefetchManifest prefetch) {
     try {
-      log.getLogStore().prefetchManifest(prefetch.objectName());
+      log.getLogStore().getDecoder().prefetchManifest(prefetch.objectName());
     } catch (IOException e) {
       throw WharfException.from(e);
     }

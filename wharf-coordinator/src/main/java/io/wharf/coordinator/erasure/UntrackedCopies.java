@@ -8,6 +8,7 @@ import io.wharf.storage.ObjectStore;
 import io.wharf.table.Snapshot;
 import io.wharf.table.gc.PublicationLease;
 import io.wharf.table.log.LogStore;
+import io.wharf.table.log.SlotNames;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -80,7 +81,7 @@ final class UntrackedCopies {
                 isKeySet(name)
                     || !retainedIds.contains(name.substring(prefix.length()).split("/", 2)[0]));
       }
-      store.deleteNoncurrentVersions(LogStore.SLOT_PREFIX);
+      store.deleteNoncurrentVersions(SlotNames.PREFIX);
       store.deleteNoncurrentVersions(LogStore.CHECKPOINT_PREFIX);
     } catch (IOException e) {
       throw createError(e);

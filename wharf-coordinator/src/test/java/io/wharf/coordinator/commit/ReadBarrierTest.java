@@ -23,7 +23,7 @@ import io.wharf.table.Snapshot;
 import io.wharf.table.commit.CommitRequest;
 import io.wharf.table.log.AppliedEntry;
 import io.wharf.table.log.EntryBuilder;
-import io.wharf.table.log.LogStore;
+import io.wharf.table.log.SlotNames;
 import io.wharf.table.model.Change;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -87,7 +87,8 @@ class ReadBarrierTest {
         () -> {
           SimulatedCoordinator node = startNode(FIRST, List.of(FIRST));
           String slotName =
-              LogStore.getSlotName(node.service.getLastKnownSnapshot().getSequence() + 1);
+              SlotNames.of(node.service.getLastKnownSnapshot())
+                  .getName(node.service.getLastKnownSnapshot().getSequence() + 1);
           CompletableFuture<?> commit = startTableCreation(node);
           assertThat(loop.runUntil(() -> hasObject(slotName), STEP_NANOS)).isTrue();
           node.store.outageEndNanos = loop.getNanos() + 3 * STEP_NANOS;
@@ -271,7 +272,7 @@ class ReadBarrierTest {
                   .build();
           long sequence = entry.snapshot().getSequence();
           try {
-            store.putIfAbsent(LogStore.getSlotName(sequence), entry.bytes());
+            store.putIfAbsent(SlotNames.of(entry.snapshot()).getName(sequence), entry.bytes());
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }

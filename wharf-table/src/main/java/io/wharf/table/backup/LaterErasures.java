@@ -21,6 +21,7 @@ import io.wharf.table.format.Envelope;
 import io.wharf.table.log.CommitLog;
 import io.wharf.table.log.Corruption;
 import io.wharf.table.log.LogAudit;
+import io.wharf.table.log.SlotNames;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.SequenceRanges;
 import io.wharf.table.model.StatementSummary;
@@ -68,7 +69,8 @@ final class LaterErasures {
     this.saved = saved;
     declaresReassignments =
         !PortableSnapshots.followsFormatOne(savedBytes)
-            && !StoreContent.hasFormatOneEntry(source, saved.getSequence() + 1);
+            && !StoreContent.hasFormatOneEntry(
+                source, SlotNames.of(saved), saved.getSequence() + 1);
     this.source = source;
     this.target = target;
     StoreContent content = StoreContent.identify(source);
@@ -82,7 +84,9 @@ final class LaterErasures {
     newer = sourceLog == null ? StoreContent.readBackupSnapshot(source) : sourceLog.getLatest();
     requireDescendant(newer, saved);
     Corruption lostTail =
-        sourceLog == null ? null : LogAudit.findLostTail(source, newer.getSequence());
+        sourceLog == null
+            ? null
+            : LogAudit.findLostTail(source, SlotNames.of(newer), newer.getSequence());
     if (lostTail != null) {
       unprovenCauses.add(
           "every table may lack erasures, because the log of --erasures-from ends at version %d and has lost \"%s\""

@@ -12,6 +12,7 @@ import io.wharf.table.format.Envelope;
 import io.wharf.table.format.ErasureCodec;
 import io.wharf.table.format.Stored;
 import io.wharf.table.format.ValueCodec;
+import io.wharf.table.log.SlotNames;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.GcWatermark;
 import io.wharf.table.model.LocationAliases;
@@ -141,7 +142,7 @@ final class PortableSnapshots {
 
   /** Returns the snapshot object of a backup of {@code source}. */
   static byte[] encodeBackup(Snapshot snapshot, ObjectStore source) throws IOException {
-    return StoreContent.hasFormatOneEntry(source, snapshot.getSequence())
+    return StoreContent.hasFormatOneEntry(source, SlotNames.of(snapshot), snapshot.getSequence())
         ? Envelope.CHECKPOINT.wrap(toBuilder(snapshot).setFollowsFormatOne(true).build())
         : CheckpointCodec.encode(snapshot);
   }

@@ -11,7 +11,7 @@ import io.wharf.table.format.Envelope;
 import io.wharf.table.format.ValueCodec;
 import io.wharf.table.log.CommitLog;
 import io.wharf.table.log.LogAudit;
-import io.wharf.table.log.LogStore;
+import io.wharf.table.log.SlotNames;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -29,7 +29,6 @@ enum StoreContent {
   UNFINISHED_RESTORE("an unfinished restore");
 
   static final String SNAPSHOT_PREFIX = "backup/";
-  private static final String FIRST_SLOT_NAME = LogStore.getSlotName(0);
 
   private final String description;
 
@@ -38,7 +37,7 @@ enum StoreContent {
   }
 
   static StoreContent identify(ObjectStore store) throws IOException {
-    byte[] slot = store.get(FIRST_SLOT_NAME);
+    byte[] slot = store.get(SlotNames.FIRST_NAME);
     if (slot == null) {
       return NOTHING;
     }
@@ -68,9 +67,9 @@ enum StoreContent {
             "the target is not empty: it holds \"%s\"",
             objects.getFirst().name());
       }
-      target.putIfAbsent(FIRST_SLOT_NAME, expected);
+      target.putIfAbsent(SlotNames.FIRST_NAME, expected);
     }
-    if (!Arrays.equals(target.get(FIRST_SLOT_NAME), expected)) {
+    if (!Arrays.equals(target.get(SlotNames.FIRST_NAME), expected)) {
       throw identify(target)
           .createError(
               "the target",
@@ -99,8 +98,9 @@ enum StoreContent {
   }
 
   /** Returns false if the entry is absent, or if a later release has expired or redacted it. */
-  static boolean hasFormatOneEntry(ObjectStore store, long sequence) throws IOException {
-    byte[] bytes = store.get(LogStore.getSlotName(sequence));
+  static boolean hasFormatOneEntry(ObjectStore store, SlotNames names, long sequence)
+      throws IOException {
+    byte[] bytes = store.get(names.getName(sequence));
     return bytes != null && Envelope.ENTRY.hasMagic(bytes) && Envelope.getVersion(bytes) == 1;
   }
 
@@ -118,7 +118,7 @@ enum StoreContent {
       throw WharfException.format(
           SqlState.DATA_CORRUPTED,
           "object \"%s\" is missing, but the log continues after it",
-          LogStore.getSlotName(nextSequence));
+          SlotNames.of(log.getLatest()).getName(nextSequence));
     }
     return log;
   }

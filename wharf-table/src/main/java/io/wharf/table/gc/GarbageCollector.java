@@ -247,8 +247,10 @@ public final class GarbageCollector {
   /** Ages are differences of running time, so no wall clock expires anything. */
   private long findSequenceAtAge(
       Snapshot snapshot, long runningMillis, Duration age, long minSequence) throws IOException {
-    return logStore.findSequenceAtRunningTime(
-        runningMillis - age.toMillis(), minSequence, snapshot.getSequence());
+    return logStore
+        .getSlots()
+        .findSequenceAtRunningTime(
+            runningMillis - age.toMillis(), minSequence, snapshot.getSequence());
   }
 
   /**
@@ -287,7 +289,7 @@ public final class GarbageCollector {
   private boolean needsListing(CollectionProgress progress) throws IOException {
     return Math.abs(environment.clockMillis().getAsLong() - progress.getListingMillis())
             >= LISTING_INTERVAL.toMillis()
-        || logStore.hasStubsAfter(progress.getCollectedSequence());
+        || logStore.getSlots().hasStubsAfter(progress.getCollectedSequence());
   }
 
   /** Returns null before the first complete collection of the warehouse. */
@@ -364,7 +366,7 @@ public final class GarbageCollector {
     }
     logStore.ensureCheckpoint(horizon);
     if (writesStubs) {
-      logStore.expireEntries(horizon);
+      logStore.getSlots().expireEntries(horizon);
     }
   }
 }

@@ -50,6 +50,8 @@ public final class CommitLog {
 
   private final Environment environment;
   private final LogStore logStore;
+  private final LogSlots slots;
+  private final EntryDecoder decoder;
   private final LogClock clock;
   private final List<Consumer<AppliedEntry>> listeners = new CopyOnWriteArrayList<>();
 
@@ -75,8 +77,11 @@ public final class CommitLog {
   private CommitLog(Environment environment, long maxHistoryBytes) throws IOException {
     this.environment = environment;
     logStore = new LogStore(environment);
+    slots = logStore.getSlots();
+    decoder = logStore.getDecoder();
     latest = logStore.loadCheckpoint(Long.MAX_VALUE);
-    position = logStore.getCheckpointPosition(latest.getSequence());
+    slots.advanceTo(latest);
+    position = slots.getCheckpointPosition(latest.getSequence());
     history = new LogHistory(latest, maxHistoryBytes);
     clock = new LogClock(environment, latest);
   }
@@ -85,7 +90,8 @@ public final class CommitLog {
   public static CommitLog open(Environment environment, long maxHistoryBytes) throws IOException {
     LogContinuity.requireFirstSlotOrNoWarehouse(environment.store());
     CommitLog log = new CommitLog(environment, maxHistoryBytes);
-    LogContinuity.requireNoGap(environment.store(), log.readToTail().getSequence() + 1);
+    Snapshot tail = log.readToTail();
+    LogContinuity.requireNoGap(environment.store(), SlotNames.of(tail), tail.getSequence() + 1);
     return log;
   }
 
@@ -156,7 +162,7 @@ public final class CommitLog {
     for (int readCount = 1; latest.getSequence() < sequence; readCount++) {
       long next = latest.getSequence() + 1;
       long probeMillis = environment.monotonicMillis().getAsLong();
-      byte[] bytes = logStore.readSlot(next);
+      byte[] bytes = slots.readSlot(next);
       if (bytes == null) {
         clock.recordTailProbe(probeMillis);
         break;
@@ -183,12 +189,13 @@ public final class CommitLog {
     if (sequence != latest.getSequence() + 1) {
       return true;
     }
-    if (!needsLargeObject(LogStore.parseEntry(sequence, bytes))) {
-      return replayIfNext(sequence, bytes);
+    Stored.Entry stored = slots.getNames().parseEntry(sequence, bytes);
+    if (!needsLargeObject(stored)) {
+      return replayIfNext(stored, bytes);
     }
     largeReplayLock.lock();
     try {
-      return replayIfNext(sequence, bytes);
+      return replayIfNext(stored, bytes);
     } finally {
       largeReplayLock.unlock();
     }
@@ -205,7 +212,8 @@ public final class CommitLog {
             .anyMatch(Stored.Change::hasManifestName);
   }
 
-  private boolean replayIfNext(long sequence, byte[] bytes) throws IOException {
+  private boolean replayIfNext(Stored.Entry stored, byte[] bytes) throws IOException {
+    long sequence = stored.getSequence();
     Snapshot previous = latest;
     if (sequence != previous.getSequence() + 1) {
       return true;
@@ -213,11 +221,11 @@ public final class CommitLog {
     requireVerifiedTail();
     LogPosition previousPosition = position;
     if (previousPosition.sequence() == previous.getSequence()) {
-      previousPosition.requireSuccessor(LogStore.parseEntry(sequence, bytes));
+      previousPosition.requireSuccessor(stored);
     }
     NoSuchFileException missingManifest = null;
     try {
-      AppliedEntry entry = logStore.applyEntry(previous, bytes);
+      AppliedEntry entry = decoder.applyEntry(previous, stored, bytes);
       if (entry != null) {
         install(entry);
         return true;
@@ -260,9 +268,9 @@ public final class CommitLog {
         }
         // A collision may be with an earlier attempt of this write, so the slot's content decides.
         winner =
-            environment.store().putIfAbsent(LogStore.getSlotName(sequence), entry.bytes())
+            environment.store().putIfAbsent(slots.getNames().getName(sequence), entry.bytes())
                 ? entry.bytes()
-                : logStore.readSlot(sequence);
+                : slots.readSlot(sequence);
       } catch (IOException e) {
         failure = e;
       } catch (WharfException e) {
@@ -278,12 +286,14 @@ public final class CommitLog {
       install(entry);
       return true;
     }
-    if (!tryReplayEntry(sequence, winner) || LogStore.isStub(sequence, winner)) {
+    SlotNames names = slots.getNames();
+    Stored.Entry stored = names.parseEntry(sequence, winner);
+    if (!tryReplayEntry(sequence, winner) || stored.getExpired()) {
       throw new IOException("log entry %d expired before its writer read it".formatted(sequence));
     }
     // A purge may have redacted this entry since an earlier attempt wrote it.
-    return LogPosition.of(LogStore.parseEntry(sequence, winner))
-        .equals(LogPosition.of(LogStore.parseEntry(sequence, entry.bytes())));
+    return LogPosition.of(names, stored)
+        .equals(LogPosition.of(names, names.parseEntry(sequence, entry.bytes())));
   }
 
   /** A recent listing is reused, or a busy committer would win every race for a slot. */
@@ -294,7 +304,9 @@ public final class CommitLog {
         || sequence <= listing.highestSequence()
         || Math.abs(nowMillis - listing.startMillis()) >= LISTING_RETENTION_MILLIS) {
       lastListing =
-          new Listing(LogContinuity.requireNoGap(environment.store(), sequence), nowMillis);
+          new Listing(
+              LogContinuity.requireNoGap(environment.store(), slots.getNames(), sequence),
+              nowMillis);
     }
   }
 
@@ -329,7 +341,7 @@ public final class CommitLog {
     synchronized (this) {
       retained = history.findChanges(sequence);
     }
-    return retained != null ? retained : logStore.readChanges(sequence);
+    return retained != null ? retained : decoder.readChanges(sequence);
   }
 
   /**
@@ -364,7 +376,7 @@ public final class CommitLog {
   /** Drops the entries up to {@code sequence}, and older snapshots, from memory. */
   public synchronized void forgetHistory(long sequence) {
     history.removeUpTo(sequence, latest);
-    logStore.forgetManifests();
+    decoder.forgetManifests();
   }
 
   /** Returns the statements that are still in memory, oldest first. */
@@ -405,7 +417,7 @@ public final class CommitLog {
   public long findSequenceAt(Instant time) throws IOException {
     Snapshot newest = latest;
     requireKnownTime(newest, time);
-    return logStore.findSequenceAtTimestamp(
+    return slots.findSequenceAtTimestamp(
         time.toEpochMilli(),
         Math.max(
             newest.getTime().floor().sequence(), newest.getWarehouseWatermark().snapshotSequence()),
@@ -445,8 +457,8 @@ public final class CommitLog {
       for (int groupSize = Environment.PARALLEL_CALLS; groupSize >= READS_PER_GROUP_PROBE; ) {
         long sequence = latest.getSequence();
         long groupEnd = sequence + groupSize;
-        if (groupEnd <= maxSequence && logStore.readSlot(groupEnd) != null) {
-          for (byte[] bytes : logStore.readSlots(sequence + 1, groupSize)) {
+        if (groupEnd <= maxSequence && slots.readSlot(groupEnd) != null) {
+          for (byte[] bytes : slots.readSlots(sequence + 1, groupSize)) {
             acceptEntry(++sequence, bytes);
           }
         } else {
@@ -481,7 +493,7 @@ public final class CommitLog {
     }
     try {
       for (byte[] bytes : entries) {
-        snapshot = requireNonNull(logStore.applyEntry(snapshot, bytes)).snapshot();
+        snapshot = requireNonNull(decoder.applyEntry(snapshot, bytes)).snapshot();
       }
     } catch (NoSuchFileException _) {
       // A collector has deleted an entry's manifest, so the rest comes from a checkpoint.
@@ -502,12 +514,14 @@ public final class CommitLog {
     if (sequence <= latest.getSequence()) {
       return;
     }
+    slots.advanceTo(entry.snapshot());
     if (entry.bytes().length == 0) {
       history.removeUpTo(sequence, entry.snapshot());
-      position = logStore.getCheckpointPosition(sequence);
+      position = slots.getCheckpointPosition(sequence);
     } else {
       history.addEntry(latest, entry);
-      position = LogPosition.of(LogStore.parseEntry(sequence, entry.bytes()));
+      SlotNames names = slots.getNames();
+      position = LogPosition.of(names, names.parseEntry(sequence, entry.bytes()));
     }
     clock.advanceTo(entry.snapshot());
     latest = entry.snapshot();

@@ -6,30 +6,42 @@ import io.wharf.storage.ObjectStore;
 import io.wharf.table.Environment;
 import io.wharf.table.format.Envelope;
 import io.wharf.table.format.Stored;
+import io.wharf.table.format.ValueCodec;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks each of the log's objects by itself, so that one corrupt object hides no other. */
 public final class LogAudit {
-  private static final String SLOT_PREFIX = "log/";
 
   private final ObjectStore store;
+  private final SlotNames names;
   private final Queue<Corruption> corruptions = new ConcurrentLinkedQueue<>();
 
-  private LogAudit(ObjectStore store) {
+  private LogAudit(ObjectStore store, SlotNames names) {
+    this.names = names;
     this.store = store;
   }
 
   /** Reads every slot below the last listed one, and every checkpoint. */
   public static List<Corruption> findCorruption(Environment environment) throws IOException {
-    LogAudit audit = new LogAudit(environment.store());
-    List<Long> listed = listSlots(audit.store);
+    List<SlotNames.ParsedName> slots = listAllSlots(environment.store());
+    LogAudit audit = new LogAudit(environment.store(), findNames(environment.store(), slots));
+    List<Long> listed = selectSequences(slots, audit.names.warehouseId());
+    for (SlotNames.ParsedName slot : slots) {
+      if (slot.warehouseId() != null && !slot.warehouseId().equals(audit.names.warehouseId())) {
+        audit.corruptions.add(
+            new Corruption(
+                new SlotNames(slot.warehouseId(), 0).getName(slot.sequence()),
+                "left by a coordinator of another warehouse: delete it"));
+      }
+    }
     long baseSequence = audit.checkSlot(0);
     long firstSequence =
         baseSequence >= 0
@@ -44,28 +56,69 @@ public final class LogAudit {
       audit.checkCheckpoint(checkpoint.name());
     }
     Corruption lostTail =
-        findLostTail(audit.store, Math.max(baseSequence, listed.isEmpty() ? 0 : listed.getLast()));
+        findLostTail(
+            audit.store,
+            audit.names,
+            Math.max(baseSequence, listed.isEmpty() ? 0 : listed.getLast()));
     if (lostTail != null) {
       audit.corruptions.add(lostTail);
     }
     return List.copyOf(audit.corruptions);
   }
 
-  /** Returns the sequences of the stored slots, in order. */
+  /** Returns the sequences of the stored slots of a store's warehouse, in order. */
   public static List<Long> listSlots(ObjectStore store) throws IOException {
-    return store.list(SLOT_PREFIX).stream()
-        .map(object -> object.name().substring(SLOT_PREFIX.length()))
-        .filter(suffix -> suffix.matches("00\\d{18}"))
-        .map(Long::valueOf)
+    List<SlotNames.ParsedName> slots = listAllSlots(store);
+    return selectSequences(slots, findNames(store, slots).warehouseId());
+  }
+
+  private static List<SlotNames.ParsedName> listAllSlots(ObjectStore store) throws IOException {
+    return store.list(SlotNames.PREFIX).stream()
+        .map(object -> SlotNames.parse(object.name()))
+        .filter(Objects::nonNull)
         .toList();
+  }
+
+  private static List<Long> selectSequences(List<SlotNames.ParsedName> slots, UUID warehouseId) {
+    return slots.stream()
+        .filter(slot -> slot.warehouseId() == null || slot.warehouseId().equals(warehouseId))
+        .map(SlotNames.ParsedName::sequence)
+        .sorted()
+        .toList();
+  }
+
+  /** Takes the names from the last flat slot, or from the listing if that slot is damaged. */
+  private static SlotNames findNames(ObjectStore store, List<SlotNames.ParsedName> slots)
+      throws IOException {
+    long lastFlatSequence =
+        slots.stream()
+            .filter(slot -> slot.warehouseId() == null)
+            .mapToLong(SlotNames.ParsedName::sequence)
+            .max()
+            .orElse(0);
+    Stored.Entry lastFlat =
+        MaintenanceObjects.findIntact(
+            store,
+            SlotNames.PREFIX + LogStore.pad(lastFlatSequence),
+            Envelope.ENTRY,
+            Stored.Entry.parser());
+    List<UUID> listedIds =
+        slots.stream().map(SlotNames.ParsedName::warehouseId).filter(Objects::nonNull).toList();
+    UUID warehouseId =
+        lastFlat != null
+            ? ValueCodec.decodeUuid(lastFlat.getWarehouseId())
+            : listedIds.stream().findFirst().orElse(new UUID(0, 0));
+    boolean isUpgraded =
+        (lastFlat != null && lastFlat.getFormatVersion() > 0) || listedIds.contains(warehouseId);
+    return new SlotNames(warehouseId, isUpgraded ? lastFlatSequence : Long.MAX_VALUE);
   }
 
   /**
    * Returns null unless an object proves that a missing entry after {@code tailSequence} existed. A
    * table object's name has a sequence that was committed before the object was written.
    */
-  public static @Nullable Corruption findLostTail(ObjectStore store, long tailSequence)
-      throws IOException {
+  public static @Nullable Corruption findLostTail(
+      ObjectStore store, SlotNames names, long tailSequence) throws IOException {
     long summarizedSequence =
         LogSummaries.listLastSequences(store).values().stream().reduce(tailSequence, Math::max);
     long sequence =
@@ -74,9 +127,9 @@ public final class LogAudit {
             .filter(Objects::nonNull)
             .mapToLong(ObjectNames.ParsedName::startSequence)
             .reduce(summarizedSequence, Math::max);
-    return sequence > tailSequence && store.get(LogStore.getSlotName(sequence)) == null
+    return sequence > tailSequence && store.get(names.getName(sequence)) == null
         ? new Corruption(
-            LogStore.getSlotName(sequence),
+            names.getName(sequence),
             "missing, although %s was written at that version"
                 .formatted(sequence > summarizedSequence ? "a table object" : "a summary"))
         : null;
@@ -92,13 +145,13 @@ public final class LogAudit {
           .forEach(change -> checkManifest(change.getManifestName(), sequence));
       return entry.getBaseSequence();
     } catch (IOException | WharfException e) {
-      corruptions.add(Corruption.of(LogStore.getSlotName(sequence), e));
+      corruptions.add(Corruption.of(names.getName(sequence), e));
       return -1;
     }
   }
 
   private Stored.Entry readEntry(long sequence) throws IOException {
-    return LogStore.parseEntry(sequence, store.getExisting(LogStore.getSlotName(sequence)));
+    return names.parseEntry(sequence, store.getExisting(names.getName(sequence)));
   }
 
   private void checkManifest(String name, long sequence) {

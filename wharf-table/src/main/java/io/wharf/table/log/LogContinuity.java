@@ -15,22 +15,21 @@ import java.util.regex.Pattern;
  */
 final class LogContinuity {
 
-  private static final Pattern NUMBERED_NAME =
-      Pattern.compile(
-          "(%s|%s)00\\d{18}".formatted(LogStore.SLOT_PREFIX, LogStore.CHECKPOINT_PREFIX));
+  private static final Pattern CHECKPOINT_NAME =
+      Pattern.compile(LogStore.CHECKPOINT_PREFIX + "00\\d{18}");
 
   private LogContinuity() {}
 
   /** Throws XX001 if slot 0 is absent from a store that holds objects of a warehouse. */
   static void requireFirstSlotOrNoWarehouse(ObjectStore store) throws IOException {
-    if (store.get(LogStore.getSlotName(0)) != null) {
+    if (store.get(SlotNames.FIRST_NAME) != null) {
       return;
     }
     for (String prefix :
-        List.of(LogStore.CHECKPOINT_PREFIX, LogStore.SLOT_PREFIX, ObjectNames.DATA_PREFIX)) {
+        List.of(LogStore.CHECKPOINT_PREFIX, SlotNames.PREFIX, ObjectNames.DATA_PREFIX)) {
       for (ObjectStore.ObjectInfo object : store.list(prefix)) {
         if (isNumbered(object.name()) || ObjectNames.parse(object.name()) != null) {
-          requireSlot(store, 0, object.name());
+          requireSlot(store, SlotNames.FIRST_NAME, object.name());
           return;
         }
       }
@@ -41,34 +40,38 @@ final class LogContinuity {
    * Throws XX001 if slot {@code sequence} is absent, but a later slot or checkpoint exists. Returns
    * the highest sequence that it has listed, or {@code sequence - 1}.
    */
-  static long requireNoGap(ObjectStore store, long sequence) throws IOException {
+  static long requireNoGap(ObjectStore store, SlotNames slotNames, long sequence)
+      throws IOException {
     long highestSequence = sequence - 1;
-    for (String prefix : List.of(LogStore.SLOT_PREFIX, LogStore.CHECKPOINT_PREFIX)) {
+    List<String> prefixes =
+        List.of(SlotNames.PREFIX, slotNames.getWarehousePrefix(), LogStore.CHECKPOINT_PREFIX);
+    for (String prefix :
+        prefixes.subList(sequence <= slotNames.lastFlatSequence() ? 0 : 1, prefixes.size())) {
       List<String> names =
           store.listAfter(prefix, prefix + LogStore.pad(highestSequence)).stream()
               .map(ObjectStore.ObjectInfo::name)
-              .filter(LogContinuity::isNumbered)
+              .filter(name -> isNumbered(name) && name.indexOf('/', prefix.length()) < 0)
               .toList();
       if (!names.isEmpty()) {
-        requireSlot(store, sequence, names.getFirst());
+        requireSlot(store, slotNames.getName(sequence), names.getFirst());
         highestSequence = Long.parseLong(names.getLast().substring(prefix.length()));
       }
     }
     return highestSequence;
   }
 
-  private static void requireSlot(ObjectStore store, long sequence, String laterName)
+  private static void requireSlot(ObjectStore store, String name, String laterName)
       throws IOException {
-    if (store.get(LogStore.getSlotName(sequence)) == null) {
+    if (store.get(name) == null) {
       throw WharfException.format(
           SqlState.DATA_CORRUPTED,
           "object \"%s\" is missing, but the later object \"%s\" exists: put the log entry back, or restore a backup into an empty store",
-          LogStore.getSlotName(sequence),
+          name,
           laterName);
     }
   }
 
   private static boolean isNumbered(String name) {
-    return NUMBERED_NAME.matcher(name).matches();
+    return SlotNames.parse(name) != null || CHECKPOINT_NAME.matcher(name).matches();
   }
 }

@@ -15,23 +15,27 @@ import org.jspecify.annotations.Nullable;
  * @param writerToken distinguishes the entry from one that took its slot after a loss; null if the
  *     entry is known only from a checkpoint, or from an earlier release's stub
  */
-public record LogPosition(UUID warehouseId, long sequence, @Nullable UUID writerToken) {
-  static LogPosition of(Stored.Entry entry) {
+public record LogPosition(SlotNames names, long sequence, @Nullable UUID writerToken) {
+  static LogPosition of(SlotNames names, Stored.Entry entry) {
     return new LogPosition(
-        ValueCodec.decodeUuid(entry.getWarehouseId()),
+        new SlotNames(ValueCodec.decodeUuid(entry.getWarehouseId()), names.lastFlatSequence()),
         entry.getSequence(),
         entry.hasWriterToken() ? ValueCodec.decodeUuid(entry.getWriterToken()) : null);
   }
 
+  public UUID warehouseId() {
+    return names.warehouseId();
+  }
+
   /** Returns the position of the entry's slot, or throws XX001 if that is absent or differs. */
   public LogPosition requireStored(ObjectStore store) throws IOException {
-    byte[] bytes = store.get(LogStore.getSlotName(sequence));
+    byte[] bytes = store.get(names.getName(sequence));
     if (bytes == null) {
       throw createError("is missing");
     }
-    LogPosition stored = of(LogStore.parseEntry(sequence, bytes));
-    if (!stored.warehouseId.equals(warehouseId)) {
-      throw createError("belongs to warehouse " + stored.warehouseId);
+    LogPosition stored = of(names, names.parseEntry(sequence, bytes));
+    if (!stored.warehouseId().equals(warehouseId())) {
+      throw createError("belongs to warehouse " + stored.warehouseId());
     }
     if (hasOtherToken(stored.writerToken)) {
       throw createError("holds another entry");
@@ -46,8 +50,8 @@ public record LogPosition(UUID warehouseId, long sequence, @Nullable UUID writer
       throw WharfException.format(
           SqlState.DATA_CORRUPTED,
           "object \"%s\" does not continue the entry that was read from \"%s\": the log was rolled back, or a lost entry was replaced",
-          LogStore.getSlotName(sequence + 1),
-          LogStore.getSlotName(sequence));
+          names.getName(sequence + 1),
+          names.getName(sequence));
     }
   }
 
@@ -59,8 +63,8 @@ public record LogPosition(UUID warehouseId, long sequence, @Nullable UUID writer
     return WharfException.format(
         SqlState.DATA_CORRUPTED,
         "object \"%s\" %s, but this node has read that entry of warehouse %s: the store has lost it, was rolled back or was replaced",
-        LogStore.getSlotName(sequence),
+        names.getName(sequence),
         problem,
-        warehouseId);
+        warehouseId());
   }
 }

@@ -6,6 +6,7 @@ import io.wharf.storage.ObjectStore;
 import io.wharf.table.format.Envelope;
 import io.wharf.table.format.Stored;
 import io.wharf.table.format.ValueCodec;
+import io.wharf.table.model.LogFormat;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -34,10 +35,10 @@ public final class LogPositionFile {
     if (recorded == null) {
       return;
     }
-    byte[] firstEntry = store.get(LogStore.getSlotName(0));
+    byte[] firstEntry = store.get(SlotNames.FIRST_NAME);
     try {
       if (firstEntry == null) {
-        new LogPosition(recorded.warehouseId(), 0, null).requireStored(store);
+        new LogPosition(recorded.names(), 0, null).requireStored(store);
       } else if (recorded.warehouseId().equals(WarehouseIds.parseId(firstEntry))) {
         recorded.requireStored(store);
       }
@@ -59,6 +60,9 @@ public final class LogPositionFile {
         Stored.Entry.newBuilder()
             .setWarehouseId(ValueCodec.encodeUuid(position.warehouseId()))
             .setSequence(position.sequence());
+    if (position.sequence() > position.names().lastFlatSequence()) {
+      entry.setFormatVersion(LogFormat.CURRENT_VERSION);
+    }
     UUID writerToken = position.writerToken();
     if (writerToken != null) {
       entry.setWriterToken(ValueCodec.encodeUuid(writerToken));
@@ -77,8 +81,13 @@ public final class LogPositionFile {
       return null;
     }
     try {
+      Stored.Entry entry =
+          Envelope.ENTRY.unwrap(path.toString(), Files.readAllBytes(path), Stored.Entry.parser());
       return LogPosition.of(
-          Envelope.ENTRY.unwrap(path.toString(), Files.readAllBytes(path), Stored.Entry.parser()));
+          new SlotNames(
+              ValueCodec.decodeUuid(entry.getWarehouseId()),
+              entry.getFormatVersion() > 0 ? 0 : Long.MAX_VALUE),
+          entry);
     } catch (WharfException e) {
       if (e.getSqlState() != SqlState.DATA_CORRUPTED) {
         throw e;

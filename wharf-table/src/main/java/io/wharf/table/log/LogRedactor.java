@@ -217,7 +217,7 @@ public final class LogRedactor {
   private void expireEntries() throws IOException {
     if (warehouseHorizon > 0) {
       logStore.ensureCheckpoint(warehouseHorizon);
-      logStore.expireEntries(warehouseHorizon);
+      logStore.getSlots().expireEntries(warehouseHorizon);
       logStore.deleteCheckpointsBefore(warehouseHorizon);
     }
   }
@@ -321,7 +321,7 @@ public final class LogRedactor {
 
   private void redactEntry(long sequence) throws IOException {
     updateObject(
-        LogStore.getSlotName(sequence),
+        logStore.getSlots().getNames().getName(sequence),
         Envelope.ENTRY,
         Stored.Entry.parser(),
         entry -> {

@@ -16,7 +16,7 @@ public final class WarehouseIds {
 
   /** Returns null if {@code store} is empty, or holds a backup or an unfinished restore. */
   public static @Nullable UUID findId(ObjectStore store) throws IOException {
-    return parseId(store.get(LogStore.getSlotName(0)));
+    return parseId(store.get(SlotNames.FIRST_NAME));
   }
 
   /** Like {@link #findId}, for the content of the first log slot, which is null if it is absent. */
@@ -25,7 +25,7 @@ public final class WarehouseIds {
             || Envelope.BACKUP_MARKER.hasMagic(bytes)
             || Envelope.RESTORE_MARKER.hasMagic(bytes)
         ? null
-        : ValueCodec.decodeUuid(LogStore.parseEntry(0, bytes).getWarehouseId());
+        : ValueCodec.decodeUuid(SlotNames.parseFirstEntry(bytes).getWarehouseId());
   }
 
   /** Creates a warehouse first if the store is empty. */

@@ -1,5 +1,6 @@
 /**
- * The commit log. {@link io.wharf.table.log.LogStore} reads and writes its objects, and {@link
+ * The commit log. {@link io.wharf.table.log.LogSlots} holds its entries, {@link
+ * io.wharf.table.log.LogStore} rebuilds snapshots from them, and {@link
  * io.wharf.table.log.CommitLog} is one node's copy of its tail.
  */
 @NullMarked

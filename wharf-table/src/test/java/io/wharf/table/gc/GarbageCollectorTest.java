@@ -116,7 +116,7 @@ class GarbageCollectorTest {
         (_, _, call) -> {
           Object listing = call.run();
           node.log.getLogStore().writeCheckpoint(node.log.getLatest());
-          node.log.getLogStore().expireEntries(sequence);
+          node.log.getLogStore().getSlots().expireEntries(sequence);
           return listing;
         });
 

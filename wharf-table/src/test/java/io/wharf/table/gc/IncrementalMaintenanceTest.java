@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.wharf.schema.TableKeys;
 import io.wharf.storage.ObjectNames;
 import io.wharf.table.log.LogRedactor;
-import io.wharf.table.log.LogStore;
+import io.wharf.table.log.SlotNames;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.GcWatermark;
 import io.wharf.table.testing.FakeEngine;
@@ -71,7 +71,7 @@ class IncrementalMaintenanceTest {
   void collectionResumesAfterFailedRead() throws IOException {
     node.store.setInterceptor(
         (_, name, call) -> {
-          if (name.equals(LogStore.getSlotName(950))) {
+          if (name.equals(getSlotName(950))) {
             throw new IOException("throttled");
           }
           return call.run();
@@ -88,7 +88,7 @@ class IncrementalMaintenanceTest {
   @Test
   void staleRedactorThatCrashesRestoresNothing() throws IOException {
     eraseAndRaiseWatermark();
-    String slotName = LogStore.getSlotName(5);
+    String slotName = getSlotName(5);
     AtomicBoolean hasPaused = new AtomicBoolean();
     List<byte[]> stubs = new ArrayList<>();
     node.store.setInterceptor(
@@ -127,7 +127,7 @@ class IncrementalMaintenanceTest {
 
     LogRedactor.redact(node.log, node.summaries);
 
-    assertThat(written).containsOnlyOnce(LogStore.getSlotName(5));
+    assertThat(written).containsOnlyOnce(getSlotName(5));
     for (long sequence = 5; sequence <= 901; sequence += 2) {
       Change.Rewrite rewrite = (Change.Rewrite) node.log.readChanges(sequence).changes().getFirst();
       assertThat(rewrite.outputs().getFirst().statistics()).hasSize(sequence < 901 ? 0 : 2);
@@ -136,7 +136,11 @@ class IncrementalMaintenanceTest {
     node.commitOrThrow(
         node.prepareChanges(new Change.RaiseWatermark(TABLE_ID, new GcWatermark(905, 905))));
     LogRedactor.redact(node.log, node.summaries);
-    assertThat(written).containsExactly(LogStore.getSlotName(901), LogStore.getSlotName(903));
+    assertThat(written).containsExactly(getSlotName(901), getSlotName(903));
+  }
+
+  private String getSlotName(long sequence) {
+    return SlotNames.of(node.log.getLatest()).getName(sequence);
   }
 
   private void eraseAndRaiseWatermark() throws IOException {

@@ -29,7 +29,7 @@ class IncompleteLogTest {
   @Test
   void refusesToOpenLogWithLongGap() throws IOException {
     appendEntry(openLog(), "committer");
-    store.put(LogStore.getSlotName(35_000), List.of());
+    store.put(getSlotName(35_000), List.of());
 
     assertMissingSlot(2, this::openLog);
   }
@@ -44,7 +44,7 @@ class IncompleteLogTest {
   @Test
   void createsNoWarehouseOverLaterEntries() throws IOException {
     appendEntry(openLog(), "committer");
-    store.delete(LogStore.getSlotName(0));
+    store.delete(getSlotName(0));
     assertMissingSlot(0, this::openLog);
   }
 
@@ -58,14 +58,14 @@ class IncompleteLogTest {
   void runningCommitterStopsUntilItsLostEntryIsBack() throws IOException {
     CommitLog log = openLog();
     appendEntry(log, "committer");
-    byte[] entry = store.getExisting(LogStore.getSlotName(1));
-    store.delete(LogStore.getSlotName(1));
+    byte[] entry = store.getExisting(getSlotName(1));
+    store.delete(getSlotName(1));
 
     assertMissingSlot(1, () -> appendEntry(log, "committer"));
     assertMissingSlot(1, log::readToTail);
-    assertThat(store.get(LogStore.getSlotName(2))).isNull();
+    assertThat(store.get(getSlotName(2))).isNull();
 
-    store.putIfAbsent(LogStore.getSlotName(1), entry);
+    store.putIfAbsent(getSlotName(1), entry);
     appendEntry(log, "committer");
     assertThat(openLog().getLatest().getSequence()).isEqualTo(2);
   }
@@ -74,26 +74,26 @@ class IncompleteLogTest {
   void nodeThatOutlivesRollbackFollowsNoOtherHistory() throws IOException {
     CommitLog survivor = openLog();
     appendEntry(survivor, "survivor");
-    store.delete(LogStore.getSlotName(1));
+    store.delete(getSlotName(1));
     CommitLog restarted = openLog();
     appendEntry(restarted, "restarted");
     appendEntry(restarted, "restarted");
 
     assertThatThrownBy(survivor::readToTail).hasMessageContaining("does not continue");
     assertThatThrownBy(() -> appendEntry(survivor, "survivor"))
-        .hasMessageContaining("\"%s\" holds another entry", LogStore.getSlotName(1));
+        .hasMessageContaining("\"%s\" holds another entry", getSlotName(1));
   }
 
   @Test
   void expiryDoesNotHideRollback() throws IOException {
     CommitLog survivor = openLog();
     appendEntry(survivor, "survivor");
-    store.delete(LogStore.getSlotName(1));
+    store.delete(getSlotName(1));
     CommitLog restarted = openLog();
     appendEntry(restarted, "restarted");
     appendEntry(restarted, "restarted");
     restarted.getLogStore().ensureCheckpoint(2);
-    restarted.getLogStore().expireEntries(2);
+    restarted.getLogStore().getSlots().expireEntries(2);
 
     restarted.verifyTail();
     assertThatThrownBy(survivor::readToTail).hasMessageContaining("does not continue");
@@ -106,11 +106,11 @@ class IncompleteLogTest {
     store.put(ObjectNames.create(1, 1, ObjectNames.Kind.PARQUET), List.of());
     assertThat(LogAudit.findCorruption(environment)).isEmpty();
 
-    store.delete(LogStore.getSlotName(1));
+    store.delete(getSlotName(1));
 
     assertThat(LogAudit.findCorruption(environment))
         .extracting(Corruption::objectName)
-        .containsExactly(LogStore.getSlotName(1));
+        .containsExactly(getSlotName(1));
   }
 
   private void writeLogWithGap() throws IOException {
@@ -118,8 +118,14 @@ class IncompleteLogTest {
     for (int index = 0; index < 3; index++) {
       appendEntry(log, "committer");
     }
-    store.delete(LogStore.getSlotName(1));
-    store.delete(LogStore.getSlotName(2));
+    store.delete(getSlotName(1));
+    store.delete(getSlotName(2));
+  }
+
+  private String getSlotName(long sequence) throws IOException {
+    return sequence == 0
+        ? SlotNames.FIRST_NAME
+        : new SlotNames(WarehouseIds.findId(store), Long.MAX_VALUE).getName(sequence);
   }
 
   private CommitLog openLog() throws IOException {
@@ -133,7 +139,7 @@ class IncompleteLogTest {
   private void assertMissingSlot(long sequence, ThrowingCallable action) throws IOException {
     assertThatThrownBy(action)
         .hasFieldOrPropertyWithValue("sqlState", SqlState.DATA_CORRUPTED)
-        .hasMessageContaining(LogStore.getSlotName(sequence));
-    assertThat(store.get(LogStore.getSlotName(sequence))).isNull();
+        .hasMessageContaining(getSlotName(sequence));
+    assertThat(store.get(getSlotName(sequence))).isNull();
   }
 }

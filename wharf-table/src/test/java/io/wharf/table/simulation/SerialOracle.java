@@ -69,7 +69,7 @@ final class SerialOracle {
   }
 
   void handleSlotFilled(String name) throws IOException {
-    long sequence = Long.parseLong(name.substring("log/".length()));
+    long sequence = Long.parseLong(name.substring(name.lastIndexOf('/') + 1));
     assertThat(sequence)
         .as("the slot that was filled")
         .isEqualTo(log.getLatest().getSequence() + 1);

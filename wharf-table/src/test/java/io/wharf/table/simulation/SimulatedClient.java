@@ -19,6 +19,7 @@ import io.wharf.table.gc.GarbageCollector;
 import io.wharf.table.log.CommitLog;
 import io.wharf.table.log.LogRedactor;
 import io.wharf.table.log.LogSummaries;
+import io.wharf.table.log.SlotNames;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.CommitOutcome;
 import io.wharf.table.model.ErasureBatch;
@@ -335,7 +336,8 @@ final class SimulatedClient {
     log.addListener(
         entry ->
             privateEntries.put(
-                "log/%020d".formatted(entry.snapshot().getSequence()), entry.bytes()));
+                SlotNames.of(entry.snapshot()).getName(entry.snapshot().getSequence()),
+                entry.bytes()));
     Committer committer = new Committer(new Validator(log, node.engine, _ -> {}), "collector");
     return new GarbageCollector(
         log,

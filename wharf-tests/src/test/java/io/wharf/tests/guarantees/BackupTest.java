@@ -16,7 +16,6 @@ import io.wharf.table.backup.Verifier;
 import io.wharf.table.gc.RetainedObjects;
 import io.wharf.table.log.CommitLog;
 import io.wharf.table.log.Corruption;
-import io.wharf.table.log.LogStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -332,7 +331,8 @@ class BackupTest {
     }
     assertThat(listCorruptNames(copy)).containsExactlyElementsOf(names);
     assertThatThrownBy(() -> Backup.run(copy, backup, false)).hasMessageContaining(": missing");
-    String slotName = LogStore.getSlotName(StoreAudit.openLog(copy).getLatest().getSequence() - 1);
+    String slotName =
+        StoreAudit.getSlotName(copy, StoreAudit.openLog(copy).getLatest().getSequence() - 1);
     copy.delete(slotName);
     assertThat(listCorruptNames(copy)).contains(slotName);
     assertThatThrownBy(() -> Backup.run(copy, backup, false)).hasMessageContaining(slotName);

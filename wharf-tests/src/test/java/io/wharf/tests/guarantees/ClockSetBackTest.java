@@ -7,7 +7,6 @@ import io.wharf.table.format.Envelope;
 import io.wharf.table.format.Stored;
 import io.wharf.table.log.CommitLog;
 import io.wharf.table.log.EntryBuilder;
-import io.wharf.table.log.LogStore;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -76,7 +75,7 @@ class ClockSetBackTest extends InProcessClusterTest {
   private void logEntryBehindByDays(int dayCount) throws IOException {
     CommitLog log = StoreAudit.openLog(cluster.store);
     Snapshot previous = log.getLatest();
-    String name = LogStore.getSlotName(previous.getSequence() + 1);
+    String name = StoreAudit.getSlotName(cluster.store, previous.getSequence() + 1);
     byte[] bytes = new EntryBuilder(log, previous, previous.getCommitter()).build().bytes();
     Stored.Entry entry =
         Envelope.ENTRY.unwrap(name, bytes, Stored.Entry.parser()).toBuilder()

@@ -13,7 +13,6 @@ import io.wharf.table.backup.Backup;
 import io.wharf.table.backup.Restore;
 import io.wharf.table.format.Envelope;
 import io.wharf.table.format.Stored;
-import io.wharf.table.log.LogStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -97,11 +96,11 @@ class LaterErasuresTest {
       throws IOException {
     long sequence = cluster.getCommits().getFreshSnapshot().getSequence();
     if (isKnownAtBackup) {
-      setFormatVersion(cluster.store, LogStore.getSlotName(sequence), 1);
+      setFormatVersion(cluster.store, StoreAudit.getSlotName(cluster.store, sequence), 1);
       Backup.run(cluster.store, backup, true);
     }
     client.execute("UPDATE t SET customer = 42 WHERE id = 3", ERASE);
-    String slotName = LogStore.getSlotName(sequence + 1);
+    String slotName = StoreAudit.getSlotName(cluster.store, sequence + 1);
     Stored.Entry.Builder entry =
         Envelope.ENTRY
             .unwrap(slotName, cluster.store.getExisting(slotName), Stored.Entry.parser())
@@ -225,7 +224,7 @@ class LaterErasuresTest {
     client.execute("ERASE FROM t WHERE customer = 7", "INSERT INTO t VALUES (6, 60)");
     cluster.close();
     for (ObjectStore.ObjectInfo slot :
-        cluster.store.listAfter("log/", LogStore.getSlotName(keptSequence))) {
+        cluster.store.listAfter("log/", StoreAudit.getSlotName(cluster.store, keptSequence))) {
       cluster.store.delete(slot.name());
     }
     ObjectStore source = cluster.store;

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.wharf.storage.MemoryObjectStore;
 import io.wharf.storage.ObjectStore;
 import io.wharf.table.backup.Verifier;
-import io.wharf.table.log.LogStore;
 import io.wharf.table.log.LogSummaries;
+import io.wharf.table.log.SlotNames;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -65,7 +65,7 @@ class LostTailMaintenanceTest {
 
     assertThat(Verifier.verify(store, true).corruptions())
         .map(corruption -> corruption.objectName())
-        .containsExactly(LogStore.getSlotName(SEGMENT_ENTRIES));
+        .containsExactly(StoreAudit.getSlotName(store, SEGMENT_ENTRIES));
   }
 
   private void assertPurgeRedactsNewEntry() throws IOException {
@@ -79,7 +79,7 @@ class LostTailMaintenanceTest {
 
       client.execute("ERASE FROM t WHERE k = '%s'".formatted(KEY), "OPTIMIZE t PURGE", "VACUUM t");
 
-      for (ObjectStore.ObjectInfo slot : store.list(LogStore.SLOT_PREFIX)) {
+      for (ObjectStore.ObjectInfo slot : store.list(SlotNames.PREFIX)) {
         assertThat(new String(store.getExisting(slot.name()), ISO_8859_1))
             .as(slot.name())
             .doesNotContain(KEY);
@@ -99,7 +99,7 @@ class LostTailMaintenanceTest {
 
   private void deleteEntriesAfter(long sequence) throws IOException {
     for (ObjectStore.ObjectInfo slot :
-        store.listAfter(LogStore.SLOT_PREFIX, LogStore.getSlotName(sequence))) {
+        store.listAfter(SlotNames.PREFIX, StoreAudit.getSlotName(store, sequence))) {
       store.delete(slot.name());
     }
   }

@@ -6,7 +6,6 @@ import io.wharf.coordinator.commit.CommitService;
 import io.wharf.memory.ManagedCache;
 import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
-import io.wharf.table.log.LogStore;
 import io.wharf.table.model.ErasureBatch;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -188,7 +187,7 @@ class PurgeDerivedDataTest {
   }
 
   @Test
-  void purgeLoadsNoSnapshotForEachDroppedPredecessor() {
+  void purgeLoadsNoSnapshotForEachDroppedPredecessor() throws IOException {
     int predecessorCount = 40;
     String create = "CREATE TABLE t WITH (erase_key = 'id') AS SELECT generate_series(1, 2) AS id";
     for (int index = 0; index < predecessorCount; index++) {
@@ -202,10 +201,10 @@ class PurgeDerivedDataTest {
             new ManagedCache.Purge(
                 commits.getFreshSnapshot().getSequence(), _ -> true, _ -> true, _ -> false));
     AtomicInteger readCount = new AtomicInteger();
+    String slotName = StoreAudit.getSlotName(cluster.store, 3);
     cluster.setInterceptor(
         call -> {
-          if (call.methodName().equals("get")
-              && call.objectName().equals(LogStore.getSlotName(3))) {
+          if (call.methodName().equals("get") && call.objectName().equals(slotName)) {
             readCount.incrementAndGet();
           }
           return call.action().call();

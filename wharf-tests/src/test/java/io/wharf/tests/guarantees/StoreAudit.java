@@ -8,6 +8,8 @@ import io.wharf.table.Environment;
 import io.wharf.table.ObjectReferences;
 import io.wharf.table.Snapshot;
 import io.wharf.table.log.CommitLog;
+import io.wharf.table.log.SlotNames;
+import io.wharf.table.log.WarehouseIds;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -34,6 +36,11 @@ final class StoreAudit {
     List<String> storedNames =
         store.list(ObjectNames.DATA_PREFIX).stream().map(ObjectStore.ObjectInfo::name).toList();
     assertThat(storedNames).containsExactlyElementsOf(reachableNames);
+  }
+
+  /** Returns the name of a log slot of a warehouse that this release has created. */
+  static String getSlotName(ObjectStore store, long sequence) throws IOException {
+    return new SlotNames(WarehouseIds.findId(store), Long.MAX_VALUE).getName(sequence);
   }
 
   static CommitLog openLog(ObjectStore store) throws IOException {

@@ -600,6 +600,7 @@ class PurgeTest {
         // A cached range cannot be decoded by itself, so it must be part of a clean object.
         if (containsValue(Files.readAllBytes(file))
             || (!file.endsWith("log-position")
+                && !file.endsWith("incarnation.lock")
                 && cachePrefixes.stream().noneMatch(file.getFileName().toString()::startsWith))) {
           traces.add(file.toString());
         }

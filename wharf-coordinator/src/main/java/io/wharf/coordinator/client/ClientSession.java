@@ -58,6 +58,23 @@ public interface ClientSession extends AutoCloseable {
   StatementResult execute(Prepared prepared, List<Expression.Constant> parameters);
 
   /**
+   * Returns whether the protocol may collect the executions of a write for {@link #executeBatch}.
+   */
+  default boolean canBatchWrites() {
+    return false;
+  }
+
+  /**
+   * Runs a prefix of the {@code executions} of a write together, with the effects that {@link
+   * #execute} would have for each. The caller executes the others one at a time.
+   *
+   * @return the command tag of each execution of the prefix
+   */
+  default List<String> executeBatch(Prepared prepared, List<List<Expression.Constant>> executions) {
+    return List.of();
+  }
+
+  /**
    * Binds and executes a statement without parameters, on one snapshot.
    *
    * @param displayedText what monitoring shows, which may include the message's other statements

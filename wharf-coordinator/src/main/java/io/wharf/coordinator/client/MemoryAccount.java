@@ -40,6 +40,11 @@ public final class MemoryAccount implements AutoCloseable {
     }
   }
 
+  /** Returns the heap size of {@code value} with its container. */
+  public static long estimateBytes(Value value) {
+    return VALUE_BYTES + (value instanceof Value.BytesValue(byte[] bytes) ? bytes.length : 0L);
+  }
+
   /** Charges {@code copyCount} copies of each of {@code values}. */
   public void addValues(List<Value> values, int copyCount) {
     for (Value value : values) {

@@ -24,6 +24,7 @@ import io.wharf.text.DateOrder;
 import io.wharf.type.Type;
 import java.time.Duration;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -115,6 +116,23 @@ final class Session implements ClientSession, SessionDirectory.Member {
         prepared.text(),
         parameters,
         prepared.resultColumns());
+  }
+
+  @Override
+  public List<String> executeBatch(Prepared prepared, List<List<Expression.Constant>> executions) {
+    List<String> commandTags = new ArrayList<>();
+    if (canBatchWrites()) {
+      requireUsableTransaction(prepared.statement());
+      SourceStatement source =
+          new SourceStatement(prepared.statement(), prepared.text(), prepared.conventions());
+      activity
+          .runStatement(
+              prepared.statement(),
+              prepared.text(),
+              () -> statements.runBatch(source, executions, commandTags))
+          .close();
+    }
+    return commandTags;
   }
 
   @Override

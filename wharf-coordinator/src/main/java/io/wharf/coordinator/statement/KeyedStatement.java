@@ -114,6 +114,11 @@ record KeyedStatement(
         "EXPLAIN");
   }
 
+  /** Begins a write of a first run that is not passed to {@link #tryReplay}. */
+  void beginFirstRun() {
+    var _ = transaction.beginWrite(digest, session.transactions().getTransaction().getBase());
+  }
+
   /** Records the statement after it has run. */
   void recordResult(StatementBinder.Bound bound, WriteIntent intent, Results results) {
     WriteResult result = results.getWrite();

@@ -26,7 +26,8 @@ interface ModificationKind {
     return switch (statement) {
       case BoundStatement.Modify modify when modify.kind() == BoundStatement.ModifyKind.RESTORE ->
           new Restore(modify.modification());
-      case BoundStatement.Modify modify -> new Plain(modify.modification(), modify.kind());
+      case BoundStatement.Modify modify ->
+          new Plain(modify.modification(), modify.kind(), modify.reservesReads());
       case BoundStatement.CreateTableAs create -> new CreateTableAs(create.modification());
       case BoundStatement.StoreView store -> new StoreView(store);
       case BoundStatement.CopyFrom copy -> new CopyModification(copy, session, externalFiles);
@@ -76,11 +77,11 @@ interface ModificationKind {
   }
 
   /** INSERT, UPDATE, DELETE or MERGE. */
-  record Plain(Modification modification, BoundStatement.ModifyKind command)
+  record Plain(Modification modification, BoundStatement.ModifyKind command, boolean reservesReads)
       implements ModificationKind {
     @Override
     public String commandName() {
-      return command.name();
+      return command == BoundStatement.ModifyKind.UPSERT ? "INSERT" : command.name();
     }
 
     @Override
@@ -92,7 +93,7 @@ interface ModificationKind {
 
     @Override
     public WriteResult createResult(long rowCount) {
-      return command == BoundStatement.ModifyKind.INSERT
+      return commandName().equals("INSERT")
           ? new WriteResult("INSERT 0 " + rowCount, rowCount)
           : ModificationKind.super.createResult(rowCount);
     }

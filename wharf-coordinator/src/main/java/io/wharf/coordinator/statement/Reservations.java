@@ -41,7 +41,8 @@ final class Reservations {
 
   /** Chooses the mode of a write that {@link #isPermitted is permitted} to reserve. */
   static Mode chooseMode(PlannedWrite write, boolean isLong) {
-    if (write.kind().alwaysReserves()) {
+    if (write.kind().alwaysReserves()
+        || (write.kind() instanceof ModificationKind.Plain plain && plain.reservesReads())) {
       return Mode.WHOLE_STATEMENT;
     }
     StatementScope scope = write.scope();

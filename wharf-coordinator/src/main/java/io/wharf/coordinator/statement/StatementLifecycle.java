@@ -9,6 +9,7 @@ import io.wharf.coordinator.progress.StatementProgress;
 import io.wharf.coordinator.scheduler.Cancellation;
 import io.wharf.coordinator.settings.Setting;
 import io.wharf.coordinator.transaction.KeyedTransaction;
+import io.wharf.coordinator.transaction.RedoLog;
 import io.wharf.coordinator.transaction.TransactionController;
 import io.wharf.coordinator.transaction.WriteIntent;
 import io.wharf.coordinator.transaction.WriteResult;
@@ -16,9 +17,13 @@ import io.wharf.coordinator.workload.AdmissionQueue;
 import io.wharf.coordinator.workload.SessionAdmission;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.sql.ast.Command;
+import io.wharf.sql.ast.DataChange;
+import io.wharf.sql.ast.Query;
 import io.wharf.sql.ast.SessionCommand;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.binder.ResultColumn;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.parser.SourceStatement;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
@@ -102,13 +107,13 @@ public final class StatementLifecycle {
     cancellation = new Cancellation(session.getSettings().statementTimeout);
     session.transactions().getTransaction().setCancellationCheck(cancellation::throwIfRequested);
     try (MemoryAccount _ = session.objects().getStatementMemory()) {
-      return callWithViewMemory(
-              () -> {
-                session.objects().getStatementMemory().close();
-                return binder.bindStatement(
-                    source, declaredTypes, getStartMicroseconds(), cancellation);
-              })
-          .statement();
+      Supplier<StatementBinder.Bound> binding =
+          () -> {
+            session.objects().getStatementMemory().close();
+            return binder.bindStatement(
+                source, declaredTypes, getStartMicroseconds(), cancellation);
+          };
+      return session.transactions().callWithRedo(() -> callWithViewMemory(binding)).statement();
     } catch (WharfException e) {
       KeyedStatement keyed = KeyedStatement.tryCreate(session, source, List.of());
       if (keyed == null) {
@@ -143,23 +148,13 @@ public final class StatementLifecycle {
     try {
       Supplier<StatementBinder.Bound> binding =
           () -> bindForExecution(source, parameters, expectedColumns, startMicroseconds);
-      if (keyed != null) {
-        binder.beginUnboundWrite(own);
-        Results stored = keyed.tryReplay(() -> callWithViewMemory(binding));
-        if (stored != null) {
-          return stored;
-        }
-      }
-      Results results =
-          callWithViewMemory(
-              () -> {
-                StatementBinder.Bound first = binding.get();
-                Supplier<Results> execution =
-                    () -> admitAndRun(first, binding, bound -> runBound(bound, parameters, keyed));
-                return isSheddable(first)
-                    ? admission.runSheddableQuery(source.computeFingerprint(), own, execution)
-                    : execution.get();
-              });
+      Supplier<Results> attempt = () -> bindAndRun(source, binding, parameters, keyed);
+      // Other statements can consume input or have effects outside the transaction.
+      boolean isRepeatable =
+          source.statement() instanceof DataChange
+              || source.statement() instanceof Query
+              || source.statement() instanceof Command.Execute;
+      Results results = isRepeatable ? session.transactions().callWithRedo(attempt) : attempt.get();
       // A cancel request between two fetches must not end the query.
       return results
           .onSuspend(() -> cancellation = createCancellation())
@@ -178,6 +173,164 @@ public final class StatementLifecycle {
     } finally {
       binder.resetReadBarrier();
       session.objects().getStatementMemory().close();
+    }
+  }
+
+  private Results bindAndRun(
+      SourceStatement source,
+      Supplier<StatementBinder.Bound> binding,
+      List<Expression.Constant> parameters,
+      @Nullable KeyedStatement keyed) {
+    if (keyed != null) {
+      binder.beginUnboundWrite(cancellation);
+      Results stored = keyed.tryReplay(() -> callWithViewMemory(binding));
+      if (stored != null) {
+        return stored;
+      }
+    }
+    return callWithViewMemory(
+        () -> {
+          StatementBinder.Bound first = binding.get();
+          Supplier<Results> execution =
+              () -> admitAndRun(first, binding, bound -> runBound(bound, parameters, keyed));
+          return isSheddable(first)
+              ? admission.runSheddableQuery(source.computeFingerprint(), cancellation, execution)
+              : execution.get();
+        });
+  }
+
+  /**
+   * Runs a prefix of the {@code executions} of a prepared write together, and adds their command
+   * tags to {@code commandTags}. See {@link BatchRunner}.
+   */
+  public Results runBatch(
+      SourceStatement source,
+      List<List<Expression.Constant>> executions,
+      List<String> commandTags) {
+    cancellation = createCancellation();
+    long startMicroseconds = getStartMicroseconds();
+    session.transactions().getTransaction().setCancellationCheck(cancellation::throwIfRequested);
+    KeyedStatement keyed = KeyedStatement.tryCreate(session, source, executions.getFirst());
+    Supplier<StatementBinder.Bound> binding =
+        () -> bindForExecution(source, executions.getFirst(), null, startMicroseconds);
+    Supplier<Results> attempt =
+        () -> {
+          if (keyed != null) {
+            binder.beginUnboundWrite(cancellation);
+            if (keyed.transaction().isRetry()) {
+              return Results.ofTag("");
+            }
+            keyed.beginFirstRun();
+          }
+          return admitAndRun(
+              binding.get(), binding, bound -> runBoundBatch(bound, executions, commandTags));
+        };
+    try {
+      return session.transactions().callWithRedo(() -> callWithViewMemory(attempt));
+    } catch (RuntimeException e) {
+      if (keyed != null) {
+        keyed.recordFailure(e);
+      }
+      throw e;
+    } finally {
+      binder.resetReadBarrier();
+      session.objects().getStatementMemory().close();
+    }
+  }
+
+  private Results runBoundBatch(
+      StatementBinder.Bound bound,
+      List<List<Expression.Constant>> executions,
+      List<String> commandTags) {
+    WriteIntent intent = requireNonNull(WriteIntents.describeWrite(bound.statement()));
+    session.transactions().beginWrite(intent);
+    List<WriteResult> writes = runBatchPrefix(bound, executions);
+    for (WriteResult write : writes) {
+      KeyedStatement keyed =
+          KeyedStatement.tryCreate(
+              session, bound.scope().source(), executions.get(commandTags.size()));
+      if (keyed != null) {
+        keyed.beginFirstRun();
+        keyed.recordResult(bound, intent, Results.ofWrite(write));
+      }
+      session.transactions().countPreparedStatement();
+      session.transactions().completeWrite(write);
+      reportSnapshot();
+      commandTags.add(write.commandTag());
+    }
+    if (!writes.isEmpty()) {
+      logWrites(bound, executions.subList(0, writes.size()), writes);
+    }
+    return Results.ofTag("");
+  }
+
+  private List<WriteResult> runBatchPrefix(
+      StatementBinder.Bound bound, List<List<Expression.Constant>> executions) {
+    return callValidated(
+        bound, List.of(), true, scope -> new BatchRunner(runner, scope).runPrefix(executions));
+  }
+
+  /**
+   * Adds the {@code executions} of {@code bound}, which had the results {@code writes}, to the redo
+   * log.
+   */
+  private void logWrites(
+      StatementBinder.Bound bound,
+      List<List<Expression.Constant>> executions,
+      List<WriteResult> writes) {
+    RedoLog log = session.transactions().getRedoLog();
+    SourceStatement source = bound.scope().source();
+    BoundStatement executed =
+        bound.statement() instanceof BoundStatement.Execute execute
+            ? execute.statement()
+            : bound.statement();
+    if (!(executed instanceof BoundStatement.Modify modify)
+        || modify.kind() == BoundStatement.ModifyKind.RESTORE
+        || !modify.resultColumns().isEmpty()) {
+      log.discardWrites();
+      return;
+    }
+    long startMicroseconds = bound.scope().startMicroseconds();
+    WriteIntent intent = requireNonNull(WriteIntents.describeWrite(modify));
+    log.addWrite(
+        () ->
+            writes.equals(
+                callWithViewMemory(
+                    () -> redoWrites(source, executions, startMicroseconds, intent))),
+        modify.kind() == BoundStatement.ModifyKind.UPSERT,
+        source.estimateHeapBytes()
+            + executions.stream()
+                .flatMap(List::stream)
+                .mapToLong(parameter -> MemoryAccount.estimateBytes(parameter.value()))
+                .sum());
+  }
+
+  /** Returns no results if the statement's target is no longer that of {@code intent}. */
+  private List<WriteResult> redoWrites(
+      SourceStatement source,
+      List<List<Expression.Constant>> executions,
+      long startMicroseconds,
+      WriteIntent intent) {
+    session.transactions().getTransaction().setCancellationCheck(cancellation::throwIfRequested);
+    try (MemoryAccount _ = session.objects().getStatementMemory()) {
+      StatementBinder.Bound bound =
+          bindForExecution(source, executions.getFirst(), null, startMicroseconds);
+      if (!intent.equals(WriteIntents.describeWrite(bound.statement()))) {
+        return List.of();
+      }
+      if (!intent.targetIds().isEmpty()) {
+        session.transactions().getTransaction().beginDurableWrite();
+      }
+      if (executions.size() > 1) {
+        return runBatchPrefix(bound, executions);
+      }
+      try (Results results =
+          runValidated(
+              bound, Lists.mapAll(executions.getFirst(), Expression.Constant::value), true)) {
+        return List.of(requireNonNull(results.getWrite()));
+      }
+    } finally {
+      binder.resetReadBarrier();
     }
   }
 
@@ -251,26 +404,42 @@ public final class StatementLifecycle {
     WriteResult write = results.getWrite();
     if (write != null) {
       transactions.completeWrite(write);
+      logWrites(bound, List.of(parameters), List.of(write));
+    } else if (intent != null) {
+      transactions.getRedoLog().discardWrites();
+    } else if (!bound.readsOnlySystemTables()) {
+      transactions.getRedoLog().recordDependentStatement();
     }
+    reportSnapshot();
+    return results;
+  }
+
+  private void reportSnapshot() {
     if (session.getSettings().isOn(Setting.REPORT_VERSIONS)) {
       session
           .channel()
-          .bufferNotice("snapshot " + transactions.getTransaction().getSnapshotSequence());
+          .bufferNotice(
+              "snapshot " + session.transactions().getTransaction().getSnapshotSequence());
     }
-    return results;
+  }
+
+  private Results runValidated(StatementBinder.Bound bound, List<Value> values, boolean isWrite) {
+    return callValidated(bound, values, isWrite, scope -> runner.run(scope, bound.statement()));
   }
 
   /**
    * The binding is recorded first, because the statement may move to a newer snapshot. Statements
    * on roles and privileges are authorized while they run.
    */
-  private Results runValidated(StatementBinder.Bound bound, List<Value> values, boolean isWrite) {
+  private <T> T callValidated(
+      StatementBinder.Bound bound,
+      List<Value> values,
+      boolean isWrite,
+      Function<StatementScope, T> body) {
     Transaction transaction = session.transactions().getTransaction();
     binder.recordBinding(bound.scope(), isWrite);
     try {
-      Results results =
-          runner.run(
-              new StatementScope(bound.scope(), values, cancellation, false), bound.statement());
+      T results = body.apply(new StatementScope(bound.scope(), values, cancellation, false));
       if (isWrite) {
         transaction.recordCatalogReads(session.user().listAccessReads());
       }

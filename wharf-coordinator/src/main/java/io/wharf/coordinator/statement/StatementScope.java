@@ -52,6 +52,11 @@ record StatementScope(
     return withCatalog(catalog().withSnapshot(transactions().beginStatement(true)));
   }
 
+  /** Returns this scope with the changes that its statement has recorded in the transaction. */
+  StatementScope includeRecordedChanges() {
+    return withCatalog(catalog().withSnapshot(transactions().beginStatement(false)));
+  }
+
   StatementScope withChanges(List<Change> changes) {
     return withCatalog(catalog().withChanges(changes));
   }

@@ -99,6 +99,10 @@ public final class IdempotencyKeyScope {
     hasJustBegunBatch = true;
   }
 
+  boolean isInRepeatedBatch() {
+    return continuesRepeatedBatch.getAsBoolean();
+  }
+
   /** Adds the messages that have arrived since the last transaction began a repeated batch. */
   void extendRepeatedBatch() {
     if (hasJustBegunBatch) {
@@ -116,7 +120,7 @@ public final class IdempotencyKeyScope {
 
   /** Called before each durable write. */
   void requireNoRepeatedBatch() {
-    if (continuesRepeatedBatch.getAsBoolean()) {
+    if (isInRepeatedBatch()) {
       throw terminateConnection(
           createScopeError(
               "this write continues a repeated or failed batch, whose idempotency key covered only its first transaction"));

@@ -1,5 +1,7 @@
 package io.wharf.coordinator.transaction;
 
+import static java.util.Objects.requireNonNull;
+
 import io.wharf.coordinator.access.PrivilegeCommands;
 import io.wharf.coordinator.access.SessionUser;
 import io.wharf.coordinator.client.ClientChannel;
@@ -56,12 +58,14 @@ public final class TransactionController {
       String name, Transaction.Savepoint changes, RestorePoint state, Runnable closeLaterPortals) {}
 
   private static final int SAVEPOINT_BYTES = 256;
+  private static final int MAX_REDO_COUNT = 20;
 
   private final CommitService commits;
   private final MemoryAccount memory;
   private final ClientChannel channel;
   private final TransactionCommitter committer;
   private final IdempotencyKeyScope keyScope;
+  private final RedoLog redoLog;
   private final SessionUser user;
   private final List<Savepoint> savepoints = new ArrayList<>();
   private final Cursors cursors = new Cursors();
@@ -93,6 +97,7 @@ public final class TransactionController {
   public TransactionController(
       CommitService commits, ClientChannel channel, SessionUser user, Settings startupSettings) {
     this.keyScope = new IdempotencyKeyScope(channel);
+    this.redoLog = new RedoLog(channel);
     this.commits = commits;
     this.memory = new MemoryAccount(channel);
     this.committer = new TransactionCommitter(commits, channel);
@@ -111,6 +116,7 @@ public final class TransactionController {
    */
   public void changeSetting(Setting setting, @Nullable String value, boolean local) {
     beginImplicit();
+    redoLog.recordDependentStatement();
     if (setting.equals(Setting.ROLE) && value != null) {
       user.checkRoleSetting(value);
     }
@@ -150,6 +156,51 @@ public final class TransactionController {
   /** Returns null unless the transaction has an idempotency key. */
   public @Nullable KeyedTransaction findKeyedTransaction() {
     return keyed;
+  }
+
+  public RedoLog getRedoLog() {
+    return redoLog;
+  }
+
+  /**
+   * Runs {@code action}. If it has a conflict that the {@link RedoLog} can resolve, the transaction
+   * begins again, with reservations, and {@code action} is repeated.
+   */
+  public <T> T callWithRedo(Supplier<T> action) {
+    WharfException conflict = null;
+    for (int redoCount = 0; ; redoCount++) {
+      boolean isRedoing = conflict != null;
+      try {
+        if (isRedoing && !redoLog.redoWrites()) {
+          break;
+        }
+        isRedoing = false;
+        return action.get();
+      } catch (WharfException e) {
+        if (e.getSqlState() != SqlState.SERIALIZATION_FAILURE) {
+          if (isRedoing && e.getSqlState() != SqlState.QUERY_CANCELED) {
+            break; // The error belongs to a statement that has succeeded.
+          }
+          throw e;
+        }
+        if (redoCount == MAX_REDO_COUNT || !redoLog.isUsable() || getTransaction().pinsSnapshot()) {
+          throw e;
+        }
+        conflict = e;
+        discardTransaction();
+        isRetryingAfterConflict = true;
+      }
+    }
+    redoLog.discardWrites();
+    throw requireNonNull(conflict);
+  }
+
+  /**
+   * Returns whether a write may wait for later messages without escaping a check of its idempotency
+   * key.
+   */
+  public boolean canDeferWrite() {
+    return status != TransactionStatus.FAILED && !keyScope.isInRepeatedBatch();
   }
 
   public Cursors getCursors() {
@@ -354,8 +405,14 @@ public final class TransactionController {
       if (keyed != null && keyed.isRetry() && hasWritten()) {
         commitRetry(keyed, cancellation);
       } else if (lastWrite != null) {
-        commitPreparation.accept(cancellation);
-        commitWrites(lastWrite, cancellation);
+        WriteResult write = lastWrite;
+        boolean _ =
+            callWithRedo(
+                () -> {
+                  commitPreparation.accept(cancellation);
+                  commitWrites(write, cancellation);
+                  return true;
+                });
       } else if (hasChanges()) {
         throw new IllegalStateException(
             "a statement recorded changes, but returned no WriteResult");
@@ -396,6 +453,7 @@ public final class TransactionController {
 
   public void createSavepoint(String name) {
     requireExplicit("SAVEPOINT");
+    redoLog.discardWrites();
     if (savepoints.size() == maxSavepointCount) {
       memory.addBytes(SAVEPOINT_BYTES + name.length());
       maxSavepointCount++;
@@ -508,12 +566,17 @@ public final class TransactionController {
     cursors.closeDeclaredSince(state.cursorDeclarationCount());
   }
 
-  private void endTransaction() {
+  private void discardTransaction() {
     if (lease != null) {
       lease.close();
     }
     lease = null;
     transaction = null;
+  }
+
+  private void endTransaction() {
+    discardTransaction();
+    redoLog.reset();
     initialState = null;
     lastWrite = null;
     writeEffects = HashTreePSet.empty();

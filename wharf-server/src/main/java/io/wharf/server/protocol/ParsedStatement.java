@@ -7,12 +7,14 @@ import io.wharf.coordinator.client.ClientSession;
 import io.wharf.coordinator.client.ClientSession.Prepared;
 import io.wharf.sql.ast.Command;
 import io.wharf.sql.ast.Statement;
+import io.wharf.sql.binder.BatchBinder;
 import io.wharf.sql.binder.ResultColumn;
 import io.wharf.sql.parser.Parser;
 import io.wharf.sql.parser.SourceStatement;
 import io.wharf.sql.plan.EvaluationContext.Conventions;
 import io.wharf.type.Type;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,7 @@ final class ParsedStatement implements AutoCloseable {
   private final int[] parameterOids;
   private final @Nullable List<ResultColumn> resultColumns;
   private final boolean isQuery;
+  private final boolean isBatchCandidate;
   private final @Nullable Conventions conventions;
   private final String executedName;
   private final long retainedBytes;
@@ -56,6 +59,7 @@ final class ParsedStatement implements AutoCloseable {
     parameterTypes = prepared == null ? List.of() : prepared.parameterTypes();
     resultColumns = prepared == null ? null : prepared.resultColumns();
     isQuery = prepared != null && prepared.isQuery();
+    isBatchCandidate = prepared != null && BatchBinder.isCandidate(prepared.statement());
     conventions = prepared == null ? null : prepared.conventions();
     executedName = prepared == null ? "" : getExecutedName(prepared.statement());
     retainedBytes =
@@ -75,6 +79,19 @@ final class ParsedStatement implements AutoCloseable {
 
   boolean isQuery() {
     return isQuery;
+  }
+
+  boolean isBatchCandidate() {
+    return isBatchCandidate;
+  }
+
+  boolean hasText(String expected) {
+    return expected.equals(text);
+  }
+
+  /** Returns whether {@code other} differs at most in the types of its parameters. */
+  boolean isSameStatement(ParsedStatement other) {
+    return Objects.equals(text, other.text) && Objects.equals(conventions, other.conventions);
   }
 
   /** Returns the name that {@code statement} passes to EXECUTE, or the empty string. */

@@ -57,6 +57,21 @@ final class Portal implements AutoCloseable {
     return statement;
   }
 
+  List<Constant> getParameters() {
+    return parameters;
+  }
+
+  boolean isStarted() {
+    return started;
+  }
+
+  /** Ends an Execute whose statement has run as part of a batch. */
+  void completeExecution(String commandTag, MessageWriter writer) {
+    started = true;
+    completed = true;
+    writer.write('C', body -> MessageWriter.appendString(body, commandTag));
+  }
+
   Formats getResultFormats() {
     return resultFormats;
   }

@@ -19,10 +19,13 @@ import io.wharf.sql.plan.Expression.Constant;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,7 +40,7 @@ import org.slf4j.LoggerFactory;
 final class QueryProcessor implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(QueryProcessor.class);
   private static final String UNNAMED = "";
-  private static final int PARAMETER_BYTES = 64;
+  static final int PARAMETER_BYTES = 64;
 
   private final ClientSession session;
   private final SessionChannel channel;
@@ -48,6 +51,15 @@ final class QueryProcessor implements AutoCloseable {
   private RowCodec codec;
   private boolean skippingUntilSync;
   private boolean isInCycle;
+
+  /** Null unless executions await the message that ends their batch. */
+  private @Nullable PendingBatch pendingBatch;
+
+  /** Null unless the messages of a batch are being processed. */
+  private @Nullable PendingBatch runningBatch;
+
+  /** The command tags of the next Execute messages, whose statements have run as a batch. */
+  private final Deque<String> batchTags = new ArrayDeque<>();
 
   QueryProcessor(ClientSession session, SessionChannel channel, MessageWriter writer) {
     this.session = session;
@@ -60,6 +72,91 @@ final class QueryProcessor implements AutoCloseable {
 
   /** Handles any message but Terminate. Throws only if the connection cannot continue. */
   void process(FrontendMessage message) {
+    PendingBatch batch = pendingBatch;
+    if (batch != null) {
+      pendingBatch = null;
+      boolean[] isAdded = {false};
+      runReportingErrors(() -> isAdded[0] = batch.tryAdd(message));
+      if (isAdded[0]) {
+        pendingBatch = batch;
+        return;
+      }
+      runBatch(batch);
+    }
+    Portal portal = portals.get(UNNAMED);
+    if (portal != null && beginsBatch(message, portal)) {
+      isInCycle = true;
+      boolean _ = channel.skipMessageOfCopy(message.getType());
+      pendingBatch =
+          new PendingBatch(
+              portal,
+              message,
+              channel,
+              getCodec(),
+              oids -> prepareAgain(portal.getStatement(), oids));
+    } else {
+      processAlone(message);
+    }
+  }
+
+  /** A client cannot expect the reply to an Execute before it sends Sync or Flush. */
+  private boolean beginsBatch(FrontendMessage message, Portal portal) {
+    return !skippingUntilSync
+        && PendingBatch.executesUnnamedPortal(message)
+        && !portal.isStarted()
+        && portal.getStatement().isBatchCandidate()
+        && portals.values().stream().noneMatch(Portal::isUnstartedQuery)
+        && session.canBatchWrites();
+  }
+
+  private ParsedStatement prepareAgain(ParsedStatement statement, int[] declaredOids) {
+    AtomicReference<ParsedStatement> result = new AtomicReference<>();
+    runWithPlanMemory(
+        statement.getTextLength(session),
+        () -> {
+          Prepared prepared = requireNonNull(statement.loadPrepared());
+          result.set(
+              prepareStatement(
+                  prepared.statement(), prepared.text(), declaredOids, _ -> MemoryCharge.NONE));
+        });
+    return requireNonNull(result.get());
+  }
+
+  private void runBatch(PendingBatch batch) {
+    runningBatch = batch;
+    try (batch) {
+      if (batch.getExecutions().size() > 1 && !skippingUntilSync) {
+        ParsedStatement statement = batch.getStatement();
+        runReportingErrors(
+            () ->
+                runWithPlanMemory(
+                    statement.getTextLength(session) + batch.estimateTextLength(),
+                    () ->
+                        batchTags.addAll(
+                            session.executeBatch(
+                                requireNonNull(statement.loadPrepared()), batch.getExecutions()))));
+      }
+      batch.getMessages().forEach(this::processAlone);
+    } finally {
+      runningBatch = null;
+      batchTags.clear();
+    }
+    if (skippingUntilSync) {
+      writer.flush();
+    }
+  }
+
+  private void runReportingErrors(Runnable action) {
+    try {
+      action.run();
+    } catch (RuntimeException | StackOverflowError e) {
+      channel.throwIfTerminated();
+      reportError(WharfException.from(e));
+      skippingUntilSync = true;
+    }
+  }
+
+  private void processAlone(FrontendMessage message) {
     char type = message.getType();
     if (channel.skipMessageOfCopy(type) || (skippingUntilSync && type != 'S')) {
       return;
@@ -69,13 +166,7 @@ final class QueryProcessor implements AutoCloseable {
     }
     boolean endsCycle = type == 'Q' || type == 'S' || type == 'F';
     isInCycle = !endsCycle && (isInCycle || type != 'C');
-    try {
-      dispatch(message);
-    } catch (RuntimeException | StackOverflowError e) {
-      channel.throwIfTerminated();
-      reportError(WharfException.from(e));
-      skippingUntilSync = true;
-    }
+    runReportingErrors(() -> dispatch(message));
     if (endsCycle) {
       skippingUntilSync = false;
       sendReadyForQuery();
@@ -240,12 +331,18 @@ final class QueryProcessor implements AutoCloseable {
   private void parseStatement(FrontendMessage message) {
     String name = message.readString();
     String text = message.readString();
-    int[] declaredOids = new int[message.readUnsignedShort()];
-    Arrays.setAll(declaredOids, _ -> message.readInt());
-    message.requireEnd();
+    int[] declaredOids = readParameterOids(message);
     if (statements.containsKey(name)) {
       throw WharfException.format(
           SqlState.DUPLICATE_PREPARED_STATEMENT, "prepared statement \"%s\" already exists", name);
+    }
+    LongFunction<MemoryCharge> memory = byteCount -> channel.reserveMemory(name, byteCount);
+    ParsedStatement known = runningBatch == null ? null : runningBatch.findStatement(declaredOids);
+    if (known != null) {
+      statements.put(
+          name, new ParsedStatement(known.loadPrepared(), known.parameterOids(), memory));
+      writer.write('1');
+      return;
     }
     List<Statement> parsed = Parser.parse(text);
     if (parsed.size() > 1) {
@@ -253,13 +350,20 @@ final class QueryProcessor implements AutoCloseable {
           SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
     }
     message.getCharge().release();
-    LongFunction<MemoryCharge> memory = byteCount -> channel.reserveMemory(name, byteCount);
     statements.put(
         name,
         parsed.isEmpty()
             ? new ParsedStatement(null, new int[0], memory)
             : prepareStatement(parsed.getFirst(), text, declaredOids, memory));
     writer.write('1');
+  }
+
+  /** Reads the last fields of a Parse message. */
+  static int[] readParameterOids(FrontendMessage message) {
+    int[] oids = new int[message.readUnsignedShort()];
+    Arrays.setAll(oids, _ -> message.readInt());
+    message.requireEnd();
+    return oids;
   }
 
   private ParsedStatement prepareStatement(
@@ -360,6 +464,10 @@ final class QueryProcessor implements AutoCloseable {
     Portal portal = getPortal(message.readString());
     int rowLimit = message.readInt();
     message.requireEnd();
+    if (!batchTags.isEmpty()) {
+      portal.completeExecution(batchTags.remove(), writer);
+      return;
+    }
     TransactionStatus previousStatus = session.getTransactionStatus();
     try {
       runWithPlanMemory(
@@ -476,6 +584,9 @@ final class QueryProcessor implements AutoCloseable {
 
   @Override
   public void close() {
+    if (pendingBatch != null) {
+      pendingBatch.close();
+    }
     statements.values().forEach(ParsedStatement::close);
     channel.abortCopyIn();
     channel.closePortals(null);

@@ -14,12 +14,40 @@ public sealed interface DataChange extends Statement {
   /** {@code column = value}, or {@code (columns) = value} if {@code parenthesized}. */
   record SetClause(List<String> columnNames, boolean parenthesized, Expr value) {}
 
-  /** INSERT. DEFAULT VALUES is a VALUES list of one empty row. */
+  /**
+   * The ON CONFLICT clause.
+   *
+   * @param columnNames empty unless the conflict target is a column list
+   * @param indexPredicate null unless the column list has a WHERE clause
+   * @param constraintName null without ON CONSTRAINT
+   * @param assignments empty for DO NOTHING
+   */
+  record OnConflict(
+      List<String> columnNames,
+      @Nullable Expr indexPredicate,
+      @Nullable String constraintName,
+      List<SetClause> assignments,
+      @Nullable Expr where) {
+    public boolean hasTarget() {
+      return !columnNames.isEmpty() || constraintName != null;
+    }
+
+    public boolean updatesRow() {
+      return !assignments.isEmpty();
+    }
+  }
+
+  /**
+   * INSERT. DEFAULT VALUES is a VALUES list of one empty row.
+   *
+   * @param onConflict null without ON CONFLICT
+   */
   record Insert(
       List<Query.CommonTable> with,
       FromItem.Named target,
       List<String> columnNames,
       Query source,
+      @Nullable OnConflict onConflict,
       List<SelectItem> returning)
       implements DataChange {}
 

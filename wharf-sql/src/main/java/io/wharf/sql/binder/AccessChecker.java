@@ -50,7 +50,16 @@ final class AccessChecker {
   /** A MERGE needs the privilege of each clause, whether or not a row reaches it. */
   void requireChange(TableDefinition table, DataChange change) {
     switch (change) {
-      case DataChange.Insert _ -> require(table, Privilege.INSERT);
+      case DataChange.Insert insert -> {
+        require(table, Privilege.INSERT);
+        DataChange.OnConflict clause = insert.onConflict();
+        if (clause != null && clause.updatesRow()) {
+          require(table, Privilege.UPDATE);
+        }
+        if (clause != null && clause.hasTarget()) {
+          require(table, Privilege.SELECT);
+        }
+      }
       case DataChange.Update _ -> require(table, Privilege.UPDATE);
       case DataChange.Delete _ -> require(table, Privilege.DELETE);
       case DataChange.Merge merge ->

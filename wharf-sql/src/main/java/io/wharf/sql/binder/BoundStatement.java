@@ -98,18 +98,25 @@ public sealed interface BoundStatement {
   /** The DML statements, by the first word of their command tags. */
   enum ModifyKind {
     INSERT,
+    /** INSERT ... ON CONFLICT, whose tag is that of INSERT. */
+    UPSERT,
     UPDATE,
     DELETE,
     MERGE,
     RESTORE
   }
 
-  /** A DML statement. */
+  /**
+   * A DML statement.
+   *
+   * @param reservesReads whether it reserves its read set even if it is estimated to be short
+   */
   record Modify(
       ModifyKind kind,
       LogicalStatement.Modification modification,
       List<Type> parameterTypes,
-      boolean reusable)
+      boolean reusable,
+      boolean reservesReads)
       implements BoundStatement {
     @Override
     public List<ResultColumn> resultColumns() {

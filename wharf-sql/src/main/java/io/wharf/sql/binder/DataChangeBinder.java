@@ -42,7 +42,7 @@ final class DataChangeBinder {
 
   BoundStatement bind() {
     return switch (statement) {
-      case DataChange.Insert insert -> createResult(ModifyKind.INSERT, bindInsert(insert));
+      case DataChange.Insert insert -> bindInsert(insert);
       case DataChange.Update update ->
           createResult(
               ModifyKind.UPDATE,
@@ -59,10 +59,10 @@ final class DataChangeBinder {
 
   private BoundStatement createResult(ModifyKind kind, Modification modification) {
     return new BoundStatement.Modify(
-        kind, modification, state.getParameters().getTypes(), state.isReusable());
+        kind, modification, state.getParameters().getTypes(), state.isReusable(), false);
   }
 
-  private Modification bindInsert(DataChange.Insert insert) {
+  private BoundStatement bindInsert(DataChange.Insert insert) {
     BoundQuery source =
         insert.source().body() instanceof Query.ValuesList values
                 && insert.source().equals(Query.ofBody(values))
@@ -70,9 +70,27 @@ final class DataChangeBinder {
             : QueryBinder.bind(insert.source(), outer);
     List<Field> fields = columns.resolveInsertFields(insert.columnNames(), source.columns().size());
     List<Expression> row = columns.completeRow(fields, NamedValue.getValues(source.columns()));
+    DataChange.OnConflict clause = insert.onConflict();
+    if (clause == null || !UpsertBinder.isEffective(clause, table)) {
+      ModificationBuilder builder =
+          new ModificationBuilder(table, source.plan(), RowOperation.INSERT, row, state);
+      return createResult(
+          ModifyKind.INSERT, builder.build(null, bindReturning(builder, Namespace.EMPTY)));
+    }
+    UpsertBinder upsert = new UpsertBinder(insert, clause, table, source.plan(), row, outer);
     ModificationBuilder builder =
-        new ModificationBuilder(table, source.plan(), RowOperation.INSERT, row, state);
-    return builder.build(null, bindReturning(builder, Namespace.EMPTY));
+        upsert.build(source.plan() instanceof PlanNode.Values values && values.rows().size() == 1);
+    Modification modification =
+        builder.build(upsert.getTarget(), bindReturning(builder, Namespace.EMPTY));
+    // A result that depends on the existing rows could not be repeated after a conflict.
+    boolean dependsOnRows =
+        !clause.updatesRow() || clause.where() != null || !insert.returning().isEmpty();
+    return new BoundStatement.Modify(
+        ModifyKind.UPSERT,
+        modification,
+        state.getParameters().getTypes(),
+        state.isReusable(),
+        dependsOnRows && !TableDefinition.isTemporarySchema(table.schemaName()));
   }
 
   /** Each value converts directly to its column's type, not to a type common to all rows. */

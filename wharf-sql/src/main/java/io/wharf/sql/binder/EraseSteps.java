@@ -192,7 +192,8 @@ public final class EraseSteps {
     Modification deletion =
         new ModificationBuilder(table, rows, RowOperation.DELETE, target.row(), state)
             .build(target, returning);
-    return new BoundStatement.Modify(BoundStatement.ModifyKind.DELETE, deletion, List.of(), false);
+    return new BoundStatement.Modify(
+        BoundStatement.ModifyKind.DELETE, deletion, List.of(), false, false);
   }
 
   private static BoundStatement bindInsertion(
@@ -200,7 +201,8 @@ public final class EraseSteps {
     Modification insertion =
         new ModificationBuilder(tombstones, rows, RowOperation.INSERT, List.of(value), state)
             .build(null, List.of());
-    return new BoundStatement.Modify(BoundStatement.ModifyKind.INSERT, insertion, List.of(), false);
+    return new BoundStatement.Modify(
+        BoundStatement.ModifyKind.INSERT, insertion, List.of(), false, false);
   }
 
   private static PlanNode listValues(Type type, List<Value> values, BindState state) {

@@ -134,7 +134,11 @@ final class HistoryBinder {
             target.row(),
             state);
     return new BoundStatement.Modify(
-        BoundStatement.ModifyKind.RESTORE, builder.build(target, List.of()), List.of(), false);
+        BoundStatement.ModifyKind.RESTORE,
+        builder.build(target, List.of()),
+        List.of(),
+        false,
+        false);
   }
 
   /**

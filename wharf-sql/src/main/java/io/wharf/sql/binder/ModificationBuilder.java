@@ -38,6 +38,7 @@ final class ModificationBuilder {
   private final List<Variable> row = new ArrayList<>();
   private final PlanNode plan;
   private final Set<Field> assignedFields = new HashSet<>();
+  private boolean insertsAbsentKeys;
 
   /** Null unless the erase keys that the statement may set are known before it runs. */
   private @Nullable BoundQuery candidateEraseKeys;
@@ -105,6 +106,11 @@ final class ModificationBuilder {
     candidateEraseKeys = keys;
   }
 
+  /** Declares that the statement inserts only unique keys that no other row has. */
+  void declareAbsentKeys() {
+    insertsAbsentKeys = true;
+  }
+
   /** Returns the predicate that a row's operation is {@code expected}. */
   Expression testOperation(RowOperation expected) {
     return PlanBuilders.compareWith(operation, ComparisonOperator.EQUAL, expected.getCode());
@@ -146,7 +152,7 @@ final class ModificationBuilder {
     List<Field> uniqueKey = TableKeys.getUniqueKey(table);
     boolean assignsUniqueKey = uniqueKey.stream().anyMatch(assignedFields::contains);
     LogicalStatement.KeyLookup uniqueCheck =
-        !uniqueKey.isEmpty() && (inserts || assignsUniqueKey)
+        !uniqueKey.isEmpty() && ((inserts && !insertsAbsentKeys) || assignsUniqueKey)
             ? KeyLookups.findDuplicate(
                 table, new ScanVersion.Written(), updates && !assignsUniqueKey, state)
             : null;

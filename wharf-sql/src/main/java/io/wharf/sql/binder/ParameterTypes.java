@@ -4,6 +4,7 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.Variable;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import java.util.ArrayList;
@@ -19,12 +20,21 @@ final class ParameterTypes {
   private final List<Type> types;
   private final BitSet referenced = new BitSet();
   private final BitSet undecided = new BitSet();
+  private List<Variable> columns = List.of();
 
   ParameterTypes(List<Type> declaredTypes) {
     this.types = new ArrayList<>(declaredTypes);
   }
 
+  /** Makes each parameter a reference to the one of {@code newColumns} with its index. */
+  void replaceWithColumns(List<Variable> newColumns) {
+    columns = newColumns;
+  }
+
   Expression getParameter(int index) {
+    if (index < columns.size()) {
+      return columns.get(index);
+    }
     while (types.size() <= index) {
       types.add(Type.UNKNOWN);
     }

@@ -55,7 +55,45 @@ final class DataChangeParser {
             ? Query.ofBody(new Query.ValuesList(List.of(List.of())))
             : queries.parseQuery();
     tokens.refuse("on", "ON CONFLICT");
-    return new DataChange.Insert(with, target, columnNames, source, parseReturning());
+    DataChange.OnConflict onConflict = tokens.accept("on") ? parseOnConflict() : null;
+    return new DataChange.Insert(with, target, columnNames, source, onConflict, parseReturning());
+  }
+
+  private DataChange.OnConflict parseOnConflict() {
+    tokens.expect("conflict");
+    String constraintName = tokens.accept("on", "constraint") ? tokens.expectIdentifier() : null;
+    List<String> columnNames =
+        constraintName == null && tokens.isAt("(")
+            ? tokens.parseParenthesizedList(this::parseConflictColumn)
+            : List.of();
+    Expr indexPredicate = columnNames.isEmpty() ? null : expressions.parseClause("where");
+    tokens.expect("do");
+    if (tokens.accept("nothing")) {
+      return new DataChange.OnConflict(
+          columnNames, indexPredicate, constraintName, List.of(), null);
+    }
+    if (tokens.isAt("update") && columnNames.isEmpty() && constraintName == null) {
+      throw tokens.createError(
+          SqlState.SYNTAX_ERROR,
+          "ON CONFLICT DO UPDATE requires a column list or a constraint name");
+    }
+    tokens.expect("update");
+    return new DataChange.OnConflict(
+        columnNames,
+        indexPredicate,
+        constraintName,
+        parseAssignments(),
+        expressions.parseClause("where"));
+  }
+
+  private String parseConflictColumn() {
+    if (expressions.parseExpression() instanceof Expr.ColumnReference column
+        && column.qualifiers().isEmpty()) {
+      return column.name();
+    }
+    throw tokens.createError(
+        SqlState.INVALID_COLUMN_REFERENCE,
+        "the ON CONFLICT target is an expression, but a unique key has only columns");
   }
 
   private DataChange parseUpdate(List<CommonTable> with) {

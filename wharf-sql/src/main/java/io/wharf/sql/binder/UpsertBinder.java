@@ -1,0 +1,290 @@
+package io.wharf.sql.binder;
+
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.schema.Field;
+import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TableIndex;
+import io.wharf.schema.TableKeys;
+import io.wharf.sql.ast.DataChange;
+import io.wharf.sql.ast.DataChange.MatchKind;
+import io.wharf.sql.binder.MergeBuilder.BoundClause;
+import io.wharf.sql.collection.Lists;
+import io.wharf.sql.plan.ComparisonOperator;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expression.When;
+import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.RowOperation;
+import io.wharf.sql.plan.SortKey;
+import io.wharf.sql.plan.Variable;
+import io.wharf.type.Type;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+
+/**
+ * Binds ON CONFLICT as a merge of the proposed rows on the table's unique key.
+ *
+ * <p>Invariant: at most one proposed row for each key reaches a clause, so the inserted rows need
+ * no further check of the key.
+ */
+final class UpsertBinder {
+  private final DataChange.Insert insert;
+  private final DataChange.OnConflict clause;
+  private final TableDefinition table;
+  private final BindState state;
+  private final TargetScan target;
+
+  /** The indexes of the unique key's fields. */
+  private final List<Integer> keyIndexes;
+
+  private final List<Expression> values;
+  private final Projection proposal;
+
+  /** The row that would be inserted, which is named {@code excluded}. */
+  private final List<Expression> proposedRow = new ArrayList<>();
+
+  private final List<Expression> updatedRow;
+  private final Expression updateCondition;
+
+  /**
+   * Binds {@code clause} for the proposed {@code values}, which are expressions over {@code
+   * source}.
+   */
+  UpsertBinder(
+      DataChange.Insert insert,
+      DataChange.OnConflict clause,
+      TableDefinition table,
+      PlanNode source,
+      List<Expression> values,
+      Scope outer) {
+    this.insert = insert;
+    this.clause = clause;
+    this.table = table;
+    this.values = values;
+    this.state = outer.state();
+    target = TargetScan.create(table, state);
+    keyIndexes = Lists.mapAll(TableKeys.getUniqueKey(table), table.fields()::indexOf);
+    Namespace targetNames =
+        ModificationBuilder.createNamespace(table, insert.target(), target.row());
+    requireUniqueKey();
+    // The index of a unique key is not partial, so it satisfies every predicate.
+    Expression _ =
+        outer
+            .createChild(targetNames, Clause.WHERE)
+            .bindCondition(clause.indexPredicate(), "WHERE");
+    proposal = Projection.extend(source, state);
+    for (Field field : table.fields()) {
+      proposedRow.add(proposal.append(field.name(), values.get(proposedRow.size())));
+    }
+    Namespace excluded =
+        Namespace.of(
+            null,
+            "excluded",
+            NamedValue.zip(Lists.mapAll(table.fields(), Field::name), proposedRow),
+            null);
+    Scope scope =
+        outer.createChild(
+            clause.updatesRow() ? targetNames.combineWith(excluded) : targetNames, Clause.UPDATE);
+    updatedRow =
+        new TargetColumns(table, state).bindAssignments(clause.assignments(), target.row(), scope);
+    updateCondition = scope.withClause(Clause.WHERE).bindCondition(clause.where(), "WHERE");
+  }
+
+  /**
+   * Returns whether {@code clause} can find a conflict in {@code table}, or names a key that it
+   * must have.
+   */
+  static boolean isEffective(DataChange.OnConflict clause, TableDefinition table) {
+    return clause.hasTarget() || !TableKeys.getUniqueKey(table).isEmpty();
+  }
+
+  private void requireUniqueKey() {
+    String constraintName = clause.constraintName();
+    if (constraintName != null
+        && TableIndex.listAll(table).stream()
+            .noneMatch(
+                index -> index.name().equals(constraintName) && index.kind().isConstraint())) {
+      throw WharfException.format(
+          SqlState.UNDEFINED_OBJECT,
+          "constraint \"%s\" for table \"%s\" does not exist",
+          constraintName,
+          table.name());
+    }
+    List<Field> key = TableKeys.getUniqueKey(table);
+    List<Field> named =
+        Lists.mapAll(clause.columnNames(), name -> TargetColumns.resolveField(table, name));
+    if (!named.isEmpty() && !Set.copyOf(named).equals(Set.copyOf(key))) {
+      throw WharfException.format(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "there is no unique constraint matching ON CONFLICT (%s): table \"%s\" has %s",
+          String.join(", ", clause.columnNames()),
+          table.name(),
+          key.isEmpty()
+              ? "no unique key"
+              : "the unique key (%s)".formatted(String.join(", ", Lists.mapAll(key, Field::name))));
+    }
+  }
+
+  TargetScan getTarget() {
+    return target;
+  }
+
+  /** Returns the row that DO UPDATE writes, in terms of the target and the source. */
+  List<Expression> getUpdatedRow() {
+    return Lists.mapAll(updatedRow, this::expandProposedRow);
+  }
+
+  /** Returns the WHERE condition of DO UPDATE, in terms of the target and the source. */
+  Expression getUpdateCondition() {
+    return expandProposedRow(updateCondition);
+  }
+
+  private Expression expandProposedRow(Expression expression) {
+    int index = expression instanceof Variable ? proposedRow.indexOf(expression) : -1;
+    return index >= 0
+        ? values.get(index)
+        : Expressions.mapChildren(expression, this::expandProposedRow);
+  }
+
+  /**
+   * Returns the statement without its RETURNING clause.
+   *
+   * @param hasDistinctKeys whether no two proposed rows can have one key
+   */
+  ModificationBuilder build(boolean hasDistinctKeys) {
+    PlanNode rows = checkNotNull(proposal.build());
+    UnaryOperator<PlanNode> joinFilter = UnaryOperator.identity();
+    if (!hasDistinctKeys) {
+      Variable rank = state.allocateVariable("rank", Type.BIGINT);
+      rows = rankWithinKeys(rows, rank);
+      Expression isRepeated = testRepetition(rank);
+      if (!clause.updatesRow()) {
+        rows = new PlanNode.Filter(rows, new Expression.Not(isRepeated));
+      } else if (updateCondition.equals(Expression.TRUE)) {
+        rows = filterRepetitions(rows, isRepeated, Expression.TRUE);
+      } else {
+        Expression changesRow =
+            PlanBuilders.createCase(
+                List.of(new When(new Expression.IsNull(target.fileId()), Expression.TRUE)),
+                updateCondition);
+        joinFilter = join -> filterRepetitions(join, isRepeated, changesRow);
+      }
+    }
+    List<BoundClause> clauses =
+        List.of(
+            new BoundClause(
+                MatchKind.MATCHED,
+                updateCondition,
+                clause.updatesRow() ? RowOperation.UPDATE : RowOperation.NONE,
+                updatedRow),
+            new BoundClause(
+                MatchKind.NOT_MATCHED_BY_TARGET,
+                Expression.TRUE,
+                RowOperation.INSERT,
+                proposedRow));
+    Expression condition =
+        Expressions.combineConjuncts(
+            Lists.mapAll(
+                keyIndexes,
+                index -> KeyLookups.equate(target.row().get(index), proposedRow.get(index))));
+    ModificationBuilder builder =
+        new MergeBuilder(table, target, rows, !insert.returning().isEmpty(), state)
+            .build(condition, clauses, joinFilter)
+            .modification();
+    List<Expression> effectiveRow = new ArrayList<>(updatedRow);
+    for (int index : keyIndexes) {
+      if (copiesProposedValue(index)) {
+        effectiveRow.set(index, target.row().get(index));
+      }
+    }
+    builder.declareUpdate(target.row(), effectiveRow);
+    builder.declareAbsentKeys();
+    return builder;
+  }
+
+  private boolean copiesProposedValue(int index) {
+    return updatedRow.get(index).equals(proposedRow.get(index));
+  }
+
+  /** As in PostgreSQL, a proposed row must satisfy NOT NULL even if it is not inserted. */
+  private PlanNode checkNotNull(PlanNode rows) {
+    List<When> violations = new ArrayList<>();
+    for (int index = 0; index < proposedRow.size(); index++) {
+      Field field = table.fields().get(index);
+      if (!field.nullable()) {
+        String message =
+            "null value in column \"%s\" of relation \"%s\" violates not-null constraint"
+                .formatted(field.name(), table.name());
+        violations.add(
+            new When(
+                new Expression.IsNull(proposedRow.get(index)),
+                new Expression.Fail(SqlState.NOT_NULL_VIOLATION, message, Type.BOOLEAN)));
+      }
+    }
+    return PlanBuilders.createFilter(
+        rows, PlanBuilders.createCase(violations, Expression.TRUE), state);
+  }
+
+  /**
+   * Numbers the rows of each key, starting from the one that may take effect: the first for DO
+   * NOTHING, and the last for DO UPDATE. Rows from a table have an order only with ORDER BY, which
+   * a single task must follow.
+   */
+  private PlanNode rankWithinKeys(PlanNode rows, Variable rank) {
+    List<Variable> key = Lists.mapAll(keyIndexes, index -> (Variable) proposedRow.get(index));
+    boolean dependsOnOrder = !clause.updatesRow() || !updateCondition.equals(Expression.TRUE);
+    if (!dependsOnOrder || !hasOrder(rows)) {
+      return PlanBuilders.numberRows(rows, key, List.of(), rank);
+    }
+    Variable ordinal = state.allocateVariable("ordinal", Type.BIGINT);
+    return PlanBuilders.numberRows(
+        PlanBuilders.numberRows(rows, List.of(), List.of(), ordinal),
+        key,
+        List.of(new SortKey(ordinal, clause.updatesRow(), false)),
+        rank);
+  }
+
+  private static boolean hasOrder(PlanNode node) {
+    if (node instanceof PlanNode.CteReference reference) {
+      return hasOrder(reference.plan());
+    }
+    return node instanceof PlanNode.Sort
+        || (!(node instanceof PlanNode.Scan)
+            && PlanNodes.getChildren(node).stream().allMatch(UpsertBinder::hasOrder));
+  }
+
+  /** A key with a NULL equals no other. */
+  private Expression testRepetition(Variable rank) {
+    List<Expression> conjuncts = new ArrayList<>();
+    conjuncts.add(PlanBuilders.compareWith(rank, ComparisonOperator.GREATER, 1));
+    for (int index : keyIndexes) {
+      if (table.fields().get(index).nullable()) {
+        conjuncts.add(new Expression.Not(new Expression.IsNull(proposedRow.get(index))));
+      }
+    }
+    return Expressions.combineConjuncts(conjuncts);
+  }
+
+  /**
+   * Drops the rows that another one with their key follows, and fails if one of them {@code
+   * changesRow}.
+   */
+  private PlanNode filterRepetitions(PlanNode rows, Expression isRepeated, Expression changesRow) {
+    Expression failure =
+        new Expression.Fail(
+            SqlState.CARDINALITY_VIOLATION,
+            "ON CONFLICT DO UPDATE cannot affect a row of table \"%s\" a second time: the statement proposes several rows with one key"
+                .formatted(table.name()),
+            Type.BOOLEAN);
+    Expression outcome =
+        PlanBuilders.createCase(List.of(new When(changesRow, failure)), Expression.FALSE);
+    return PlanBuilders.createFilter(
+        rows,
+        PlanBuilders.createCase(List.of(new When(isRepeated, outcome)), Expression.TRUE),
+        state);
+  }
+}

@@ -41,6 +41,12 @@ record KeyRanges(BoundsSource source, Domain domain, long[] lows, long[] highs, 
     return filters;
   }
 
+  /** Returns a filter that rejects the files whose spec has a bucket at {@code index}. */
+  static KeyRanges excludeSpec(int specId, int index) {
+    return of(
+        new BoundsSource.PartitionValue(specId, index), new Domain(Type.INTEGER, List.of(), false));
+  }
+
   private static Domain computeBuckets(PartitionField field, Domain points) {
     return new Domain(
         Type.INTEGER,

@@ -2,6 +2,7 @@ package io.wharf.table;
 
 import static java.util.Objects.requireNonNull;
 
+import io.wharf.schema.Bucketing;
 import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableProperty;
@@ -109,6 +110,15 @@ public final class TableState {
   /** Returns the live rows of the files that {@link #prune} keeps. */
   public long countLiveRows(Map<Integer, Domain> domains) {
     return domains.isEmpty() ? getLiveRowCount() : files.countLiveRows(listFilters(domains));
+  }
+
+  /** Like {@link #countLiveRows}, for the files that have no bucket of {@code bucketing}. */
+  public long countUnbucketedRows(Map<Integer, Domain> domains, Bucketing bucketing) {
+    List<KeyRanges> filters = new ArrayList<>(listFilters(domains));
+    bucketing
+        .valueIndexes()
+        .forEach((specId, index) -> filters.add(KeyRanges.excludeSpec(specId, index)));
+    return files.countLiveRows(filters);
   }
 
   /** Returns null if the file is not live. */

@@ -5,6 +5,7 @@ import io.wharf.exec.expression.RowFilter;
 import io.wharf.exec.pipeline.Buffers;
 import io.wharf.exec.pipeline.Selections;
 import io.wharf.protocol.task.RunTask;
+import io.wharf.schema.Bucketing;
 import io.wharf.sql.plan.Exchange;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
@@ -98,7 +99,7 @@ final class ExchangeWriter implements BatchSink {
       return true;
     }
     Batch projected = batch.selectColumns(columnIndexes);
-    if (exchange.kind() == Exchange.Kind.HASH && buckets.length > 1) {
+    if (!exchange.keys().isEmpty() && buckets.length > 1) {
       partitionRows(batch, projected, count);
     } else {
       PageWriter bucket = buckets[(int) ((taskIndex + rowCount / ROWS_PER_RUN) % buckets.length)];
@@ -126,12 +127,13 @@ final class ExchangeWriter implements BatchSink {
       partitionedRows = new int[selectedRows.length];
     }
 
-    Hashing.hashRows(keyTypes, batch.selectColumns(keyIndexes), hashes);
+    rowBuckets = Buffers.reserve(rowBuckets, batch.rowCount());
+    computeBuckets(batch.selectColumns(keyIndexes));
     if (buckets.length <= Selections.MAX_PASS_COUNT && count == batch.rowCount()) {
       selectEachBucket(projected);
       return;
     }
-    sortByBucket(selectedRows, count, hashes, bucketEnds, partitionedRows);
+    sortByBucket(selectedRows, count, rowBuckets, bucketEnds, partitionedRows);
     for (int bucket = 0, start = 0; bucket < buckets.length; start = bucketEnds[bucket++]) {
       if (bucketEnds[bucket] > start) {
         buckets[bucket].appendSelected(
@@ -140,17 +142,28 @@ final class ExchangeWriter implements BatchSink {
     }
   }
 
-  /** With few buckets, each step of a counting sort would wait for the previous one's store. */
-  private void selectEachBucket(Batch rows) {
-    rowBuckets = Buffers.reserve(rowBuckets, rows.rowCount());
+  private void computeBuckets(Batch keys) {
     int[] indexes = rowBuckets;
-    long[] rowHashes = hashes;
     int bucketCount = buckets.length;
-    for (int row = 0; row < rows.rowCount(); row++) {
+    if (exchange.kind() == Exchange.Kind.BUCKET) {
+      for (int row = 0; row < keys.rowCount(); row++) {
+        indexes[row] =
+            Bucketing.computeBucket(
+                keyTypes.getFirst(), keys.getColumn(0).getValue(row), bucketCount);
+      }
+      return;
+    }
+    long[] rowHashes = hashes;
+    Hashing.hashRows(keyTypes, keys, rowHashes);
+    for (int row = 0; row < keys.rowCount(); row++) {
       indexes[row] = Hashing.toBucket(rowHashes[row], bucketCount);
     }
-    for (int bucket = 0; bucket < bucketCount; bucket++) {
-      int count = Selections.selectEqual(indexes, rows.rowCount(), bucket, partitionedRows);
+  }
+
+  /** With few buckets, each step of a counting sort would wait for the previous one's store. */
+  private void selectEachBucket(Batch rows) {
+    for (int bucket = 0; bucket < buckets.length; bucket++) {
+      int count = Selections.selectEqual(rowBuckets, rows.rowCount(), bucket, partitionedRows);
       if (count > 0) {
         buckets[bucket].appendSelected(rows, partitionedRows, 0, count);
       }
@@ -158,10 +171,10 @@ final class ExchangeWriter implements BatchSink {
   }
 
   private static void sortByBucket(
-      int[] rows, int count, long[] hashes, int[] ends, int[] sortedRows) {
+      int[] rows, int count, int[] rowBuckets, int[] ends, int[] sortedRows) {
     Arrays.fill(ends, 0);
     for (int i = 0; i < count; i++) {
-      ends[Hashing.toBucket(hashes[rows[i]], ends.length)]++;
+      ends[rowBuckets[rows[i]]]++;
     }
     for (int bucket = 0, start = 0; bucket < ends.length; bucket++) {
       int size = ends[bucket];
@@ -169,7 +182,7 @@ final class ExchangeWriter implements BatchSink {
       start += size;
     }
     for (int i = 0; i < count; i++) {
-      sortedRows[ends[Hashing.toBucket(hashes[rows[i]], ends.length)]++] = rows[i];
+      sortedRows[ends[rowBuckets[rows[i]]]++] = rows[i];
     }
   }
 }

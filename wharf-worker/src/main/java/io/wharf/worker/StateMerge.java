@@ -22,7 +22,9 @@ record StateMerge(PlanNode node, List<byte[]> pages) implements BatchSource {
   static @Nullable StateMerge tryCreate(Fragment fragment, List<TaskOutput.Exchanged> outputs) {
     PlanNode root = fragment.root();
     boolean isPartial =
-        (root instanceof PlanNode.Aggregate aggregate && aggregate.step() == PlanNode.Step.PARTIAL)
+        (root instanceof PlanNode.Aggregate aggregate
+                && (aggregate.step() == PlanNode.Step.PARTIAL
+                    || aggregate.step() == PlanNode.Step.INTERMEDIATE))
             || (root instanceof PlanNode.TopKeys top && top.step() == PlanNode.Step.PARTIAL);
     if (!(isPartial
         && fragment.destination() instanceof Fragment.ToExchanges destination

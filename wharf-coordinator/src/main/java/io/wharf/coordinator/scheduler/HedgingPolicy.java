@@ -7,7 +7,6 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.WorkerState;
 import io.wharf.sql.plan.Fragment;
-import io.wharf.storage.file.FileVersion;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -133,11 +132,10 @@ final class HedgingPolicy {
    * they are back and have the files in their caches.
    */
   private boolean hasBetterHolder(Attempt attempt) {
-    FileVersion first = attempt.task.findFirstFile();
-    if (first == null || !attempt.isNonLocal || attempt.task.isStolen) {
+    Long fileId = attempt.task.findPlacementId();
+    if (fileId == null || !attempt.isNonLocal || attempt.task.isStolen) {
       return false;
     }
-    long fileId = first.file().id();
     WorkerState worker = nodes.getRouter().findWorker(fileId, Set.of());
     return worker != null
         && !worker.getAddress().equals(attempt.node)

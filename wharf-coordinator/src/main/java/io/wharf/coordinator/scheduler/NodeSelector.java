@@ -6,7 +6,6 @@ import io.wharf.rpc.Membership;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.WorkerState;
 import io.wharf.sql.plan.PlanNode;
-import io.wharf.storage.file.FileVersion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -87,8 +86,8 @@ final class NodeSelector {
 
   /** Returns whether {@code task} is a scan on a node that does not hold its first file. */
   boolean isNonLocal(Task task) {
-    FileVersion first = task.findFirstFile();
-    return first != null && !router.isHolder(first.file().id(), task.getAssignment().node());
+    Long placementId = task.findPlacementId();
+    return placementId != null && !router.isHolder(placementId, task.getAssignment().node());
   }
 
   /** Returns the holder of a file, then other workers, and at last the coordinator. */
@@ -107,6 +106,9 @@ final class NodeSelector {
       Stage stage, SplitAssignment assignment, Set<NodeAddress> excluded) {
     if (excluded.size() >= MAX_WORKERS_PER_TASK) {
       return List.of();
+    }
+    if (!stage.bucketedScans.isEmpty()) {
+      return BucketPlacement.divideBuckets(stage, assignment, router, excluded);
     }
     PlanNode.Scan scan = stage.partitionedScan;
     if (scan == null) {

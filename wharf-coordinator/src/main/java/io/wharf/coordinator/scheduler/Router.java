@@ -22,6 +22,8 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,9 +47,19 @@ final class Router implements AutoCloseable {
     static final Holders NONE = new Holders(null, null);
   }
 
-  /** The files of one scan that a worker is to read, and its load in rows. */
-  private static final class Load {
-    final List<FileVersion> files = new ArrayList<>();
+  /** Describes the units of a scan, which are files or shards. An id's low bits are its shard. */
+  private record Units<T>(
+      ToLongFunction<T> id, ToLongFunction<T> rowCount, Predicate<T> isReplicated) {
+    static final Units<FileVersion> FILES =
+        new Units<>(
+            version -> version.file().id(),
+            version -> version.file().rowCount(),
+            version -> !FileBundler.isSmall(version.file()));
+  }
+
+  /** The units of one scan that a worker is to read, and its load in rows. */
+  private static final class Load<T> {
+    final List<T> units = new ArrayList<>();
     double rowCount;
   }
 
@@ -79,14 +91,25 @@ final class Router implements AutoCloseable {
    */
   Map<NodeAddress, List<FileVersion>> divideFiles(
       List<FileVersion> files, Set<NodeAddress> excluded) {
-    Map<WorkerState, Load> loads = groupByWorker(files, excluded);
-    balanceLoads(loads, excluded);
+    return divideUnits(files, Units.FILES, excluded);
+  }
+
+  /** Like {@link #divideFiles}, for whole shards. */
+  Map<NodeAddress, List<Integer>> divideShards(
+      List<Integer> shards, ToLongFunction<Integer> rowCount, Set<NodeAddress> excluded) {
+    return divideUnits(shards, new Units<>(Integer::longValue, rowCount, _ -> true), excluded);
+  }
+
+  private <T> Map<NodeAddress, List<T>> divideUnits(
+      List<T> all, Units<T> units, Set<NodeAddress> excluded) {
+    Map<WorkerState, Load<T>> loads = groupByWorker(all, units, excluded);
+    balanceLoads(loads, units, excluded);
     return toAssignments(loads);
   }
 
   /** Like {@link #divideFiles}, but whatever the load. */
   Map<NodeAddress, List<FileVersion>> groupByOwner(List<FileVersion> files) {
-    return toAssignments(groupByWorker(files, Set.of()));
+    return toAssignments(groupByWorker(files, Units.FILES, Set.of()));
   }
 
   /** Returns for each available worker the {@code files} of which it holds a copy. */
@@ -165,58 +188,59 @@ final class Router implements AutoCloseable {
         : null;
   }
 
-  private Map<WorkerState, Load> groupByWorker(List<FileVersion> files, Set<NodeAddress> excluded) {
-    Map<WorkerState, Load> loads = new LinkedHashMap<>();
-    for (FileVersion version : files) {
-      WorkerState worker = findWorker(version.file().id(), excluded);
+  private <T> Map<WorkerState, Load<T>> groupByWorker(
+      List<T> all, Units<T> units, Set<NodeAddress> excluded) {
+    Map<WorkerState, Load<T>> loads = new LinkedHashMap<>();
+    for (T unit : all) {
+      WorkerState worker = findWorker(units.id.applyAsLong(unit), excluded);
       if (worker == null) {
         return new LinkedHashMap<>();
       }
-      Load load = loads.computeIfAbsent(worker, _ -> new Load());
-      load.files.add(version);
-      load.rowCount += version.file().rowCount();
+      Load<T> load = loads.computeIfAbsent(worker, _ -> new Load<>());
+      load.units.add(unit);
+      load.rowCount += units.rowCount.applyAsLong(unit);
     }
     return loads;
   }
 
-  private static Map<NodeAddress, List<FileVersion>> toAssignments(Map<WorkerState, Load> loads) {
-    Map<NodeAddress, List<FileVersion>> assignments = new LinkedHashMap<>();
+  private static <T> Map<NodeAddress, List<T>> toAssignments(Map<WorkerState, Load<T>> loads) {
+    Map<NodeAddress, List<T>> assignments = new LinkedHashMap<>();
     loads.forEach(
         (worker, load) -> {
-          if (!load.files.isEmpty()) {
-            assignments.put(worker.getAddress(), load.files);
+          if (!load.units.isEmpty()) {
+            assignments.put(worker.getAddress(), load.units);
           }
         });
     return assignments;
   }
 
-  private void balanceLoads(Map<WorkerState, Load> loads, Set<NodeAddress> excluded) {
+  private <T> void balanceLoads(
+      Map<WorkerState, Load<T>> loads, Units<T> units, Set<NodeAddress> excluded) {
     // A running task is taken to be half done, and as large as one of this scan.
     double rowsPerRunningTask = computeMeanRowCount(loads) / 2;
     loads.forEach(
         (worker, load) -> load.rowCount += rowsPerRunningTask * worker.getRunningTaskCount());
     double maxRowCount = MAX_RELATIVE_LOAD * 2 * rowsPerRunningTask;
     for (WorkerState worker : List.copyOf(loads.keySet())) {
-      Load load = requireNonNull(loads.get(worker));
+      Load<T> load = requireNonNull(loads.get(worker));
       double cost = worker.getRelativeCost();
       if (cost * load.rowCount <= maxRowCount || !worker.hasWarmReplicas()) {
         continue;
       }
-      load.files.removeIf(
-          version -> {
+      load.units.removeIf(
+          unit -> {
             WorkerState secondary =
-                selectIfEligible(getHolders(version.file().id()).secondary(), excluded);
-            int rowCount = version.file().rowCount();
-            // Small files are not replicated.
+                selectIfEligible(getHolders(units.id.applyAsLong(unit)).secondary(), excluded);
+            long rowCount = units.rowCount.applyAsLong(unit);
             if (secondary == null
                 || secondary.equals(worker)
                 || cost * load.rowCount <= maxRowCount
-                || FileBundler.isSmall(version.file())) {
+                || !units.isReplicated.test(unit)) {
               return false;
             }
-            Load other = loads.get(secondary);
+            Load<T> other = loads.get(secondary);
             if (other == null) {
-              other = new Load();
+              other = new Load<>();
               other.rowCount = rowsPerRunningTask * secondary.getRunningTaskCount();
               loads.put(secondary, other);
             }
@@ -224,7 +248,7 @@ final class Router implements AutoCloseable {
                 >= cost * load.rowCount) {
               return false;
             }
-            other.files.add(version);
+            other.units.add(unit);
             other.rowCount += rowCount;
             load.rowCount -= rowCount;
             return true;
@@ -232,7 +256,7 @@ final class Router implements AutoCloseable {
     }
   }
 
-  private static double computeMeanRowCount(Map<WorkerState, Load> loads) {
+  private static <T> double computeMeanRowCount(Map<WorkerState, Load<T>> loads) {
     return loads.values().stream().mapToDouble(load -> load.rowCount).average().orElse(0);
   }
 

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param rowRanges by file id, for the files of the partitioned scan that it reads only in part
  * @param firstBucket with {@code endBucket}, its range of the exchanges' buckets
  * @param fileImport its files of a COPY; null if the stage has none
+ * @param tableBuckets unless empty, its buckets of the stage's bucketed scans and of their
+ *     exchanges, in place of the range
  */
 record SplitAssignment(
     NodeAddress node,
@@ -29,7 +31,8 @@ record SplitAssignment(
     int firstBucket,
     int endBucket,
     @Nullable FileImport fileImport,
-    SplitAssignment.Slice slice) {
+    SplitAssignment.Slice slice,
+    List<Integer> tableBuckets) {
   /**
    * One of {@code count} parts of the producers of an exchange.
    *
@@ -56,7 +59,8 @@ record SplitAssignment(
       Map<Integer, List<FileVersion>> files,
       int bucketCount,
       @Nullable FileImport fileImport) {
-    return new SplitAssignment(node, files, Map.of(), 0, bucketCount, fileImport, Slice.WHOLE);
+    return new SplitAssignment(
+        node, files, Map.of(), 0, bucketCount, fileImport, Slice.WHOLE, List.of());
   }
 
   List<FileVersion> getFiles(PlanNode.Scan scan) {
@@ -69,20 +73,27 @@ record SplitAssignment(
 
   SplitAssignment withNode(NodeAddress newNode) {
     return new SplitAssignment(
-        newNode, files, rowRanges, firstBucket, endBucket, fileImport, slice);
+        newNode, files, rowRanges, firstBucket, endBucket, fileImport, slice, tableBuckets);
   }
 
   SplitAssignment withBuckets(int first, int end) {
-    return new SplitAssignment(node, files, rowRanges, first, end, fileImport, slice);
+    return new SplitAssignment(node, files, rowRanges, first, end, fileImport, slice, List.of());
+  }
+
+  SplitAssignment withTableBuckets(
+      List<Integer> buckets, Map<Integer, List<FileVersion>> newFiles) {
+    return new SplitAssignment(
+        node, newFiles, rowRanges, firstBucket, endBucket, fileImport, slice, buckets);
   }
 
   SplitAssignment withImport(@Nullable FileImport newImport) {
-    return new SplitAssignment(node, files, rowRanges, firstBucket, endBucket, newImport, slice);
+    return new SplitAssignment(
+        node, files, rowRanges, firstBucket, endBucket, newImport, slice, tableBuckets);
   }
 
   SplitAssignment withSlice(Slice newSlice) {
     return new SplitAssignment(
-        node, files, rowRanges, firstBucket, endBucket, fileImport, newSlice);
+        node, files, rowRanges, firstBucket, endBucket, fileImport, newSlice, tableBuckets);
   }
 
   /** Returns this share with only {@code selected} of the files of {@code scan}. */
@@ -105,6 +116,7 @@ record SplitAssignment(
       PlanNode.Scan scan, List<FileVersion> scanFiles, Map<Long, RowRange> ranges) {
     Map<Integer, List<FileVersion>> newFiles = new HashMap<>(files);
     newFiles.put(scan.scanId(), scanFiles);
-    return new SplitAssignment(node, newFiles, ranges, firstBucket, endBucket, fileImport, slice);
+    return new SplitAssignment(
+        node, newFiles, ranges, firstBucket, endBucket, fileImport, slice, tableBuckets);
   }
 }

@@ -35,6 +35,11 @@ final class Stage {
   /** The scan whose files are divided among the tasks; null if there is none. */
   final PlanNode.@Nullable Scan partitionedScan;
 
+  /**
+   * The scans that are divided by bucket. Unless there is none, the first is the partitioned one.
+   */
+  final List<PlanNode.Scan> bucketedScans;
+
   /** The stages that this one reads, by exchange id and by filter id. */
   final Map<Integer, Stage> exchangeProducers = new HashMap<>();
 
@@ -73,6 +78,10 @@ final class Stage {
     this.fragment = fragment;
     this.encodedFragment = Encoded.of(fragment);
     this.scans = PlanNodes.collect(fragment.root(), PlanNode.Scan.class);
+    this.bucketedScans =
+        scans.stream()
+            .filter(scan -> scan.buckets() != null && !scan.buckets().isResidual())
+            .toList();
     this.partitionedScan =
         fragment.distribution() == Fragment.Distribution.SOURCE
             ? scans.stream().filter(scan -> !scan.replicated()).findFirst().orElse(null)
@@ -140,6 +149,13 @@ final class Stage {
         .filter(input -> !input.getValue().isBroadcast(input.getKey()))
         .map(Map.Entry::getKey)
         .collect(Collectors.toSet());
+  }
+
+  /** Returns the bucket count of {@link #bucketedScans}, or 0 if there is none. */
+  int getTableBucketCount() {
+    return bucketedScans.isEmpty()
+        ? 0
+        : requireNonNull(bucketedScans.getFirst().buckets()).bucketing().bucketCount();
   }
 
   boolean isComplete() {

@@ -9,7 +9,6 @@ import io.wharf.protocol.task.TaskOutput;
 import io.wharf.protocol.task.TaskReply;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.sql.plan.PlanNode;
-import io.wharf.storage.file.FileVersion;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -109,12 +108,15 @@ final class Task {
     return subtask;
   }
 
-  /** Returns null unless the task has files of a partitioned scan. */
-  @Nullable FileVersion findFirstFile() {
+  /** Returns an id in the shard of its first bucket or file, or null if it scans neither. */
+  @Nullable Long findPlacementId() {
+    if (!assignment.tableBuckets().isEmpty()) {
+      return (long) assignment.tableBuckets().getFirst();
+    }
     PlanNode.Scan scan = stage.partitionedScan;
     return scan == null || assignment.getFiles(scan).isEmpty()
         ? null
-        : assignment.getFiles(scan).getFirst();
+        : assignment.getFiles(scan).getFirst().file().id();
   }
 
   @Nullable Attempt findRunningAttempt() {

@@ -121,7 +121,7 @@ final class TaskFactory {
     Map<Integer, ExchangePages> pages = new HashMap<>();
     stage.exchangeProducers.forEach(
         (exchangeId, producer) ->
-            pages.put(exchangeId, producer.selectPages(exchangeId, assignment)));
+            pages.put(exchangeId, BucketPlacement.selectPages(producer, exchangeId, assignment)));
     Map<Integer, byte[]> keySets = new HashMap<>(inputs.keySets());
     Map<Integer, String> keySetObjectNames = new HashMap<>(inputs.keySetObjectNames());
     for (PlanNode.Scan scan : stage.scans) {
@@ -167,7 +167,8 @@ final class TaskFactory {
         keySets.put(filter.filterId(), keySet.keys());
       }
     }
-    List<FileVersion> files = inputs.fileLister().apply(scan, keySets);
+    List<FileVersion> files =
+        BucketPlacement.selectFiles(scan, inputs.fileLister().apply(scan, keySets));
     for (PlanNode.DynamicFilter filter : scan.dynamicFilters()) {
       KeySet keys = keySets.get(filter.filterId());
       if (keys != null) {
@@ -210,7 +211,12 @@ final class TaskFactory {
     SplitAssignment whole =
         SplitAssignment.createWhole(scheduler.getNodes().getCoordinator(), files, 1, null);
     if (stage.partitionedScan != null) {
-      return scheduler.getNodes().moveAssignment(stage, whole, Set.of());
+      return scheduler
+          .getNodes()
+          .moveAssignment(
+              stage,
+              stage.bucketedScans.isEmpty() ? whole : BucketPlacement.selectBuckets(stage, whole),
+              Set.of());
     }
     List<Membership.Member> workers = scheduler.getNodes().listWorkers();
     FileImport fileImport = inputs.fileImport();
@@ -241,6 +247,13 @@ final class TaskFactory {
    * input can use fewer, so that a small scan on many workers does not send a tiny page to each.
    */
   private int chooseBucketCount(Stage stage, List<Task> tasks) {
+    for (Stage consumer : stage.consumers) {
+      if (!consumer.bucketedScans.isEmpty()
+          && consumer.listDividedInputIds().stream()
+              .anyMatch(id -> stage.equals(consumer.exchangeProducers.get(id)))) {
+        return consumer.getTableBucketCount();
+      }
+    }
     if (stage.fragment.distribution() != Fragment.Distribution.SOURCE
         || stage.scans.isEmpty()
         || (!stage.exchangeProducers.isEmpty() && mayMultiplyRows(stage))

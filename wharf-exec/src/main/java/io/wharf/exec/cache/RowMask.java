@@ -132,6 +132,14 @@ public final class RowMask {
     }
   }
 
+  /** Keeps only rows [startRow, endRow), which may extend beyond the segment on both sides. */
+  public void retainRange(int startRow, int endRow) {
+    startWord = Math.clamp(startRow >> 6, startWord, endWord);
+    endWord = Math.clamp(Math.ceilDiv(endRow, Long.SIZE), startWord, endWord);
+    removeRange(0, startRow);
+    removeRange(endRow, Integer.MAX_VALUE);
+  }
+
   /** Removes the rows whose bit is set in {@code rowWords}, which covers the segment. */
   public void removeRows(long[] rowWords) {
     for (int word = startWord; word < endWord; word++) {

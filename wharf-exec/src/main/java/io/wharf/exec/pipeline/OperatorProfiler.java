@@ -53,31 +53,32 @@ public final class OperatorProfiler {
 
   /** Counts the output of {@code node}, and charges its processing to the node's consumer. */
   public Producer measureOutput(PlanNode node, Producer producer) {
+    Counters consumer = getCounters(node).consumer;
+    return sinks -> producer.produce(() -> measureSink(node, charge(consumer, sinks)));
+  }
+
+  /** Like {@link #measureOutput}, for one {@code sink} of that output. */
+  public BatchSink measureSink(PlanNode node, BatchSink sink) {
     Counters counters = getCounters(node);
     Counters consumer = counters.consumer;
-    return sinks ->
-        producer.produce(
-            () -> {
-              BatchSink sink = charge(consumer, sinks);
-              return new BatchSink() {
-                @Override
-                public boolean accept(Batch batch) {
-                  counters.rowCount.add(batch.rowCount());
-                  counters.byteCount.add(computeByteCount(batch));
-                  return charge(consumer, () -> sink.accept(batch));
-                }
+    return new BatchSink() {
+      @Override
+      public boolean accept(Batch batch) {
+        counters.rowCount.add(batch.rowCount());
+        counters.byteCount.add(computeByteCount(batch));
+        return charge(consumer, () -> sink.accept(batch));
+      }
 
-                @Override
-                public void finish() {
-                  charge(
-                      consumer,
-                      () -> {
-                        sink.finish();
-                        return true;
-                      });
-                }
-              };
+      @Override
+      public void finish() {
+        charge(
+            consumer,
+            () -> {
+              sink.finish();
+              return true;
             });
+      }
+    };
   }
 
   /** Charges the reading of {@code source} to {@code node}. */

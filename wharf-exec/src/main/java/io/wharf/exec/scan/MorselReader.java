@@ -49,7 +49,18 @@ public final class MorselReader implements BatchSource.Reader {
   /** Returns false if {@code sink} needs no more input. */
   public boolean read(TableScan.Morsel morsel, BatchSink sink) {
     ScanWorkspace workspace = ScanWorkspace.acquire();
-    boolean needsInput = new MorselRead(morsel, workspace, sink).readFiles();
+    boolean needsInput = new MorselRead(morsel, false, workspace, sink).readFiles();
+    workspace.release();
+    return needsInput;
+  }
+
+  /** Like {@link #read}, for exactly the positions {@code range} of a file that is no bundle. */
+  boolean readRange(FileVersion version, RowRange range, BatchSink sink) {
+    scan.context.checkCanceled();
+    TableScan.Morsel morsel =
+        new TableScan.Morsel(List.of(version), range.start(), range.end(), null);
+    ScanWorkspace workspace = ScanWorkspace.acquire();
+    boolean needsInput = new MorselRead(morsel, true, workspace, sink).readFile(version);
     workspace.release();
     return needsInput;
   }
@@ -60,7 +71,12 @@ public final class MorselReader implements BatchSource.Reader {
     private final ScanWorkspace workspace;
     private final BatchSink sink;
 
-    MorselRead(TableScan.Morsel morsel, ScanWorkspace workspace, BatchSink sink) {
+    /** Whether the morsel's positions cut segments, instead of selecting them by their start. */
+    private final boolean cutsSegments;
+
+    MorselRead(
+        TableScan.Morsel morsel, boolean cutsSegments, ScanWorkspace workspace, BatchSink sink) {
+      this.cutsSegments = cutsSegments;
       this.morsel = morsel;
       this.workspace = workspace;
       this.sink = sink;
@@ -165,7 +181,8 @@ public final class MorselReader implements BatchSource.Reader {
               : scan.cache.readFile(version.file(), input);
       for (CachedFile.Segment segment : file.segments()) {
         int firstPosition = segment.firstPosition();
-        if (firstPosition < morsel.startPosition() || firstPosition >= morsel.endPosition()) {
+        if (firstPosition + (cutsSegments ? segment.rowCount() - 1 : 0) < morsel.startPosition()
+            || firstPosition >= morsel.endPosition()) {
           continue;
         }
         if (candidates != null) {
@@ -219,9 +236,11 @@ public final class MorselReader implements BatchSource.Reader {
       CachedFile.Segment segment = columns.segment;
       if (liveCandidates != null) {
         mask.selectPositions(liveCandidates, segment.firstPosition(), segment.rowCount());
+        cutSegment(segment);
         return true;
       }
       mask.selectAll(segment.rowCount());
+      cutSegment(segment);
       SegmentLookup.applyFilters(columns);
       if (mask.isKnownEmpty()) {
         return false;
@@ -236,6 +255,14 @@ public final class MorselReader implements BatchSource.Reader {
         mask.removePositions(positions, segment.firstPosition());
       }
       return true;
+    }
+
+    private void cutSegment(CachedFile.Segment segment) {
+      if (cutsSegments) {
+        workspace.mask.retainRange(
+            morsel.startPosition() - segment.firstPosition(),
+            (int) (morsel.endPosition() - segment.firstPosition()));
+      }
     }
 
     private boolean emitMatches(ScanColumns columns) {

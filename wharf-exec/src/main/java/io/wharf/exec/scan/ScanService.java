@@ -74,24 +74,7 @@ public final class ScanService {
    * column.
    */
   public void readFile(FileVersion file, List<Field> fields, TaskContext context, BatchSink sink) {
-    List<PlanNode.ScanColumn> columns = new ArrayList<>();
-    for (Field field : fields) {
-      columns.add(
-          new PlanNode.ScanColumn(new Variable(columns.size(), field.name(), field.type()), field));
-    }
-    List<Variable> outputs = columns.stream().map(PlanNode.ScanColumn::variable).toList();
-    PlanNode.Scan node =
-        new PlanNode.Scan(
-            0,
-            0,
-            "",
-            PlanNode.Scan.CURRENT_VERSION,
-            columns,
-            Expression.TRUE,
-            List.of(),
-            false,
-            outputs,
-            /* buckets= */ null);
+    PlanNode.Scan node = createPlainScan(fields);
     TableScan scan =
         new TableScan(
             cache,
@@ -107,6 +90,27 @@ public final class ScanService {
     while (morselIndex < scan.getMorselCount() && reader.read(morselIndex, sink)) {
       morselIndex++;
     }
+  }
+
+  /** Returns a scan of {@code fields} without a filter. */
+  static PlanNode.Scan createPlainScan(List<Field> fields) {
+    List<PlanNode.ScanColumn> columns = new ArrayList<>();
+    for (Field field : fields) {
+      columns.add(
+          new PlanNode.ScanColumn(new Variable(columns.size(), field.name(), field.type()), field));
+    }
+    List<Variable> outputs = columns.stream().map(PlanNode.ScanColumn::variable).toList();
+    return new PlanNode.Scan(
+        0,
+        0,
+        "",
+        PlanNode.Scan.CURRENT_VERSION,
+        columns,
+        Expression.TRUE,
+        List.of(),
+        false,
+        outputs,
+        /* buckets= */ null);
   }
 
   /**

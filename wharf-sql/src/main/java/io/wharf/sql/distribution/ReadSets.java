@@ -36,8 +36,11 @@ final class ReadSets {
       ExpressionSimplifier simplifier) {
     List<TableRead> reads = new ArrayList<>();
     for (Fragment fragment : fragments) {
-      for (Scan scan : PlanNodes.collect(fragment.root(), Scan.class)) {
-        if (scan.version() instanceof ScanVersion.Current) {
+      for (Scan part : PlanNodes.collect(fragment.root(), Scan.class)) {
+        // The two scans of a table by bucket make one read, of all files.
+        Scan scan = part.withBuckets(null);
+        if (scan.version() instanceof ScanVersion.Current
+            && (part.buckets() == null || !part.buckets().isResidual())) {
           boolean isTarget = targetScanId.equals(OptionalInt.of(scan.scanId()));
           reads.add(
               new TableRead(

@@ -36,6 +36,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Renders a plan as the lines of EXPLAIN: its fragments in execution order, each as a tree. */
 public final class PlanPrinter {
@@ -193,11 +194,22 @@ public final class PlanPrinter {
     };
   }
 
+  private String describeBuckets(PlanNode.@Nullable ScanBuckets buckets) {
+    if (buckets == null) {
+      return "";
+    }
+    return buckets.isResidual()
+        ? " [files without a bucket]"
+        : " [%d buckets of %s]"
+            .formatted(buckets.bucketing().bucketCount(), expressions.print(buckets.key()));
+  }
+
   private String describeScan(Scan scan) {
     return "Scan "
         + scan.tableName()
         + (scan.version() instanceof ScanVersion.Current ? "" : " [" + scan.version() + "]")
         + (scan.replicated() ? " [replicated]" : "")
+        + describeBuckets(scan.buckets())
         + formatClause(": ", expressions.printAll(scan.outputs()))
         + describePredicate(scan.filter())
         + formatClause(

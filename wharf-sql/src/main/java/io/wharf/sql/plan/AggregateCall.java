@@ -34,6 +34,10 @@ public record AggregateCall(
         && ordering.stream().noneMatch(key -> arguments.contains(key.variable()));
   }
 
+  public boolean isDistinctCount() {
+    return function == AggregateFunction.COUNT && distinct;
+  }
+
   public AggregateCall withOutput(Variable newOutput) {
     return new AggregateCall(
         newOutput, function, arguments, argumentTypes, distinct, filter, ordering);

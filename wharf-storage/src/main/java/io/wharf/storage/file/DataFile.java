@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.schema.Bucketing;
 import io.wharf.schema.Field;
 import io.wharf.schema.PartitionField;
 import io.wharf.schema.TableDefinition;
@@ -48,6 +49,13 @@ public record DataFile(
 
   public PartitionKey getPartitionKey() {
     return new PartitionKey(partitionSpecId, partitionValues);
+  }
+
+  /** Returns the bucket of all its rows, or {@link Bucketing#NO_BUCKET}. */
+  public int findBucket(Bucketing bucketing) {
+    return hasTrustedStatistics()
+        ? bucketing.findBucket(partitionSpecId, partitionValues)
+        : Bucketing.NO_BUCKET;
   }
 
   public DataFile withoutDistinctSketches() {

@@ -39,8 +39,11 @@ public final class Membership implements AutoCloseable {
   /**
    * A worker's process. {@code incarnation} changes when it restarts. A {@code draining} one is
    * still reachable, but is left out of {@link #getReachableMembers}.
+   *
+   * @param cacheBytes the limit of its caches in memory
    */
-  public record Member(NodeAddress address, long incarnation, int threadCount, boolean draining) {}
+  public record Member(
+      NodeAddress address, long incarnation, int threadCount, long cacheBytes, boolean draining) {}
 
   /** A known worker, and whether it answers. */
   public record MemberStatus(Member member, boolean reachable) {}

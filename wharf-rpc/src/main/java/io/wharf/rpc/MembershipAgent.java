@@ -39,6 +39,7 @@ public final class MembershipAgent implements AutoCloseable {
   public void start(
       Clock clock,
       int threadCount,
+      long cacheBytes,
       BooleanSupplier isDraining,
       Function<Roster, Membership.Replication> replication) {
     transport.registerNonBlocking(
@@ -50,6 +51,7 @@ public final class MembershipAgent implements AutoCloseable {
                     process.address(),
                     process.incarnation(),
                     threadCount,
+                    cacheBytes,
                     isDraining.getAsBoolean()),
                 replication));
     announce();

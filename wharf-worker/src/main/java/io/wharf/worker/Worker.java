@@ -29,6 +29,7 @@ public final class Worker implements AutoCloseable {
     membership.start(
         SystemClock.INSTANCE,
         configuration.threadCount(),
+        configuration.cacheBytes(),
         node.reporter()::isDraining,
         replicator::getReplication);
     PeerConnector connector =

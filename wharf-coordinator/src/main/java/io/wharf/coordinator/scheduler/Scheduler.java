@@ -110,6 +110,11 @@ public final class Scheduler implements AutoCloseable {
     return nodes.listWorkers().size();
   }
 
+  /** Returns the smallest cache limit of the workers, or 0 if there is none. */
+  public long getMinWorkerCacheBytes() {
+    return nodes.listWorkers().stream().mapToLong(Membership.Member::cacheBytes).min().orElse(0);
+  }
+
   public StatementContext createContext(
       EvaluationContext evaluation, long startSequence, Priority priority, boolean useResultCache) {
     ThreadLocalRandom random = ThreadLocalRandom.current();

@@ -214,6 +214,7 @@ final class SimulatedCluster {
       agent.start(
           process,
           1,
+          0,
           () -> isDraining,
           _ -> new Membership.Replication(replicatedVersion, hasWarmReplicas));
       process.repeat(

@@ -41,6 +41,9 @@ public final class DataCache implements ManagedCache {
   /** The most that one use counts for: about the page reads that loading a whole segment takes. */
   public static final int FULL_READ_COST = 16;
 
+  /** One join table may take one in this many bytes of its cache. */
+  public static final int MAX_JOIN_TABLE_RATIO = 2;
+
   private static final int ADMISSION_COST_WITH_FREE_SPACE = 4;
   private static final int ADMISSION_COST_WHEN_FULL = 2 * FULL_READ_COST;
   private static final int READS_PER_INDEX_PROBE = 2;
@@ -58,10 +61,10 @@ public final class DataCache implements ManagedCache {
   private static final int RESULT_SHARE_RATIO = 10;
 
   /**
-   * Packed join tables get one in this many bytes. They take seconds to build and are used seldom,
-   * so among the results, which are admitted by frequency, they would not stay.
+   * Packed join tables and those of whole tables get one in this many bytes. They take long to
+   * build, and among the results, which are admitted by frequency, they would not stay.
    */
-  private static final int PACKED_TABLE_SHARE_RATIO = 24;
+  private static final int JOIN_TABLE_SHARE_RATIO = 5;
 
   /** Whole small files get one in this many bytes: they serve only until columns are cached. */
   private static final int CONTENT_SHARE_RATIO = 32;
@@ -77,7 +80,7 @@ public final class DataCache implements ManagedCache {
   private final FileBundler bundler;
   private final ByteBoundedCache cache;
   private final ByteBoundedCache results;
-  private final ByteBoundedCache packedTables;
+  private final ByteBoundedCache joinTables;
   private final Cache<ByteBoundedCache.Key<?>, AtomicInteger> partialReadCosts =
       Caffeine.newBuilder()
           .maximumSize(MAX_TRACKED_KEYS)
@@ -212,13 +215,17 @@ public final class DataCache implements ManagedCache {
     this.diskColumns = store.createDiskColumns();
     long resultBytes = maxBytes / RESULT_SHARE_RATIO;
     long contentBytes = maxBytes / CONTENT_SHARE_RATIO;
-    long packedTableBytes = maxBytes / PACKED_TABLE_SHARE_RATIO;
-    this.cache =
-        new ByteBoundedCache(maxBytes - resultBytes - contentBytes - packedTableBytes, null);
+    long joinTableBytes = maxBytes / JOIN_TABLE_SHARE_RATIO;
+    this.cache = new ByteBoundedCache(maxBytes - resultBytes - contentBytes - joinTableBytes, null);
     this.results = new ByteBoundedCache(resultBytes, cache);
     this.contents = new ByteBoundedCache(contentBytes, cache);
-    this.packedTables = new ByteBoundedCache(packedTableBytes, cache);
+    this.joinTables = new ByteBoundedCache(joinTableBytes, cache);
     this.bundler = new FileBundler(maxBytes / BUNDLED_FILE_RATIO, cache);
+  }
+
+  /** Returns the size of the largest join table that a cache of {@code maxBytes} keeps. */
+  public static long getMaxJoinTableBytes(long maxBytes) {
+    return maxBytes / JOIN_TABLE_SHARE_RATIO / MAX_JOIN_TABLE_RATIO;
   }
 
   /** Returns the bytes that file content and results retain. */
@@ -226,16 +233,16 @@ public final class DataCache implements ManagedCache {
     return cache.getRetainedBytes()
         + contents.getRetainedBytes()
         + results.getRetainedBytes()
-        + packedTables.getRetainedBytes();
+        + joinTables.getRetainedBytes();
   }
 
-  /** Returns the cache of join tables and partial results. */
+  /** Returns the cache of filtered join tables and partial results. */
   public ByteBoundedCache getResults() {
     return results;
   }
 
-  public ByteBoundedCache getPackedTables() {
-    return packedTables;
+  public ByteBoundedCache getJoinTables() {
+    return joinTables;
   }
 
   @Override
@@ -252,7 +259,7 @@ public final class DataCache implements ManagedCache {
     cache.retainFiles(isLive, isUnaffectedTable);
     contents.retainFiles(isLive, isUnaffectedTable);
     results.retainFiles(isLive, isUnaffectedTable);
-    packedTables.retainFiles(isLive, isUnaffectedTable);
+    joinTables.retainFiles(isLive, isUnaffectedTable);
   }
 
   /**
@@ -261,7 +268,7 @@ public final class DataCache implements ManagedCache {
   @Override
   public long shrinkLimit(long bytes) {
     long evictedBytes = 0;
-    for (ByteBoundedCache part : List.of(cache, contents, packedTables)) {
+    for (ByteBoundedCache part : List.of(cache, contents, joinTables)) {
       if (evictedBytes < bytes) {
         evictedBytes += part.shrinkLimit(bytes - evictedBytes);
       }
@@ -271,7 +278,7 @@ public final class DataCache implements ManagedCache {
 
   @Override
   public void growLimit(long bytes) {
-    List.of(cache, contents, packedTables).forEach(part -> part.growLimit(bytes));
+    List.of(cache, contents, joinTables).forEach(part -> part.growLimit(bytes));
   }
 
   public FileBundler getBundler() {

@@ -1,15 +1,17 @@
 package io.wharf.exec.join;
 
 import io.wharf.exec.cache.ByteBoundedCache;
+import io.wharf.exec.cache.DataCache;
 import io.wharf.exec.cache.PlanKeys;
 import io.wharf.exec.morsel.PurgeFence;
 import io.wharf.exec.operator.RowOperators;
 import io.wharf.exec.pipeline.TaskRuntime;
 import io.wharf.exec.scan.TableScan;
+import io.wharf.sql.optimizer.PlanCopier;
+import io.wharf.sql.optimizer.Plans;
 import io.wharf.sql.plan.EvaluationContext;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
-import io.wharf.sql.plan.Variable;
 import io.wharf.storage.file.FileVersion;
 import io.wharf.tuning.FastPath;
 import io.wharf.vector.BatchSink;
@@ -31,17 +33,27 @@ import org.jspecify.annotations.Nullable;
  * build from other versions replaces it, so a table that changes leaves no stale entries.
  */
 public final class CachedBuild {
-  /** A table may take at most one in this many bytes of the cache, or of a statement's memory. */
+  /** A table may take at most one in this many bytes of a statement's memory. */
   private static final int MAX_SHARE_RATIO = 2;
 
   private static final AtomicLong NEXT_TABLE_ID = new AtomicLong();
 
+  /**
+   * Equal for the joins of all statements that index the same columns of the same rows.
+   *
+   * @param plan the canonical form of the build columns, which begin with the keys
+   * @param nullsEqual one for each key
+   */
   private record Key(
       PlanNode plan,
-      List<PlanNode.JoinKey> keys,
-      List<Variable> columns,
-      EvaluationContext.Conventions conventions)
+      List<Boolean> nullsEqual,
+      EvaluationContext.Conventions conventions,
+      boolean isPacked)
       implements ByteBoundedCache.Key<Entry> {
+    Key toPacked() {
+      return new Key(plan, nullsEqual, conventions, true);
+    }
+
     @Override
     public boolean belongsToTables(LongPredicate filter) {
       return PlanKeys.scansOnly(plan, filter);
@@ -94,15 +106,20 @@ public final class CachedBuild {
   public record Probe(long tableId, UnaryOperator<BatchSink> operator) {}
 
   private final TableScan scan;
+  private final PlanNode input;
   private final ByteBoundedCache cache;
   private final Key key;
   private final List<Version> versions;
   private final boolean mayBePackable;
   private final long startNanos = System.nanoTime();
 
-  private CachedBuild(TableScan scan, Key key, List<Version> versions, JoinLayout layout) {
+  private CachedBuild(
+      TableScan scan, PlanNode input, Key key, List<Version> versions, JoinLayout layout) {
     this.scan = scan;
-    this.cache = scan.getResultCache();
+    this.input = input;
+    // Filters may have new constants in each query, and must not displace the columns.
+    this.cache =
+        Plans.findWholeScan(input) != null ? scan.getJoinTableCache() : scan.getResultCache();
     this.key = key;
     this.versions = versions;
     this.mayBePackable = PackedTableBuilder.isApplicable(layout, countScannedRows());
@@ -133,7 +150,12 @@ public final class CachedBuild {
         runtime.getContext().getEvaluationContext().getConventions();
     return new CachedBuild(
         scan,
-        new Key(node.right(), node.keys(), layout.buildColumns, conventions),
+        node.right(),
+        new Key(
+            PlanCopier.canonicalizePlan(Plans.selectColumns(node.right(), layout.buildColumns)),
+            node.keys().stream().map(PlanNode.JoinKey::nullsEqual).toList(),
+            conventions,
+            false),
         versions,
         layout);
   }
@@ -173,12 +195,13 @@ public final class CachedBuild {
   @Nullable JoinTable tryPackTable(TaskRuntime runtime, JoinLayout layout) {
     AtomicReference<@Nullable JoinTable> ownTable = new AtomicReference<>();
     boolean isPackable =
-        cache.get(
-            new PackingKey(key, versions),
-            () -> {
-              ownTable.set(packTable(runtime, layout));
-              return ownTable.get() != null;
-            });
+        scan.getResultCache()
+            .get(
+                new PackingKey(key, versions),
+                () -> {
+                  ownTable.set(packTable(runtime, layout));
+                  return ownTable.get() != null;
+                });
     if (!isPackable || ownTable.get() != null) {
       return ownTable.get();
     }
@@ -194,9 +217,7 @@ public final class CachedBuild {
             runtime.getContext().getMemoryPool().getLimitBytes() / MAX_SHARE_RATIO);
     BatchSink operators =
         prependOperators(
-            key.plan(),
-            batch -> builder.accept(batch.selectColumns(layout.buildInputIndexes)),
-            runtime);
+            input, batch -> builder.accept(batch.selectColumns(layout.buildInputIndexes)), runtime);
     List<FileVersion> files = new ArrayList<>(scan.getFiles());
     // All workers build at once. Each starts at another file, so that no object is hot in the
     // store.
@@ -212,9 +233,9 @@ public final class CachedBuild {
     JoinTable table = builder.build();
     if (table != null && findEntry() == null) {
       FastPath.PACKED_JOIN_TABLE.recordUse();
-      scan.getPackedTableCache()
+      scan.getJoinTableCache()
           .put(
-              key,
+              key.toPacked(),
               new Entry(
                   NEXT_TABLE_ID.incrementAndGet(), versions, table, table.computeRetainedBytes()));
     }
@@ -238,7 +259,7 @@ public final class CachedBuild {
   void offerTable(JoinTable table) {
     long bytes = table.computeRetainedBytes();
     // Replacing an equal table would change its id, and orphan the partial results that name it.
-    if (bytes <= cache.getMaxBytes() / MAX_SHARE_RATIO && findEntry() == null) {
+    if (bytes <= cache.getMaxBytes() / DataCache.MAX_JOIN_TABLE_RATIO && findEntry() == null) {
       Entry entry = new Entry(NEXT_TABLE_ID.incrementAndGet(), versions, table, bytes);
       // No driver runs this step.
       PurgeFence.runInTask(startNanos, () -> cache.put(key, entry));
@@ -246,14 +267,15 @@ public final class CachedBuild {
   }
 
   private @Nullable Entry findEntry() {
-    // A packed table has no key values, and a join that reads them may have the same cache key.
-    for (ByteBoundedCache tables :
-        mayBePackable ? List.of(cache, scan.getPackedTableCache()) : List.of(cache)) {
-      Entry entry = tables.find(key);
-      if (entry != null && entry.versions().equals(versions)) {
-        return entry;
-      }
-    }
-    return null;
+    Entry entry = findCurrentEntry(cache, key);
+    // A packed table has no key values, so it serves only a join that reads none.
+    return entry == null && mayBePackable
+        ? findCurrentEntry(scan.getJoinTableCache(), key.toPacked())
+        : entry;
+  }
+
+  private @Nullable Entry findCurrentEntry(ByteBoundedCache tables, Key tableKey) {
+    Entry entry = tables.find(tableKey);
+    return entry != null && entry.versions().equals(versions) ? entry : null;
   }
 }

@@ -173,8 +173,8 @@ public final class TableScan implements BatchSource {
     return claims;
   }
 
-  public ByteBoundedCache getPackedTableCache() {
-    return cache.getPackedTables();
+  public ByteBoundedCache getJoinTableCache() {
+    return cache.getJoinTables();
   }
 
   public ByteBoundedCache getResultCache() {

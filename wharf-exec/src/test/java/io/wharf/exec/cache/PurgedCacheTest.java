@@ -22,9 +22,9 @@ class PurgedCacheTest {
   void purgeDropsResultsAndJoinTables() {
     DataCache cache = new DataCache(StoreReader.ofLocalStore(new MemoryObjectStore()), 1 << 20);
     cache.getResults().put(new ResultKey(), "erased");
-    cache.getPackedTables().put(new ResultKey(), "erased");
+    cache.getJoinTables().put(new ResultKey(), "erased");
     assertThat(cache.getResults().getRetainedBytes()).isPositive();
-    assertThat(cache.getPackedTables().getRetainedBytes()).isPositive();
+    assertThat(cache.getJoinTables().getRetainedBytes()).isPositive();
 
     cache.retainFiles(_ -> true, _ -> true);
 

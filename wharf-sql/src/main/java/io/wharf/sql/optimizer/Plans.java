@@ -199,6 +199,17 @@ public final class Plans {
     return node instanceof Values values && values.rows().isEmpty();
   }
 
+  /** Returns the scan whose rows {@code node} only projects, if it has no filter, or else null. */
+  public static @Nullable Scan findWholeScan(PlanNode node) {
+    if (node instanceof Project project) {
+      return project.assignments().stream()
+              .allMatch(column -> column.expression() instanceof Variable)
+          ? findWholeScan(project.input())
+          : null;
+    }
+    return node instanceof Scan scan && scan.filter().equals(Expression.TRUE) ? scan : null;
+  }
+
   public static boolean containsScan(PlanNode root, int scanId) {
     return PlanNodes.containsMatch(
         root, node -> node instanceof Scan scan && scan.scanId() == scanId);

@@ -165,6 +165,10 @@ public final class StatementLifecycle {
               });
     } catch (RuntimeException e) {
       if (keyed != null) {
+        // The first run may commit between this write's check of the key and its execution.
+        if (!session.transactions().hasChanges() && keyed.transaction().tryBecomeRetry()) {
+          return runStatement(source, parameters, expectedColumns);
+        }
         keyed.recordFailure(e);
       } else if (e instanceof WharfException failure) {
         throw explainFailure(failure);
@@ -396,7 +400,12 @@ public final class StatementLifecycle {
       transactions.beginWrite(intent);
     }
     List<Value> values = parameters.stream().map(Expression.Constant::value).toList();
+    // The query that sets the key has none yet, and returns the same row in every run.
+    KeyedTransaction keyedTransaction = transactions.findKeyedTransaction();
     Results results = runValidated(bound, values, intent != null);
+    if (keyedTransaction != null && results.getColumns() != null) {
+      keyedTransaction.recordReturnedRows();
+    }
     if (intent != null && transactions.findKeyedTransaction() != null) {
       requireNonNull(keyed, "WriteIntents.findWrite lacks this statement")
           .recordResult(bound, intent, results);

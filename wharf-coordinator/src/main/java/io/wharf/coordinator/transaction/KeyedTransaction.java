@@ -36,6 +36,12 @@ public final class KeyedTransaction {
 
   private boolean hasExecutedWrite;
 
+  /** Whether a statement of this run has returned rows, which a retry might not return. */
+  private boolean hasReturnedRows;
+
+  /** Null unless another run committed the key, and the current statement's snapshot has it. */
+  private IdempotencyKeys.@Nullable Entry overlappingRun;
+
   /** Empty unless the current write has read rows from the client. */
   private String clientRowsDigest = "";
 
@@ -82,10 +88,43 @@ public final class KeyedTransaction {
     } else if (!hasExecutedWrite && entry.result().sequence() <= base.getSequence()) {
       firstRun = entry;
     } else {
+      overlappingRun = entry.result().sequence() <= base.getSequence() ? entry : null;
       throw entry.key().aborted()
           ? entry.createReuseError()
           : createOverlapError(entry.key(), entry.result().sequence());
     }
+  }
+
+  /**
+   * Turns this run into a retry, if its first write has just failed in {@link #checkKey}. That
+   * write must have recorded no change.
+   */
+  public boolean tryBecomeRetry() {
+    if (firstRun != null
+        || overlappingRun == null
+        || !writes.isEmpty()
+        || !clientRowsDigest.isEmpty()) {
+      return false;
+    }
+    firstRun = overlappingRun;
+    return true;
+  }
+
+  public void recordReturnedRows() {
+    hasReturnedRows = true;
+  }
+
+  /**
+   * Returns whether this run, with the stored form {@code own}, has told its client exactly what a
+   * retry of {@code committed} would have.
+   */
+  boolean equalsRetryOf(IdempotencyKeys.Entry committed, IdempotencyKey own) {
+    StoredWrites ownWrites = own.writes();
+    return !hasReturnedRows
+        && ownWrites != null
+        && own.equals(committed.key())
+        && ownWrites.results().stream()
+            .noneMatch(result -> result.effect() == StoredWrites.Effect.TEMPORARY);
   }
 
   public boolean isRetry() {

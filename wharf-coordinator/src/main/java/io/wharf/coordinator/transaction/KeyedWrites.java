@@ -32,6 +32,11 @@ final class KeyedWrites {
     return writes.size();
   }
 
+  /** Returns whether there is no write, not even a discarded one. */
+  boolean isEmpty() {
+    return writes.isEmpty() && discardedWrites.isEmpty();
+  }
+
   /** Returns the digest of the writes that are not discarded. */
   String getDigest() {
     return writes.isEmpty() ? salt : writes.getLast().digest();

@@ -1,5 +1,7 @@
 package io.wharf.coordinator.transaction;
 
+import static java.util.Objects.requireNonNull;
+
 import io.wharf.coordinator.client.ClientChannel;
 import io.wharf.coordinator.commit.CommitService;
 import io.wharf.coordinator.scheduler.Cancellation;
@@ -24,14 +26,27 @@ final class TransactionCommitter {
     this.channel = channel;
   }
 
-  /** Commits {@code request}. Throws 40001 if another run has committed its key meanwhile. */
+  /**
+   * Commits {@code request}. Throws 40001 if another run has committed its key meanwhile, unless
+   * the client has received the same results.
+   *
+   * @param keyed null unless the transaction has a key
+   */
   CommitOutcome.Committed commit(
-      CommitRequest request, Settings settings, Cancellation cancellation) {
+      CommitRequest request,
+      @Nullable KeyedTransaction keyed,
+      Settings settings,
+      Cancellation cancellation) {
     CommitOutcome.Committed result =
         commits.commit(request, settings.lockTimeout, cancellation::throwIfRequested);
     IdempotencyKey key = request.summary().idempotencyKey();
     if (key != null && !commits.isOwnCommit(request, result)) {
-      throw KeyedTransaction.createOverlapError(key, result.sequence());
+      IdempotencyKeys.Entry firstRun =
+          commits.getKeyFinder().findEntry(commits.getLastKnownSnapshot(), key.name(), -1);
+      if (firstRun == null || !requireNonNull(keyed).equalsRetryOf(firstRun, key)) {
+        throw KeyedTransaction.createOverlapError(key, result.sequence());
+      }
+      reportRetry(key);
     }
     return result;
   }
@@ -45,10 +60,14 @@ final class TransactionCommitter {
     // This acknowledges the first run, which its own coordinator may not have applied.
     commits.requireAdmission();
     commits.commit(request, settings.lockTimeout, cancellation::throwIfRequested);
+    reportRetry(firstRun.key());
+    reportVersion(firstRun.result(), settings);
+  }
+
+  private void reportRetry(IdempotencyKey key) {
     channel.bufferNotice(
         "idempotency key \"%s\" is already committed; nothing was applied again"
-            .formatted(firstRun.key().getUnqualifiedName()));
-    reportVersion(firstRun.result(), settings);
+            .formatted(key.getUnqualifiedName()));
   }
 
   /** Returns the commit that has {@code keyName}, or null after logging that none ever will. */

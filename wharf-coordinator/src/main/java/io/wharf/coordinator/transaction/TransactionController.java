@@ -515,7 +515,8 @@ public final class TransactionController {
     }
     CommitRequest request = getTransaction().toRequest(write.commandTag(), write.rowCount(), key);
     committer.reportVersion(
-        trackConflict(() -> committer.commit(request, getSettings(), cancellation)), getSettings());
+        trackConflict(() -> committer.commit(request, keyed, getSettings(), cancellation)),
+        getSettings());
   }
 
   private void commitRetry(KeyedTransaction retry, Cancellation cancellation) {

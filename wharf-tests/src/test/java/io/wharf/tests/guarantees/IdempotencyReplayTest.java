@@ -13,6 +13,7 @@ import java.sql.Types;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -111,6 +112,40 @@ class IdempotencyReplayTest extends InProcessClusterTest {
     assertThat(second.tryExecute(ROWS)).isEqualTo("40001");
     second.execute("ROLLBACK", "BEGIN", setKey(), INSERT, "COMMIT");
     assertDurableResult(ROWS, "1 0, 2 0, 3 0");
+  }
+
+  @Test
+  void overlappingRunCommitsOnlyIfItHadTheResultsOfTheFirst() {
+    String update = "UPDATE t SET v = v + 1";
+    SqlClient third = connect(0);
+    third.execute("BEGIN", setKey(), update);
+    first.execute(INSERT);
+    second.execute("BEGIN", setKey(), update);
+    first.execute("BEGIN", setKey(), update, "COMMIT");
+    assertThat(second.tryExecute("COMMIT")).as("after UPDATE 3").isEqualTo(SqlClient.SUCCESS);
+    assertThat(third.tryExecute("COMMIT")).as("after UPDATE 2").isEqualTo("40001");
+    assertDurableResult(ROWS, "1 1, 2 1, 3 1");
+  }
+
+  @Test
+  void writeThatWaitsForTheFirstRunsReservationBecomesItsRetry() {
+    String update = "UPDATE t SET v = v + 1 WHERE id = 1";
+    // A conflict makes the next write of each session reserve its rows.
+    for (SqlClient client : List.of(first, second)) {
+      client.execute("BEGIN", update);
+      connect(0).execute(update);
+      assertThat(client.tryExecute("COMMIT")).isEqualTo("40001");
+    }
+    first.execute("BEGIN", setKey(), update);
+    CompletableFuture<String> rerun = second.startExecution(setKey() + "; " + update);
+    SqlClient observer = connect(1);
+    Concurrency.waitUntil(
+        "the rerun waits for the reservation",
+        () ->
+            observer.queryLong("SELECT count(*) FROM system.queries WHERE phase = 'blocked'") == 1);
+    first.execute("COMMIT");
+    assertThat(rerun.join()).isEqualTo(SqlClient.SUCCESS);
+    assertDurableResult(ROWS, "1 3, 2 0");
   }
 
   @Test

@@ -134,7 +134,7 @@ class TransactionTest extends InProcessClusterTest {
   void idempotencyKeyCoversExplicitTransaction() {
     first.execute("BEGIN", setKey(), INCREMENT, "INSERT INTO t VALUES (4, 0)");
     second.execute("BEGIN", setKey(), INCREMENT, "INSERT INTO t VALUES (4, 0)", "COMMIT");
-    assertThat(first.tryExecute("COMMIT")).isEqualTo("40001");
+    assertThat(first.tryExecute("COMMIT")).isEqualTo(SUCCESS);
     second.execute("BEGIN", setKey(), INCREMENT, "INSERT INTO t VALUES (4, 0)", "COMMIT");
     assertDurableResult(ROWS, "1 1, 2 0, 3 0, 4 0");
   }

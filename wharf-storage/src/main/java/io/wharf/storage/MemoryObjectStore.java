@@ -12,6 +12,21 @@ import org.jspecify.annotations.Nullable;
 /** An object store on the heap, for tests and simulation. */
 public final class MemoryObjectStore implements ObjectStore {
   private final ConcurrentNavigableMap<String, byte[]> objects = new ConcurrentSkipListMap<>();
+  private final boolean isRemote;
+
+  public MemoryObjectStore() {
+    this(false);
+  }
+
+  /** With {@code isRemote}, its users choose the algorithms for a cloud store. */
+  public MemoryObjectStore(boolean isRemote) {
+    this.isRemote = isRemote;
+  }
+
+  @Override
+  public boolean isRemote() {
+    return isRemote;
+  }
 
   @Override
   public void put(String name, List<ByteBuffer> parts) {

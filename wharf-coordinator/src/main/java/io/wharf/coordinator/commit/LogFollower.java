@@ -198,7 +198,7 @@ final class LogFollower {
           address,
           isProbeOnly ? "runs with --probe-only" : "has stopped");
     }
-    return new LogReport(incarnationId, log.getLatest().getSequence());
+    return new LogReport(incarnationId, log.getLatest().getSequence(), false);
   }
 
   /** Completes once the local log has everything that {@code peer} had after this call. */

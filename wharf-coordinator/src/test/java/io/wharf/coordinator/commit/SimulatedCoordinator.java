@@ -161,7 +161,8 @@ final class SimulatedCoordinator {
           sender
               .apply(request)
               .thenApply(LogReport.class::cast)
-              .thenApply(report -> new LogReport(report.incarnationId(), report.sequence() - 1));
+              .thenApply(
+                  report -> new LogReport(report.incarnationId(), report.sequence() - 1, false));
       case CommitMessages.SubmitCommit submit when bug == CommitBug.UNMARKED_RESUBMISSION ->
           sender.apply(replaceRequest(submit, submit.request(), false));
       case CommitMessages.SubmitCommit submit

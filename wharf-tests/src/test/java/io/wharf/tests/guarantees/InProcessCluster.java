@@ -118,7 +118,7 @@ public final class InProcessCluster implements AutoCloseable {
     this(directory, queryMemoryBytes, diskCacheBytes, new MemoryObjectStore(), WORKER_COUNT);
   }
 
-  InProcessCluster(Path directory, ObjectStore store) throws IOException {
+  public InProcessCluster(Path directory, ObjectStore store) throws IOException {
     this(directory, 400 << 20, 0, store, WORKER_COUNT);
   }
 
@@ -259,7 +259,7 @@ public final class InProcessCluster implements AutoCloseable {
     clients.forEach(SqlClient::close);
     clients.clear();
     close();
-    store = new MemoryObjectStore();
+    store = new MemoryObjectStore(store.isRemote());
     directory = newDirectory;
     restartNodes();
   }
@@ -388,6 +388,9 @@ public final class InProcessCluster implements AutoCloseable {
               }
               if (method.getName().equals("isThrottled")) {
                 return target.isThrottled();
+              }
+              if (method.getName().equals("isRemote")) {
+                return target.isRemote();
               }
               if (closed.get()) {
                 throw new IOException(nodeName + " was killed");

@@ -14,6 +14,7 @@ import io.wharf.rpc.RpcNode;
 import io.wharf.storage.ForwardingObjectStore;
 import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
+import io.wharf.thread.BackgroundThreads;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
@@ -23,15 +24,19 @@ import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A remote store that stays usable while this node alone is cut off from it, by sending calls
- * through the coordinators. Thread-safe.
+ * through the coordinators. It hedges slow requests. Thread-safe.
  *
  * <p>Invariant: a call is relayed only after the store has answered no call of this node for {@link
  * #HEARTBEAT_TIMEOUT_MILLIS}, so a store that is merely slow or throttles requests sends no traffic
@@ -44,18 +49,28 @@ final class RelayingObjectStore extends ForwardingObjectStore {
   private static final long POLL_MILLIS = 50;
 
   /**
-   * A call is repeated once the store has answered one that started this much later. Its own
-   * connection is then probably half-open, which the SDK would notice only after 10 s.
+   * A call of any size is hedged once the store has answered one that started this much later. Its
+   * own connection is then probably half-open, which the SDK would notice only after 10 s.
    */
-  private static final long HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+  private static final long HALF_OPEN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
   private static final int MAX_RELAYED_PUT_BYTES = 64 << 20;
-  private static final int MAX_HEDGED_PUT_BYTES = 1 << 20;
+  private static final int MAX_HEDGED_BYTES = 2 << 20;
+  private static final int MAX_SHORT_BYTES = 256 << 10;
+
+  /** With one hedge, 1% of slow requests would still stall the log every few minutes. */
+  private static final int MAX_HEDGE_COUNT = 2;
+
+  private static final String LOG_PREFIX = "log/";
   private static final long RESPONSIVE = Long.MIN_VALUE;
+
+  /** Requests of one kind have similar latencies, and share a budget of hedges. */
+  private record RequestKind(Operation operation, boolean isLong) {}
 
   private final ObjectStore delegate;
   private final RpcNode rpc;
   private final List<NodeAddress> peers;
+  private final Map<RequestKind, HedgePolicy> hedgePolicies = new ConcurrentHashMap<>();
 
   /** When the first call after the store's last answer started. */
   private final AtomicLong unresponsiveSinceNanos = new AtomicLong(RESPONSIVE);
@@ -128,7 +143,7 @@ final class RelayingObjectStore extends ForwardingObjectStore {
         return;
       }
     }
-    if (size <= MAX_HEDGED_PUT_BYTES && isNeverReplaced(name)) {
+    if (size <= MAX_HEDGED_BYTES && isNeverReplaced(name)) {
       StoreReply _ = execute(createPut(name, parts, size));
     } else {
       delegate.put(name, parts);
@@ -163,16 +178,44 @@ final class RelayingObjectStore extends ForwardingObjectStore {
     }
   }
 
-  private CompletableFuture<StoreReply> callDirectly(RelayStoreCall call) {
+  /**
+   * Returns null unless {@code call} is known to be small. A log slot is never deleted, so a late
+   * copy of its put-if-absent has no effect.
+   */
+  private @Nullable HedgePolicy findHedgePolicy(RelayStoreCall call) {
+    boolean isSlot = call.name().startsWith(LOG_PREFIX);
+    int byteCount = call.length() + call.content().length;
+    boolean isHedged =
+        switch (call.operation()) {
+          case GET, PUT_IF_ABSENT -> isSlot;
+          case GET_RANGE, PUT -> true;
+          case LIST, LIST_AFTER -> false;
+        };
+    if (!isHedged || byteCount > MAX_HEDGED_BYTES) {
+      return null;
+    }
+    return hedgePolicies.computeIfAbsent(
+        new RequestKind(call.operation(), byteCount > MAX_SHORT_BYTES), _ -> new HedgePolicy());
+  }
+
+  /** The call is not retried after {@code isFinished}, so that no copy lands much later. */
+  private CompletableFuture<StoreReply> callDirectly(
+      RelayStoreCall call, AtomicBoolean isFinished) {
     long startNanos = System.nanoTime();
+    Runnable check =
+        () -> {
+          if (isFinished.get()) {
+            throw new CancellationException("the caller no longer waits for " + call.name());
+          }
+        };
     return CompletableFuture.supplyAsync(
         () -> {
-          StoreReply reply = call.execute(delegate);
+          StoreReply reply = CancellationScope.callWithCheck(check, () -> call.execute(delegate));
           recordAnswer();
           lastAnsweredStartNanos = startNanos;
           return reply;
         },
-        CancellationScope::startThread);
+        BackgroundThreads::executeAtCallerPriority);
   }
 
   private CompletableFuture<StoreReply> callThrough(NodeAddress peer, RelayStoreCall call) {
@@ -192,11 +235,14 @@ final class RelayingObjectStore extends ForwardingObjectStore {
    */
   private StoreReply awaitReply(RelayStoreCall call) {
     long startNanos = System.nanoTime();
-    CompletableFuture<StoreReply> direct = callDirectly(call);
+    AtomicBoolean isFinished = new AtomicBoolean();
+    CompletableFuture<StoreReply> direct = callDirectly(call, isFinished);
     List<CompletableFuture<StoreReply>> routes = new ArrayList<>(List.of(direct));
     boolean isRelayed = false;
     boolean isRepeated = false;
     boolean hasUnknownOutcome = false;
+    HedgePolicy policy = findHedgePolicy(call);
+    int hedgeCount = 0;
     try {
       while (true) {
         for (Iterator<CompletableFuture<StoreReply>> iterator = routes.iterator();
@@ -204,6 +250,9 @@ final class RelayingObjectStore extends ForwardingObjectStore {
           CompletableFuture<StoreReply> route = iterator.next();
           switch (route.state()) {
             case SUCCESS -> {
+              if (policy != null) {
+                policy.recordLatency(System.nanoTime() - startNanos);
+              }
               return route.resultNow();
             }
             case FAILED, CANCELLED -> {
@@ -227,13 +276,25 @@ final class RelayingObjectStore extends ForwardingObjectStore {
         }
         if (!isRepeated
             && !isThrottled()
-            && lastAnsweredStartNanos - startNanos > HEDGE_DELAY_NANOS) {
+            && lastAnsweredStartNanos - startNanos > HALF_OPEN_DELAY_NANOS) {
           isRepeated = true;
-          routes.add(callDirectly(call));
+          routes.add(callDirectly(call, isFinished));
+        }
+        long waitNanos = TimeUnit.MILLISECONDS.toNanos(POLL_MILLIS);
+        if (policy != null && hedgeCount < MAX_HEDGE_COUNT && !isThrottled()) {
+          long remainingNanos =
+              startNanos + (hedgeCount + 1) * policy.getDelayNanos() - System.nanoTime();
+          if (remainingNanos > 0) {
+            waitNanos = Math.min(waitNanos, remainingNanos);
+          } else if (policy.tryAcquireHedge()) {
+            hedgeCount++;
+            routes.add(callDirectly(call, isFinished));
+            continue;
+          }
         }
         CompletableFuture.anyOf(routes.toArray(CompletableFuture<?>[]::new))
             .handle((_, _) -> true)
-            .completeOnTimeout(false, POLL_MILLIS, TimeUnit.MILLISECONDS)
+            .completeOnTimeout(false, waitNanos, TimeUnit.NANOSECONDS)
             .get();
       }
     } catch (ExecutionException e) {
@@ -243,6 +304,8 @@ final class RelayingObjectStore extends ForwardingObjectStore {
       throw new UncheckedIOException(
           new InterruptedIOException(
               "interrupted during " + call.operation() + " of " + call.name()));
+    } finally {
+      isFinished.set(true);
     }
   }
 

@@ -18,6 +18,7 @@ import java.nio.channels.ServerSocketChannel;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class RelayingObjectStoreTest {
@@ -72,6 +73,48 @@ class RelayingObjectStoreTest {
       assertThat(catchThrowable(() -> relayingStore.putIfAbsent("relayed", new byte[0])))
           .isInstanceOf(IOException.class);
     }
+  }
+
+  @Test
+  void hedgesPassTwoUnansweredCopiesOfSlotWrite() throws IOException {
+    CompletableFuture<Boolean> release = new CompletableFuture<>();
+    AtomicInteger callCount = new AtomicInteger();
+    ObjectStore slowStore =
+        new ForwardingObjectStore(new MemoryObjectStore()) {
+          @Override
+          public boolean putIfAbsent(String name, byte[] content) throws IOException {
+            if (callCount.incrementAndGet() <= 2) {
+              var _ = release.orTimeout(30, TimeUnit.SECONDS).join();
+            }
+            return super.putIfAbsent(name, content);
+          }
+        };
+
+    try (RpcNode rpc = new RpcNode(new NodeAddress("worker", 0), RpcNode.ANY_WAREHOUSE, "", null)) {
+      ObjectStore store = new RelayingObjectStore(slowStore, rpc, List.of());
+
+      assertThat(store.putIfAbsent("log/1", new byte[] {7})).isTrue();
+      assertThat(callCount).hasValue(3);
+      assertThat(store.get("log/1")).containsExactly(7);
+    } finally {
+      release.complete(true);
+    }
+  }
+
+  @Test
+  void hedgeDelayFollowsTheLatencyAndHedgesHaveBudget() {
+    HedgePolicy policy = new HedgePolicy();
+    for (int index = 0; index < 1000; index++) {
+      policy.recordLatency(TimeUnit.MILLISECONDS.toNanos(index % 50 == 0 ? 2000 : 20));
+    }
+    assertThat(TimeUnit.NANOSECONDS.toMillis(policy.getDelayNanos())).isBetween(28L, 36L);
+
+    int hedgeCount = 0;
+    for (int index = 0; index < 1000; index++) {
+      hedgeCount += policy.tryAcquireHedge() ? 1 : 0;
+      policy.recordLatency(TimeUnit.SECONDS.toNanos(2));
+    }
+    assertThat(hedgeCount).isBetween(100, 110);
   }
 
   @Test

@@ -33,7 +33,7 @@ final class HedgePolicy {
 
   synchronized void recordLatency(long latencyNanos) {
     double factor = latencyNanos > estimateNanos ? 1 + STEP * QUANTILE : 1 - STEP * (1 - QUANTILE);
-    estimateNanos = Math.min(MAX_ESTIMATE_NANOS, estimateNanos * factor);
+    estimateNanos = Math.min((double) MAX_ESTIMATE_NANOS, estimateNanos * factor);
     budget = Math.min(MAX_BUDGET, budget + BUDGET_PER_REQUEST);
   }
 

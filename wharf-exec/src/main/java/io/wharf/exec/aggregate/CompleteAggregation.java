@@ -288,7 +288,7 @@ public final class CompleteAggregation implements Producer {
 
     private boolean hasManyGroups() {
       int groupCount = aggregator.getGroupCount();
-      if (node.step() == PlanNode.Step.SINGLE
+      if (node.step() != PlanNode.Step.FINAL
           && node.calls().stream().anyMatch(AggregateCall::keepsValues)) {
         return groupCount > MAX_DRIVER_LARGE_GROUP_COUNT && aggregatedRowCount >= Batch.MAX_ROWS;
       }

@@ -185,7 +185,7 @@ public final class GroupedAggregator {
     return new Output(node.calls().stream().map(Accumulators::getStateType).toList(), false);
   }
 
-  /** Returns a reader of keys followed by results. */
+  /** Returns a reader of the node's outputs, unless it is a PARTIAL or INTERMEDIATE step. */
   public Output openResults() {
     return new Output(node.calls().stream().map(call -> call.output().type()).toList(), true);
   }
@@ -211,7 +211,7 @@ public final class GroupedAggregator {
         int count = Math.min(Batch.MAX_ROWS, end - offset);
         values.reset();
         for (int i = 0; i < accumulators.length; i++) {
-          appendValues(accumulators[i], groups, offset, count, values.getColumn(i));
+          appendValues(i, groups, offset, count, values.getColumn(i));
         }
         Batch keys = Gatherer.gatherBatch(gatherers, table.getKeys(), groups, offset, count);
         if (!sink.accept(Batches.appendColumns(keys, values.getView().columns()))) {
@@ -222,8 +222,11 @@ public final class GroupedAggregator {
     }
 
     private void appendValues(
-        Accumulator accumulator, int[] groups, int offset, int count, ColumnBuilder column) {
-      if (results) {
+        int callIndex, int[] groups, int offset, int count, ColumnBuilder column) {
+      Accumulator accumulator = accumulators[callIndex];
+      if (results
+          && (node.step() != PlanNode.Step.DISJOINT
+              || node.calls().get(callIndex).isDistinctCount())) {
         accumulator.appendResults(groups, offset, offset + count, column);
       } else {
         accumulator.appendStates(groups, offset, offset + count, column);

@@ -2,7 +2,6 @@ package io.wharf.sql.distribution;
 
 import static io.wharf.sql.collection.Lists.concatenate;
 
-import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.optimizer.CardinalityEstimator;
 import io.wharf.sql.optimizer.OptimizerContext;
@@ -52,7 +51,7 @@ final class DistinctSplitter {
   static @Nullable Split trySplit(Aggregate aggregate, OptimizerContext context, int workerCount) {
     List<Variable> arguments =
         aggregate.calls().stream()
-            .filter(DistinctSplitter::isDistinctCount)
+            .filter(AggregateCall::isDistinctCount)
             .map(call -> call.arguments().getFirst())
             .distinct()
             .toList();
@@ -132,10 +131,6 @@ final class DistinctSplitter {
       Aggregate aggregate, List<Variable> keys, CardinalityEstimator estimator) {
     return estimator.estimateRowCount(
         new Aggregate(aggregate.input(), keys, List.of(), Step.SINGLE));
-  }
-
-  private static boolean isDistinctCount(AggregateCall call) {
-    return call.function() == AggregateFunction.COUNT && call.distinct();
   }
 
   private static boolean hasResultAsState(AggregateCall call) {

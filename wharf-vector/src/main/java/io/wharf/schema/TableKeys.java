@@ -1,5 +1,7 @@
 package io.wharf.schema;
 
+import static java.util.Objects.requireNonNull;
+
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.util.Arrays;
@@ -22,18 +24,33 @@ public final class TableKeys {
       new Field(1, "key_hash", Type.UUID, false, null, Value.NULL, List.of(), List.of());
 
   /**
-   * The id of the table's set of key tombstones, if it is not the table's own id. Tables that name
-   * one set share it, and must have the same {@link #ERASE_SECRET}.
+   * The {@link TombstoneSet}s of an erase domain or of its member, as {@code id:secret} with commas
+   * between them. The first has the domain's id, and only that one gets more tombstones.
    */
-  public static final String TOMBSTONE_SET_ID = "tombstone_set_id";
+  public static final String TOMBSTONE_SETS = "tombstone_sets";
 
   private TableKeys() {}
 
-  /** Returns the table that holds the key tombstones of {@code table}. */
+  /** Returns the table that holds the tombstones of {@link #getOwnSet}. */
   public static TableDefinition describeTombstones(TableDefinition table) {
-    String setId = table.properties().get(TOMBSTONE_SET_ID);
-    return TableKind.KEY_TOMBSTONES.describeTable(
-        setId == null ? table.id() : Long.parseLong(setId));
+    return TableKind.KEY_TOMBSTONES.describeTable(table.id());
+  }
+
+  /** Returns the set that an ERASE on {@code table} writes, unless it is a member of a domain. */
+  public static TombstoneSet getOwnSet(TableDefinition table) {
+    return new TombstoneSet(table.id(), requireNonNull(table.properties().get(ERASE_SECRET)));
+  }
+
+  /** Returns all sets whose keys {@code table} must not hold; none if it has no erase key. */
+  public static List<TombstoneSet> listTombstoneSets(TableDefinition table) {
+    String sets = table.properties().get(TOMBSTONE_SETS);
+    if (sets == null) {
+      return findEraseKey(table) == null ? List.of() : List.of(getOwnSet(table));
+    }
+    return Arrays.stream(sets.split(","))
+        .map(set -> set.split(":", 2))
+        .map(parts -> new TombstoneSet(Long.parseLong(parts[0]), parts[1]))
+        .toList();
   }
 
   /** Returns no fields if {@code table} has no unique key. */

@@ -1,8 +1,11 @@
 package io.wharf.coordinator.catalog;
 
+import io.wharf.schema.TableKeys;
 import io.wharf.schema.TableKind;
+import io.wharf.schema.TombstoneSet;
 import io.wharf.storage.file.DataFile;
 import io.wharf.table.Snapshot;
+import io.wharf.table.TableState;
 import io.wharf.table.commit.CatalogRead;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.ScanRead;
@@ -67,8 +70,20 @@ public final class CatalogLookups {
   /** Returns the reads of the tombstones that decide which rows of past versions are visible. */
   public List<ScanRead> listTombstoneReads() {
     return historyTableIds.stream()
-        .map(tableId -> ScanRead.ofWholeTable(TableKind.KEY_TOMBSTONES.describeTable(tableId)))
+        .map(
+            tableId ->
+                ScanRead.ofWholeTable(
+                    TableKind.KEY_TOMBSTONES.describeTable(getGrowingSetId(tableId))))
+        .distinct()
         .toList();
+  }
+
+  /** Returns the set that the next ERASE of the table writes, even if it has no erase key yet. */
+  private long getGrowingSetId(long tableId) {
+    TableState table = committed.findTable(tableId);
+    List<TombstoneSet> sets =
+        table == null ? List.of() : TableKeys.listTombstoneSets(table.getDefinition());
+    return sets.isEmpty() ? tableId : sets.getFirst().id();
   }
 
   /** Returns whether the statement's past versions depend on the newest one. */

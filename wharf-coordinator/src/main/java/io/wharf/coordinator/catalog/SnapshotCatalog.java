@@ -343,9 +343,15 @@ public final class SnapshotCatalog implements Catalog, Statistics {
   }
 
   private long countTombstones(long tableId, ScanVersion version) {
-    TableState tombstones =
-        resolveSnapshot(version).findTable(TableKind.KEY_TOMBSTONES.getTableId(tableId));
-    return tombstones == null ? 0 : tombstones.getLiveRowCount();
+    Snapshot resolved = resolveSnapshot(version);
+    TableState table = resolved.findTable(tableId);
+    return table == null
+        ? 0
+        : TableKeys.listTombstoneSets(table.getDefinition()).stream()
+            .mapToLong(
+                set ->
+                    requireNonNull(resolved.findTable(set.describeTable().id())).getLiveRowCount())
+            .sum();
   }
 
   private TableState selectWrittenFiles(long tableId) {

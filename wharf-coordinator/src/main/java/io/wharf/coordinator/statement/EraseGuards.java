@@ -9,6 +9,7 @@ import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.LogicalStatement.EraseGuard;
+import io.wharf.sql.plan.LogicalStatement.TombstoneLookup;
 import io.wharf.table.TableState;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.ScanRead;
@@ -30,12 +31,14 @@ final class EraseGuards {
       return write;
     }
     StatementScope scope = write.scope();
-    TableState tombstones = scope.catalog().getTable(guard.tombstones());
-    if (tombstones.getLiveRowCount() > 0) {
-      return write;
-    }
     List<ScanRead> reads = new ArrayList<>(write.implicitReads());
-    reads.add(ScanRead.ofWholeTable(tombstones.getDefinition()));
+    for (TombstoneLookup lookup : guard.lookups()) {
+      TableState tombstones = scope.catalog().getTable(lookup.tombstones());
+      if (tombstones.getLiveRowCount() > 0) {
+        return write;
+      }
+      reads.add(ScanRead.ofWholeTable(tombstones.getDefinition()));
+    }
     return new PlannedWrite(
         scope, write.kind(), scope.plan(write.modification().withoutEraseGuard()), reads);
   }
@@ -47,7 +50,8 @@ final class EraseGuards {
     EraseGuard guard = write.kind().modification().eraseGuard();
     boolean isRestore = write.kind() instanceof ModificationKind.Restore;
     Predicate<Fragment> countsKeys =
-        fragment -> guard != null && fragment.root().outputs().equals(List.of(guard.keyHash()));
+        fragment ->
+            guard != null && fragment.root().outputs().equals(guard.listKeyHashes().subList(0, 1));
     // RESTORE inserts rows under their old row ids.
     if (write.execution().sumRowCounts(countsKeys) > 0
         || (guard != null && isRestore && !write.rows().files().isEmpty())) {

@@ -8,6 +8,7 @@ import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
+import io.wharf.schema.TombstoneSet;
 import io.wharf.sql.binder.KeyLookups;
 import io.wharf.sql.collection.Lists;
 import io.wharf.sql.plan.DistributedPlan;
@@ -52,11 +53,11 @@ public final class KeyConstraints {
         reads.addAll(
             checkUnique(scope, table, KeyLookups.findWrittenDuplicate(table, scope.binding())));
       }
-      if (TableKeys.findEraseKey(table) != null) {
+      for (TombstoneSet set : TableKeys.listTombstoneSets(table)) {
         reads.addAll(
             requireNoRow(
                 scope,
-                KeyLookups.findWrittenTombstones(table, scope.binding()),
+                KeyLookups.findWrittenTombstones(table, set, scope.binding()),
                 _ ->
                     WharfException.format(
                         SqlState.CHECK_VIOLATION,
@@ -117,13 +118,20 @@ public final class KeyConstraints {
 
   /** Returns the tombstones that a statement with {@code guard} may read, without running it. */
   List<ScanRead> predictTombstoneReads(StatementScope scope, LogicalStatement.EraseGuard guard) {
-    if (guard.candidates() == null) {
+    return guard.lookups().stream()
+        .flatMap(lookup -> predictReads(scope, lookup).stream())
+        .toList();
+  }
+
+  private List<ScanRead> predictReads(
+      StatementScope scope, LogicalStatement.TombstoneLookup lookup) {
+    if (lookup.candidates() == null) {
       return List.of(
-          ScanRead.ofWholeTable(scope.catalog().getTable(guard.tombstones()).getDefinition()));
+          ScanRead.ofWholeTable(scope.catalog().getTable(lookup.tombstones()).getDefinition()));
     }
-    return new ReadPrediction(executor, scope, scope.plan(guard.candidates()))
+    return new ReadPrediction(executor, scope, scope.plan(lookup.candidates()))
         .getReads().stream()
-            .filter(read -> read.tableId() == guard.tombstones().tableId())
+            .filter(read -> read.tableId() == lookup.tombstones().tableId())
             .toList();
   }
 

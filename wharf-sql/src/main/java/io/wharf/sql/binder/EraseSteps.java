@@ -64,7 +64,9 @@ public final class EraseSteps {
   public static BoundStatement bindCopiedDeletion(
       TableDefinition table, TableDefinition source, BindContext context) {
     BindState state = createState(context);
-    PlanNode hashes = KeyLookups.scanTombstones(source, PlanNode.Scan.CURRENT_VERSION, state);
+    PlanNode hashes =
+        KeyLookups.scanTombstones(
+            TableKeys.getOwnSet(source), PlanNode.Scan.CURRENT_VERSION, state);
     return bindDeletion(
         table,
         state,
@@ -73,7 +75,9 @@ public final class EraseSteps {
                 PlanNode.JoinKind.SEMI,
                 scan,
                 hashes,
-                KeyLookups.equate(KeyLookups.hashKey(table, key), hashes.outputs().getFirst())));
+                KeyLookups.equate(
+                    KeyLookups.hashKey(TableKeys.getOwnSet(table), key),
+                    hashes.outputs().getFirst())));
   }
 
   /**
@@ -87,7 +91,7 @@ public final class EraseSteps {
     return bindInsertion(
         TableKeys.describeTombstones(table),
         rows,
-        KeyLookups.hashKey(table, rows.outputs().getFirst()),
+        KeyLookups.hashKey(TableKeys.getOwnSet(table), rows.outputs().getFirst()),
         state);
   }
 
@@ -107,7 +111,7 @@ public final class EraseSteps {
     // A transaction that creates a staging table must not conflict with every later ERASE.
     ScanVersion version =
         copy.createsTable() ? new ScanVersion.Unvalidated() : PlanNode.Scan.CURRENT_VERSION;
-    PlanNode hashes = KeyLookups.scanTombstones(copy.source(), version, state);
+    PlanNode hashes = KeyLookups.scanTombstones(TableKeys.getOwnSet(copy.source()), version, state);
     return bindInsertion(
         TableKeys.describeTombstones(copy.table()),
         removeExistingTombstones(hashes, copy.table(), state),
@@ -121,7 +125,8 @@ public final class EraseSteps {
     BindState state = createState(context);
     PlanNode hashes =
         PlanBuilders.removeDuplicates(
-            KeyLookups.scanTombstones(copy.source(), new ScanVersion.Unvalidated(), state));
+            KeyLookups.scanTombstones(
+                TableKeys.getOwnSet(copy.source()), new ScanVersion.Unvalidated(), state));
     return bindInsertion(
         TableKeys.describeTombstones(copy.table()), hashes, hashes.outputs().getFirst(), state);
   }
@@ -148,7 +153,8 @@ public final class EraseSteps {
 
   private static PlanNode removeExistingTombstones(
       PlanNode hashes, TableDefinition table, BindState state) {
-    PlanNode existing = KeyLookups.scanTombstones(table, new ScanVersion.Unvalidated(), state);
+    PlanNode existing =
+        KeyLookups.scanTombstones(TableKeys.getOwnSet(table), new ScanVersion.Unvalidated(), state);
     return KeyLookups.filterByMatch(
         PlanNode.JoinKind.ANTI,
         hashes,
@@ -162,7 +168,7 @@ public final class EraseSteps {
     BindState state = createState(context);
     PlanNode hashes =
         KeyLookups.scanTombstones(
-            restore.source(), new ScanVersion.Past(restore.sequence()), state);
+            TableKeys.getOwnSet(restore.source()), new ScanVersion.Past(restore.sequence()), state);
     return bindInsertion(
         TableKeys.describeTombstones(restore.getTable()),
         hashes,

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
+import io.wharf.schema.TombstoneSet;
 import io.wharf.sql.collection.Lists;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.function.ScalarFunction;
@@ -63,13 +64,14 @@ public final class KeyLookups {
   }
 
   /** Returns the query for the tombstones of the keys of files that were added without a plan. */
-  public static KeyLookup findWrittenTombstones(TableDefinition table, BindContext context) {
+  public static KeyLookup findWrittenTombstones(
+      TableDefinition table, TombstoneSet set, BindContext context) {
     BindState state = new BindState(context, new ParameterTypes(List.of()));
     PlanNode.Scan written =
         RelationBinder.createScan(table, new ScanVersion.Written(), List.of(), state);
     Variable key = getColumn(written, requireNonNull(TableKeys.findEraseKey(table)));
     return findTombstones(
-        table, new BoundQuery(written, List.of(new NamedValue(key.name(), key))), state);
+        set, new BoundQuery(written, List.of(new NamedValue(key.name(), key))), state);
   }
 
   /**
@@ -130,23 +132,21 @@ public final class KeyLookups {
   }
 
   /** Returns the query for one tombstone of a value in the only column of {@code keys}. */
-  static KeyLookup findTombstones(TableDefinition table, BoundQuery keys, BindState state) {
-    PlanNode.Scan tombstones = scanTombstones(table, PlanNode.Scan.CURRENT_VERSION, state);
+  static KeyLookup findTombstones(TombstoneSet set, BoundQuery keys, BindState state) {
+    PlanNode.Scan tombstones = scanTombstones(set, PlanNode.Scan.CURRENT_VERSION, state);
     Expression condition =
-        equate(tombstones.outputs().getFirst(), hashKey(table, keys.columns().getFirst().value()));
+        equate(tombstones.outputs().getFirst(), hashKey(set, keys.columns().getFirst().value()));
     return createLookup(
         filterByMatch(JoinKind.SEMI, tombstones, keys.plan(), condition), tombstones, state);
   }
 
-  static PlanNode.Scan scanTombstones(TableDefinition table, ScanVersion version, BindState state) {
-    return RelationBinder.createScan(
-        TableKeys.describeTombstones(table), version, List.of(), state);
+  static PlanNode.Scan scanTombstones(TombstoneSet set, ScanVersion version, BindState state) {
+    return RelationBinder.createScan(set.describeTable(), version, List.of(), state);
   }
 
   /** Returns the tombstone of {@code key}, which is a keyed hash of its text. */
-  static Expression hashKey(TableDefinition table, Expression key) {
-    Expression secret =
-        PlanBuilders.createText(requireNonNull(table.properties().get(TableKeys.ERASE_SECRET)));
+  static Expression hashKey(TombstoneSet set, Expression key) {
+    Expression secret = PlanBuilders.createText(set.secret());
     return new Expression.Call(
         ScalarFunction.KEYED_HASH,
         List.of(secret, Coercions.coerce(key, Type.TEXT, CastContext.EXPLICIT)),

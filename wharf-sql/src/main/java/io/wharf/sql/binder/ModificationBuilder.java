@@ -4,6 +4,7 @@ import io.wharf.schema.Field;
 import io.wharf.schema.PartitionField;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
+import io.wharf.schema.TombstoneSet;
 import io.wharf.sql.ast.FromItem;
 import io.wharf.sql.collection.Lists;
 import io.wharf.sql.plan.ComparisonOperator;
@@ -160,11 +161,15 @@ final class ModificationBuilder {
     LogicalStatement.EraseGuard eraseGuard =
         eraseKey != null && (inserts || assignedFields.contains(eraseKey))
             ? new LogicalStatement.EraseGuard(
-                projection.append("key_hash", hashNewKey(eraseKey, target)),
-                KeyLookups.scanTombstones(table, PlanNode.Scan.CURRENT_VERSION, state),
-                candidateEraseKeys == null
-                    ? null
-                    : KeyLookups.findTombstones(table, candidateEraseKeys, state),
+                Lists.mapAll(
+                    TableKeys.listTombstoneSets(table),
+                    set ->
+                        new LogicalStatement.TombstoneLookup(
+                            projection.append("key_hash", hashNewKey(eraseKey, set, target)),
+                            KeyLookups.scanTombstones(set, PlanNode.Scan.CURRENT_VERSION, state),
+                            candidateEraseKeys == null
+                                ? null
+                                : KeyLookups.findTombstones(set, candidateEraseKeys, state))),
                 assignedFields.contains(eraseKey))
             : null;
     return new Modification(
@@ -181,9 +186,9 @@ final class ModificationBuilder {
   }
 
   /** An update that leaves the key as it is needs no check, since no live row has an erased key. */
-  private Expression hashNewKey(Field eraseKey, @Nullable TargetScan target) {
+  private Expression hashNewKey(Field eraseKey, TombstoneSet set, @Nullable TargetScan target) {
     int index = table.fields().indexOf(eraseKey);
-    Expression hash = KeyLookups.hashKey(table, row.get(index));
+    Expression hash = KeyLookups.hashKey(set, row.get(index));
     if (target == null) {
       return hash;
     }

@@ -4,6 +4,7 @@ import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
 import io.wharf.schema.TableKind;
+import io.wharf.schema.TombstoneSet;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
@@ -19,6 +20,14 @@ import org.jspecify.annotations.Nullable;
  * again. A barrier keeps hidden rows out of error messages.
  */
 final class PastRows {
+  /** The part {@code version} of a set, which may have keys of the past version. */
+  private record Tombstones(TombstoneSet set, ScanVersion version) {
+    PlanNode removeErasedKeys(PlanNode rows, Expression key, BindState state) {
+      return removeMatches(
+          rows, KeyLookups.hashKey(set, key), KeyLookups.scanTombstones(set, version, state));
+    }
+  }
+
   private PastRows() {}
 
   /** Returns the columns of {@code table}, which is the definition in {@code version}. */
@@ -61,7 +70,7 @@ final class PastRows {
     if (key == null) {
       return scan;
     }
-    ScanVersion tombstoneVersion = new ScanVersion.Difference(end, start);
+    ScanVersion addedVersion = new ScanVersion.Difference(end, start);
     Variable rowId = KeyLookups.getColumn(scan, Field.ROW_ID);
     TableDefinition past =
         state.getContext().getCatalog().getVersion(start.sequence()).findDefinition(table.id());
@@ -75,40 +84,50 @@ final class PastRows {
             rowId,
             RelationBinder.createScan(
                 TableKind.ROW_TOMBSTONES.describeTable(table.id()),
-                tombstoneVersion,
+                addedVersion,
                 List.of(),
                 state));
-    Expression pastKey = PlanBuilders.createNull(key.type());
-    for (PlanNode.ScanColumn column : extended.columns()) {
-      if ((column.field().id() == key.id() && !precedesKey)
-          || (predecessor != null && column.field().id() == predecessor.id())) {
-        pastKey = column.variable();
-        rows =
-            removeMatches(
-                rows,
-                KeyLookups.hashKey(table, pastKey),
-                KeyLookups.scanTombstones(table, tombstoneVersion, state));
+    List<Variable> pastKeys =
+        extended.columns().stream()
+            .filter(
+                column ->
+                    (column.field().id() == key.id() && !precedesKey)
+                        || (predecessor != null && column.field().id() == predecessor.id()))
+            .map(PlanNode.ScanColumn::variable)
+            .toList();
+    Expression pastKey =
+        pastKeys.isEmpty() ? PlanBuilders.createNull(key.type()) : pastKeys.getLast();
+    for (TombstoneSet set : TableKeys.listTombstoneSets(table)) {
+      // A version from before the table got a set can hold any of its keys.
+      boolean precedesSet =
+          past != null
+              && TableKeys.listTombstoneSets(past).stream()
+                  .noneMatch(known -> known.id() == set.id());
+      Tombstones tombstones = new Tombstones(set, precedesSet ? end : addedVersion);
+      for (Variable column : pastKeys) {
+        rows = tombstones.removeErasedKeys(rows, column, state);
       }
-    }
-    if (!key.initialDefault().isNull() && precedesKey) {
-      rows = hideErasedDefault(rows, rowId, table, key, tombstoneVersion, state);
-    }
-    if (mayHaveReassignedKeys) {
-      PlanNode reassigned =
-          findReassignedRows(table, key, new ScanVersion.Reassigned(start, end), state);
-      Expression hasKeyAgain =
-          KeyLookups.equate(KeyLookups.hashKey(table, pastKey), reassigned.outputs().getLast());
-      rows =
-          KeyLookups.filterByMatch(
-              PlanNode.JoinKind.ANTI,
-              rows,
-              reassigned,
-              Expressions.combineConjuncts(
-                  List.of(
-                      KeyLookups.equate(rowId, reassigned.outputs().getFirst()),
-                      new Expression.Not(
-                          new Expression.Coalesce(
-                              List.of(hasKeyAgain, Expression.FALSE), Type.BOOLEAN)))));
+      if (!key.initialDefault().isNull() && precedesKey) {
+        rows = hideErasedDefault(rows, rowId, table, key, addedVersion, tombstones, state);
+      }
+      if (mayHaveReassignedKeys) {
+        PlanNode reassigned =
+            findReassignedRows(
+                table, key, new ScanVersion.Reassigned(start, end), tombstones, state);
+        Expression hasKeyAgain =
+            KeyLookups.equate(KeyLookups.hashKey(set, pastKey), reassigned.outputs().getLast());
+        rows =
+            KeyLookups.filterByMatch(
+                PlanNode.JoinKind.ANTI,
+                rows,
+                reassigned,
+                Expressions.combineConjuncts(
+                    List.of(
+                        KeyLookups.equate(rowId, reassigned.outputs().getFirst()),
+                        new Expression.Not(
+                            new Expression.Coalesce(
+                                List.of(hasKeyAgain, Expression.FALSE), Type.BOOLEAN)))));
+      }
     }
     return new PlanNode.Barrier(rows);
   }
@@ -123,6 +142,7 @@ final class PastRows {
       TableDefinition table,
       Field key,
       ScanVersion added,
+      Tombstones tombstones,
       BindState state) {
     PlanNode.Scan present = RelationBinder.createScan(table, added, List.of(Field.ROW_ID), state);
     Variable presentRowId = KeyLookups.getColumn(present, Field.ROW_ID);
@@ -133,11 +153,11 @@ final class PastRows {
                     new Expression.IsNull(presentRowId),
                     new Expression.Constant(key.type(), key.initialDefault()))),
             PlanBuilders.createNull(key.type()));
-    return removeMatches(
+    return tombstones.removeErasedKeys(
         PlanBuilders.createJoin(
             PlanNode.JoinKind.LEFT, rows, present, KeyLookups.equate(rowId, presentRowId)),
-        KeyLookups.hashKey(table, lastKey),
-        KeyLookups.scanTombstones(table, added, state));
+        lastKey,
+        state);
   }
 
   /** Returns {@code scan} itself if {@code field} is null or among its columns. */
@@ -154,11 +174,15 @@ final class PastRows {
    * present key, which is NULL if the row is deleted.
    */
   private static PlanNode findReassignedRows(
-      TableDefinition table, Field key, ScanVersion.Reassigned range, BindState state) {
+      TableDefinition table,
+      Field key,
+      ScanVersion.Reassigned range,
+      Tombstones erasures,
+      BindState state) {
     ScanVersion added = new ScanVersion.Difference(range.end(), range.start());
     PlanNode.Scan assigned = RelationBinder.createScan(table, range, List.of(Field.ROW_ID), state);
     PlanNode.Scan present = RelationBinder.createScan(table, added, List.of(Field.ROW_ID), state);
-    PlanNode.Scan tombstones = KeyLookups.scanTombstones(table, added, state);
+    PlanNode.Scan tombstones = KeyLookups.scanTombstones(erasures.set(), erasures.version(), state);
     Variable rowId = KeyLookups.getColumn(assigned, Field.ROW_ID);
     PlanNode erased =
         KeyLookups.filterByMatch(
@@ -166,7 +190,7 @@ final class PastRows {
             assigned,
             tombstones,
             KeyLookups.equate(
-                KeyLookups.hashKey(table, KeyLookups.getColumn(assigned, key)),
+                KeyLookups.hashKey(erasures.set(), KeyLookups.getColumn(assigned, key)),
                 tombstones.outputs().getFirst()));
     Projection projection =
         new Projection(
@@ -177,7 +201,8 @@ final class PastRows {
                 KeyLookups.equate(rowId, KeyLookups.getColumn(present, Field.ROW_ID))),
             state);
     projection.append(rowId.name(), rowId);
-    projection.append("key_hash", KeyLookups.hashKey(table, KeyLookups.getColumn(present, key)));
+    projection.append(
+        "key_hash", KeyLookups.hashKey(erasures.set(), KeyLookups.getColumn(present, key)));
     return projection.build();
   }
 

@@ -1,7 +1,5 @@
 package io.wharf.sql.distribution;
 
-import static java.util.Objects.requireNonNull;
-
 import io.wharf.error.SqlState;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Exchange;
@@ -9,15 +7,16 @@ import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.LogicalStatement.EraseGuard;
 import io.wharf.sql.plan.LogicalStatement.Modification;
+import io.wharf.sql.plan.LogicalStatement.TombstoneLookup;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.JoinKind;
 import io.wharf.sql.plan.RowOperation;
 import io.wharf.sql.plan.Variable;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps rows with erased keys from the consumers of a modification. The hashes of its new keys
@@ -25,89 +24,97 @@ import org.jspecify.annotations.Nullable;
  * with the number of tombstones, and the scan's read set covers exactly the new keys.
  */
 final class EraseGuardPlanner {
-  /** {@link DynamicFilterPlanner} counts from 0. */
-  private static final int FILTER_ID = Integer.MAX_VALUE;
+  /** The ids of the filters descend from this, and {@link DynamicFilterPlanner} counts from 0. */
+  private static final int FIRST_FILTER_ID = Integer.MAX_VALUE;
+
+  /** The tombstones of one set that the values of {@code keyHash} select. */
+  private record Matches(Variable keyHash, FragmentGraph.Producer producer) {}
 
   private final Modification statement;
   private final FragmentGraph.Producer changes;
 
-  /** The tombstones of the new keys; null if the statement has no guard. */
-  private final FragmentGraph.@Nullable Producer matches;
+  /** Empty if the statement has no guard. */
+  private final List<Matches> matchesBySet = new ArrayList<>();
 
   EraseGuardPlanner(Modification statement, FragmentGraph graph, FragmentGraph.Producer changes) {
     this.statement = statement;
     this.changes = changes;
     EraseGuard guard = statement.eraseGuard();
     if (guard == null) {
-      matches = null;
       return;
     }
-    PlanNode.Scan scan = guard.tombstones();
-    changes.addDynamicFilterSource(
-        new Fragment.DynamicFilterSource(
-            FILTER_ID, List.of(guard.keyHash()), scan.tableId(), /* isSpeculative= */ false));
-    matches =
-        graph.addProducer(
-            Branch.ofUnpartitioned(
-                new PlanNode.Scan(
-                    FILTER_ID,
-                    scan.tableId(),
-                    scan.tableName(),
-                    scan.version(),
-                    scan.columns(),
-                    scan.filter(),
-                    List.of(new PlanNode.DynamicFilter(FILTER_ID, scan.outputs())),
-                    false,
-                    scan.outputs(),
-                    /* buckets= */ null),
-                Fragment.Distribution.SOURCE));
+    for (TombstoneLookup lookup : guard.lookups()) {
+      PlanNode.Scan scan = lookup.tombstones();
+      int filterId = FIRST_FILTER_ID - matchesBySet.size();
+      changes.addDynamicFilterSource(
+          new Fragment.DynamicFilterSource(
+              filterId, List.of(lookup.keyHash()), scan.tableId(), /* isSpeculative= */ false));
+      PlanNode filtered =
+          new PlanNode.Scan(
+              filterId,
+              scan.tableId(),
+              scan.tableName(),
+              scan.version(),
+              scan.columns(),
+              scan.filter(),
+              List.of(new PlanNode.DynamicFilter(filterId, scan.outputs())),
+              false,
+              scan.outputs(),
+              /* buckets= */ null);
+      matchesBySet.add(
+          new Matches(
+              lookup.keyHash(),
+              graph.addProducer(Branch.ofUnpartitioned(filtered, Fragment.Distribution.SOURCE))));
+    }
   }
 
   /** Adds an exchange of the changes, and returns its rows without those of erased keys. */
   PlanNode addExchange(
       Exchange.Kind kind, Expression filter, List<Variable> columns, List<Variable> keys) {
-    EraseGuard guard = statement.eraseGuard();
-    if (guard == null) {
-      return changes.addExchange(kind, filter, columns, keys);
-    }
-    List<Variable> withHash =
-        Stream.concat(columns.stream(), Stream.of(guard.keyHash())).distinct().toList();
-    return joinMatches(
-        JoinKind.ANTI, changes.addExchange(kind, filter, withHash, keys), guard, columns);
+    PlanNode rows = changes.addExchange(kind, filter, addKeyHashes(columns, matchesBySet), keys);
+    return joinMatches(rows, matchesBySet, JoinKind.ANTI, columns);
   }
 
-  /** Returns the inserted rows with erased keys. An updated row with one fails the statement. */
-  PlanNode selectSkippedRows(EraseGuard guard) {
-    Variable operation = statement.operation();
-    PlanNode input =
-        changes.addExchange(
-            Exchange.Kind.ARBITRARY,
-            new Expression.Not(new Expression.IsNull(guard.keyHash())),
-            List.of(operation, guard.keyHash()),
-            List.of());
-    Expression isInsert = testOperation(RowOperation.INSERT);
+  /**
+   * Returns for each set the inserted rows with its keys that no earlier set has. An updated row
+   * with an erased key fails the statement.
+   */
+  List<PlanNode> selectSkippedRows() {
+    List<Variable> columns = List.of(statement.operation());
     Expression failure =
         new Expression.Fail(
             SqlState.CHECK_VIOLATION,
             "cannot update a row of table \"%s\" to an erased key"
                 .formatted(statement.table().name()),
             Type.BOOLEAN);
-    return new PlanNode.Filter(
-        joinMatches(JoinKind.SEMI, input, guard, List.of(operation)),
+    Expression requireInsert =
         new Expression.Case(
-            List.of(new Expression.When(isInsert, Expression.TRUE)), failure, Type.BOOLEAN));
+            List.of(new Expression.When(testOperation(RowOperation.INSERT), Expression.TRUE)),
+            failure,
+            Type.BOOLEAN);
+    List<PlanNode> plans = new ArrayList<>();
+    for (int setCount = 1; setCount <= matchesBySet.size(); setCount++) {
+      List<Matches> sets = matchesBySet.subList(0, setCount);
+      PlanNode input =
+          changes.addExchange(
+              Exchange.Kind.ARBITRARY, testSetsKey(), addKeyHashes(columns, sets), List.of());
+      plans.add(
+          new PlanNode.Filter(joinMatches(input, sets, JoinKind.SEMI, columns), requireInsert));
+    }
+    return plans;
   }
 
-  /** Returns the key hashes of the updated rows whose key changes. */
-  PlanNode selectReassignedKeys(EraseGuard guard) {
+  /** Returns the first key hash of each updated row whose key changes. */
+  PlanNode selectReassignedKeys() {
     return changes.addExchange(
         Exchange.Kind.ARBITRARY,
-        new Expression.And(
-            List.of(
-                new Expression.Not(new Expression.IsNull(guard.keyHash())),
-                testOperation(RowOperation.UPDATE))),
-        List.of(guard.keyHash()),
+        new Expression.And(List.of(testSetsKey(), testOperation(RowOperation.UPDATE))),
+        List.of(matchesBySet.getFirst().keyHash()),
         List.of());
+  }
+
+  private Expression testSetsKey() {
+    return new Expression.Not(new Expression.IsNull(matchesBySet.getFirst().keyHash()));
   }
 
   private Expression testOperation(RowOperation expected) {
@@ -118,17 +125,30 @@ final class EraseGuardPlanner {
         new Expression.Constant(operation.type(), Value.of(expected.getCode())));
   }
 
-  private PlanNode joinMatches(
-      JoinKind kind, PlanNode rows, EraseGuard guard, List<Variable> outputs) {
-    PlanNode erased = requireNonNull(matches).addExchange(Exchange.Kind.BROADCAST, List.of());
-    return new PlanNode.Join(
-        kind,
-        rows,
-        erased,
-        List.of(new PlanNode.JoinKey(guard.keyHash(), erased.outputs().getFirst(), false)),
-        Expression.TRUE,
-        null,
-        outputs,
-        /* unmatchedOnlyOutputs= */ List.of());
+  private static List<Variable> addKeyHashes(List<Variable> columns, List<Matches> sets) {
+    return sets.isEmpty()
+        ? columns
+        : Stream.concat(columns.stream(), sets.stream().map(Matches::keyHash)).distinct().toList();
+  }
+
+  /** Joins the last of {@code sets} by {@code lastKind}, and the others by {@code ANTI}. */
+  private static PlanNode joinMatches(
+      PlanNode input, List<Matches> sets, JoinKind lastKind, List<Variable> outputs) {
+    PlanNode rows = input;
+    for (int index = 0; index < sets.size(); index++) {
+      Matches matches = sets.get(index);
+      PlanNode erased = matches.producer().addExchange(Exchange.Kind.BROADCAST, List.of());
+      rows =
+          new PlanNode.Join(
+              index == sets.size() - 1 ? lastKind : JoinKind.ANTI,
+              rows,
+              erased,
+              List.of(new PlanNode.JoinKey(matches.keyHash(), erased.outputs().getFirst(), false)),
+              Expression.TRUE,
+              null,
+              addKeyHashes(outputs, sets.subList(index + 1, sets.size())),
+              /* unmatchedOnlyOutputs= */ List.of());
+    }
+    return rows;
   }
 }

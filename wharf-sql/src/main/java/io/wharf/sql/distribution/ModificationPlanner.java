@@ -74,7 +74,7 @@ final class ModificationPlanner {
     }
     columns.addAll(statement.returning());
     if (statement.eraseGuard() != null) {
-      columns.add(statement.eraseGuard().keyHash());
+      columns.addAll(statement.eraseGuard().listKeyHashes());
     }
     return List.copyOf(columns);
   }
@@ -107,14 +107,11 @@ final class ModificationPlanner {
     List<Map.Entry<PlanNode, Destination>> consumers = new ArrayList<>();
     EraseGuardPlanner guard = new EraseGuardPlanner(statement, graph, producer);
     if (statement.eraseGuard() != null) {
-      consumers.add(
-          Map.entry(
-              guard.selectSkippedRows(statement.eraseGuard()), Fragment.ToExchanges.ROW_COUNT));
+      guard
+          .selectSkippedRows()
+          .forEach(rows -> consumers.add(Map.entry(rows, Fragment.ToExchanges.ROW_COUNT)));
       if (statement.eraseGuard().assignsKey()) {
-        consumers.add(
-            Map.entry(
-                guard.selectReassignedKeys(statement.eraseGuard()),
-                Fragment.ToExchanges.ROW_COUNT));
+        consumers.add(Map.entry(guard.selectReassignedKeys(), Fragment.ToExchanges.ROW_COUNT));
       }
     }
     if (positionDeletes != null) {

@@ -62,17 +62,25 @@ public sealed interface LogicalStatement {
   /**
    * Keeps erased keys out of a table: an INSERT of one is skipped, and an UPDATE to one fails.
    *
-   * @param keyHash the hash of a row's erase key; NULL if the operation does not set the key
-   * @param tombstones the scan of the table's tombstones, which is not part of the statement's root
-   * @param candidates finds the tombstones of all keys that the statement may set, without running
-   *     it; null if no query can
+   * @param lookups one for each of the table's sets of tombstones
    * @param assignsKey whether an update may change the key
    */
-  record EraseGuard(
-      Variable keyHash,
-      PlanNode.Scan tombstones,
-      @Nullable KeyLookup candidates,
-      boolean assignsKey) {}
+  record EraseGuard(List<TombstoneLookup> lookups, boolean assignsKey) {
+    public List<Variable> listKeyHashes() {
+      return lookups.stream().map(TombstoneLookup::keyHash).toList();
+    }
+  }
+
+  /**
+   * The lookup of a statement's new keys in one set of tombstones.
+   *
+   * @param keyHash the hash of a row's erase key; NULL if the operation does not set the key
+   * @param tombstones the scan of the set, which is not part of the statement's root
+   * @param candidates finds the tombstones of all keys that the statement may set, without running
+   *     it; null if no query can
+   */
+  record TombstoneLookup(
+      Variable keyHash, PlanNode.Scan tombstones, @Nullable KeyLookup candidates) {}
 
   /**
    * Identifies the target row of every operation but INSERT.

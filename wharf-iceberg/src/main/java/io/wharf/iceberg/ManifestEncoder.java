@@ -78,7 +78,7 @@ record ManifestEncoder(
         DataFile file = version.file();
         ReaderLimits.requirePublishable(schema, file, directory.store());
         entry
-            .withPath(directory.getUri(file.objectName()))
+            .withPath(directory.getFileUri(file))
             .withFileSizeInBytes(file.byteSize())
             .withPartition(partitioning.convertPartition(file))
             .withMetrics(schema.convertStatistics(file, !erasedFileIds.contains(file.id())))
@@ -142,7 +142,7 @@ record ManifestEncoder(
   private PuffinFiles.Entry readVector(FileVersion version) {
     try {
       return new PuffinFiles.Entry(
-          directory.getUri(version.file().objectName()),
+          directory.getFileUri(version.file()),
           PuffinFiles.read(directory.store(), version.deleted()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);

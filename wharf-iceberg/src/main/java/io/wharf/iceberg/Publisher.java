@@ -69,6 +69,7 @@ final class Publisher {
   private final ManifestSet dataManifests = new ManifestSet(ManifestContent.DATA);
   private final ManifestSet deleteManifests = new ManifestSet(ManifestContent.DELETES);
   private final Deque<ReplacedObjects> replacedObjects = new ArrayDeque<>();
+  private final InlineFileCopies inlineCopies = new InlineFileCopies();
   private List<String> rootNames = List.of();
   private long leaseExpiryMillis;
 
@@ -155,6 +156,7 @@ final class Publisher {
     List<FileVersion> files = table.getFiles();
     ReaderLimits.requireDistinctPaths(publishedSchema, files);
     List<String> replacedNames = new ArrayList<>(rootNames);
+    replacedNames.addAll(inlineCopies.update(files, directory));
     replacedNames.addAll(dataManifests.update(files, encoder, executor));
     replacedNames.addAll(
         deleteManifests.update(

@@ -5,7 +5,6 @@ import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
 import io.wharf.statistics.ColumnStatistics;
 import io.wharf.storage.ObjectStore;
-import io.wharf.storage.RangeReader;
 import io.wharf.storage.file.Adoption;
 import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.FileVersion;
@@ -98,8 +97,7 @@ final class ReaderLimits {
     if (file.adoption() != null || !containsTime(field.type())) {
       return false;
     }
-    ParquetFooter footer =
-        file.readFooter(RangeReader.of(store, file.objectName(), file.byteSize()));
+    ParquetFooter footer = file.readFooter(file.openContent(store));
     ParquetColumn column = footer.findColumn(field.id());
     return column != null && footer.mayHaveEndOfDay(column);
   }

@@ -2,6 +2,7 @@ package io.wharf.iceberg;
 
 import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.ObjectStore;
+import io.wharf.storage.file.DataFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -22,6 +23,16 @@ record SeriesDirectory(ObjectStore store, String storeLocation, String prefix) {
   String getUri(String name) {
     String location = ExternalFiles.isLocation(name) ? name : storeLocation + name;
     return location.startsWith("/") ? "file://" + location : location;
+  }
+
+  /** Returns the URI from which other engines read {@code file}. */
+  String getFileUri(DataFile file) {
+    return getUri(file.inlineContent() == null ? file.objectName() : getCopyName(file.id()));
+  }
+
+  /** Returns the name of this series' copy of an inline file. */
+  String getCopyName(long fileId) {
+    return prefix + Long.toHexString(fileId) + ".parquet";
   }
 
   /** Returns a buffer that the library can fill, for {@link #storeObject}. */

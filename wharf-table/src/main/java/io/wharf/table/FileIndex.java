@@ -104,6 +104,9 @@ final class FileIndex {
   /** The estimated heap bytes of the live files' descriptors. */
   private final long descriptorBytes;
 
+  /** The part of {@code descriptorBytes} that is the content of inline files. */
+  final long inlineBytes;
+
   /** The subset of {@code slots} for {@link TableState#hasUntrustedFiles}. */
   final LongPairSet untrustedSlots;
 
@@ -120,6 +123,7 @@ final class FileIndex {
     untrustedSlots = editor.untrustedSlots;
     liveRowCount = editor.liveRowCount;
     descriptorBytes = editor.descriptorBytes;
+    inlineBytes = editor.inlineBytes;
     firstOpenChunk = editor.firstOpenChunk;
 
     spanningIndexes = editor.spanningIndexes;
@@ -272,7 +276,7 @@ final class FileIndex {
     /** Fills freed slots, so that they do not retain their last version. */
     private static final FileVersion VACANT =
         new FileVersion(
-            new DataFile(0, "", 0, 0, 0, List.of(), List.of(), List.of(), null),
+            new DataFile(0, "", 0, 0, 0, List.of(), List.of(), List.of(), null, null),
             0,
             0,
             DeletionVector.EMPTY,
@@ -288,6 +292,7 @@ final class FileIndex {
     private LongPairSet untrustedSlots = LongPairSet.EMPTY;
     private long liveRowCount;
     private long descriptorBytes;
+    private long inlineBytes;
     private int firstOpenChunk;
 
     private PMap<Long, SpanningIndex> spanningIndexes = TreePMap.empty();
@@ -302,6 +307,7 @@ final class FileIndex {
       untrustedSlots = base.untrustedSlots;
       liveRowCount = base.liveRowCount;
       descriptorBytes = base.descriptorBytes;
+      inlineBytes = base.inlineBytes;
       firstOpenChunk = base.firstOpenChunk;
 
       spanningIndexes = base.spanningIndexes;
@@ -345,6 +351,7 @@ final class FileIndex {
       liveRowCount += version.getLiveRowCount();
       chunk.liveRowCount += version.getLiveRowCount();
       descriptorBytes += HeapSizes.estimateDescriptor(version.file());
+      inlineBytes += version.file().getInlineBytes();
       return (long) firstOpenChunk * CHUNK_SLOTS + slot;
     }
 
@@ -418,6 +425,7 @@ final class FileIndex {
           (next.getLiveRowCount() == 0 ? 0 : HeapSizes.estimateDescriptor(next.file()))
               - HeapSizes.estimateDescriptor(previous.file());
       if (next.getLiveRowCount() == 0) {
+        inlineBytes -= previous.file().getInlineBytes();
         chunk.files[slot] = VACANT;
         chunk.occupiedMask &= ~(1L << slot);
         chunk.coveredMask &= chunk.occupiedMask;

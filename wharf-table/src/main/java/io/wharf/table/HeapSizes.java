@@ -202,6 +202,10 @@ public final class HeapSizes {
     for (Value value : file.partitionValues()) {
       partitionBytes += value instanceof Value.BytesValue(byte[] bytes) ? bytes.length : 0;
     }
-    return statisticsBytes + partitionBytes + DESCRIPTOR_BYTES + file.objectName().length();
+    return statisticsBytes
+        + partitionBytes
+        + DESCRIPTOR_BYTES
+        + file.objectName().length()
+        + file.getInlineBytes();
   }
 }

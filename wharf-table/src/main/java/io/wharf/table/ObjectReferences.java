@@ -17,7 +17,9 @@ public final class ObjectReferences {
   /** Receives the name of each object, or else what the log records about it. */
   public interface Visitor extends Consumer<String> {
     default void acceptFile(DataFile file) {
-      accept(file.objectName());
+      if (file.inlineContent() == null) {
+        accept(file.objectName());
+      }
       if (!file.indexedFieldIds().isEmpty()) {
         accept(ObjectNames.getIndexName(file.objectName()));
       }

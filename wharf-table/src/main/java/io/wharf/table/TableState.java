@@ -86,6 +86,11 @@ public final class TableState {
     return files.getLiveRowCount();
   }
 
+  /** Returns the total size of the live files that the log holds. */
+  public long getInlineBytes() {
+    return files.inlineBytes;
+  }
+
   /** Returns a row id above that of every row that the table has had. */
   public long getNextRowId() {
     return nextRowId;

@@ -37,7 +37,8 @@ class AdoptedFilesTest {
                 Map.of(),
                 List.of(),
                 Adoption.Verification.PENDING,
-                Adoption.Verification.PENDING));
+                Adoption.Verification.PENDING),
+            null);
     SpanningIndex index =
         new SpanningIndex(
             7,
@@ -80,9 +81,27 @@ class AdoptedFilesTest {
     List<DataFile> files =
         List.of(
             new DataFile(
-                101, "/lake/live.parquet", 1, 1, 0, List.of(), List.of(), List.of(), adoption),
+                101,
+                "/lake/live.parquet",
+                1,
+                1,
+                0,
+                List.of(),
+                List.of(),
+                List.of(),
+                adoption,
+                null),
             new DataFile(
-                102, "/lake/emptied.parquet", 1, 1, 0, List.of(), List.of(), List.of(), adoption));
+                102,
+                "/lake/emptied.parquet",
+                1,
+                1,
+                0,
+                List.of(),
+                List.of(),
+                List.of(),
+                adoption,
+                null));
     node.commitOrThrow(
         node.prepareChanges(
             new Change.WriteRows(TestNode.TABLE_ID, 1, files, Map.of()),

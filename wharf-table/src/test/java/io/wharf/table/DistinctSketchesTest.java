@@ -83,7 +83,8 @@ class DistinctSketchesTest {
 
   private DataFile createFile(ColumnStatistics column) {
     long id = nextFileId++;
-    return new DataFile(id, "file" + id, 1, 1, 0, List.of(), List.of(column), List.of(), null);
+    return new DataFile(
+        id, "file" + id, 1, 1, 0, List.of(), List.of(column), List.of(), null, null);
   }
 
   private void addFiles(List<ColumnStatistics> columns) throws IOException {

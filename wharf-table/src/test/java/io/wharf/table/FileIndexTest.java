@@ -94,7 +94,8 @@ class FileIndexTest {
       for (int id = files.size() + 1; added.size() < fileCount; id++) {
         List<ColumnStatistics> statistics =
             List.of(new ColumnStatistics(1, formatKey(id), formatKey(id + 100), 0, 0, null));
-        added.add(new DataFile(id, "f", ROW_COUNT, 1, 0, List.of(), statistics, List.of(), null));
+        added.add(
+            new DataFile(id, "f", ROW_COUNT, 1, 0, List.of(), statistics, List.of(), null, null));
       }
       files.addAll(added);
       snapshot = snapshot.overlay(List.of(new Change.WriteRows(1, 1, added, Map.of())));
@@ -152,6 +153,7 @@ class FileIndexTest {
         List.of(),
         random.nextInt(10) == 0 ? List.of() : List.of(statistics),
         List.of(),
+        null,
         null);
   }
 

@@ -34,7 +34,8 @@ class FileDirectoryTest {
     return IntStream.rangeClosed(1, fileCount)
         .mapToObj(
             id ->
-                new DataFile(id, "file-" + id, 10, 100, 0, List.of(), statistics, List.of(), null))
+                new DataFile(
+                    id, "file-" + id, 10, 100, 0, List.of(), statistics, List.of(), null, null))
         .map(file -> new FileVersion(file, 10 * file.id(), 1, deleted, true))
         .toList();
   }

@@ -96,7 +96,8 @@ class CommitRouterTest {
   /** The name of the request's one file makes its descriptor at least {@code byteCount} large. */
   private static CommitRequest createRequest(String commandTag, int byteCount) {
     DataFile file =
-        new DataFile(1, "f".repeat(byteCount), 1, 1, 0, List.of(), List.of(), List.of(), null);
+        new DataFile(
+            1, "f".repeat(byteCount), 1, 1, 0, List.of(), List.of(), List.of(), null, null);
     return CommitRequest.of(
         0, commandTag, new Change.WriteRows(TestCluster.TABLE_ID, 1, List.of(file), Map.of()));
   }

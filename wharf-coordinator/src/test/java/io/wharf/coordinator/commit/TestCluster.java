@@ -301,6 +301,7 @@ final class TestCluster implements AutoCloseable {
         List.of(),
         List.of(statistics),
         List.of(),
+        null,
         null);
   }
 

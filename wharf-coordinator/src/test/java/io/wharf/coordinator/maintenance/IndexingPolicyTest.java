@@ -71,7 +71,16 @@ class IndexingPolicyTest {
         Stream.generate(
                 () ->
                     new DataFile(
-                        ++lastId, "", rowCount, 0, 0, List.of(), List.of(), indexedFieldIds, null))
+                        ++lastId,
+                        "",
+                        rowCount,
+                        0,
+                        0,
+                        List.of(),
+                        List.of(),
+                        indexedFieldIds,
+                        null,
+                        null))
             .limit(fileCount)
             .toList();
     commit(new Change.WriteRows(TABLE_ID, 0, files, Map.of()));

@@ -44,7 +44,8 @@ class ChangeLogTest {
     TrackedTable table =
         log.trackTable(tableId, recordChange(new Change.CreateTable(SimulatedTables.EVENTS)));
     DataFile redacted =
-        new DataFile(1, "data/1/1-00.parquet", 1, 1, 0, List.of(), List.of(), List.of(), null);
+        new DataFile(
+            1, "data/1/1-00.parquet", 1, 1, 0, List.of(), List.of(), List.of(), null, null);
 
     long sequence = recordChange(new Change.WriteRows(tableId, 1, List.of(redacted), Map.of()));
 

@@ -109,6 +109,15 @@ final class SimulatedTables {
   private static DataFile createFile(EventLoop loop, int rowCount, List<Value> partitionValues) {
     long id = loop.getRandom().nextLong(Long.MAX_VALUE / 2);
     return new DataFile(
-        id, id + ".parquet", rowCount, rowCount, 0, partitionValues, List.of(), List.of(), null);
+        id,
+        id + ".parquet",
+        rowCount,
+        rowCount,
+        0,
+        partitionValues,
+        List.of(),
+        List.of(),
+        null,
+        null);
   }
 }

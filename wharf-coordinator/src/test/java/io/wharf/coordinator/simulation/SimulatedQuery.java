@@ -43,6 +43,7 @@ record SimulatedQuery(
             List.of(),
             List.of(),
             List.of(),
+            null,
             null);
     return new FileVersion(file, 0, 1, DeletionVector.EMPTY, true);
   }

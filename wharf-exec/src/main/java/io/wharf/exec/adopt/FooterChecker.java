@@ -118,7 +118,8 @@ final class FooterChecker {
             Map.copyOf(constants),
             List.copyOf(widenedColumnIndexes),
             Adoption.Verification.PASSED,
-            verifyForIceberg(footer, listAdoptedColumns())));
+            verifyForIceberg(footer, listAdoptedColumns())),
+        null);
   }
 
   /**

@@ -346,13 +346,16 @@ public final class DataCache implements ManagedCache {
     return cache.get(
         new TinyFileKey(file.id()),
         () -> {
-          RangeReader content = loadObject(ObjectVersion.ofFile(file), storeBytes);
+          RangeReader content = openUncached(file, storeBytes);
           return new TinyFile(CachedFile.read(file, content), content);
         });
   }
 
   /** Returns a reader of the pages of {@code file}. */
   public RangeReader openFile(DataFile file, LongAdder storeBytes) {
+    if (file.inlineContent() != null) {
+      return openUncached(file, storeBytes);
+    }
     return file.byteSize() <= ParquetFooter.SMALL_FILE_BYTES
         ? contents.get(new ContentKey(file.id()), () -> openUncached(file, storeBytes))
         : store.open(ObjectVersion.ofFile(file), true, storeBytes);
@@ -360,6 +363,9 @@ public final class DataCache implements ManagedCache {
 
   /** Like {@link #openFile}, but reads a small file again and does not cache it. */
   public RangeReader openUncached(DataFile file, LongAdder storeBytes) {
+    if (file.inlineContent() != null) {
+      return RangeReader.of(file.objectName(), file.inlineContent().bytes());
+    }
     return file.byteSize() <= ParquetFooter.SMALL_FILE_BYTES
         ? loadObject(ObjectVersion.ofFile(file), storeBytes)
         : store.open(ObjectVersion.ofFile(file), false, storeBytes);

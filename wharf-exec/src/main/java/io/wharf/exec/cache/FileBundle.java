@@ -183,6 +183,7 @@ public final class FileBundle {
             first.partitionValues(),
             statistics,
             List.of(),
+            null,
             null),
         FileVersion.UNASSIGNED,
         FileVersion.UNASSIGNED,

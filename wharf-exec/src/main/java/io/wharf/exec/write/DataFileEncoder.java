@@ -195,6 +195,7 @@ final class DataFileEncoder implements AutoCloseable {
             partition.values(),
             written.statistics(),
             indexParts.isEmpty() ? List.of() : table.indexFieldIds(),
+            null,
             null));
   }
 }

@@ -9,6 +9,7 @@ import io.wharf.schema.Field;
 import io.wharf.schema.PartitionField;
 import io.wharf.schema.TableDefinition;
 import io.wharf.statistics.ColumnStatistics;
+import io.wharf.storage.ObjectStore;
 import io.wharf.storage.RangeReader;
 import io.wharf.storage.parquet.ParquetFooter;
 import io.wharf.type.Type;
@@ -28,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * @param indexedFieldIds the columns that the file's key index covers
  * @param adoption null if Wharf wrote the file; otherwise {@code objectName} is an absolute
  *     location
+ * @param inlineContent null unless the log holds the file. No object has {@code objectName} then,
+ *     which still carries the table and the start sequence of the statement.
  */
 public record DataFile(
     long id,
@@ -38,7 +41,8 @@ public record DataFile(
     List<Value> partitionValues,
     List<ColumnStatistics> statistics,
     List<Integer> indexedFieldIds,
-    @Nullable Adoption adoption) {
+    @Nullable Adoption adoption,
+    @Nullable InlineContent inlineContent) {
   /** Compaction merges files up to this size, and writers end a file soon after it. */
   public static final long TARGET_BYTES = 512L << 20;
 
@@ -70,7 +74,8 @@ public record DataFile(
         partitionValues,
         bounds,
         indexedFieldIds,
-        adoption);
+        adoption,
+        inlineContent);
   }
 
   public DataFile withId(long newId) {
@@ -83,7 +88,8 @@ public record DataFile(
         partitionValues,
         statistics,
         indexedFieldIds,
-        adoption);
+        adoption,
+        inlineContent);
   }
 
   /** Returns this adopted file with the outcome of its verification. */
@@ -102,7 +108,8 @@ public record DataFile(
         newStatistics,
         indexedFieldIds,
         new Adoption(
-            old.fieldIds(), old.constants(), old.widenedColumnIndexes(), outcome, icebergOutcome));
+            old.fieldIds(), old.constants(), old.widenedColumnIndexes(), outcome, icebergOutcome),
+        inlineContent);
   }
 
   /** Returns false if the statistics in the file's footer may be wrong, and so are ignored. */
@@ -158,6 +165,18 @@ public record DataFile(
             && Ordering.compare(type, column.minimum(), widest.minimum()) < 0)
         || (!widest.maximum().isNull()
             && Ordering.compare(type, column.maximum(), widest.maximum()) > 0);
+  }
+
+  /** Returns the bytes that this descriptor holds of the file: all or none. */
+  public int getInlineBytes() {
+    return inlineContent == null ? 0 : inlineContent.bytes().length;
+  }
+
+  /** Returns a reader of the file's content, which passes through no cache. */
+  public RangeReader openContent(ObjectStore store) {
+    return inlineContent == null
+        ? RangeReader.of(store, objectName, byteSize)
+        : RangeReader.of(objectName, inlineContent.bytes());
   }
 
   public static long createId() {

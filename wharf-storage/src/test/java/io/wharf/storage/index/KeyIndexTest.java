@@ -43,6 +43,7 @@ class KeyIndexTest {
         List.of(),
         List.of(),
         fields.stream().map(Field::id).toList(),
+        null,
         null);
   }
 

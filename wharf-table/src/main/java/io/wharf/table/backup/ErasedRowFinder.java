@@ -186,7 +186,7 @@ final class ErasedRowFinder {
   /** Passes each row's value and position to {@code visitor}. */
   private static void readColumn(
       ObjectStore store, DataFile file, Field field, ObjIntConsumer<Value> visitor) {
-    RangeReader input = RangeReader.of(store, file.objectName(), file.byteSize());
+    RangeReader input = file.openContent(store);
     ParquetFooter footer = file.readFooter(input);
     ParquetColumn column = Adoption.findColumn(file.adoption(), footer, field.id());
     if (column == null) {

@@ -350,7 +350,8 @@ final class LaterErasures {
             file.partitionValues(),
             file.statistics(),
             file.indexedFieldIds(),
-            null);
+            null,
+            file.inlineContent());
     addedObjects.acceptFile(copy);
     return copy;
   }

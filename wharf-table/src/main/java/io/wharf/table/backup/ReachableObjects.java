@@ -71,7 +71,9 @@ final class ReachableObjects implements ObjectReferences.Visitor {
 
   @Override
   public void acceptFile(DataFile file) {
-    if (dataFilesByName.putIfAbsent(file.objectName(), file) != null) {
+    // The checksum of its log entry or checkpoint covers an inline file.
+    if (file.inlineContent() != null
+        || dataFilesByName.putIfAbsent(file.objectName(), file) != null) {
       return;
     }
     addCheck(file.objectName(), content -> checkDataFile(file, content));

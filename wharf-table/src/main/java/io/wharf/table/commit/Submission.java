@@ -108,7 +108,14 @@ public final class Submission {
     rebase.getTableIds().forEach(tableId -> startSequences.put(tableId, snapshotSequence));
     Set<String> objectNames = new HashSet<>();
     request.reads().forEach(read -> ObjectReferences.visitRead(read, objectNames::add));
-    request.changes().forEach(change -> ObjectReferences.visitChange(change, objectNames::add));
+    for (Change change : request.changes()) {
+      ObjectReferences.visitChange(change, objectNames::add);
+      // A purge relies on the start sequence of every file, so the watermark refuses inline ones
+      // too.
+      if (change instanceof Change.WriteRows write) {
+        write.addedFiles().forEach(file -> objectNames.add(file.objectName()));
+      }
+    }
     for (String objectName : objectNames) {
       ObjectNames.ParsedName name = ObjectNames.parse(objectName);
       if (name != null) {

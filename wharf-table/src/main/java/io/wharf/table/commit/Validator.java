@@ -6,6 +6,7 @@ import io.wharf.storage.ObjectNames;
 import io.wharf.storage.file.DeletionVector;
 import io.wharf.storage.file.FileVersion;
 import io.wharf.table.Environment;
+import io.wharf.table.InlineFiles;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.format.ChangeCodec;
@@ -337,7 +338,9 @@ public final class Validator {
           case Change.LedgerChange ledgerChange -> ledgerChange.tableId();
           default -> 0;
         };
-    if (stored.getSerializedSize() <= MAX_INLINE_CHANGE_BYTES || tableId == 0) {
+    // Inline files have their own limit, and a manifest would cost the request that they save.
+    if (stored.getSerializedSize() - InlineFiles.measureChange(change) <= MAX_INLINE_CHANGE_BYTES
+        || tableId == 0) {
       return stored;
     }
     Environment environment = log.getEnvironment();

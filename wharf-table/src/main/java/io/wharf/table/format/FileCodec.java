@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Interner;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.statistics.ColumnStatistics;
@@ -12,6 +13,7 @@ import io.wharf.storage.file.Adoption;
 import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.DeletionVector;
 import io.wharf.storage.file.DeletionVectorReference;
+import io.wharf.storage.file.InlineContent;
 import io.wharf.type.Value;
 import java.util.HashMap;
 import java.util.List;
@@ -51,6 +53,9 @@ public final class FileCodec {
               (fieldId, value) ->
                   storedAdoption.putConstants(fieldId, ValueCodec.encodeValue(value)));
     }
+    if (file.inlineContent() != null) {
+      stored.setInlineContent(UnsafeByteOperations.unsafeWrap(file.inlineContent().bytes()));
+    }
     return stored
         .setId(file.id())
         .setObjectName(file.objectName())
@@ -89,7 +94,10 @@ public final class FileCodec {
                 convertAll(file.getPartitionValuesList(), ValueCodec::decodeValue)),
             new PackedStatistics(file.getStatistics().toByteArray()),
             FIELD_IDS.intern(List.copyOf(file.getIndexedFieldIdsList())),
-            file.hasAdoption() ? decodeAdoption(file.getAdoption()) : null);
+            file.hasAdoption() ? decodeAdoption(file.getAdoption()) : null,
+            file.hasInlineContent()
+                ? new InlineContent(file.getInlineContent().toByteArray())
+                : null);
     return decoded.hasTrustedStatistics() ? decoded : removeFooterStatistics(decoded);
   }
 

@@ -40,8 +40,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Removes column values from the log's history of purged tables, without expiring the history of
- * other tables: the bounds and partition values of files, the locations of adopted files that are
- * no residual copies, and the read sets of reservations.
+ * other tables: the bounds, partition values and inline content of files, the locations of adopted
+ * files that are no residual copies, and the read sets of reservations.
  *
  * <p>Invariant: it changes only files and reservations that ended by a table's watermark, so replay
  * through redacted objects reaches the same state at that watermark, and at every readable version.
@@ -439,7 +439,7 @@ public final class LogRedactor {
 
   private void redactFile(long sequence, long tableId, Stored.DataFile.Builder file) {
     if (hasEnded(horizons, sequence, tableId, file.getId())) {
-      file.clearStatistics().clearPartitionValues();
+      file.clearStatistics().clearPartitionValues().clearInlineContent();
       if (file.hasAdoption()) {
         file.getAdoptionBuilder().clearConstants();
         file.setObjectName(redactLocation(tableId, file.getObjectName()));

@@ -120,6 +120,7 @@ class BoundedHistoryTest {
                         List.of(),
                         List.of(),
                         List.of(),
+                        null,
                         null))
             .toList();
     node.commitOrThrow(

@@ -194,6 +194,7 @@ public final class FakeEngine implements PredicateEvaluator {
         List.of(),
         statistics,
         List.of(),
+        null,
         null);
   }
 

@@ -276,7 +276,18 @@ final class FileIndex {
     /** Fills freed slots, so that they do not retain their last version. */
     private static final FileVersion VACANT =
         new FileVersion(
-            new DataFile(0, "", 0, 0, 0, List.of(), List.of(), List.of(), null, null),
+            new DataFile(
+                0,
+                "",
+                0,
+                0,
+                0,
+                List.of(),
+                List.of(),
+                List.of(),
+                null,
+                null,
+                /* sortFieldIds= */ null),
             0,
             0,
             DeletionVector.EMPTY,

@@ -38,7 +38,8 @@ class AdoptedFilesTest {
                 List.of(),
                 Adoption.Verification.PENDING,
                 Adoption.Verification.PENDING),
-            null);
+            null,
+            /* sortFieldIds= */ null);
     SpanningIndex index =
         new SpanningIndex(
             7,
@@ -90,7 +91,8 @@ class AdoptedFilesTest {
                 List.of(),
                 List.of(),
                 adoption,
-                null),
+                null,
+                /* sortFieldIds= */ null),
             new DataFile(
                 102,
                 "/lake/emptied.parquet",
@@ -101,7 +103,8 @@ class AdoptedFilesTest {
                 List.of(),
                 List.of(),
                 adoption,
-                null));
+                null,
+                /* sortFieldIds= */ null));
     node.commitOrThrow(
         node.prepareChanges(
             new Change.WriteRows(TestNode.TABLE_ID, 1, files, Map.of()),

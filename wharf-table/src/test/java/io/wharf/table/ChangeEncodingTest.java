@@ -186,7 +186,8 @@ class ChangeEncodingTest {
                     List.of(ColumnStatistics.ofConstant(1, Value.of(5), 3)),
                     List.of(),
                     null,
-                    null))),
+                    null,
+                    /* sortFieldIds= */ null))),
         "9a022b0907000000000000001220090800000000000000120166180320282a02080a320a0108"
             + "0a02080a1202080a");
     assertEncoding(
@@ -216,7 +217,19 @@ class ChangeEncodingTest {
     assertEncoding(
         new Change.RecordVerification(
             7,
-            List.of(new DataFile(8, "f", 3, 40, 1, List.of(), List.of(), List.of(), null, null))),
+            List.of(
+                new DataFile(
+                    8,
+                    "f",
+                    3,
+                    40,
+                    1,
+                    List.of(),
+                    List.of(),
+                    List.of(),
+                    null,
+                    null,
+                    /* sortFieldIds= */ null))),
         "9a021d0907000000000000001212090800000000000000120166180320284001");
 
     assertThat(listVariants(Change.class))

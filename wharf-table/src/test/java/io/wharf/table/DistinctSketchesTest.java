@@ -84,7 +84,17 @@ class DistinctSketchesTest {
   private DataFile createFile(ColumnStatistics column) {
     long id = nextFileId++;
     return new DataFile(
-        id, "file" + id, 1, 1, 0, List.of(), List.of(column), List.of(), null, null);
+        id,
+        "file" + id,
+        1,
+        1,
+        0,
+        List.of(),
+        List.of(column),
+        List.of(),
+        null,
+        null,
+        /* sortFieldIds= */ null);
   }
 
   private void addFiles(List<ColumnStatistics> columns) throws IOException {

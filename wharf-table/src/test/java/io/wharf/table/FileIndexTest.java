@@ -95,7 +95,18 @@ class FileIndexTest {
         List<ColumnStatistics> statistics =
             List.of(new ColumnStatistics(1, formatKey(id), formatKey(id + 100), 0, 0, null));
         added.add(
-            new DataFile(id, "f", ROW_COUNT, 1, 0, List.of(), statistics, List.of(), null, null));
+            new DataFile(
+                id,
+                "f",
+                ROW_COUNT,
+                1,
+                0,
+                List.of(),
+                statistics,
+                List.of(),
+                null,
+                null,
+                /* sortFieldIds= */ null));
       }
       files.addAll(added);
       snapshot = snapshot.overlay(List.of(new Change.WriteRows(1, 1, added, Map.of())));
@@ -154,7 +165,8 @@ class FileIndexTest {
         random.nextInt(10) == 0 ? List.of() : List.of(statistics),
         List.of(),
         null,
-        null);
+        null,
+        /* sortFieldIds= */ null);
   }
 
   private static Domain createDomain(Type type, SplittableRandom random) {

@@ -35,7 +35,17 @@ class FileDirectoryTest {
         .mapToObj(
             id ->
                 new DataFile(
-                    id, "file-" + id, 10, 100, 0, List.of(), statistics, List.of(), null, null))
+                    id,
+                    "file-" + id,
+                    10,
+                    100,
+                    0,
+                    List.of(),
+                    statistics,
+                    List.of(),
+                    null,
+                    null,
+                    /* sortFieldIds= */ null))
         .map(file -> new FileVersion(file, 10 * file.id(), 1, deleted, true))
         .toList();
   }

@@ -97,7 +97,17 @@ class CommitRouterTest {
   private static CommitRequest createRequest(String commandTag, int byteCount) {
     DataFile file =
         new DataFile(
-            1, "f".repeat(byteCount), 1, 1, 0, List.of(), List.of(), List.of(), null, null);
+            1,
+            "f".repeat(byteCount),
+            1,
+            1,
+            0,
+            List.of(),
+            List.of(),
+            List.of(),
+            null,
+            null,
+            /* sortFieldIds= */ null);
     return CommitRequest.of(
         0, commandTag, new Change.WriteRows(TestCluster.TABLE_ID, 1, List.of(file), Map.of()));
   }

@@ -127,7 +127,17 @@ final class SimulatedCoordinator {
     ColumnStatistics statistics = new ColumnStatistics(1, Value.of(key), Value.of(key), 0, 0, null);
     DataFile file =
         new DataFile(
-            row, row + ".parquet", 1, 1, 0, List.of(), List.of(statistics), List.of(), null, null);
+            row,
+            row + ".parquet",
+            1,
+            1,
+            0,
+            List.of(),
+            List.of(statistics),
+            List.of(),
+            null,
+            null,
+            /* sortFieldIds= */ null);
     transaction.record(
         replacesRows ? List.of(TestCluster.createRead(key)) : List.of(),
         List.of(new Change.WriteRows(TestCluster.TABLE_ID, 1, List.of(file), positionDeletes)));

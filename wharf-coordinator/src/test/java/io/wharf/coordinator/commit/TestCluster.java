@@ -302,7 +302,8 @@ final class TestCluster implements AutoCloseable {
         List.of(statistics),
         List.of(),
         null,
-        null);
+        null,
+        /* sortFieldIds= */ null);
   }
 
   private boolean matchesAnyRow(ScanRead read, List<FileVersion> files) {

@@ -80,7 +80,8 @@ class IndexingPolicyTest {
                         List.of(),
                         indexedFieldIds,
                         null,
-                        null))
+                        null,
+                        /* sortFieldIds= */ null))
             .limit(fileCount)
             .toList();
     commit(new Change.WriteRows(TABLE_ID, 0, files, Map.of()));

@@ -45,7 +45,17 @@ class ChangeLogTest {
         log.trackTable(tableId, recordChange(new Change.CreateTable(SimulatedTables.EVENTS)));
     DataFile redacted =
         new DataFile(
-            1, "data/1/1-00.parquet", 1, 1, 0, List.of(), List.of(), List.of(), null, null);
+            1,
+            "data/1/1-00.parquet",
+            1,
+            1,
+            0,
+            List.of(),
+            List.of(),
+            List.of(),
+            null,
+            null,
+            /* sortFieldIds= */ null);
 
     long sequence = recordChange(new Change.WriteRows(tableId, 1, List.of(redacted), Map.of()));
 

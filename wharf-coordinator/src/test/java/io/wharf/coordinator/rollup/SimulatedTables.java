@@ -118,6 +118,7 @@ final class SimulatedTables {
         List.of(),
         List.of(),
         null,
-        null);
+        null,
+        /* sortFieldIds= */ null);
   }
 }

@@ -14,7 +14,18 @@ import org.roaringbitmap.RoaringBitmap;
 
 class RecentDeletionsTest {
   private static final DataFile FILE =
-      new DataFile(1, "file", 500_000, 100, 0, List.of(), List.of(), List.of(), null, null);
+      new DataFile(
+          1,
+          "file",
+          500_000,
+          100,
+          0,
+          List.of(),
+          List.of(),
+          List.of(),
+          null,
+          null,
+          /* sortFieldIds= */ null);
 
   @Test
   void addedPositionsCompleteTheKnownVersionInAnyOrder() {

@@ -44,7 +44,8 @@ record SimulatedQuery(
             List.of(),
             List.of(),
             null,
-            null);
+            null,
+            /* sortFieldIds= */ null);
     return new FileVersion(file, 0, 1, DeletionVector.EMPTY, true);
   }
 

@@ -55,7 +55,18 @@ class WrittenRowsTest {
   private static WrittenRows collectRows(
       int storedCount, int newCount, int positionDeleteCount, int updatedCount, int deletedCount) {
     DataFile file =
-        new DataFile(1, "f", storedCount, 1, 0, List.of(), List.of(), List.of(), null, null);
+        new DataFile(
+            1,
+            "f",
+            storedCount,
+            1,
+            0,
+            List.of(),
+            List.of(),
+            List.of(),
+            null,
+            null,
+            /* sortFieldIds= */ null);
     Map<Long, DeletionVector> positionDeletes =
         Map.of(2L, DeletionVector.of(RoaringBitmap.bitmapOfRange(0, positionDeleteCount)));
     return WrittenRows.collect(

@@ -119,7 +119,8 @@ final class FooterChecker {
             List.copyOf(widenedColumnIndexes),
             Adoption.Verification.PASSED,
             verifyForIceberg(footer, listAdoptedColumns())),
-        null);
+        null,
+        /* sortFieldIds= */ null);
   }
 
   /**

@@ -32,6 +32,7 @@ final class DataFileEncoder implements AutoCloseable {
   private final TableDefinition table;
   private final List<Field> fields;
   private final DataFile.PartitionKey partition;
+  private final @Nullable List<Integer> sortFieldIds;
   private final int rowsPerFile;
   private final WriteContext context;
   private final List<Field> indexedFields;
@@ -51,14 +52,16 @@ final class DataFileEncoder implements AutoCloseable {
 
   /**
    * Creates an encoder of batches that have the table's fields, then any lineage fields: {@code
-   * fields}.
+   * fields}. The files record {@code sortFieldIds} as their order.
    */
   DataFileEncoder(
       TableDefinition table,
       List<Field> fields,
       DataFile.PartitionKey partition,
+      @Nullable List<Integer> sortFieldIds,
       int rowsPerFile,
       WriteContext context) {
+    this.sortFieldIds = sortFieldIds;
     this.table = table;
     this.fields = fields;
     this.partition = partition;
@@ -196,6 +199,7 @@ final class DataFileEncoder implements AutoCloseable {
             written.statistics(),
             indexParts.isEmpty() ? List.of() : table.indexFieldIds(),
             null,
-            null));
+            null,
+            sortFieldIds));
   }
 }

@@ -184,6 +184,7 @@ public final class DataFileWriter implements AutoCloseable {
             table,
             fields,
             new DataFile.PartitionKey(table.partitionSpecs().currentId(), file.partitionValues()),
+            table.sortFieldIds(),
             targetRowCount,
             context)) {
       memory.reserveDescriptor(

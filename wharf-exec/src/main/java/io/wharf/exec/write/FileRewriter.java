@@ -87,7 +87,12 @@ public final class FileRewriter {
     MemoryPool pool = context.task().getMemoryPool();
     try (DataFileEncoder encoder =
             new DataFileEncoder(
-                table, fields, getPartitionKey(inputs), computeRowsPerFile(inputs), context);
+                table,
+                fields,
+                getPartitionKey(inputs),
+                sorting ? table.sortFieldIds() : getKeptOrder(inputs),
+                computeRowsPerFile(inputs),
+                context);
         MemoryReservation reservation = pool.createReservation();
         MemoryReservation indexReservation = pool.createReservation()) {
       int[] sourceRanks = null;
@@ -169,6 +174,10 @@ public final class FileRewriter {
     String name = context.createName(table, ObjectNames.Kind.MAP);
     context.put(name, List.of(ByteBuffer.wrap(map.serialize())));
     return name;
+  }
+
+  private static @Nullable List<Integer> getKeptOrder(List<FileVersion> inputs) {
+    return inputs.size() == 1 ? inputs.getFirst().file().sortFieldIds() : List.of();
   }
 
   private static DataFile.PartitionKey getPartitionKey(List<FileVersion> inputs) {

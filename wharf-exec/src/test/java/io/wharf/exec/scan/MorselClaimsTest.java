@@ -16,7 +16,18 @@ class MorselClaimsTest {
   private static final long FILE_ID = 7;
   private static final FileVersion FILE =
       new FileVersion(
-          new DataFile(FILE_ID, "f", 1000, 1, 0, List.of(), List.of(), List.of(), null, null),
+          new DataFile(
+              FILE_ID,
+              "f",
+              1000,
+              1,
+              0,
+              List.of(),
+              List.of(),
+              List.of(),
+              null,
+              null,
+              /* sortFieldIds= */ null),
           0,
           0,
           DeletionVector.EMPTY,

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  *     location
  * @param inlineContent null unless the log holds the file. No object has {@code objectName} then,
  *     which still carries the table and the start sequence of the statement.
+ * @param sortFieldIds the columns by which its writer sorted it; null if that was not recorded
  */
 public record DataFile(
     long id,
@@ -42,7 +43,8 @@ public record DataFile(
     List<ColumnStatistics> statistics,
     List<Integer> indexedFieldIds,
     @Nullable Adoption adoption,
-    @Nullable InlineContent inlineContent) {
+    @Nullable InlineContent inlineContent,
+    @Nullable List<Integer> sortFieldIds) {
   /** Compaction merges files up to this size, and writers end a file soon after it. */
   public static final long TARGET_BYTES = 512L << 20;
 
@@ -75,7 +77,8 @@ public record DataFile(
         bounds,
         indexedFieldIds,
         adoption,
-        inlineContent);
+        inlineContent,
+        sortFieldIds);
   }
 
   public DataFile withId(long newId) {
@@ -89,7 +92,8 @@ public record DataFile(
         statistics,
         indexedFieldIds,
         adoption,
-        inlineContent);
+        inlineContent,
+        sortFieldIds);
   }
 
   /** Returns this adopted file with the outcome of its verification. */
@@ -109,7 +113,8 @@ public record DataFile(
         indexedFieldIds,
         new Adoption(
             old.fieldIds(), old.constants(), old.widenedColumnIndexes(), outcome, icebergOutcome),
-        inlineContent);
+        inlineContent,
+        sortFieldIds);
   }
 
   /** Returns false if the statistics in the file's footer may be wrong, and so are ignored. */

@@ -44,7 +44,8 @@ class KeyIndexTest {
         List.of(),
         fields.stream().map(Field::id).toList(),
         null,
-        null);
+        null,
+        /* sortFieldIds= */ null);
   }
 
   private static byte[] build(long[] keys) {

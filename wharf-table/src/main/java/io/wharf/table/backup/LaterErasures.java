@@ -351,7 +351,8 @@ final class LaterErasures {
             file.statistics(),
             file.indexedFieldIds(),
             null,
-            file.inlineContent());
+            file.inlineContent(),
+            file.sortFieldIds());
     addedObjects.acceptFile(copy);
     return copy;
   }

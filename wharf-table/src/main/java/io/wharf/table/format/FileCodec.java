@@ -56,6 +56,9 @@ public final class FileCodec {
     if (file.inlineContent() != null) {
       stored.setInlineContent(UnsafeByteOperations.unsafeWrap(file.inlineContent().bytes()));
     }
+    if (file.sortFieldIds() != null) {
+      stored.getSortOrderBuilder().addAllFieldIds(file.sortFieldIds());
+    }
     return stored
         .setId(file.id())
         .setObjectName(file.objectName())
@@ -97,6 +100,9 @@ public final class FileCodec {
             file.hasAdoption() ? decodeAdoption(file.getAdoption()) : null,
             file.hasInlineContent()
                 ? new InlineContent(file.getInlineContent().toByteArray())
+                : null,
+            file.hasSortOrder()
+                ? FIELD_IDS.intern(List.copyOf(file.getSortOrder().getFieldIdsList()))
                 : null);
     return decoded.hasTrustedStatistics() ? decoded : removeFooterStatistics(decoded);
   }

@@ -121,7 +121,8 @@ class BoundedHistoryTest {
                         List.of(),
                         List.of(),
                         null,
-                        null))
+                        null,
+                        /* sortFieldIds= */ null))
             .toList();
     node.commitOrThrow(
         node.prepareChanges(

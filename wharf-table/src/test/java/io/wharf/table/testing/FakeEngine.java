@@ -195,7 +195,8 @@ public final class FakeEngine implements PredicateEvaluator {
         statistics,
         List.of(),
         null,
-        null);
+        null,
+        /* sortFieldIds= */ null);
   }
 
   private Change writeRows(

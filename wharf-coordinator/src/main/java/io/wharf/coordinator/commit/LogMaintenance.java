@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 
 /** Keeps the log bounded: checkpoints, the key archive, collection and redaction. Calls block. */
 public final class LogMaintenance {
@@ -81,6 +82,11 @@ public final class LogMaintenance {
   public void redactLog() {
     membership.requireAdmission();
     StoreCalls.run(() -> LogRedactor.redact(log, summaries));
+  }
+
+  /** Also removes from the log the rows of the expired history of {@code tableId}. */
+  public void redactTable(long tableId) {
+    StoreCalls.run(() -> LogRedactor.redactTables(log, summaries, Set.of(tableId)));
   }
 
   /** See {@link LogRedactor#redactLocations}. */

@@ -203,9 +203,17 @@ public final class Purger {
    * @throws WharfException if a node does not confirm that it has emptied its caches
    */
   public CollectionReport collectGarbage(OptionalLong tableId, Duration retention, boolean dryRun) {
-    return dryRun
-        ? commits.getMaintenance().collectGarbage(tableId, retention, true)
-        : completePurges(tableId, retention, System.currentTimeMillis());
+    if (dryRun) {
+      return commits.getMaintenance().collectGarbage(tableId, retention, true);
+    }
+    CollectionReport report = completePurges(tableId, retention, System.currentTimeMillis());
+    // Log entries hold the rows of inline files, and expire only with the warehouse's history.
+    if (tableId.isPresent()
+        && retention.compareTo(GarbageCollector.DEFAULT_RETENTION) < 0
+        && !commits.getLastKnownSnapshot().isTemporaryTable(tableId.getAsLong())) {
+      commits.getMaintenance().redactTable(tableId.getAsLong());
+    }
+    return report;
   }
 
   /** A failed step keeps the batches REWRITTEN, but the other steps still remove their copies. */
@@ -298,6 +306,9 @@ public final class Purger {
             .filter(commits.getLastKnownSnapshot()::isExpiredTable)
             .toList();
     tableIds.forEach(this::collectTable);
+    if (!tableIds.stream().allMatch(commits.getLastKnownSnapshot()::isTemporaryTable)) {
+      commits.getMaintenance().redactLog();
+    }
     removeExpiredResidualTables();
     if (tableIds.size() < changes.size()) {
       throw WharfException.format(

@@ -38,9 +38,10 @@ final class CompactionPolicy {
    * @param idleSequence a partition with no newer file is no longer being written, and merges even
    *     two files
    * @param overdueFiles files that must be rewritten to purge their deleted rows
+   * @param flushesInlineFiles whether to rewrite every inline file
    */
   static List<List<FileVersion>> chooseAutomaticGroups(
-      TableState table, long idleSequence, Set<Long> overdueFiles) {
+      TableState table, long idleSequence, Set<Long> overdueFiles, boolean flushesInlineFiles) {
     int targetRows = table.getDefinition().getProperty(TableProperty.TARGET_FILE_ROWS);
     boolean merges = table.getDefinition().getProperty(TableProperty.AUTO_COMPACTION);
     List<List<FileVersion>> groups = new ArrayList<>();
@@ -52,11 +53,19 @@ final class CompactionPolicy {
       if (mergedCount > 0) {
         groups.add(tier);
       }
+      List<FileVersion> flushedFiles = new ArrayList<>();
       for (FileVersion version : partition.subList(mergedCount, partition.size())) {
-        if ((merges && exceedsDeletedRatio(version))
+        if (flushesInlineFiles
+            && version.file().inlineContent() != null
+            && flushedFiles.size() < MAX_FILES_PER_GROUP) {
+          flushedFiles.add(version);
+        } else if ((merges && exceedsDeletedRatio(version))
             || overdueFiles.contains(version.file().id())) {
           groups.add(List.of(version));
         }
+      }
+      if (!flushedFiles.isEmpty()) {
+        groups.add(flushedFiles);
       }
     }
     groups.sort(Comparator.comparingDouble(group -> -computeBenefitPerCost(group)));
@@ -64,8 +73,8 @@ final class CompactionPolicy {
   }
 
   /**
-   * Returns the rewrites that leave no deleted row, no adopted file, and no two files of a
-   * partition that would fit in one.
+   * Returns the rewrites that leave no deleted row, no adopted or inline file, and no two files of
+   * a partition that would fit in one.
    */
   static List<List<FileVersion>> chooseAllGroups(TableState table) {
     int targetRows = table.getDefinition().getProperty(TableProperty.TARGET_FILE_ROWS);
@@ -94,7 +103,8 @@ final class CompactionPolicy {
         group ->
             group.size() == 1
                 && group.getFirst().deleted().cardinality() == 0
-                && group.getFirst().file().adoption() == null);
+                && group.getFirst().file().adoption() == null
+                && group.getFirst().file().inlineContent() == null);
     return groups;
   }
 

@@ -21,6 +21,7 @@ import io.wharf.sql.plan.EvaluationContext;
 import io.wharf.storage.file.DeletionVector;
 import io.wharf.storage.file.DeletionVectorReference;
 import io.wharf.storage.file.FileVersion;
+import io.wharf.table.InlineFiles;
 import io.wharf.table.ResidualCopies;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
@@ -89,7 +90,7 @@ public final class Compactor {
 
   /** Returns how many files automatic compaction would rewrite now, if every partition is busy. */
   public static int countFilesToCompact(TableState table) {
-    return CompactionPolicy.chooseAutomaticGroups(table, 0, Set.of()).stream()
+    return CompactionPolicy.chooseAutomaticGroups(table, 0, Set.of(), false).stream()
         .mapToInt(List::size)
         .sum();
   }
@@ -180,7 +181,12 @@ public final class Compactor {
             .collect(Collectors.toSet());
     Map<Partition, Boolean> successByPartition = new ConcurrentHashMap<>();
     rewriteGroups(
-        CompactionPolicy.chooseAutomaticGroups(table, idleSequence, overdueFileIds).stream()
+        CompactionPolicy.chooseAutomaticGroups(
+                table,
+                idleSequence,
+                overdueFileIds,
+                InlineFiles.needsFlush(commits.getLastKnownSnapshot()))
+            .stream()
             .filter(group -> !partitionBackoff.isDelayed(getPartition(tableId, group), nowMillis))
             .toList(),
         AUTOMATIC_REWRITES_PER_WORKER,

@@ -144,13 +144,17 @@ public final class SystemTables {
             Column.ofBigint("file_id", row -> row.version().file().id()),
             Column.ofText(
                 "object_name",
-                row -> row.showsLocation() ? row.version().file().objectName() : null),
+                row ->
+                    row.showsLocation() && row.version().file().inlineContent() == null
+                        ? row.version().file().objectName()
+                        : null),
             Column.ofBigint("row_count", row -> row.version().file().rowCount()),
             Column.ofBigint("deleted_row_count", row -> row.version().deleted().cardinality()),
             Column.ofBigint(
                 "stored_vector_count", row -> row.version().deleted().storedVectors().size()),
             Column.ofBigint("byte_size", row -> row.version().file().byteSize()),
-            Column.ofBigint("added_sequence", row -> row.version().dataSequence())));
+            Column.ofBigint("added_sequence", row -> row.version().dataSequence()),
+            Column.ofBoolean("is_inline", row -> row.version().file().inlineContent() != null)));
   }
 
   private static SystemTable<RewriteRow> createCompactions(CommitService commits) {

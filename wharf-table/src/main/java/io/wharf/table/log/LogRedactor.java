@@ -75,7 +75,7 @@ public final class LogRedactor {
     }
   }
 
-  /** The tables with erasures, and the expired dropped tables. */
+  /** The tables with erasures, the vacuumed ones, and the expired dropped tables. */
   private final Map<Long, Horizon> horizons = new HashMap<>();
 
   /** For each table with erasures or a horizon, the copies whose locations the log must keep. */
@@ -88,12 +88,13 @@ public final class LogRedactor {
   private final long tailSequence;
   private volatile boolean hasReplacedObject;
 
-  private LogRedactor(CommitLog log, LogSummaries summaries) throws IOException {
+  private LogRedactor(CommitLog log, LogSummaries summaries, Set<Long> vacuumedTableIds)
+      throws IOException {
     watermarked = log.readToTail();
     tailSequence = watermarked.getSequence();
     this.log = log;
     this.summaries = summaries;
-    horizonSequences = listHorizons(watermarked);
+    horizonSequences = listHorizons(watermarked, vacuumedTableIds);
     logStore = log.getLogStore();
 
     environment = log.getEnvironment();
@@ -119,8 +120,14 @@ public final class LogRedactor {
 
   /** Redacts the log up to the watermarks of all tables with erasures. */
   public static void redact(CommitLog log, LogSummaries summaries) throws IOException {
+    redactTables(log, summaries, Set.of());
+  }
+
+  /** Like {@link #redact}, and also up to the watermarks of {@code vacuumedTableIds}. */
+  public static void redactTables(CommitLog log, LogSummaries summaries, Set<Long> vacuumedTableIds)
+      throws IOException {
     RedactionProgress progress = readProgress(log.getEnvironment().store());
-    LogRedactor redactor = new LogRedactor(log, summaries);
+    LogRedactor redactor = new LogRedactor(log, summaries, vacuumedTableIds);
     redactor.expireEntries();
     redactor.redactObjects(
         progress != null && progress.getCoversAdoptions()
@@ -138,7 +145,7 @@ public final class LogRedactor {
   public static void redactLocations(
       CommitLog log, LogSummaries summaries, List<Change.RemoveResidualCopies> removals)
       throws IOException {
-    LogRedactor redactor = new LogRedactor(log, summaries);
+    LogRedactor redactor = new LogRedactor(log, summaries, Set.of());
     for (Change.RemoveResidualCopies removal : removals) {
       for (ResidualCopy copy : removal.copies()) {
         redactor.keptCopies.getOrDefault(removal.tableId(), new HashSet<>()).remove(copy);
@@ -158,7 +165,7 @@ public final class LogRedactor {
    */
   public static boolean redactAgain(CommitLog log, LogSummaries summaries, Set<String> objectNames)
       throws IOException {
-    LogRedactor redactor = new LogRedactor(log, summaries);
+    LogRedactor redactor = new LogRedactor(log, summaries, Set.of());
     if (objectNames.stream().anyMatch(name -> ObjectNames.parse(name) != null)) {
       redactor.redactEntries(
           summary ->
@@ -199,9 +206,10 @@ public final class LogRedactor {
   /**
    * Leaves out the tables whose history before their watermark has expired with the warehouse's.
    */
-  private static Map<Long, Long> listHorizons(Snapshot snapshot) {
+  private static Map<Long, Long> listHorizons(Snapshot snapshot, Set<Long> vacuumedTableIds) {
     Map<Long, Long> sequences = new TreeMap<>();
     Set<Long> tableIds = new HashSet<>(snapshot.getErasures().keySet());
+    tableIds.addAll(vacuumedTableIds);
     snapshot.getDroppedTables().entriesById().keySet().stream()
         .filter(snapshot::isExpiredTable)
         .forEach(tableIds::add);
@@ -266,7 +274,11 @@ public final class LogRedactor {
               .putAllRunningHorizons(horizonSequences)
               .setRedactedSequence(redactedSequence));
     }
-    writeProgress(RedactionProgress.newBuilder().putAllCompletedHorizons(horizonSequences));
+    // The next VACUUM of a table that this redaction did not cover resumes from its horizon.
+    Map<Long, Long> completedHorizons = new TreeMap<>(progress.getCompletedHorizonsMap());
+    completedHorizons.values().removeIf(sequence -> sequence <= warehouseHorizon);
+    completedHorizons.putAll(horizonSequences);
+    writeProgress(RedactionProgress.newBuilder().putAllCompletedHorizons(completedHorizons));
   }
 
   /**

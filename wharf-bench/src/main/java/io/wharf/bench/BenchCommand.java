@@ -27,6 +27,7 @@ public final class BenchCommand implements Callable<Integer> {
     DEBRIS,
     WRITERS,
     MERGE,
+    UPSERTS,
     HISTORY,
     OVERLOAD,
     SCAN,
@@ -37,7 +38,7 @@ public final class BenchCommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "SCENARIO",
       description =
-          "generate, load, mixed, capacity, debris, writers, merge, history, overload, queries, scan or check.")
+          "generate, load, mixed, capacity, debris, writers, merge, upserts, history, overload, queries, scan or check.")
   Scenario scenario = Scenario.MIXED;
 
   @Option(names = "--json", paramLabel = "FILE", description = "Also writes the results to FILE.")
@@ -92,6 +93,7 @@ public final class BenchCommand implements Callable<Integer> {
         case DEBRIS -> scenarios.runDebris();
         case WRITERS -> scenarios.runWriters();
         case MERGE -> scenarios.runMerge();
+        case UPSERTS -> scenarios.runUpserts();
         case HISTORY -> scenarios.runHistory();
         case OVERLOAD -> scenarios.runOverload();
         case SCAN -> scenarios.runScan();

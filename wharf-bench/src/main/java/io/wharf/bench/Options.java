@@ -156,6 +156,21 @@ final class Options {
   @Option(names = "--writers", description = "Connections for writes. Default: ${DEFAULT-VALUE}")
   int writerCount = 50;
 
+  @Option(
+      names = "--upsert-connections",
+      description = "Connections in upserts. Default: ${DEFAULT-VALUE}")
+  int upsertConnectionCount = 4;
+
+  @Option(
+      names = "--batch-size",
+      description = "Statements in a batch of upserts. Default: ${DEFAULT-VALUE}")
+  int batchSize = 500;
+
+  @Option(
+      names = "--upsert-days",
+      description = "The newest days, whose rows upserts changes. Default: ${DEFAULT-VALUE}")
+  int upsertDayCount = 7;
+
   @Option(names = "--commits", description = "Commits in debris. Default: ${DEFAULT-VALUE}")
   int debrisCommitCount = 5000;
 
@@ -232,6 +247,9 @@ final class Options {
     requirePositive("--large-sessions", largeSessionCount);
     requirePositive("--large-rows", largeRowCount);
     requirePositive("--idle-within", idleTimeoutSeconds);
+    requirePositive("--upsert-connections", upsertConnectionCount);
+    requirePositive("--batch-size", batchSize);
+    requirePositive("--upsert-days", upsertDayCount);
     requirePositive("--buckets", bucketCount);
     if (isClustered && adoptsFiles) {
       throw new IllegalArgumentException(

@@ -2,8 +2,10 @@ package io.wharf.bench;
 
 import io.wharf.bench.driver.Dialect;
 import io.wharf.bench.driver.Latencies;
+import io.wharf.bench.driver.LoadProfile;
 import io.wharf.bench.driver.OpenLoopRun.Result;
 import io.wharf.bench.driver.Session;
+import io.wharf.bench.driver.UpsertRun;
 import io.wharf.bench.history.HistoryRun;
 import io.wharf.bench.oracle.HistoryFile;
 import io.wharf.bench.overload.OverloadRun;
@@ -23,7 +25,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -241,6 +246,65 @@ final class Scenarios {
       report.errors.add("the MERGE from " + corrections.tableName + " was not acknowledged");
     }
     trial.verify(report);
+  }
+
+  /** Times dashboards without and beside upserts, and then upserts alone. No other write runs. */
+  void runUpserts() throws IOException, SQLException {
+    Trial trial = startTrial(true);
+    UpsertRun upserts =
+        new UpsertRun(
+            options.getEndpoints(),
+            options.getDataset(),
+            options.upsertConnectionCount,
+            options.batchSize,
+            options.upsertDayCount);
+    Duration duration = options.getDuration(30);
+    try (Statement statement = adminSession.getConnection().createStatement()) {
+      statement.execute(
+          dialect == Dialect.WHARF
+              ? "ALTER TABLE shipments SET (unique_key = 'shipment_id')"
+              : "CREATE UNIQUE INDEX ON shipments (shipment_id)");
+      var _ = upserts.runBatches(createTimer(options.getWarmUp()), false);
+      report.metrics.put(
+          "unloaded_dashboard_p99_ms", measureDashboards(trial, options.getWarmUp(), duration));
+      AtomicBoolean isReading = new AtomicBoolean(true);
+      CompletableFuture<Map<String, Object>> concurrent =
+          CompletableFuture.supplyAsync(() -> upserts.runBatches(isReading::get, false));
+      try {
+        report.metrics.put("dashboard_p99_ms", measureDashboards(trial, Duration.ZERO, duration));
+      } finally {
+        isReading.set(false);
+      }
+      report.metrics.putAll(concurrent.join());
+      trial.verify(report);
+      upserts
+          .runBatches(createTimer(duration), true)
+          .forEach((name, value) -> report.metrics.put("alone_" + name, value));
+      upserts.verifyChanges(statement).ifPresent(report.errors::add);
+    }
+  }
+
+  private static BooleanSupplier createTimer(Duration duration) {
+    long endNanos = System.nanoTime() + duration.toNanos();
+    return () -> System.nanoTime() < endNanos;
+  }
+
+  /** Returns the dashboard p99 of {@code mixed} without its writes. */
+  private double measureDashboards(Trial trial, Duration warmUp, Duration duration)
+      throws SQLException {
+    Result result =
+        trial.runMixed(
+            new LoadProfile(
+                options.readRate,
+                List.of(),
+                0,
+                0,
+                warmUp,
+                duration,
+                Optional.empty(),
+                Duration.ZERO));
+    report.errors.addAll(result.violations());
+    return result.dashboardP99Millis();
   }
 
   void runHistory() throws IOException, InterruptedException, SQLException {

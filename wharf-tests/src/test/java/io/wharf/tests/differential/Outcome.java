@@ -7,6 +7,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Types;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -35,6 +36,10 @@ public record Outcome(
     List<List<String>> rows,
     long updateCount) {
   public static final String SUCCESS = "00000";
+
+  /** Separates statements that differ only in their constants, and are sent as one batch. */
+  public static final String BATCH_SEPARATOR = " ;; ";
+
   static final String NULL = "NULL";
   static final int MAX_ROW_COUNT = 100_000;
 
@@ -69,19 +74,23 @@ public record Outcome(
    * binary format.
    */
   public static Outcome execute(Connection connection, String sql, boolean usesParameters) {
+    List<String> batch = List.of(sql.split(BATCH_SEPARATOR, -1));
+    boolean bindsConstants = usesParameters || batch.size() > 1;
     try (PreparedStatement statement =
         connection.prepareStatement(
-            usesParameters
+            bindsConstants
                 ? CONSTANT
-                    .matcher(sql)
+                    .matcher(batch.getFirst())
                     .replaceAll(
                         match -> getType(match).isNumber() ? "(?)" : "?::" + getType(match).sqlName)
                 : inlineConstants(sql))) {
       statement.setMaxRows(MAX_ROW_COUNT);
       statement.unwrap(PGStatement.class).setPrepareThreshold(usesParameters ? -1 : 0);
-      Matcher constant = CONSTANT.matcher(sql);
-      for (int index = 1; usesParameters && constant.find(); index++) {
-        bindParameter(statement, index, getType(constant), constant.group(2));
+      if (batch.size() > 1) {
+        return executeBatch(statement, batch);
+      }
+      if (usesParameters) {
+        bindParameters(statement, sql);
       }
       return statement.execute()
           ? readRows(statement.getResultSet())
@@ -153,6 +162,26 @@ public record Outcome(
 
   private static SqlType getType(MatchResult constant) {
     return SqlType.fromLetter(constant.group(1).charAt(0));
+  }
+
+  /** The update count is a checksum of the row counts, which is 0 if they all are. */
+  private static Outcome executeBatch(PreparedStatement statement, List<String> batch)
+      throws SQLException {
+    for (String sql : batch) {
+      bindParameters(statement, sql);
+      statement.addBatch();
+    }
+    long checksum =
+        Arrays.stream(statement.executeLargeBatch())
+            .reduce(0, (sum, rowCount) -> (sum * 1009 + rowCount) % Integer.MAX_VALUE);
+    return new Outcome(SUCCESS, "", List.of(), List.of(), checksum);
+  }
+
+  private static void bindParameters(PreparedStatement statement, String sql) throws SQLException {
+    Matcher constant = CONSTANT.matcher(sql);
+    for (int index = 1; constant.find(); index++) {
+      bindParameter(statement, index, getType(constant), constant.group(2));
+    }
   }
 
   private static void bindParameter(

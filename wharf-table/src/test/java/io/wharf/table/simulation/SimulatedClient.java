@@ -34,12 +34,14 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 
 /** Runs random transactions, queries and maintenance, and reports what it sees to the oracle. */
@@ -322,17 +324,23 @@ final class SimulatedClient {
 
   private GarbageCollector createUnfencedCollector(SimulatedNode node) throws IOException {
     InterceptingStore store = new InterceptingStore(simulation.store);
-    Map<String, byte[]> privateEntries = new HashMap<>();
+    NavigableMap<String, byte[]> privateEntries = new TreeMap<>();
     store.setInterceptor(
         (operation, name, call) ->
             switch (operation) {
-              case GET -> privateEntries.containsKey(name) ? privateEntries.get(name) : call.run();
+              // Later entries of the shared log would not continue the private ones.
+              case GET ->
+                  name.startsWith(SlotNames.PREFIX) && privateEntries.floorKey(name) != null
+                      ? privateEntries.get(name)
+                      : call.run();
               case LIST -> call.run();
               default -> name.startsWith(ObjectNames.DATA_PREFIX) ? call.run() : true;
             });
-    long nowMillis = node.log.getLatest().getTimestampMillis() + Duration.ofDays(1).toMillis();
+    AtomicLong nowMillis = new AtomicLong(node.log.getLatest().getTimestampMillis());
     CommitLog log =
-        CommitLog.open(Environment.createSteady(store, random, () -> nowMillis, Runnable::run), 0);
+        CommitLog.open(Environment.createSteady(store, random, nowMillis::get, Runnable::run), 0);
+    // Objects age by the running time, which passes only while a log is open.
+    nowMillis.addAndGet(Duration.ofDays(2).toMillis());
     log.addListener(
         entry ->
             privateEntries.put(

@@ -76,6 +76,7 @@ class SimulationTest {
                 new Simulation(seed, bug).run();
               }
             })
-        .isInstanceOf(AssertionError.class);
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining(bug == PlantedBug.NO_WATERMARK ? "NoSuchFileException: data/" : "");
   }
 }

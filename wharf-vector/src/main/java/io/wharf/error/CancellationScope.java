@@ -1,6 +1,7 @@
 package io.wharf.error;
 
 import io.wharf.thread.BackgroundThreads;
+import io.wharf.tuning.RoundTripCounter;
 import java.util.function.Supplier;
 
 /**
@@ -24,7 +25,8 @@ public final class CancellationScope {
   /** Runs {@code action} on another thread, in the caller's scope and at its priority. */
   public static void startThread(Runnable action) {
     ScopedValue.Carrier carrier = ScopedValue.where(CHECK, getCheck());
-    BackgroundThreads.executeAtCallerPriority(() -> carrier.run(action));
+    RoundTripCounter counter = RoundTripCounter.getCurrent();
+    BackgroundThreads.executeAtCallerPriority(() -> carrier.run(() -> counter.bindAndRun(action)));
   }
 
   private static Runnable getCheck() {

@@ -16,6 +16,7 @@ import io.wharf.protocol.task.StatementContext;
 import io.wharf.sql.plan.EvaluationContext;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.storage.file.FileVersion;
+import io.wharf.tuning.RoundTripCounter;
 import io.wharf.vector.BatchSource;
 import java.nio.file.Path;
 import java.util.List;
@@ -44,6 +45,7 @@ final class Attempt implements TaskContext {
       new AtomicReference<>(Preemption.FORBIDDEN);
   private volatile BooleanSupplier mayContinue = () -> true;
   private final long startNanos = System.nanoTime();
+  private final RoundTripCounter roundTrips = new RoundTripCounter();
   private final StatementContext statement;
   private final int taskIndex;
   private final int taskCount;
@@ -285,6 +287,11 @@ final class Attempt implements TaskContext {
   @Override
   public boolean isWaitingForClient() {
     return results.isFull();
+  }
+
+  @Override
+  public RoundTripCounter getRoundTrips() {
+    return roundTrips;
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.wharf.protocol.admin.NodeReport.StoreCalls;
 import io.wharf.protocol.admin.NodeReport.StoreOperation;
 import io.wharf.storage.ForwardingObjectStore;
 import io.wharf.storage.ObjectStore;
+import io.wharf.tuning.RoundTripCounter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -26,6 +27,8 @@ final class MeteredObjectStore extends ForwardingObjectStore {
 
     <T extends @Nullable Object> T measure(long bytes, StoreCall<T> call) throws IOException {
       long startNanos = System.nanoTime();
+      RoundTripCounter roundTrips = RoundTripCounter.getCurrent();
+      roundTrips.beginRequest();
       try {
         T result = call.call();
         byteCount.add(bytes);
@@ -34,6 +37,7 @@ final class MeteredObjectStore extends ForwardingObjectStore {
         errorCount.increment();
         throw e;
       } finally {
+        roundTrips.endRequest();
         callCount.increment();
         totalNanos.add(System.nanoTime() - startNanos);
       }

@@ -350,7 +350,8 @@ public final class TaskService implements AutoCloseable {
           attempt.getScanStatistics(),
           attempt.getOperatorStatistics(),
           rejectedRows,
-          attempt.sealSplits());
+          attempt.sealSplits(),
+          attempt.getRoundTrips().getRoundTripCount());
     } catch (RuntimeException e) {
       attempt.throwIfPreempted();
       attempt.throwIfRestartable(WharfException.from(e));

@@ -25,6 +25,7 @@ import io.wharf.table.model.CommitOutcome;
 import io.wharf.table.model.CommitRecord;
 import io.wharf.table.model.Reservation;
 import io.wharf.table.model.StatementSummary;
+import io.wharf.tuning.RoundTripCounter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -250,6 +251,7 @@ public final class CommitService implements AutoCloseable {
     long startNanos = runtime.clock().getNanos();
     CommitOutcome.Committed committed = router.commit(request, lockTimeout, cancellationCheck);
     timers.recordEnd(Phase.COMMIT, startNanos);
+    RoundTripCounter.getCurrent().addRoundTrips(1);
     if (!isAdmitted()) {
       throw CommitRouter.createUnknownError(
           request, "this node was removed from the coordinator list");
@@ -277,6 +279,7 @@ public final class CommitService implements AutoCloseable {
   public ReservationLease reserve(
       Reservation reservation, Duration lockTimeout, Runnable cancellationCheck) {
     requireAdmission();
+    RoundTripCounter.getCurrent().addRoundTrips(1);
     return reservations.reserve(reservation, lockTimeout, cancellationCheck);
   }
 

@@ -8,6 +8,7 @@ import io.wharf.rpc.Clock;
 import io.wharf.table.Snapshot;
 import io.wharf.table.log.CommitLog;
 import io.wharf.table.model.Coordinators;
+import io.wharf.tuning.RoundTripCounter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -61,7 +62,11 @@ final class ReadBarrier {
 
   Snapshot getFreshSnapshot() {
     long startNanos = clock.getNanos();
-    timers.recordEnd(catchUpWithLog(), startNanos);
+    Phase phase = catchUpWithLog();
+    timers.recordEnd(phase, startNanos);
+    if (phase == Phase.BARRIER_STORE) {
+      RoundTripCounter.getCurrent().addRoundTrips(1);
+    }
     Snapshot snapshot = log.getLatest();
     if (membership.isAdmitted(snapshot) || !snapshot.getCoordinators().allowsReports()) {
       return snapshot;

@@ -180,6 +180,7 @@ public final class QueryRegistry implements ManagedCache {
         query.statementId,
         query.startMillis,
         query.getElapsedNanos(),
+        query.progress.getStoreRoundTripCount(),
         phase,
         blockerId,
         failure,

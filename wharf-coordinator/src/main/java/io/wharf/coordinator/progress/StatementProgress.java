@@ -3,6 +3,7 @@ package io.wharf.coordinator.progress;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.tuning.RoundTripCounter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -23,6 +24,7 @@ public final class StatementProgress {
   @GuardedBy("this")
   private @Nullable SequencedMap<UUID, List<StageProgress>> stagesByPlanId;
 
+  private final RoundTripCounter roundTrips = new RoundTripCounter();
   private volatile @Nullable UUID blockerId;
   private volatile boolean queued;
   private volatile boolean hiddenFromUser;
@@ -97,13 +99,17 @@ public final class StatementProgress {
     return hiddenFromUser;
   }
 
+  public int getStoreRoundTripCount() {
+    return roundTrips.getRoundTripCount();
+  }
+
   public boolean isQueued() {
     return queued;
   }
 
   /** Runs {@code action}, whose thread publishes to this object meanwhile. */
   public <T> T bindAndRun(Supplier<T> action) {
-    return ScopedValue.where(CURRENT, this).call(action::get);
+    return ScopedValue.where(CURRENT, this).call(() -> roundTrips.bindAndCall(action));
   }
 
   /** Returns the stages of each plan, in the order in which the plans ran. */

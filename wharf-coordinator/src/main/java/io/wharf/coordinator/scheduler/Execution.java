@@ -12,6 +12,7 @@ import io.wharf.sql.explain.PlanPrinter;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
+import io.wharf.tuning.RoundTripCounter;
 import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -59,6 +60,7 @@ public final class Execution implements AutoCloseable {
 
   private final long startNanos;
   private long nextCheckNanos;
+  private boolean hasPublishedRoundTrips;
 
   Execution(
       Scheduler scheduler,
@@ -193,9 +195,27 @@ public final class Execution implements AutoCloseable {
     while (!advance(/* mayWait= */ true)) {}
   }
 
+  /** The tasks of a stage run in parallel, so the one with the most round trips counts. */
+  private void publishRoundTrips() {
+    if (hasPublishedRoundTrips) {
+      return;
+    }
+    hasPublishedRoundTrips = true;
+    for (Stage stage : stages) {
+      int maxCount = 0;
+      for (Task task : stage.tasks) {
+        if (task.state instanceof Task.Result result) {
+          maxCount = Math.max(maxCount, result.reply().storeRoundTripCount());
+        }
+      }
+      RoundTripCounter.getCurrent().addRoundTrips(maxCount);
+    }
+  }
+
   /** Starts tasks and handles their events, or returns true if every final stage is complete. */
   boolean advance(boolean mayWait) {
     if (stateMachine.advance()) {
+      publishRoundTrips();
       progress.publishEnd();
       return true;
     }

@@ -16,6 +16,7 @@ import io.wharf.storage.index.SpanningIndex;
 import io.wharf.storage.index.SpanningIndexReader;
 import io.wharf.table.TableState;
 import io.wharf.tuning.FastPath;
+import io.wharf.tuning.RoundTripCounter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -178,9 +179,11 @@ public final class FileFinder {
   }
 
   private RunningProbe startProbe(Probe probe, Duration timeout) {
+    RoundTripCounter roundTrips = RoundTripCounter.getCurrent();
     return new RunningProbe(
         probe.index(),
-        CompletableFuture.supplyAsync(() -> readFileIds(probe), Thread::startVirtualThread)
+        CompletableFuture.supplyAsync(
+                () -> roundTrips.bindAndCall(() -> readFileIds(probe)), Thread::startVirtualThread)
             .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS));
   }
 

@@ -41,7 +41,8 @@ final class ActivityTables {
             Column.ofText("phase", row -> row.query().phase().name().toLowerCase(Locale.ROOT)),
             Column.ofDouble("progress", row -> row.query().estimateProgress()),
             Column.ofText("slowest_worker", row -> row.query().findSlowestWorker()),
-            Column.ofNullableBigint("blocked_by", QueryRow::blockingProcessId)));
+            Column.ofNullableBigint("blocked_by", QueryRow::blockingProcessId),
+            Column.ofBigint("store_round_trips", row -> row.query().storeRoundTripCount())));
   }
 
   static SystemTable<?> createStages(QueryMonitor monitor) {

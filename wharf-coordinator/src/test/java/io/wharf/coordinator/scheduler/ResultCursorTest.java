@@ -46,7 +46,7 @@ class ResultCursorTest {
   private static List<Integer> readRowCounts(Transport transport) {
     TaskReply.Succeeded reply =
         new TaskReply.Succeeded(
-            createReply(0), ScanStatistics.ZERO, List.of(), List.of(), Map.of());
+            createReply(0), ScanStatistics.ZERO, List.of(), List.of(), Map.of(), 0);
     ResultCursor cursor =
         new ResultCursor(
             transport,

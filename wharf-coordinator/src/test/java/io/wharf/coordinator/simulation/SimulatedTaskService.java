@@ -354,7 +354,7 @@ final class SimulatedTaskService {
       }
       reply.complete(
           new TaskReply.Succeeded(
-              output, ScanStatistics.ZERO, List.of(), List.of(), Map.copyOf(releasedPositions)));
+              output, ScanStatistics.ZERO, List.of(), List.of(), Map.copyOf(releasedPositions), 0));
     }
 
     TaskOutput writeOutput(List<Row> rows) {

@@ -4,6 +4,7 @@ import io.wharf.exec.spill.SpillQuota;
 import io.wharf.memory.MemoryPool;
 import io.wharf.sql.plan.EvaluationContext;
 import io.wharf.sql.plan.PlanNode;
+import io.wharf.tuning.RoundTripCounter;
 import io.wharf.vector.BatchSource;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,10 @@ public interface TaskContext {
 
   /** Adds to the counts of the partitions that spilled joins have to join, and have joined. */
   default void recordJoinPartitions(int addedCount, int finishedCount) {}
+
+  default RoundTripCounter getRoundTrips() {
+    return new RoundTripCounter();
+  }
 
   int getTaskIndex();
 

@@ -166,7 +166,11 @@ public final class TaskRuntime {
         .call(
             () ->
                 CancellationScope.callWithCheck(
-                    context::checkCanceled, () -> PurgeFence.callInTask(startNanos, action)));
+                    context::checkCanceled,
+                    () ->
+                        context
+                            .getRoundTrips()
+                            .bindAndCall(() -> PurgeFence.callInTask(startNanos, action))));
   }
 
   boolean isSaturated() {

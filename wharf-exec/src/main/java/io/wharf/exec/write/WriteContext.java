@@ -61,6 +61,9 @@ public record WriteContext(
         };
     return CancellationScope.callWithCheck(
         task::checkCanceled,
-        () -> StoreThrottle.callWrite(() -> MorselScheduler.callBlocking(call)));
+        () ->
+            task.getRoundTrips()
+                .bindAndCall(
+                    () -> StoreThrottle.callWrite(() -> MorselScheduler.callBlocking(call))));
   }
 }

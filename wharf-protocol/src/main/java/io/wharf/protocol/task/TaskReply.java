@@ -20,11 +20,17 @@ public sealed interface TaskReply {
       ScanStatistics scanStatistics,
       List<OperatorStatistics> operatorStatistics,
       List<RejectedRow> rejectedRows,
-      Map<Long, Integer> releasedPositions)
+      Map<Long, Integer> releasedPositions,
+      int storeRoundTripCount)
       implements TaskReply {
     public Succeeded withOutput(TaskOutput newOutput) {
       return new Succeeded(
-          newOutput, scanStatistics, operatorStatistics, rejectedRows, releasedPositions);
+          newOutput,
+          scanStatistics,
+          operatorStatistics,
+          rejectedRows,
+          releasedPositions,
+          storeRoundTripCount);
     }
   }
 

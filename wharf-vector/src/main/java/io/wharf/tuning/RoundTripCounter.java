@@ -1,0 +1,47 @@
+package io.wharf.tuning;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+
+/**
+ * Counts the serial store requests of a statement or a task. Requests that overlap count as one
+ * round trip. Thread-safe.
+ */
+public final class RoundTripCounter {
+  private static final ScopedValue<RoundTripCounter> CURRENT = ScopedValue.newInstance();
+
+  private final AtomicInteger runningCount = new AtomicInteger();
+  private final AtomicInteger roundTripCount = new AtomicInteger();
+
+  /** Outside {@link #bindAndCall}, returns a counter that nobody reads. */
+  public static RoundTripCounter getCurrent() {
+    return CURRENT.isBound() ? CURRENT.get() : new RoundTripCounter();
+  }
+
+  public <T> T bindAndCall(Supplier<T> action) {
+    return ScopedValue.where(CURRENT, this).call(action::get);
+  }
+
+  public void bindAndRun(Runnable action) {
+    ScopedValue.where(CURRENT, this).run(action);
+  }
+
+  public void beginRequest() {
+    if (runningCount.getAndIncrement() == 0) {
+      roundTripCount.incrementAndGet();
+    }
+  }
+
+  public void endRequest() {
+    runningCount.decrementAndGet();
+  }
+
+  /** Adds round trips that another thread or node made while the caller waited. */
+  public void addRoundTrips(int count) {
+    roundTripCount.addAndGet(count);
+  }
+
+  public int getRoundTripCount() {
+    return roundTripCount.get();
+  }
+}

@@ -196,11 +196,6 @@
         <artifactId>jackson-databind</artifactId>
         <version>3.3.0</version>
       </dependency>
-      <dependency>
-        <groupId>tools.jackson.dataformat</groupId>
-        <artifactId>jackson-dataformat-smile</artifactId>
-        <version>3.3.0</version>
-      </dependency>
     </dependencies>
   </dependencyManagement>
 

@@ -2,8 +2,6 @@ package io.wharf.rpc;
 
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.annotation.JsonCreator;
-import com.fasterxml.jackson.annotation.JsonValue;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +23,7 @@ public final class Encoded<T> {
     return new Encoded<>(value, null);
   }
 
-  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
-  static <T> Encoded<T> fromBytes(byte[] bytes) {
+  static <T> Encoded<T> fromSerialized(byte[] bytes) {
     return new Encoded<>(null, bytes);
   }
 
@@ -37,8 +34,7 @@ public final class Encoded<T> {
     return value;
   }
 
-  @JsonValue
-  synchronized byte[] getBytes() {
+  synchronized byte[] toSerialized() {
     if (bytes == null) {
       bytes = MessageCodec.encode(requireNonNull(value));
     }

@@ -14,6 +14,9 @@ import java.util.Set;
  * encoded by position, so a build whose records differ must refuse the request, not misread it.
  */
 public final class MessageSchema {
+  /** Changes with the byte layout of {@link ComponentCodecs}. */
+  private static final String ENCODING_NAME = "varint records";
+
   private static final ClassValue<String> LABELS =
       new ClassValue<>() {
         @Override
@@ -32,7 +35,7 @@ public final class MessageSchema {
 
   /** Returns a hash that changes whenever the encoding of {@code messageClass} does. */
   public static int computeHash(Class<?> messageClass) {
-    List<String> description = new ArrayList<>();
+    List<String> description = new ArrayList<>(List.of(ENCODING_NAME));
     Set<Class<?>> visited = new HashSet<>();
     describeType(messageClass, description, visited);
     for (Type request : messageClass.getGenericInterfaces()) {
@@ -59,6 +62,8 @@ public final class MessageSchema {
       Class<?> type, List<String> description, Set<Class<?>> visited) {
     if (type.isRecord()) {
       for (RecordComponent component : type.getRecordComponents()) {
+        // A node then fails at its start if it registers a request that it could not encode.
+        ComponentCodec _ = ComponentCodecs.get(component.getGenericType());
         description.add(component.getName());
         describeType(component.getGenericType(), description, visited);
       }

@@ -1,7 +1,5 @@
 package io.wharf.storage.file;
 
-import com.fasterxml.jackson.annotation.JsonCreator;
-import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -31,7 +29,7 @@ public final class DeletionVector {
 
   public static final DeletionVector EMPTY = of(new RoaringBitmap());
 
-  /** The form in messages between nodes. */
+  /** The form in messages between nodes, whose codec calls the two conversions below by name. */
   record Serialized(
       int cardinality,
       List<DeletionVectorReference> storedVectors,
@@ -67,12 +65,10 @@ public final class DeletionVector {
     return new DeletionVector(vector.cardinality(), List.of(vector), EMPTY.bitmap);
   }
 
-  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   static DeletionVector fromSerialized(Serialized set) {
     return new DeletionVector(set.cardinality(), set.storedVectors(), set.inlinePositions());
   }
 
-  @JsonValue
   Serialized toSerialized() {
     return new Serialized(cardinality, storedVectors, inlinePositions());
   }

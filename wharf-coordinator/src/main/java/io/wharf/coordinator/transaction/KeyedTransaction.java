@@ -115,16 +115,21 @@ public final class KeyedTransaction {
   }
 
   /**
-   * Returns whether this run, with the stored form {@code own}, has told its client exactly what a
-   * retry of {@code committed} would have.
+   * Turns this run, with the stored form {@code own}, into a retry of {@code committed}, if it has
+   * told its client exactly what such a retry would have.
    */
-  boolean equalsRetryOf(IdempotencyKeys.Entry committed, IdempotencyKey own) {
+  boolean tryEndAsRetry(IdempotencyKeys.Entry committed, IdempotencyKey own) {
     StoredWrites ownWrites = own.writes();
-    return !hasReturnedRows
-        && ownWrites != null
-        && own.equals(committed.key())
-        && ownWrites.results().stream()
-            .noneMatch(result -> result.effect() == StoredWrites.Effect.TEMPORARY);
+    boolean hasEqualResults =
+        !hasReturnedRows
+            && ownWrites != null
+            && own.equals(committed.key())
+            && ownWrites.results().stream()
+                .noneMatch(result -> result.effect() == StoredWrites.Effect.TEMPORARY);
+    if (hasEqualResults) {
+      firstRun = committed;
+    }
+    return hasEqualResults;
   }
 
   public boolean isRetry() {

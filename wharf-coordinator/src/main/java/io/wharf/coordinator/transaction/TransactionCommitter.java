@@ -43,7 +43,7 @@ final class TransactionCommitter {
     if (key != null && !commits.isOwnCommit(request, result)) {
       IdempotencyKeys.Entry firstRun =
           commits.getKeyFinder().findEntry(commits.getLastKnownSnapshot(), key.name(), -1);
-      if (firstRun == null || !requireNonNull(keyed).equalsRetryOf(firstRun, key)) {
+      if (firstRun == null || !requireNonNull(keyed).tryEndAsRetry(firstRun, key)) {
         throw KeyedTransaction.createOverlapError(key, result.sequence());
       }
       reportRetry(key);

@@ -417,6 +417,9 @@ public final class TransactionController {
         throw new IllegalStateException(
             "a statement recorded changes, but returned no WriteResult");
       }
+      if (keyed != null && keyed.isRetry() && hasWritten() && !isExplicit()) {
+        keyScope.beginRepeatedBatch();
+      }
     } catch (RuntimeException e) {
       rollBack();
       throw e;
@@ -527,9 +530,6 @@ public final class TransactionController {
         retry.getFirstRun(),
         getSettings(),
         cancellation);
-    if (!isExplicit()) {
-      keyScope.beginRepeatedBatch();
-    }
   }
 
   private <T> T trackConflict(Supplier<T> action) {

@@ -192,7 +192,7 @@ class ExtendedProtocolTest extends InProcessClusterTest {
                 == 2);
     pause.resume();
     assertThat(firstRun.join()).isEqualTo(SqlClient.SUCCESS);
-    assertThat(readUntil('Z') + "; " + readUntil('Z')).isEqualTo("SET, 40001; 55000");
+    assertThat(readUntil('Z') + "; " + readUntil('Z')).isEqualTo("SET, INSERT 0 1; 55000");
     assertDurableResult("SELECT count(*), sum(v) FROM t", "4 0");
   }
 

@@ -89,6 +89,8 @@ public enum FastPath {
   PACKED_JOIN_TABLE(Kind.OPTIONAL, 100_000),
   /** Finds groups by dense codes, from this many rows in a batch. */
   DENSE_GROUPING(Kind.OPTIONAL, 16),
+  /** Adds groups by their dense codes without hashing them, from this many codes. */
+  UNHASHED_GROUPING(Kind.OPTIONAL, 1024),
   /** Finds groups by the code of their largest dictionary, from this many rows in a batch. */
   DEPENDENT_KEY_GROUPING(Kind.OPTIONAL, 16),
   /** Evaluates an expression once for each distinct input, from this many rows in a batch. */

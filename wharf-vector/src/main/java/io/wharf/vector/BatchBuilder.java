@@ -4,6 +4,7 @@ import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 
 /** Accumulates any number of rows in one {@link ColumnBuilder} per column. Not thread-safe. */
 public final class BatchBuilder {
@@ -11,14 +12,33 @@ public final class BatchBuilder {
   private int rowCount;
 
   public BatchBuilder(List<Type> types) {
-    columns = types.stream().map(ColumnBuilder::new).toArray(ColumnBuilder[]::new);
+    this(types, ColumnBuilder::new);
+  }
+
+  private BatchBuilder(List<Type> types, Function<Type, ColumnBuilder> factory) {
+    columns = types.stream().map(factory).toArray(ColumnBuilder[]::new);
+  }
+
+  /** Returns a builder of columns from {@link ColumnBuilder#createKeepingDictionaries}. */
+  public static BatchBuilder createKeepingDictionaries(List<Type> types) {
+    return new BatchBuilder(types, ColumnBuilder::createKeepingDictionaries);
+  }
+
+  /**
+   * Returns the rows of {@code batch}, with the dictionaries of this builder where that is
+   * possible. The result is valid until the next call.
+   */
+  public Batch translateCodes(Batch batch) {
+    ColumnVector[] translated = new ColumnVector[columns.length];
+    Arrays.setAll(translated, i -> columns[i].translateCodes(batch.getColumn(i), batch.rowCount()));
+    return new Batch(batch.rowCount(), translated);
   }
 
   public int getRowCount() {
     return rowCount;
   }
 
-  /** Returns the total length of the strings that were appended since the last reset. */
+  /** Returns the total length of the strings that were copied since the last reset. */
   public long getStringBytes() {
     long bytes = 0;
     for (ColumnBuilder column : columns) {

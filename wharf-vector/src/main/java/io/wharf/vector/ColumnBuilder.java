@@ -25,22 +25,40 @@ public final class ColumnBuilder {
   private int[] starts = {};
   private int[] ends = {};
   private int dataLength;
+  private boolean keepsDictionaries;
+
+  /** Null unless {@code starts} holds the rows as codes of its dictionary. */
+  private @Nullable DictionaryUnifier unifier;
+
+  private int[] scratchCodes = {};
 
   public ColumnBuilder(Type type) {
     this.physicalType = type.getPhysicalType();
+  }
+
+  /**
+   * Returns a builder that holds strings as codes for as long as they come from one dictionary, or
+   * from several small ones. Its view may then refer to values that no row has.
+   */
+  public static ColumnBuilder createKeepingDictionaries(Type type) {
+    ColumnBuilder builder = new ColumnBuilder(type);
+    builder.keepsDictionaries = true;
+    return builder;
   }
 
   public int getRowCount() {
     return rowCount;
   }
 
-  /** Returns the total length of the strings that were appended since the last reset. */
+  /** Returns the total length of the strings that were copied since the last reset. */
   public int getStringBytes() {
     return dataLength;
   }
 
+  /** Returns a bound of the size of a copy without a dictionary. */
   long getUsedBytes() {
     long bytesPerRow = (physicalType == PhysicalType.INT128 ? 16L : 8L) + (hasNulls ? 1 : 0);
+    bytesPerRow += unifier == null ? 0 : unifier.getDictionary().getMaxEntryLength();
     return bytesPerRow * rowCount + dataLength;
   }
 
@@ -50,7 +68,8 @@ public final class ColumnBuilder {
         + 8L * highs.length
         + 8L * doubles.length
         + data.length
-        + 8L * starts.length;
+        + 8L * starts.length
+        + (unifier == null ? 0 : unifier.getRetainedBytes());
   }
 
   /** Returns the rows without copying them. The view is valid until the next {@link #reset}. */
@@ -60,7 +79,10 @@ public final class ColumnBuilder {
       case LONG -> LongColumn.ofUnbounded(longs, viewNulls);
       case DOUBLE -> new DoubleColumn(doubles, viewNulls);
       case INT128 -> new Int128Column(highs, longs, viewNulls);
-      case BYTES -> new FlatBytesColumn(data, starts, ends, viewNulls);
+      case BYTES ->
+          unifier == null
+              ? new FlatBytesColumn(data, starts, ends, viewNulls)
+              : new DictionaryColumn(unifier.getDictionary(), starts, viewNulls);
     };
   }
 
@@ -108,6 +130,7 @@ public final class ColumnBuilder {
   }
 
   public void appendBytes(byte[] source, int start, int end) {
+    replaceCodesByStrings();
     reserveRows(1);
     copyBytes(rowCount++, source, start, end);
   }
@@ -159,6 +182,7 @@ public final class ColumnBuilder {
         System.arraycopy(column.high(), start, highs, rowCount, count);
         System.arraycopy(column.low(), start, longs, rowCount, count);
       }
+      case BytesColumn column when tryAppendCodes(column, null, start, count) -> {}
       case FlatBytesColumn column when areAdjacent(column, start, count) ->
           copyAdjacentRows(column, start, count);
       case BytesColumn column -> copyRows(column, null, start, count);
@@ -166,24 +190,106 @@ public final class ColumnBuilder {
     finishRange(source.nulls(), start, count);
   }
 
-  /** Appends a range of integers. {@code highWords} is null unless they have 128 bits. */
-  void appendCompact(
-      CompactLongs lowWords,
-      @Nullable CompactLongs highWords,
+  /** Appends a range of a column of integers. */
+  void appendIntegers(
+      CompactBatch source,
+      int columnIndex,
       boolean @Nullable [] sourceNulls,
       int start,
       int count) {
     reserveRows(count);
-    lowWords.read(start, count, longs, rowCount);
-    if (highWords != null) {
-      highWords.read(start, count, highs, rowCount);
+    source.readWords(columnIndex, false, start, count, longs, rowCount);
+    if (physicalType == PhysicalType.INT128) {
+      source.readWords(columnIndex, true, start, count, highs, rowCount);
     }
     finishRange(sourceNulls, start, count);
+  }
+
+  /** Appends a range of a column of codes. */
+  void appendCodes(
+      CompactBatch source,
+      int columnIndex,
+      Dictionary dictionary,
+      boolean @Nullable [] sourceNulls,
+      int start,
+      int count) {
+    reserveRows(count);
+    if (scratchCodes.length < count) {
+      scratchCodes = new int[Gatherer.roundCapacity(count)];
+    }
+    source.readCodes(columnIndex, start, count, scratchCodes);
+    DictionaryColumn column = new DictionaryColumn(dictionary, scratchCodes, null);
+    if (!tryAppendCodes(column, null, 0, count)) {
+      copyRows(column, null, 0, count);
+    }
+    finishRange(sourceNulls, start, count);
+  }
+
+  /** Appends the 64-bit {@code values} named by {@code rows[offset, offset + count)}, widened. */
+  public void appendSelectedIntegers(long[] values, int[] rows, int offset, int count) {
+    reserveRows(count);
+    Gatherer.gather(values, rows, offset, count, longs, rowCount);
+    if (physicalType == PhysicalType.INT128) {
+      long[] lowWords = longs;
+      long[] highWords = highs;
+      for (int row = rowCount, end = rowCount + count; row < end; row++) {
+        highWords[row] = lowWords[row] >> 63;
+      }
+    }
+    rowCount += count;
+  }
+
+  /**
+   * Returns the first {@code count} rows of {@code column} as codes of this builder's dictionary if
+   * that is possible, and else {@code column}. The result is valid until the next call.
+   */
+  ColumnVector translateCodes(ColumnVector column, int count) {
+    DictionaryUnifier codes = unifier;
+    if (codes == null
+        || (column instanceof DictionaryColumn encoded
+            && encoded.dictionary().equals(codes.getDictionary()))) {
+      return column;
+    }
+    if (scratchCodes.length < count) {
+      scratchCodes = new int[Gatherer.roundCapacity(count)];
+    }
+    if (codes.tryEncode((BytesColumn) column, null, 0, count, scratchCodes, 0)) {
+      return new DictionaryColumn(codes.getDictionary(), scratchCodes, column.nulls());
+    }
+    replaceCodesByStrings();
+    return column;
+  }
+
+  /** Stores the codes of the rows that {@link #copyRows} would copy, or leaves only strings. */
+  private boolean tryAppendCodes(BytesColumn column, int @Nullable [] rows, int offset, int count) {
+    if (unifier != null && unifier.tryEncode(column, rows, offset, count, starts, rowCount)) {
+      return true;
+    }
+    replaceCodesByStrings();
+    if (keepsDictionaries && rowCount == 0) {
+      dataLength = 0;
+      unifier = DictionaryUnifier.tryCreate(column);
+    }
+    return unifier != null && unifier.tryEncode(column, rows, offset, count, starts, rowCount);
+  }
+
+  private void replaceCodesByStrings() {
+    if (unifier != null) {
+      int count = rowCount;
+      BytesColumn codes = new DictionaryColumn(unifier.getDictionary(), starts, null);
+      // An earlier view keeps the codes.
+      starts = new int[capacity];
+      unifier = null;
+      rowCount = 0;
+      copyRows(codes, null, 0, count);
+      rowCount = count;
+    }
   }
 
   /** Appends a range of strings, of which row i is {@code source[offsets[i], offsets[i + 1])}. */
   void appendConsecutive(
       byte[] source, int[] offsets, boolean @Nullable [] sourceNulls, int start, int count) {
+    replaceCodesByStrings();
     int length = offsets[start + count] - offsets[start];
     reserveRows(count);
     reserveBytes(length);
@@ -213,6 +319,7 @@ public final class ColumnBuilder {
         Gatherer.gather(column.high(), rows, offset, count, highs, rowCount);
         Gatherer.gather(column.low(), rows, offset, count, longs, rowCount);
       }
+      case BytesColumn column when tryAppendCodes(column, rows, offset, count) -> {}
       case BytesColumn column -> copyRows(column, rows, offset, count);
     }
     boolean[] sourceNulls = source.nulls();

@@ -119,9 +119,11 @@ public final class Hashing {
           hashes[row] = combine(hashes[row], nulls, row, values[row]);
         }
       }
-      case DictionaryColumn encoded when encoded.dictionary().getSize() <= rowCount / 2 ->
-          combineCodes(encoded, rowCount, hashes);
+      case DictionaryColumn encoded -> combineCodes(encoded, rowCount, hashes);
       case BytesColumn bytes -> combineBytes(bytes, rowCount, hashes);
+      case Int128Column(long[] highs, long[] lows, var _)
+          when nulls == null && type.kind() != TypeKind.INTERVAL ->
+          combineWordPairs(highs, lows, rowCount, hashes);
       case Int128Column(long[] highs, long[] lows, var _) when type.kind() != TypeKind.INTERVAL -> {
         for (int row = 0; row < rowCount; row++) {
           hashes[row] = combine(hashes[row], nulls, row, mix(highs[row]) + lows[row]);
@@ -147,16 +149,30 @@ public final class Hashing {
     }
   }
 
+  private static void combineWordPairs(long[] highs, long[] lows, int rowCount, long[] hashes) {
+    for (int row = 0; row < rowCount; row++) {
+      hashes[row] = hashes[row] * GOLDEN_RATIO + mix(highs[row]) + lows[row];
+    }
+    for (int row = 0; row < rowCount; row++) {
+      hashes[row] = mix(hashes[row]);
+    }
+  }
+
   private static void combineCodes(DictionaryColumn column, int rowCount, long[] hashes) {
-    int[] offsets = column.dictionary().getOffsets();
-    long[] entryHashes = new long[column.dictionary().getSize()];
-    for (int code = 0; code < entryHashes.length; code++) {
-      entryHashes[code] = foldBytes(column.data(), offsets[code], offsets[code + 1]);
+    long[] entryHashes = column.dictionary().findEntryHashes(rowCount);
+    if (entryHashes == null) {
+      combineBytes(column, rowCount, hashes);
+      return;
     }
     int[] codes = column.codes();
     boolean[] nulls = column.nulls();
+    // Two loops, because only the second one is vectorized.
     for (int row = 0; row < rowCount; row++) {
-      hashes[row] = combine(hashes[row], nulls, row, entryHashes[codes[row]]);
+      long value = nulls != null && nulls[row] ? NULL_HASH : entryHashes[codes[row]];
+      hashes[row] = hashes[row] * GOLDEN_RATIO + value;
+    }
+    for (int row = 0; row < rowCount; row++) {
+      hashes[row] = mix(hashes[row]);
     }
   }
 

@@ -5,6 +5,7 @@ import io.wharf.type.Type;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchCodec;
 import io.wharf.vector.BatchSink;
+import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
 import java.util.Arrays;
 import java.util.List;
@@ -21,7 +22,7 @@ final class PageWriter implements BatchSink {
   private final Consumer<byte[]> pages;
 
   /** Empty until a row is buffered. */
-  private List<PageColumn> pending = List.of();
+  private List<ColumnBuilder> pending = List.of();
 
   private int pendingRowCount;
 
@@ -56,19 +57,19 @@ final class PageWriter implements BatchSink {
       ColumnVector[] columns = new ColumnVector[pending.size()];
       Arrays.setAll(columns, i -> pending.get(i).getView());
       pages.accept(codec.encode(new Batch(pendingRowCount, columns)));
-      pending.forEach(PageColumn::reset);
+      pending.forEach(ColumnBuilder::reset);
       pendingRowCount = 0;
     }
   }
 
   private void reserveRows(int count) {
     long stringBytes = 0;
-    for (PageColumn column : pending) {
+    for (ColumnBuilder column : pending) {
       stringBytes += column.getStringBytes();
     }
     if (pending.size() < types.size() || stringBytes > MAX_BUFFERED_BYTES) {
       finish();
-      pending = types.stream().map(PageColumn::new).toList();
+      pending = types.stream().map(ColumnBuilder::createKeepingDictionaries).toList();
     } else if (pendingRowCount + count > Batch.MAX_ROWS) {
       finish();
     }

@@ -1,6 +1,7 @@
 package io.wharf.exec.aggregate;
 
-import io.wharf.vector.Hashing;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.LongBuffer;
@@ -9,16 +10,26 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A set of 64-bit values: a bitset over one window, and a hash table for the rest. The window is
- * chosen from the values themselves, whenever the table is full. Not thread-safe.
+ * A set of 64-bit values: a bitset over one window, and a list for the rest. Adding to the list
+ * looks nothing up. Whenever it has grown by a factor, it is compacted: its values move to the
+ * window if they are dense enough, and otherwise lose their repetitions. Not thread-safe.
  *
- * <p>Invariant: the table holds no value inside the window.
+ * <p>Invariant: after a compaction, the list holds distinct values outside the window.
  */
 final class AdaptiveLongSet {
+  private static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long[] EMPTY = {};
-  private static final int MAX_PENDING_COUNT = 1024;
+  private static final int MIN_COMPACTED_COUNT = 1024;
+
+  /** The list may grow by this many values between compactions, or by half if that is more. */
+  private static final int MAX_REPEATED_COUNT = 1 << 20;
+
   private static final int MAX_WORD_COUNT = 1 << 26;
-  private static final int HEADER_BYTES = 1 + Long.BYTES + Integer.BYTES;
+
+  /** The tag, the window's position and length, and the list's length, minimum and value width. */
+  private static final int HEADER_BYTES = 2 + 2 * (Long.BYTES + Integer.BYTES);
+
   private static final byte PLAIN_TAG = 0;
 
   /** More values of one range take less memory, and fewer serialized bytes, in the window. */
@@ -34,19 +45,21 @@ final class AdaptiveLongSet {
   private static final int MAX_SPARSE_VALUES_PER_WORD = 4;
 
   private final int maxWordsPerValue;
+
   private long firstWord;
   private long[] words = EMPTY;
 
-  /** Open addressing; 0 marks an empty slot, and {@code hasZero} stands for the value. */
-  private long[] slots = EMPTY;
+  private long[] list = EMPTY;
+  private int listCount;
 
-  private int slotValueCount;
-  private boolean hasZero;
+  /** The length of the list after the last compaction, or -1 if the window has changed since. */
+  private int compactedCount;
 
-  /** Values that may repeat any others. A small partial state is sent without hashing them. */
-  private long[] pending = EMPTY;
+  /** The values that compactions have removed from the list. */
+  private long removedCount;
 
-  private int pendingCount;
+  /** The length from which the list is compacted before it grows. */
+  private int compactionThreshold = MIN_COMPACTED_COUNT;
 
   /** Further values that may repeat any others, which arrived as runs of one range. */
   private @Nullable RangeSet range;
@@ -66,43 +79,39 @@ final class AdaptiveLongSet {
     return true;
   }
 
+  boolean hasWindow() {
+    return words.length > 0;
+  }
+
   void add(long value) {
-    if (tryAddToWindow(value)) {
-      return;
+    if (!tryAddToWindow(value)) {
+      reserveList(1);
+      list[listCount++] = value;
     }
-    if (pendingCount == MAX_PENDING_COUNT) {
-      flushPending();
-    } else if (pendingCount == pending.length) {
-      growPending(pendingCount);
-    }
-    pending[pendingCount++] = value;
   }
 
   void addValues(long[] values, int start, int end) {
-    if (words.length == 0 && pendingCount == 0 && slots.length == 0 && start < end) {
+    if (!hasWindow() && listCount == 0 && start < end) {
       RangeSet target = range != null ? range : new RangeSet(values[start] >> RangeSet.RANGE_BITS);
       if (target.tryAddValues(values, start, end)) {
         setRange(target);
         return;
       }
     }
-    int count = pendingCount + end - start;
-    if (words.length > 0 || count > MAX_PENDING_COUNT) {
+    if (hasWindow()) {
       for (int i = start; i < end; i++) {
         add(values[i]);
       }
       return;
     }
-    if (count > pending.length) {
-      growPending(count);
-    }
-    System.arraycopy(values, start, pending, pendingCount, end - start);
-    pendingCount = count;
+    reserveList(end - start);
+    System.arraycopy(values, start, list, listCount, end - start);
+    listCount += end - start;
   }
 
   /** Takes ownership of {@code added}. */
   private void addRange(RangeSet added) {
-    if (words.length == 0 && (range == null || range.tryAddAll(added))) {
+    if (!hasWindow() && (range == null || range.tryAddAll(added))) {
       setRange(range == null ? added : range);
     } else {
       added.forEachValue(this::add);
@@ -126,39 +135,75 @@ final class AdaptiveLongSet {
 
   /** Returns the {@link #range} if it has all values, and otherwise null. */
   private @Nullable RangeSet findOnlyRange() {
-    return words.length == 0 && slots.length == 0 && pendingCount == 0 ? range : null;
+    return !hasWindow() && listCount == 0 ? range : null;
   }
 
-  private void growPending(int count) {
-    pending = Arrays.copyOf(pending, Math.clamp(4L * count, 4, MAX_PENDING_COUNT));
-  }
-
-  /** Moves the pending values into the window, if that stays dense enough, or else the table. */
-  private void flushPending() {
-    int count = pendingCount;
-    pendingCount = 0;
-    long minimum = Long.MAX_VALUE;
-    long maximum = Long.MIN_VALUE;
-    for (int i = 0; i < count; i++) {
-      minimum = Math.min(minimum, pending[i]);
-      maximum = Math.max(maximum, pending[i]);
-    }
-    if (count > 0) {
-      boolean _ = coverWords(minimum >> 6, maximum >> 6, (long) maxWordsPerValue * count);
-    }
-    for (int i = 0; i < count; i++) {
-      addDistinct(pending[i]);
-    }
-  }
-
-  private void addDistinct(long value) {
-    if (tryAddToWindow(value)) {
+  private void reserveList(int addedCount) {
+    if (addedCount <= list.length - listCount) {
       return;
     }
-    if (2 * slotValueCount >= slots.length) {
-      reorganize();
+    if (listCount > 0 && (long) listCount + addedCount > compactionThreshold) {
+      compactList();
     }
-    insert(value);
+    long count = (long) listCount + addedCount;
+    if (count > list.length - list.length / 4) {
+      long capacity = Math.clamp(4L * list.length, count, Math.max(count, compactionThreshold));
+      list = Arrays.copyOf(list, States.computeCapacity(0, capacity));
+    }
+  }
+
+  private void compactList() {
+    if (listCount == compactedCount) {
+      return;
+    }
+    int oldCount = listCount;
+    long windowCount = countWindowValues();
+    // Repetitions must not justify a large window, so most values count only once they are gone.
+    moveListToWindow(windowCount + Math.min(listCount, MIN_COMPACTED_COUNT));
+    listCount = RadixDeduplicator.removeRepetitions(list, listCount);
+    if (listCount > MIN_COMPACTED_COUNT) {
+      moveListToWindow(windowCount + listCount);
+    }
+    compactedCount = listCount;
+    removedCount += oldCount - listCount;
+    // Compacting a list with few repetitions gains little, and counting a window takes its time.
+    long growth = (hasFewRepetitions(4L * listCount) ? 7L : 3L) * listCount;
+    long threshold = listCount + Math.min(growth, Math.max(MAX_REPEATED_COUNT, listCount / 2));
+    compactionThreshold =
+        Math.clamp(threshold + words.length / 4, MIN_COMPACTED_COUNT, Integer.MAX_VALUE - 16);
+  }
+
+  /**
+   * Predicts whether under a quarter of a list of {@code length} are repetitions. Among random
+   * values, their share grows at most in proportion to the length.
+   */
+  private boolean hasFewRepetitions(long length) {
+    return compactedCount >= MIN_COMPACTED_COUNT / 2
+        && length <= 8L * compactedCount
+        && 4.0 * removedCount * length < (double) compactedCount * compactedCount;
+  }
+
+  /** Extends the window over the list if {@code valueCount} justifies that, and fills it. */
+  private void moveListToWindow(long valueCount) {
+    long[] values = list;
+    long minimum = Long.MAX_VALUE;
+    long maximum = Long.MIN_VALUE;
+    for (int i = 0; i < listCount; i++) {
+      minimum = Math.min(minimum, values[i]);
+      maximum = Math.max(maximum, values[i]);
+    }
+    if (listCount > 0) {
+      boolean _ = coverWords(minimum >> 6, maximum >> 6, maxWordsPerValue * valueCount);
+    }
+    if (hasWindow()) {
+      int keptCount = 0;
+      for (int i = 0; i < listCount; i++) {
+        if (!tryAddToWindow(values[i])) {
+          values[keptCount++] = values[i];
+        }
+      }
+      listCount = keptCount;
+    }
   }
 
   long countValues() {
@@ -167,12 +212,12 @@ final class AdaptiveLongSet {
       return onlyRange.deduplicate();
     }
     flushRange();
-    flushPending();
-    return countFlushedValues();
+    compactList();
+    return countWindowValues() + listCount;
   }
 
-  private long countFlushedValues() {
-    long count = slotValueCount + (hasZero ? 1L : 0L);
+  private long countWindowValues() {
+    long count = 0;
     for (long word : words) {
       count += Long.bitCount(word);
     }
@@ -182,15 +227,14 @@ final class AdaptiveLongSet {
   long getRetainedBytes() {
     return 64
         + 8L * words.length
-        + 8L * slots.length
-        + 8L * pending.length
+        + 8L * list.length
         + (range == null ? 0 : range.getRetainedBytes());
   }
 
   /**
    * Returns the set in the format of {@link RangeSet} if it is a sparse subset of one range.
    * Otherwise returns the window, if it is smaller than a list of its values, and a list of the
-   * others.
+   * others. That list has offsets from its minimum, in as few whole bytes as the greatest needs.
    */
   byte[] serialize() {
     RangeSet onlyRange = findOnlyRange();
@@ -198,8 +242,12 @@ final class AdaptiveLongSet {
       return onlyRange.serialize();
     }
     flushRange();
-    long windowCount = countFlushedValues() - slotValueCount - (hasZero ? 1 : 0);
+    if (listCount > MIN_RANGE_VALUE_COUNT && (hasWindow() || !hasFewRepetitions(listCount))) {
+      compactList();
+    }
+    long windowCount = countWindowValues();
     if (words.length <= MAX_RANGE_WORD_COUNT
+        && listCount <= MAX_RANGE_VALUE_COUNT
         && windowCount <= (long) MAX_SPARSE_VALUES_PER_WORD * words.length) {
       long[] values = listValues((int) windowCount);
       RangeSet all = new RangeSet(values.length == 0 ? 0 : values[0] >> RangeSet.RANGE_BITS);
@@ -207,24 +255,41 @@ final class AdaptiveLongSet {
         return all.serialize();
       }
     }
-    int wordCount = windowCount >= words.length ? words.length : 0;
-    long[] values = listValues(wordCount > 0 ? 0 : (int) windowCount);
-    int length = States.computeCapacity(0, HEADER_BYTES + 8L * wordCount + 8L * values.length);
-    ByteBuffer output = ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
-    output.put(PLAIN_TAG).putLong(firstWord).putInt(wordCount);
-    output.asLongBuffer().put(words, 0, wordCount).put(values);
-    return output.array();
+    if (windowCount >= words.length) {
+      return serializePlain(words.length, list, listCount);
+    }
+    long[] values = listValues((int) windowCount);
+    return serializePlain(0, values, values.length);
   }
 
-  /** Lists the values outside the window, and its own unless {@code windowCount} is 0. */
-  private long[] listValues(int windowCount) {
-    LongBuffer list =
-        LongBuffer.allocate(windowCount + slotValueCount + (hasZero ? 1 : 0) + pendingCount);
-    for (int i = 0; windowCount > 0 && i < words.length; i++) {
-      forEachBit(firstWord + i, words[i], list::put);
+  private byte[] serializePlain(int wordCount, long[] values, int valueCount) {
+    long minimum = Long.MAX_VALUE;
+    long maximum = Long.MIN_VALUE;
+    for (int i = 0; i < valueCount; i++) {
+      minimum = Math.min(minimum, values[i]);
+      maximum = Math.max(maximum, values[i]);
     }
-    forEachTableValue(slots, hasZero, list::put);
-    return list.put(pending, 0, pendingCount).array();
+    int width = Long.BYTES - Long.numberOfLeadingZeros(maximum - minimum) / Byte.SIZE;
+    // Each value is written as a whole word, so the last one needs padding.
+    long length = HEADER_BYTES + 8L * wordCount + (long) width * valueCount + Long.BYTES - width;
+    byte[] bytes = new byte[States.computeCapacity(0, length)];
+    ByteBuffer output = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+    output.put(PLAIN_TAG).putLong(firstWord).putInt(wordCount);
+    output.putInt(valueCount).putLong(minimum).put((byte) width);
+    output.asLongBuffer().put(words, 0, wordCount);
+    for (int i = 0, index = HEADER_BYTES + Long.BYTES * wordCount; i < valueCount; i++) {
+      LONG_VIEW.set(bytes, index + i * width, values[i] - minimum);
+    }
+    return bytes;
+  }
+
+  /** Lists all values, of which the window has {@code windowCount}. */
+  private long[] listValues(int windowCount) {
+    LongBuffer values = LongBuffer.allocate(windowCount + listCount);
+    for (int i = 0; i < words.length; i++) {
+      forEachBit(firstWord + i, words[i], values::put);
+    }
+    return values.put(list, 0, listCount).array();
   }
 
   /** Adds the values of a result of {@link #serialize}. */
@@ -237,24 +302,29 @@ final class AdaptiveLongSet {
         ByteBuffer.wrap(data, start + 1, end - start - 1).order(ByteOrder.LITTLE_ENDIAN);
     long otherFirstWord = input.getLong();
     int wordCount = input.getInt();
+    int valueCount = input.getInt();
+    long minimum = input.getLong();
+    int width = input.get();
     if (wordCount > 0) {
       long[] otherWords = new long[wordCount];
       input.asLongBuffer().get(otherWords);
       addWords(otherFirstWord, otherWords, 0, wordCount);
-      input.position(input.position() + Long.BYTES * wordCount);
     }
-    while (input.hasRemaining()) {
-      add(input.getLong());
+    reserveList(valueCount);
+    long[] values = list;
+    long mask = width == 0 ? 0 : -1L >>> (Long.SIZE - Byte.SIZE * width);
+    int index = input.position() + Long.BYTES * wordCount;
+    for (int i = 0, offset = listCount; i < valueCount; i++) {
+      values[offset + i] = minimum + ((long) LONG_VIEW.get(data, index + i * width) & mask);
     }
+    listCount += valueCount;
   }
 
   void addAll(AdaptiveLongSet other) {
-    long[] otherWords = other.words;
-    if (otherWords.length > 0) {
-      addWords(other.firstWord, otherWords, 0, otherWords.length);
+    if (other.hasWindow()) {
+      addWords(other.firstWord, other.words, 0, other.words.length);
     }
-    forEachTableValue(other.slots, other.hasZero, this::add);
-    addValues(other.pending, 0, other.pendingCount);
+    addValues(other.list, 0, other.listCount);
     if (other.range != null) {
       addRange(other.range.copy());
     }
@@ -265,10 +335,10 @@ final class AdaptiveLongSet {
    * firstSourceWord}.
    */
   void addWords(long firstSourceWord, long[] source, int start, int wordCount) {
-    if (words.length == 0) {
+    compactedCount = -1;
+    if (!hasWindow()) {
       firstWord = firstSourceWord;
       words = Arrays.copyOfRange(source, start, start + wordCount);
-      rehash(slots.length);
     } else if (coverWords(
         firstSourceWord, firstSourceWord + wordCount - 1, 2L * (wordCount + words.length))) {
       long[] window = words;
@@ -283,25 +353,9 @@ final class AdaptiveLongSet {
     }
   }
 
-  /** Makes room in the table, by moving its values into a wider window or else by growing it. */
-  private void reorganize() {
-    long minimum = hasZero ? 0 : Long.MAX_VALUE;
-    long maximum = hasZero ? 0 : Long.MIN_VALUE;
-    for (long value : slots) {
-      if (value != 0) {
-        minimum = Math.min(minimum, value);
-        maximum = Math.max(maximum, value);
-      }
-    }
-    if (slotValueCount == 0
-        || !coverWords(minimum >> 6, maximum >> 6, maxWordsPerValue * countFlushedValues())) {
-      rehash(States.computeCapacity(slots.length, 2L * slots.length));
-    }
-  }
-
   /** Extends the window over [first, last] unless it would then exceed {@code maxWordCount}. */
   private boolean coverWords(long first, long last, long maxWordCount) {
-    boolean hasWindow = words.length > 0;
+    boolean hasWindow = hasWindow();
     long lastWord = firstWord + words.length - 1;
     boolean growsDown = !hasWindow || first < firstWord;
     boolean growsUp = !hasWindow || last > lastWord;
@@ -324,46 +378,7 @@ final class AdaptiveLongSet {
     }
     words = window;
     firstWord = newFirstWord;
-    rehash(slots.length);
     return true;
-  }
-
-  private void rehash(int slotCount) {
-    long[] previousSlots = slots;
-    boolean hadZero = hasZero;
-    slots = new long[slotCount];
-    slotValueCount = 0;
-    hasZero = false;
-    forEachTableValue(previousSlots, hadZero, this::insert);
-  }
-
-  private void insert(long value) {
-    if (tryAddToWindow(value)) {
-      return;
-    }
-    if (value == 0) {
-      hasZero = true;
-      return;
-    }
-    int mask = slots.length - 1;
-    // Seeding by the size keeps the iteration order of one table from clustering in a smaller one.
-    int index = (int) Hashing.mix(value + mask) & mask;
-    while (slots[index] != 0 && slots[index] != value) {
-      index = (index + 1) & mask;
-    }
-    slotValueCount += slots[index] == 0 ? 1 : 0;
-    slots[index] = value;
-  }
-
-  private static void forEachTableValue(long[] table, boolean includesZero, LongConsumer action) {
-    if (includesZero) {
-      action.accept(0);
-    }
-    for (long value : table) {
-      if (value != 0) {
-        action.accept(value);
-      }
-    }
   }
 
   private static void forEachBit(long wordIndex, long word, LongConsumer action) {

@@ -184,7 +184,7 @@ public final class CompleteAggregation implements Producer {
   }
 
   private BatchBuilder createInputBuffer() {
-    return new BatchBuilder(Expressions.getTypes(node.input().outputs()));
+    return BatchBuilder.createKeepingDictionaries(Expressions.getTypes(node.input().outputs()));
   }
 
   private static boolean emitGroups(

@@ -111,6 +111,52 @@ final class DenseKeyEncoder {
     return result;
   }
 
+  /**
+   * Stores at {@code idsByCode[code]} the index of each row of {@code keys} that has a code in the
+   * current layout. Returns false, and stores nothing, if that code is unknown or not unique.
+   */
+  boolean tryStoreIds(Batch keys, int[] idsByCode) {
+    for (int i = 0; i < valueCounts.length; i++) {
+      Dictionary dictionary = dictionaries[i];
+      boolean hasUniqueDigits =
+          dictionary == null
+              ? recentVersions[i] == 0
+              : (keys.rowCount() == 0
+                      || (keys.getColumn(i) instanceof DictionaryColumn column
+                          && column.dictionary().equals(dictionary)))
+                  && dictionary.hasDistinctEntries();
+      if (!hasUniqueDigits) {
+        return false;
+      }
+    }
+    for (int row = 0; row < keys.rowCount(); row++) {
+      int code = findCode(keys, row);
+      if (code >= 0) {
+        idsByCode[code] = row;
+      }
+    }
+    return true;
+  }
+
+  /** Returns -1 if the row is outside the layout. */
+  private int findCode(Batch keys, int row) {
+    int code = 0;
+    for (int i = valueCounts.length - 1; i >= 0; i--) {
+      ColumnVector column = keys.getColumn(i);
+      long digit =
+          column.isNull(row)
+              ? valueCounts[i]
+              : column instanceof DictionaryColumn encoded
+                  ? encoded.codes()[row]
+                  : ((LongColumn) column).values()[row] - minimums[i];
+      if (Long.compareUnsigned(digit, column.isNull(row) ? getRadix(i) : valueCounts[i]) >= 0) {
+        return -1;
+      }
+      code = code * getRadix(i) + (int) digit;
+    }
+    return code;
+  }
+
   private void addDigits(int index, ColumnVector column, int rowCount, int stride, int[] addends) {
     int[] sums = codes;
     boolean[] nulls = column.nulls();

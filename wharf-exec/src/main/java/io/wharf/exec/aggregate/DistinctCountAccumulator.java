@@ -5,6 +5,7 @@ import io.wharf.vector.BytesColumn;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.LongColumn;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** {@code count(DISTINCT x)} of 64-bit values, with one {@link AdaptiveLongSet} for each group. */
@@ -15,9 +16,7 @@ final class DistinctCountAccumulator implements Accumulator {
   private static final int EAGER_WORDS_PER_VALUE = 64;
   private static final int COMPACT_WORDS_PER_VALUE = 2;
 
-  /** Fewer sets soon become bitsets, and more would get too few values from each buffer. */
-  private static final int MIN_BUFFERED_GROUP_COUNT = EAGER_GROUP_COUNT + 1;
-
+  /** More sets would get too few values from each buffer. */
   private static final int MAX_BUFFERED_GROUP_COUNT = 8192;
 
   private final GroupedValueBuffer buffer = new GroupedValueBuffer();
@@ -56,8 +55,14 @@ final class DistinctCountAccumulator implements Accumulator {
       return;
     }
     int firstMiss = addToWindows(sets, ids, values, 0, rowCount);
-    if (setCount >= MIN_BUFFERED_GROUP_COUNT && setCount <= MAX_BUFFERED_GROUP_COUNT) {
-      if (buffer.appendRows(ids, values, firstMiss, rowCount)) {
+    if (firstMiss == rowCount) {
+      return;
+    }
+    boolean hasFewSets = setCount <= EAGER_GROUP_COUNT;
+    if (setCount <= MAX_BUFFERED_GROUP_COUNT && !(hasFewSets && hasAnyWindow())) {
+      if (groups.isConstant()) {
+        addRun(groups.getConstantGroup(), values, firstMiss, rowCount);
+      } else if (buffer.appendRows(ids, values, firstMiss, rowCount) || hasFewSets) {
         drainBuffer();
       }
       return;
@@ -87,13 +92,17 @@ final class DistinctCountAccumulator implements Accumulator {
   }
 
   private void drainBuffer() {
-    buffer.drainRuns(
-        setCount,
-        (group, values, start, end) -> {
-          setBytes -= sets[group].getRetainedBytes();
-          sets[group].addValues(values, start, end);
-          setBytes += sets[group].getRetainedBytes();
-        });
+    buffer.drainRuns(setCount, this::addRun);
+  }
+
+  private void addRun(int group, long[] values, int start, int end) {
+    setBytes -= sets[group].getRetainedBytes();
+    sets[group].addValues(values, start, end);
+    setBytes += sets[group].getRetainedBytes();
+  }
+
+  private boolean hasAnyWindow() {
+    return Arrays.stream(sets, 0, setCount).anyMatch(AdaptiveLongSet::hasWindow);
   }
 
   @Override

@@ -2,7 +2,6 @@ package io.wharf.exec.aggregate;
 
 import io.wharf.type.Int128;
 import io.wharf.type.Type;
-import io.wharf.type.TypeKind;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BytesColumn;
 import io.wharf.vector.ColumnBuilder;
@@ -15,28 +14,43 @@ import java.util.Arrays;
  * {@code sum} and {@code avg} of integers and decimals.
  *
  * <p>Invariant: a group's sum is {@code high * 2^64 + low} with a signed {@code low}, so adding a
- * 64-bit value touches the high word only on overflow.
+ * 64-bit value touches the high word only on overflow. The high words are allocated by the first
+ * overflow, and only an average counts its values, so that many groups fit the CPU cache.
  */
 final class ExactSumAccumulator implements InvertibleAccumulator {
+  // The words of a serialized state.
   private static final int LOW = 0;
   private static final int COUNT = 1;
   private static final int HIGH = 2;
-  private static final int WIDTH = 3;
 
   private final boolean average;
   private final int inputScale;
   private final Type resultType;
+
+  /** A group has {@code 1 << widthShift} words: its low word and, for an average, its count. */
+  private final int widthShift;
+
   private long[] words = {};
+
+  /** Lacks the last groups if their high words are 0. */
+  private long[] highs = {};
+
+  /** Whether each group has a value. Empty for an average. */
+  private boolean[] valueFlags = {};
 
   ExactSumAccumulator(boolean average, int inputScale, Type resultType) {
     this.average = average;
+    this.widthShift = average ? 1 : 0;
     this.inputScale = inputScale;
     this.resultType = resultType;
   }
 
   @Override
   public void reserveGroups(int groupCount) {
-    words = States.grow(words, (long) WIDTH * groupCount);
+    words = States.grow(words, (long) groupCount << widthShift);
+    if (!average && valueFlags.length < words.length) {
+      valueFlags = Arrays.copyOf(valueFlags, words.length);
+    }
   }
 
   @Override
@@ -63,18 +77,24 @@ final class ExactSumAccumulator implements InvertibleAccumulator {
       }
     } else {
       int[] ids = groups.getIds();
-      for (int row = addUntilOverflow(words, ids, values, 0, rowCount);
+      for (int row = addUntilOverflow(ids, values, 0, rowCount);
           row < rowCount;
-          row = addUntilOverflow(words, ids, values, row + 1, rowCount)) {
+          row = addUntilOverflow(ids, values, row + 1, rowCount)) {
         add(ids[row], values[row], 1);
       }
     }
   }
 
   /** Returns the first row from {@code start} on that would overflow a low word, or {@code end}. */
-  private static int addUntilOverflow(long[] words, int[] ids, long[] values, int start, int end) {
+  private int addUntilOverflow(int[] ids, long[] values, int start, int end) {
+    return average
+        ? addAndCount(words, ids, values, start, end)
+        : addAndFlag(words, valueFlags, ids, values, start, end);
+  }
+
+  private static int addAndCount(long[] words, int[] ids, long[] values, int start, int end) {
     for (int row = start; row < end; row++) {
-      int offset = WIDTH * ids[row];
+      int offset = 2 * ids[row];
       long previous = words[offset + LOW];
       long sum = previous + values[row];
       if (((previous ^ sum) & (values[row] ^ sum)) < 0) {
@@ -82,6 +102,21 @@ final class ExactSumAccumulator implements InvertibleAccumulator {
       }
       words[offset + LOW] = sum;
       words[offset + COUNT]++;
+    }
+    return end;
+  }
+
+  private static int addAndFlag(
+      long[] lows, boolean[] flags, int[] ids, long[] values, int start, int end) {
+    for (int row = start; row < end; row++) {
+      int group = ids[row];
+      long previous = lows[group];
+      long sum = previous + values[row];
+      if (((previous ^ sum) & (values[row] ^ sum)) < 0) {
+        return row;
+      }
+      lows[group] = sum;
+      flags[group] = true;
     }
     return end;
   }
@@ -102,12 +137,23 @@ final class ExactSumAccumulator implements InvertibleAccumulator {
     }
   }
 
+  /** A sum cannot tell when no value is left. */
+  @Override
+  public boolean isInvertible() {
+    return average;
+  }
+
   @Override
   public void negateStates() {
-    for (int offset = 0; offset + WIDTH <= words.length; offset += WIDTH) {
+    if (!average) {
+      throw new IllegalStateException("a sum without a count of its values cannot be negated");
+    }
+    Arrays.setAll(highs, group -> -highs[group]);
+    for (int offset = 0; offset + COUNT < words.length; offset += 2) {
       // The negation of the least low word is 2^64 plus that word.
-      words[offset + HIGH] =
-          -words[offset + HIGH] + (words[offset + LOW] == Long.MIN_VALUE ? 1 : 0);
+      if (words[offset + LOW] == Long.MIN_VALUE) {
+        addHigh(offset / 2, 1);
+      }
       words[offset + LOW] = -words[offset + LOW];
       words[offset + COUNT] = -words[offset + COUNT];
     }
@@ -115,75 +161,71 @@ final class ExactSumAccumulator implements InvertibleAccumulator {
 
   @Override
   public void appendState(int group, ColumnBuilder output) {
-    int offset = WIDTH * group;
-    if (words[offset + COUNT] == 0) {
+    if (!hasValue(group)) {
       output.appendNull();
     } else if (average) {
-      States.appendWords(output, words[offset + LOW], words[offset + COUNT], getHigh(offset));
+      States.appendWords(output, getLow(group), getCount(group), getHigh(group));
     } else {
-      output.appendInt128(getHigh(offset), words[offset + LOW]);
+      output.appendInt128(getHigh(group), getLow(group));
     }
   }
 
   @Override
   public void appendResult(int group, ColumnBuilder output) {
-    int offset = WIDTH * group;
-    if (words[offset + COUNT] == 0) {
+    if (!hasValue(group)) {
       output.appendNull();
       return;
     }
-    Int128 result = new Int128().set(getHigh(offset), words[offset + LOW]);
+    Int128 result = new Int128().set(getHigh(group), getLow(group));
     if (average) {
-      result.divideSum(inputScale, words[offset + COUNT], resultType);
+      result.divideSum(inputScale, getCount(group), resultType);
     }
     Accumulators.appendExactResult(result, resultType, output);
   }
 
   @Override
   public void appendStates(int[] groups, int start, int end, ColumnBuilder output) {
-    if (average || !tryAppendNarrowSums(groups, start, end, output)) {
+    if (!tryAppendNarrowSums(groups, start, end, output)) {
       InvertibleAccumulator.super.appendStates(groups, start, end, output);
     }
   }
 
   @Override
   public void appendResults(int[] groups, int start, int end, ColumnBuilder output) {
-    if (average
-        || resultType.kind() != TypeKind.DECIMAL
-        || !tryAppendNarrowSums(groups, start, end, output)) {
+    if (resultType.isDecimalFloat() || !tryAppendNarrowSums(groups, start, end, output)) {
       InvertibleAccumulator.super.appendResults(groups, start, end, output);
     }
   }
 
   /**
-   * Appends the sums as decimals, or nothing and returns false if one is NULL or exceeds 64 bits.
-   * Such sums are within the precision of every result type.
+   * Appends the sums, or nothing and returns false if one is NULL or may exceed 64 bits. Other sums
+   * are within the precision of every result type.
    */
   private boolean tryAppendNarrowSums(int[] groups, int start, int end, ColumnBuilder output) {
-    long[] lows = new long[end - start];
-    long[] highs = new long[lows.length];
-    long[] sums = words;
-    for (int i = 0; i < lows.length; i++) {
-      int offset = WIDTH * groups[start + i];
-      if (sums[offset + HIGH] != 0 || sums[offset + COUNT] == 0) {
+    if (average || highs.length > 0) {
+      return false;
+    }
+    boolean[] flags = valueFlags;
+    for (int i = start; i < end; i++) {
+      if (!flags[groups[i]]) {
         return false;
       }
-      lows[i] = sums[offset + LOW];
-      highs[i] = lows[i] >> 63;
     }
-    output.appendRange(new Int128Column(highs, lows, null), 0, lows.length);
+    output.appendSelectedIntegers(words, groups, start, end - start);
     return true;
   }
 
   @Override
   public boolean tryClear() {
     Arrays.fill(words, 0);
+    Arrays.fill(valueFlags, false);
+    highs = new long[0];
     return true;
   }
 
   @Override
   public long getRetainedBytes() {
-    return 8L * words.length;
+    return 8L * words.length + 8L * highs.length + valueFlags.length;
   }
 
   /** Returns whether every sum of the column's values fits in 64 bits. */
@@ -253,33 +295,50 @@ final class ExactSumAccumulator implements InvertibleAccumulator {
   private void addWide(int group, long high, long low, long count) {
     add(group, low, count);
     if (high != low >> 63) {
-      addHigh(WIDTH * group, high);
-      addHigh(WIDTH * group, low >>> 63);
+      addHigh(group, high);
+      addHigh(group, low >>> 63);
     }
   }
 
   private void add(int group, long value, long count) {
-    int offset = WIDTH * group;
+    int offset = group << widthShift;
     long previous = words[offset + LOW];
     long sum = previous + value;
     words[offset + LOW] = sum;
-    words[offset + COUNT] += count;
+    if (average) {
+      words[offset + COUNT] += count;
+    } else {
+      valueFlags[group] |= count != 0;
+    }
     if (((previous ^ sum) & (value ^ sum)) < 0) {
-      addHigh(offset, Long.signum(value));
+      addHigh(group, Long.signum(value));
     }
   }
 
-  private void addHigh(int offset, long value) {
-    long previous = words[offset + HIGH];
+  private void addHigh(int group, long value) {
+    highs = States.grow(highs, group + 1L);
+    long previous = highs[group];
     long sum = previous + value;
     if (((previous ^ sum) & (value ^ sum)) < 0 || sum == Long.MIN_VALUE) {
       throw States.createOverflowError(resultType);
     }
-    words[offset + HIGH] = sum;
+    highs[group] = sum;
+  }
+
+  private boolean hasValue(int group) {
+    return average ? getCount(group) != 0 : valueFlags[group];
+  }
+
+  private long getCount(int group) {
+    return words[2 * group + COUNT];
+  }
+
+  private long getLow(int group) {
+    return words[group << widthShift];
   }
 
   /** Returns the high word of the sum in two's complement. */
-  private long getHigh(int offset) {
-    return words[offset + HIGH] + (words[offset + LOW] >> 63);
+  private long getHigh(int group) {
+    return (group < highs.length ? highs[group] : 0) + (getLow(group) >> 63);
   }
 }

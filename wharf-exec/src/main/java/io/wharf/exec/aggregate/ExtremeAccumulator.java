@@ -2,6 +2,7 @@ package io.wharf.exec.aggregate;
 
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
 import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
@@ -93,11 +94,22 @@ final class ExtremeAccumulator implements Accumulator {
   private int findBestRow(ColumnVector values, int rowCount) {
     int bestRow = 0;
     if (values instanceof Int128Column(long[] highs, long[] lows, var _)) {
+      TypeKind kind = type.kind();
+      long bestHigh = highs[0];
+      long bestLow = lows[0];
       for (int row = 1; row < rowCount; row++) {
-        int order =
-            Ordering.compareInt128(
-                type.kind(), highs[row], lows[row], highs[bestRow], lows[bestRow]);
-        bestRow = order * direction > 0 ? row : bestRow;
+        // Most rows differ from the best one only in their low word, and are no improvement.
+        boolean isExcluded =
+            kind != TypeKind.INTERVAL
+                && highs[row] == bestHigh
+                && Long.compareUnsigned(lows[row], bestLow) * direction <= 0;
+        if (!isExcluded
+            && Ordering.compareInt128(kind, highs[row], lows[row], bestHigh, bestLow) * direction
+                > 0) {
+          bestRow = row;
+          bestHigh = highs[row];
+          bestLow = lows[row];
+        }
       }
     } else {
       for (int row = 1; row < rowCount; row++) {

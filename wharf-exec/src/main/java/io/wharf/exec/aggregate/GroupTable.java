@@ -4,6 +4,7 @@ import io.wharf.exec.pipeline.Buffers;
 import io.wharf.tuning.FastPath;
 import io.wharf.type.Type;
 import io.wharf.vector.Batch;
+import io.wharf.vector.BatchBuilder;
 import io.wharf.vector.Gatherer;
 import java.util.Arrays;
 import java.util.List;
@@ -14,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A hash table is the authority. In front of it, an array caches ids by the keys' dense code. A
  * layout gets its array only after enough rows to pay for clearing it, so small files with their
- * own dictionaries cost one hash lookup for each row.
+ * own dictionaries cost one hash lookup for each row. While the array has every group of its
+ * layout, a miss proves that a key is new, and the key is not hashed.
  */
 public final class GroupTable {
   private static final int MAX_CODES_PER_ROW = 8;
@@ -33,15 +35,28 @@ public final class GroupTable {
   private long layoutVersion = -1;
   private long layoutRowCount;
   private boolean cacheValid;
+
+  /** The number of groups if the cache has every one that has a code, and otherwise -1. */
+  private int cachedGroupCount = -1;
+
   private int[] idsByCode = {};
   private int[] ids = {};
   private int[] missedRows = {};
   private int[] missedIds = {};
 
   public GroupTable(List<Type> keyTypes) {
-    hashTable = new KeyHashTable(keyTypes);
+    this(keyTypes, new BatchBuilder(keyTypes));
+  }
+
+  private GroupTable(List<Type> keyTypes, BatchBuilder keys) {
+    hashTable = new KeyHashTable(keyTypes, keys);
     encoder = new DenseKeyEncoder(keyTypes.size());
     gatherers = Gatherer.createArray(keyTypes.size());
+  }
+
+  /** Returns a table whose {@link #getKeys} may refer to the dictionaries of its input. */
+  static GroupTable createKeepingDictionaries(List<Type> keyTypes) {
+    return new GroupTable(keyTypes, BatchBuilder.createKeepingDictionaries(keyTypes));
   }
 
   public int getGroupCount() {
@@ -127,8 +142,15 @@ public final class GroupTable {
       }
       Arrays.fill(idsByCode, 0, codeCount, UNKNOWN);
       cacheValid = true;
+      cachedGroupCount = tryCacheAllGroups(codeCount) ? getGroupCount() : -1;
     }
     return cacheValid;
+  }
+
+  private boolean tryCacheAllGroups(int codeCount) {
+    return FastPath.UNHASHED_GROUPING.admits(codeCount)
+        && getGroupCount() <= MAX_CODES_PER_ROW * layoutRowCount
+        && FastPath.UNHASHED_GROUPING.recordUseIf(encoder.tryStoreIds(getKeys(), idsByCode));
   }
 
   /** Returns whether a row of {@link #groups} has a code without an id. */
@@ -162,6 +184,14 @@ public final class GroupTable {
         idsByCode[codes[row]] = PENDING;
         missedRows[missCount++] = row;
       }
+    }
+    // Groups that were added through the hash table make the counts differ.
+    if (cachedGroupCount == getGroupCount()) {
+      for (int i = 0; i < missCount; i++) {
+        idsByCode[codes[missedRows[i]]] = cachedGroupCount++;
+      }
+      hashTable.appendNewKeys(keys, missedRows, missCount);
+      return;
     }
     missedIds = Buffers.reserve(missedIds, missCount);
     hashTable.assignIds(Gatherer.gatherBatch(gatherers, keys, missedRows, 0, missCount), missedIds);

@@ -44,7 +44,7 @@ public final class GroupedAggregator {
     keyTypes = Expressions.getTypes(node.keys());
     inputKeyColumns = Batches.findIndexes(node.keys(), columns);
     stateKeyColumns = Buffers.createRange(0, keyTypes.size());
-    table = new GroupTable(keyTypes);
+    table = GroupTable.createKeepingDictionaries(keyTypes);
     inputs = new CallInput[calls.size()];
     Arrays.setAll(inputs, i -> new CallInput(calls.get(i), columns));
     accumulators = new Accumulator[calls.size()];
@@ -148,7 +148,10 @@ public final class GroupedAggregator {
    * forms, such as 0 and -0, would keep the form of a removed row.
    */
   public boolean isInvertible() {
-    return Arrays.stream(accumulators).allMatch(InvertibleAccumulator.class::isInstance)
+    return Arrays.stream(accumulators)
+            .allMatch(
+                accumulator ->
+                    accumulator instanceof InvertibleAccumulator states && states.isInvertible())
         && keyTypes.stream().noneMatch(Type::hasUnequalEquivalents);
   }
 

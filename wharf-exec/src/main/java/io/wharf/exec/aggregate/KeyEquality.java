@@ -6,6 +6,7 @@ import io.wharf.vector.Batch;
 import io.wharf.vector.ByteRanges;
 import io.wharf.vector.BytesColumn;
 import io.wharf.vector.ColumnVector;
+import io.wharf.vector.DictionaryColumn;
 import io.wharf.vector.DoubleColumn;
 import io.wharf.vector.Int128Column;
 import io.wharf.vector.LongColumn;
@@ -70,6 +71,12 @@ public final class KeyEquality {
               haveEqualWords(wide.low(), nulls, rowCount, ((Int128Column) other).low(), otherRows)
                   && haveEqualWords(
                       wide.high(), nulls, rowCount, ((Int128Column) other).high(), otherRows);
+          case DictionaryColumn encoded
+              when other instanceof DictionaryColumn otherEncoded
+                  && encoded.dictionary().equals(otherEncoded.dictionary())
+                  && haveEqualCodes(
+                      encoded.codes(), nulls, rowCount, otherEncoded.codes(), otherRows) ->
+              true;
           case BytesColumn bytes -> haveEqualBytes(bytes, rowCount, (BytesColumn) other, otherRows);
           case DoubleColumn _ -> false;
         };
@@ -92,6 +99,15 @@ public final class KeyEquality {
     long difference = 0;
     for (int row = 0; row < rowCount; row++) {
       difference |= nulls != null && nulls[row] ? 0 : words[row] ^ otherWords[otherRows[row]];
+    }
+    return difference == 0;
+  }
+
+  private static boolean haveEqualCodes(
+      int[] codes, boolean @Nullable [] nulls, int rowCount, int[] otherCodes, int[] otherRows) {
+    int difference = 0;
+    for (int row = 0; row < rowCount; row++) {
+      difference |= nulls != null && nulls[row] ? 0 : codes[row] ^ otherCodes[otherRows[row]];
     }
     return difference == 0;
   }

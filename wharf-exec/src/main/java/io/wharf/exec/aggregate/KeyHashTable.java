@@ -2,6 +2,7 @@ package io.wharf.exec.aggregate;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.exec.pipeline.Batches;
 import io.wharf.exec.pipeline.Buffers;
 import io.wharf.memory.HeapGuard;
 import io.wharf.type.Type;
@@ -22,6 +23,9 @@ final class KeyHashTable {
   private static final int MAX_KEY_COUNT = 1 << 29;
   private static final int MAX_CACHED_SLOT_COUNT = 1 << 15;
 
+  /** Larger tables are probed without branches, since new keys and collisions are frequent. */
+  private static final int MAX_BRANCHING_SLOT_COUNT = 4 * Batch.MAX_ROWS;
+
   private final List<Type> types;
   private final BatchBuilder keys;
 
@@ -31,10 +35,15 @@ final class KeyHashTable {
   private long[] hashes = {};
   private long[] prefetchedSlots = {};
   private int[] newRows = {};
+  private int[] probingRows = {};
 
-  KeyHashTable(List<Type> types) {
+  /** The keys from this id on are not in {@code slots} yet. */
+  private int indexedKeyCount;
+
+  /** {@code keys} is an empty builder of {@code types}. */
+  KeyHashTable(List<Type> types, BatchBuilder keys) {
     this.types = types;
-    keys = new BatchBuilder(types);
+    this.keys = keys;
   }
 
   int getKeyCount() {
@@ -44,6 +53,7 @@ final class KeyHashTable {
   void clear() {
     Arrays.fill(slots, 0);
     keys.reset();
+    indexedKeyCount = 0;
   }
 
   /** Returns the keys in the order of their ids. */
@@ -55,22 +65,90 @@ final class KeyHashTable {
     return 8L * slots.length + keys.getRetainedBytes();
   }
 
-  /** Stores the id of each row of {@code batch} in {@code ids}, adding the new keys. */
-  void assignIds(Batch batch, int[] ids) {
+  /**
+   * Adds the keys {@code rows[0, count)} of {@code batch}, which must be distinct and new. They are
+   * hashed only if {@link #assignIds} follows.
+   */
+  void appendNewKeys(Batch batch, int[] rows, int count) {
+    checkKeyCount(keys.getRowCount() + count);
+    keys.appendSelected(batch, rows, 0, count);
+  }
+
+  /** Stores the id of each row of {@code input} in {@code ids}, adding the new keys. */
+  void assignIds(Batch input, int[] ids) {
+    Batch batch = keys.translateCodes(input);
     int rowCount = batch.rowCount();
+    reserveSlots(keys.getRowCount() + rowCount);
+    indexAppendedKeys();
     hashes = Buffers.reserve(hashes, rowCount);
     newRows = Buffers.reserve(newRows, rowCount);
     Hashing.hashRows(types, batch, hashes);
-    reserveSlots(keys.getRowCount() + rowCount);
     if (slots.length > MAX_CACHED_SLOT_COUNT) {
       prefetchSlots(rowCount);
     }
-    keys.appendSelected(batch, newRows, 0, matchHashes(rowCount, ids));
+    int newCount =
+        slots.length > MAX_BRANCHING_SLOT_COUNT
+            ? matchHashesInRounds(rowCount, ids)
+            : matchHashes(rowCount, ids);
+    keys.appendSelected(batch, newRows, 0, newCount);
     if (!KeyEquality.areAllEqual(types, batch, keys.getView(), ids)) {
       for (int row = 0; row < rowCount; row++) {
         ids[row] = assignId(batch, row);
       }
     }
+    indexedKeyCount = keys.getRowCount();
+  }
+
+  private void indexAppendedKeys() {
+    while (indexedKeyCount < keys.getRowCount()) {
+      int count = Math.min(Batch.MAX_ROWS, keys.getRowCount() - indexedKeyCount);
+      hashes = Buffers.reserve(hashes, count);
+      Hashing.hashRows(
+          types, Batches.slice(keys.getView(), indexedKeyCount, indexedKeyCount + count), hashes);
+      prefetchSlots(count);
+      for (int i = 0; i < count; i++) {
+        insertSlot(slots, packSlot((int) hashes[i], indexedKeyCount++));
+      }
+    }
+  }
+
+  /**
+   * Has the effect of {@link #matchHashes}, except for the order of the new ids. Round n probes the
+   * nth slot of each row that is still unmatched, so no branch depends on a slot.
+   */
+  private int matchHashesInRounds(int rowCount, int[] ids) {
+    probingRows = Buffers.reserve(probingRows, rowCount);
+    int[] rows = probingRows;
+    for (int row = 0; row < rowCount; row++) {
+      rows[row] = row;
+    }
+    long[] table = slots;
+    long[] rowHashes = hashes;
+    int[] addedRows = newRows;
+    int mask = table.length - 1;
+    int firstNewId = keys.getRowCount();
+    int newCount = 0;
+    for (int round = 0, count = rowCount; count > 0; round++) {
+      int unmatchedCount = 0;
+      for (int i = 0; i < count; i++) {
+        int row = rows[i];
+        int hash = (int) rowHashes[row];
+        int index = (hash + round) & mask;
+        long slot = table[index];
+        // All ones if the slot is empty, since the low half of any other is positive.
+        int emptiness = getId(slot) >> 31;
+        slot |= packSlot(hash, firstNewId + newCount) & emptiness;
+        table[index] = slot;
+        addedRows[newCount] = row;
+        newCount -= emptiness;
+        ids[row] = getId(slot);
+        rows[unmatchedCount] = row;
+        int difference = getHash(slot) ^ hash;
+        unmatchedCount += (difference | -difference) >>> 31;
+      }
+      count = unmatchedCount;
+    }
+    return newCount;
   }
 
   /** Loads without branches, so that the cache misses of a batch overlap. */
@@ -126,24 +204,32 @@ final class KeyHashTable {
     if (2L * keyCount <= slots.length) {
       return;
     }
+    checkKeyCount(keyCount);
+    int slotCount = Math.max(16, Integer.highestOneBit(2 * keyCount - 1) << 1);
+    HeapGuard.requireSpace((long) Long.BYTES * slotCount);
+    long[] table = new long[slotCount];
+    for (long slot : slots) {
+      if (slot != 0) {
+        insertSlot(table, slot);
+      }
+    }
+    slots = table;
+  }
+
+  private static void checkKeyCount(int keyCount) {
     if (keyCount > MAX_KEY_COUNT) {
       throw WharfException.format(
           SqlState.PROGRAM_LIMIT_EXCEEDED, "hash table exceeds %d keys", MAX_KEY_COUNT);
     }
-    int slotCount = Math.max(16, Integer.highestOneBit(2 * keyCount - 1) << 1);
-    HeapGuard.requireSpace((long) Long.BYTES * slotCount);
-    long[] table = new long[slotCount];
+  }
+
+  private static void insertSlot(long[] table, long slot) {
     int mask = table.length - 1;
-    for (long slot : slots) {
-      if (slot != 0) {
-        int index = getHash(slot) & mask;
-        while (table[index] != 0) {
-          index = (index + 1) & mask;
-        }
-        table[index] = slot;
-      }
+    int index = getHash(slot) & mask;
+    while (table[index] != 0) {
+      index = (index + 1) & mask;
     }
-    slots = table;
+    table[index] = slot;
   }
 
   private static long packSlot(int hash, int id) {

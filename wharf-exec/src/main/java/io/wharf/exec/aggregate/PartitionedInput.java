@@ -21,6 +21,10 @@ import java.util.function.Consumer;
 final class PartitionedInput {
   static final int PARTITION_COUNT = 256;
 
+  // Shorter runs would leave a partition too few rows of each to repay their cache misses.
+  private static final int MAX_RUN_ROW_COUNT = 1 << 15;
+  private static final int MAX_RUN_BYTES = 3 << 19;
+
   private final List<Type> keyTypes;
   private final int[] keyIndexes;
   private final List<PartitionedRun> runs = new ArrayList<>();
@@ -33,7 +37,7 @@ final class PartitionedInput {
 
     keyTypes = Expressions.getTypes(node.keys());
     keyIndexes = Batches.findIndexes(node.keys(), node.input().outputs());
-    pending = new BatchBuilder(Expressions.getTypes(node.input().outputs()));
+    pending = BatchBuilder.createKeepingDictionaries(Expressions.getTypes(node.input().outputs()));
   }
 
   long getRetainedBytes() {
@@ -46,7 +50,8 @@ final class PartitionedInput {
 
   void append(Batch batch) {
     rowCount += batch.rowCount();
-    if (PartitionedRun.isFull(pending)) {
+    if (pending.getRowCount() > MAX_RUN_ROW_COUNT - Batch.MAX_ROWS
+        || pending.getUsedBytes() > MAX_RUN_BYTES) {
       finishRun();
     }
     pending.append(batch);

@@ -53,7 +53,7 @@ public final class ColumnPacker {
     int size = dictionary.getSize();
     int[] newCodes = IntStream.range(0, size).toArray();
     if (size <= Math.min(MAX_SORTED_ENTRY_COUNT, rowCount / MIN_ROWS_PER_SORTED_ENTRY)) {
-      int[] sortedCodes = sortCodes(dictionary);
+      int[] sortedCodes = dictionary.sortCodes();
       for (int i = 0; i < size; i++) {
         newCodes[sortedCodes[i]] = i;
       }
@@ -62,24 +62,6 @@ public final class ColumnPacker {
     translateCodes(column.codes(), newCodes, rowCount, getScratch(rowCount));
     return new PackedColumn.Codes(
         DictionaryInterner.internDictionary(dictionary), packScratch(rowCount, nullWords));
-  }
-
-  private static int[] sortCodes(Dictionary dictionary) {
-    byte[] data = dictionary.getData();
-    int[] offsets = dictionary.getOffsets();
-    return IntStream.range(0, dictionary.getSize())
-        .boxed()
-        .sorted(
-            (left, right) ->
-                Arrays.compareUnsigned(
-                    data,
-                    offsets[left],
-                    offsets[left + 1],
-                    data,
-                    offsets[right],
-                    offsets[right + 1]))
-        .mapToInt(Integer::intValue)
-        .toArray();
   }
 
   private PackedIntegers packLongs(long[] values, int rowCount, long @Nullable [] nullWords) {

@@ -81,7 +81,16 @@ public final class Batches {
   /** Returns a copy that stays valid, in arrays of the exact size. It shares small dictionaries. */
   public static Batch copy(Batch batch) {
     ColumnVector[] columns = new ColumnVector[batch.columns().length];
-    Arrays.setAll(columns, i -> copyColumn(batch.getColumn(i), batch.rowCount()));
+    long maxDictionaryBytes = (long) MAX_DICTIONARY_BYTES_PER_ROW * batch.rowCount();
+    Arrays.setAll(
+        columns, i -> copyColumn(batch.getColumn(i), batch.rowCount(), maxDictionaryBytes));
+    return new Batch(batch.rowCount(), columns);
+  }
+
+  /** Returns a copy for a cache, which must not hold the values of other rows. */
+  public static Batch copyWithoutDictionaries(Batch batch) {
+    ColumnVector[] columns = new ColumnVector[batch.columns().length];
+    Arrays.setAll(columns, i -> copyColumn(batch.getColumn(i), batch.rowCount(), 0));
     return new Batch(batch.rowCount(), columns);
   }
 
@@ -124,7 +133,8 @@ public final class Batches {
         : new LongColumn(values, nulls, minimum, maximum);
   }
 
-  private static ColumnVector copyColumn(ColumnVector column, int rowCount) {
+  private static ColumnVector copyColumn(
+      ColumnVector column, int rowCount, long maxDictionaryBytes) {
     boolean[] sourceNulls = column.nulls();
     boolean[] nulls =
         sourceNulls == null || !containsTrue(sourceNulls, rowCount)
@@ -140,8 +150,7 @@ public final class Batches {
           new Int128Column(
               Arrays.copyOf(wide.high(), rowCount), Arrays.copyOf(wide.low(), rowCount), nulls);
       case DictionaryColumn encoded
-          when encoded.dictionary().getRetainedBytes()
-              <= (long) MAX_DICTIONARY_BYTES_PER_ROW * rowCount ->
+          when encoded.dictionary().getRetainedBytes() <= maxDictionaryBytes ->
           new DictionaryColumn(
               encoded.dictionary(), Arrays.copyOf(encoded.codes(), rowCount), nulls);
       case BytesColumn bytes -> copyBytes(bytes, rowCount, nulls);

@@ -88,7 +88,8 @@ public record GroupStates(List<Batch> batches, int groupCount, long rowCount, lo
           int[] groups =
               IntStream.range(0, states.rowCount()).filter(group -> rowCounts[group] > 0).toArray();
           if (groups.length > 0) {
-            batches.add(Batches.copy(Batches.gather(states, groups, 0, groups.length)));
+            batches.add(
+                Batches.copyWithoutDictionaries(Batches.gather(states, groups, 0, groups.length)));
           }
           return true;
         });

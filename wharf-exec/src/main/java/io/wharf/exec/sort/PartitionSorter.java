@@ -132,7 +132,7 @@ final class PartitionSorter {
 
   /** Arrays that are reused for one partition after another, so that they stay in the CPU cache. */
   private final class Workspace {
-    private final BatchBuilder buffer = new BatchBuilder(types);
+    private final BatchBuilder buffer = BatchBuilder.createKeepingDictionaries(types);
     private final RowSorter sorter = new RowSorter(keys);
 
     Batch loadPartition(int partition) {

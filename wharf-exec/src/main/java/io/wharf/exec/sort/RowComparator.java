@@ -80,6 +80,12 @@ public final class RowComparator {
       for (int row = 0; row < rowCount; row++) {
         prefixes[row] = Ordering.toOrderedKey(values[row]) ^ inversion;
       }
+    } else if (column instanceof Int128Column(long[] highs, long[] lows, var _)
+        && keys[0].type().kind() == TypeKind.DECIMAL) {
+      long inversion = keys[0].descending() ? -1 : 0;
+      for (int row = 0; row < rowCount; row++) {
+        prefixes[row] = saturate(highs[row], lows[row]) ^ inversion;
+      }
     } else {
       for (int row = 0; row < rowCount; row++) {
         prefixes[row] = computePrefix(batch, row);

@@ -2,6 +2,7 @@ package io.wharf.exec.sort;
 
 import io.wharf.vector.Batch;
 import io.wharf.vector.ColumnVector;
+import io.wharf.vector.DictionaryColumn;
 import io.wharf.vector.DoubleColumn;
 import io.wharf.vector.LongColumn;
 import java.util.ArrayDeque;
@@ -18,6 +19,9 @@ public final class RowSorter {
 
   private static final int MAX_INSERTION_SORT_ROWS = 24;
   private static final int MAX_RADIX_BITS = 11;
+
+  /** With this many rows for each entry of a dictionary, its entries are sorted first. */
+  private static final int MIN_ROWS_PER_RANKED_ENTRY = 16;
 
   /** From this many rows on, two digits are sorted at once, which leaves few rows tied. */
   private static final int MIN_TWO_DIGIT_ROWS = 256;
@@ -83,21 +87,38 @@ public final class RowSorter {
       }
     }
     long inversion = key.descending() ? -1 : 0;
-    NormalizedKeys.encodeWords(
-        key.type().kind(), column, range.wordIndex(), inversion, rows, start, end, words);
+    // The choice is the same for every range of the batch.
+    boolean usesRanks =
+        column instanceof DictionaryColumn encoded
+            && encoded.dictionary().getSize() <= batch.rowCount() / MIN_ROWS_PER_RANKED_ENTRY;
+    if (usesRanks) {
+      storeRanks((DictionaryColumn) column, inversion, start, end);
+    } else {
+      NormalizedKeys.encodeWords(
+          key.type().kind(), column, range.wordIndex(), inversion, rows, start, end, words);
+    }
     sortWords(start, end);
     if (range.keyIndex() == keys.size() - 1
-        && (column instanceof LongColumn || column instanceof DoubleColumn)) {
+        && (usesRanks || column instanceof LongColumn || column instanceof DoubleColumn)) {
       return;
     }
     while (start < end) {
       int tieEnd = findTieEnd(words, start, end, 0, 0);
-      if (NormalizedKeys.hasNextWord(column, words[start] ^ inversion, range.wordIndex())) {
+      if (!usesRanks
+          && NormalizedKeys.hasNextWord(column, words[start] ^ inversion, range.wordIndex())) {
         addRange(start, tieEnd, range.keyIndex(), range.wordIndex() + 1);
       } else {
         addRange(start, tieEnd, range.keyIndex() + 1, 0);
       }
       start = tieEnd;
+    }
+  }
+
+  private void storeRanks(DictionaryColumn column, long inversion, int start, int end) {
+    int[] ranks = column.dictionary().getEntryRanks();
+    int[] codes = column.codes();
+    for (int i = start; i < end; i++) {
+      words[i] = ranks[codes[rows[i]]] ^ inversion;
     }
   }
 

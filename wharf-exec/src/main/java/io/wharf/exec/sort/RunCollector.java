@@ -94,7 +94,7 @@ final class RunCollector {
     private final MemoryBudget.Lease lease = budget.createLease();
     private final List<UnsortedRun> residentRuns = new ArrayList<>();
     private final BatchCodec codec = new BatchCodec();
-    private BatchBuilder buffer = new BatchBuilder(types);
+    private BatchBuilder buffer = BatchBuilder.createKeepingDictionaries(types);
     private long residentRowCount;
     private long residentBytes;
     private long expandedBytes;
@@ -126,7 +126,7 @@ final class RunCollector {
       }
       if (!lease.tryResize(residentBytes + buffer.getRetainedBytes())) {
         finishRun(true);
-        buffer = new BatchBuilder(types);
+        buffer = BatchBuilder.createKeepingDictionaries(types);
       } else if (PartitionedRun.isFull(buffer)) {
         finishRun(false);
       }
@@ -161,7 +161,7 @@ final class RunCollector {
       expandedBytes = 0;
       Batch rows = selectCandidates(buffer.getView());
       int[] order = RowSorter.sort(rows, keys);
-      buffer = new BatchBuilder(types);
+      buffer = BatchBuilder.createKeepingDictionaries(types);
       buffer.appendSelected(rows, order, 0, (int) rowLimit);
       threshold = Batches.copy(Batches.gather(rows, order, (int) rowLimit - 1, 1));
     }

@@ -38,7 +38,7 @@ record UnsortedRun(Consumer<BatchBuilder> reader, int rowCount, long byteCount) 
       ObjIntConsumer<Batch> action) {
     Supplier<BatchSource.Reader> readers =
         () -> {
-          BatchBuilder buffer = new BatchBuilder(types);
+          BatchBuilder buffer = BatchBuilder.createKeepingDictionaries(types);
           return (index, _) -> {
             if (isSelected.test(index)) {
               runtime.checkpoint();

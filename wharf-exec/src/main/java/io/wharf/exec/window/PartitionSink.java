@@ -60,7 +60,7 @@ final class PartitionSink implements BatchSink {
     types = Expressions.getTypes(node.input().outputs());
     partitionComparator = new RowComparator(WindowChunk.resolvePartitioning(node));
 
-    buffer = new BatchBuilder(types);
+    buffer = BatchBuilder.createKeepingDictionaries(types);
   }
 
   @Override
@@ -123,7 +123,7 @@ final class PartitionSink implements BatchSink {
     isParallel = rows.rowCount() >= MIN_PARALLEL_ROW_COUNT;
     spilled = new SpilledPartition(runtime, node.input().outputs(), budget.createLease());
     spilled.appendRange(rows, 0, rows.rowCount());
-    buffer = new BatchBuilder(types);
+    buffer = BatchBuilder.createKeepingDictionaries(types);
     buffer.appendRange(rows, 0, 1);
     lease.release();
   }
@@ -140,7 +140,7 @@ final class PartitionSink implements BatchSink {
             : emitBlocks(partition);
     spilled = null;
     if (buffer.getRetainedBytes() > MAX_REUSED_BYTES) {
-      buffer = new BatchBuilder(types);
+      buffer = BatchBuilder.createKeepingDictionaries(types);
     } else {
       buffer.reset();
     }

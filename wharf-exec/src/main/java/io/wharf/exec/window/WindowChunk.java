@@ -15,6 +15,7 @@ import io.wharf.vector.BatchBuilder;
 import io.wharf.vector.ByteRanges;
 import io.wharf.vector.BytesColumn;
 import io.wharf.vector.ColumnVector;
+import io.wharf.vector.DictionaryColumn;
 import io.wharf.vector.LongColumn;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -205,6 +206,16 @@ final class WindowChunk {
       long[] values = longs.values();
       for (int row = 1; row < rowCount; row++) {
         changes[row] |= Long.signum(values[row] ^ values[row - 1]) & 1;
+      }
+      return;
+    }
+    if (column instanceof DictionaryColumn encoded && encoded.nulls() == null) {
+      int[] codes = encoded.codes();
+      ByteRanges entries = new ByteRanges(encoded);
+      for (int row = 1; row < rowCount; row++) {
+        if (codes[row] != codes[row - 1] && !entries.isEqual(row - 1, entries, row)) {
+          changes[row] = 1;
+        }
       }
       return;
     }

@@ -43,6 +43,36 @@ class DistinctStatesTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 70, 829_348_951, 1L << 44, 0x9E3779B97F4A7C15L})
+  void countsSparseValuesAtEverySizeAndRepetition(long stride) {
+    for (int count = 1; count < 600_000; count = count * 3 + 1) {
+      for (long limit : new long[] {2, count / 5 + 1, 20L * count}) {
+        long[] values = random.longs(count, -1, limit).map(value -> value * stride).toArray();
+        // One frequent value fills a radix partition.
+        Arrays.fill(values, count / 2, count * 3 / 4, values[0]);
+        AdaptiveLongSet merged = new AdaptiveLongSet(64);
+        AdaptiveLongSet part = new AdaptiveLongSet(2);
+        Arrays.stream(values, 0, count / 3).forEach(part::add);
+        byte[] state = part.serialize();
+        merged.addSerialized(state, 0, state.length);
+        merged.addValues(values, count / 4, count);
+        merged.addAll(part);
+
+        assertThat(merged.countValues()).isEqualTo(Arrays.stream(values).distinct().count());
+      }
+    }
+  }
+
+  @Test
+  void boundsTheMemoryOfRepeatedSparseValues() {
+    AdaptiveLongSet set = new AdaptiveLongSet(2);
+    random.longs(2_000_000, 0, 5000).forEach(value -> set.add(value * 829_348_951));
+
+    assertThat(set.getRetainedBytes()).isLessThan(8L * Long.BYTES * 5000);
+    assertThat(set.serialize().length).isLessThan(7 * 5000);
+  }
+
   @Test
   void keepsEqualLowBitsOfDifferentRangesApart() {
     long[] values = random.longs(500, 0, 65_536).distinct().toArray();

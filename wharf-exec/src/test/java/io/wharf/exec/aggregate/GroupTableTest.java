@@ -3,6 +3,7 @@ package io.wharf.exec.aggregate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wharf.tuning.FastPath;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import io.wharf.vector.Batch;
@@ -89,8 +90,49 @@ class GroupTableTest {
                     customers, random.ints(ROW_COUNT, 0, 50).toArray(), drawNulls())));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {10, 100, 2000})
+  void groupsByDenseCodesWhileRangesMoveAndDictionariesChange(int dictionarySize) {
+    Dictionary first = createDictionary(dictionarySize, 0);
+    Dictionary repeating = new Dictionary(new byte[] {'a', 'b', 'a'}, new int[] {0, 1, 2, 3}, 3);
+    List<Dictionary> dictionaries =
+        List.of(first, first, repeating, createDictionary(dictionarySize, 3), first, repeating);
+    long useCount = FastPath.UNHASHED_GROUPING.getUseCount();
+    assertGroupsLikeMap(
+        List.of(Type.BIGINT, Type.TEXT),
+        batchIndex -> {
+          Dictionary dictionary = dictionaries.get(batchIndex / 70);
+          long minimum = batchIndex / 40 % 3 * 30L - 50;
+          long[] values =
+              random.longs(ROW_COUNT, minimum, minimum + 8000 / dictionarySize).toArray();
+          values[0] += batchIndex == 330 ? 1L << 40 : 0;
+          int[] codes = random.ints(ROW_COUNT, 0, dictionary.getSize()).toArray();
+          return new Batch(
+              ROW_COUNT,
+              LongColumn.ofUnbounded(values, drawNulls()),
+              new DictionaryColumn(dictionary, codes, drawNulls()));
+        });
+    assertThat(FastPath.UNHASHED_GROUPING.getUseCount()).isGreaterThan(useCount);
+  }
+
+  @Test
+  void groupsEqualEntriesOfOneDictionaryTogether() {
+    Dictionary repeating = new Dictionary(new byte[] {'a', 'b', 'a'}, new int[] {0, 1, 2, 3}, 3);
+    assertGroupsLikeMap(
+        List.of(Type.BIGINT, Type.TEXT),
+        _ ->
+            new Batch(
+                ROW_COUNT,
+                LongColumn.ofUnbounded(random.longs(ROW_COUNT, 0, 1000).toArray(), null),
+                new DictionaryColumn(repeating, random.ints(ROW_COUNT, 0, 3).toArray(), null)));
+  }
+
   private static void assertGroupsLikeMap(List<Type> types, IntFunction<Batch> batches) {
-    GroupTable table = new GroupTable(types);
+    assertGroupsLikeMap(new GroupTable(types), batches);
+    assertGroupsLikeMap(GroupTable.createKeepingDictionaries(types), batches);
+  }
+
+  private static void assertGroupsLikeMap(GroupTable table, IntFunction<Batch> batches) {
     Set<List<Value>> expectedKeys = new HashSet<>();
     for (int batchIndex = 0; batchIndex < BATCH_COUNT; batchIndex++) {
       if (batchIndex == BATCH_COUNT / 4) {

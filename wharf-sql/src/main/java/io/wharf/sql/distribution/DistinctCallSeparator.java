@@ -6,19 +6,23 @@ import static io.wharf.sql.collection.Lists.mapAll;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.optimizer.OptimizerContext;
 import io.wharf.sql.optimizer.Plans;
+import io.wharf.sql.optimizer.Reaggregation;
 import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
 import io.wharf.sql.plan.PlanNode.Project;
 import io.wharf.sql.plan.PlanNode.Step;
+import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.Variable;
 import io.wharf.tuning.FastPath;
 import io.wharf.type.Value;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each DISTINCT argument gets its own copy of the input, which is grouped by that argument
  * first. The other calls share one copy. The results are then united, and combined by their keys.
+ * An input with a join costs more than carrying the other calls' results along, so it is read once
+ * if there is only one such argument.
  */
 final class DistinctCallSeparator {
 
@@ -45,6 +51,13 @@ final class DistinctCallSeparator {
     Map<List<Variable>, List<AggregateCall>> callsByInputs = new LinkedHashMap<>();
     for (AggregateCall call : aggregate.calls()) {
       callsByInputs.computeIfAbsent(listGroupedInputs(call), _ -> new ArrayList<>()).add(call);
+    }
+    List<AggregateCall> plainCalls = callsByInputs.getOrDefault(List.of(), List.of());
+    if (callsByInputs.size() == 2
+        && !plainCalls.isEmpty()
+        && plainCalls.stream().allMatch(Reaggregation::supportsCall)
+        && PlanNodes.containsMatch(aggregate.input(), PlanNode.Join.class::isInstance)) {
+      return aggregateInOnePass(aggregate, context);
     }
     // A copy of a scan would get no dynamic filter, and widen the read set.
     PlanNode input =
@@ -79,6 +92,43 @@ final class DistinctCallSeparator {
         new PlanNode.UnionAll(branches, columns), aggregate.keys(), results, Step.SINGLE);
   }
 
+  /** Computes the other calls for each value of the only DISTINCT argument, and combines those. */
+  private static PlanNode aggregateInOnePass(Aggregate aggregate, OptimizerContext context) {
+    Set<Variable> innerKeys = new LinkedHashSet<>(aggregate.keys());
+    List<AggregateCall> innerCalls = new ArrayList<>();
+    List<AggregateCall> outerCalls = new ArrayList<>();
+    List<Expression> results = new ArrayList<>(aggregate.keys());
+    for (AggregateCall call : aggregate.calls()) {
+      if (needsGrouping(call)) {
+        innerKeys.addAll(listGroupedInputs(call));
+        outerCalls.add(removeDistinct(call));
+        results.add(call.output());
+      } else {
+        Variable innerResult = context.allocate(call.output().name(), call.output().type());
+        Reaggregation outer = Reaggregation.create(call, innerResult, context);
+        innerCalls.add(call.withOutput(innerResult));
+        outerCalls.add(outer.outerCall());
+        results.add(outer.result());
+      }
+    }
+    PlanNode values =
+        new Aggregate(aggregate.input(), List.copyOf(innerKeys), innerCalls, Step.SINGLE);
+    return new Project(
+        new Aggregate(values, aggregate.keys(), outerCalls, Step.SINGLE),
+        Plans.assignAll(aggregate.outputs(), results));
+  }
+
+  private static AggregateCall removeDistinct(AggregateCall call) {
+    return new AggregateCall(
+        call.output(),
+        call.function(),
+        call.arguments(),
+        call.argumentTypes(),
+        false,
+        call.filter(),
+        List.of());
+  }
+
   private static boolean needsGrouping(AggregateCall call) {
     return call.distinct()
         && !call.function().isDecomposable(call.argumentTypes(), true)
@@ -106,17 +156,7 @@ final class DistinctCallSeparator {
     return new Aggregate(
         new Aggregate(input, distinctKeys, List.of(), Step.SINGLE),
         keys,
-        mapAll(
-            calls,
-            call ->
-                new AggregateCall(
-                    call.output(),
-                    call.function(),
-                    call.arguments(),
-                    call.argumentTypes(),
-                    false,
-                    call.filter(),
-                    List.of())),
+        mapAll(calls, DistinctCallSeparator::removeDistinct),
         Step.SINGLE);
   }
 

@@ -24,11 +24,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Spreads a large {@code count(DISTINCT x)} of few groups over the workers. Rows are grouped by a
- * range of x as well, and the counts of these disjoint ranges are added. Otherwise one node would
- * receive and merge every worker's set.
+ * Spreads a large {@code count(DISTINCT x)} of few groups over the workers and their threads. Rows
+ * are grouped by a range of x as well, and the counts of these disjoint ranges are added. Otherwise
+ * one node would receive and merge every worker's set.
  */
 final class DistinctSplitter {
+  /** Fewer workers send small enough bitsets, unless the values are sparse. */
   private static final int MIN_WORKER_COUNT = 3;
 
   /** More groups spread over the workers by themselves. */
@@ -41,6 +42,12 @@ final class DistinctSplitter {
   private static final int RANGE_BITS = 16;
 
   private static final int RANGE_COUNT = 1024;
+
+  /** Sparse values may agree in any few bits, so their ranges are remainders by a prime. */
+  private static final List<Integer> MODULI = List.of(61, 251, 1021);
+
+  private static final int MIN_RANGES_PER_WORKER = 8;
+  private static final int MAX_PAIRS_PER_RANGE = 1 << 18;
 
   /** {@code total} is a FINAL step that reads the results of {@code byRange} as its states. */
   record Split(Aggregate byRange, Aggregate total) {}
@@ -55,8 +62,7 @@ final class DistinctSplitter {
             .map(call -> call.arguments().getFirst())
             .distinct()
             .toList();
-    if (workerCount < MIN_WORKER_COUNT
-        || arguments.size() != 1
+    if (arguments.size() != 1
         || !aggregate.calls().stream().allMatch(DistinctSplitter::hasResultAsState)) {
       return null;
     }
@@ -65,9 +71,21 @@ final class DistinctSplitter {
     }
     Variable argument = arguments.getFirst();
     Type type = argument.type();
-    if ((type.kind() != TypeKind.INTEGER && type.kind() != TypeKind.BIGINT)
-        || !FastPath.SPLIT_DISTINCT_COUNT.tryUse(
-            estimateGatheredBytes(aggregate, argument, context.getEstimator(), workerCount))) {
+    if (type.kind() != TypeKind.INTEGER && type.kind() != TypeKind.BIGINT) {
+      return null;
+    }
+    CardinalityEstimator estimator = context.getEstimator();
+    double pairCount =
+        estimateGroupCount(aggregate, concatenate(aggregate.keys(), List.of(argument)), estimator);
+    double span = estimator.estimateValueSpan(argument);
+    boolean isSparse = span > (long) RANGE_COUNT << RANGE_BITS;
+    // A worker sends its values as a list, or as a bitset of all that occur.
+    double gatheredBytes =
+        Math.min(
+            estimator.estimateRowCount(aggregate.input()) * Long.BYTES,
+            workerCount * pairCount * (isSparse ? Long.BYTES : 1.0 / Byte.SIZE));
+    if ((workerCount < MIN_WORKER_COUNT && !isSparse)
+        || !FastPath.SPLIT_DISTINCT_COUNT.tryUse(gatheredBytes)) {
       return null;
     }
     Variable range = context.allocate(argument.name() + "_range", type);
@@ -78,8 +96,12 @@ final class DistinctSplitter {
             type);
     Expression rangeIndex =
         new Call(
-            ScalarFunction.BIT_AND,
-            List.of(highBits, new Constant(type, Value.of(RANGE_COUNT - 1))),
+            isSparse ? ScalarFunction.MODULO : ScalarFunction.BIT_AND,
+            List.of(
+                highBits,
+                new Constant(
+                    type,
+                    Value.of(isSparse ? chooseModulus(pairCount, workerCount) : RANGE_COUNT - 1))),
             type);
     List<Variable> inputs = aggregate.input().outputs();
     PlanNode input =
@@ -117,14 +139,14 @@ final class DistinctSplitter {
     return estimateGroupCount(aggregate, countedKeys, estimator) <= MAX_GROUP_COUNT;
   }
 
-  /** A worker sends its values as a list, or as a bitset of all that occur. */
-  private static double estimateGatheredBytes(
-      Aggregate aggregate, Variable argument, CardinalityEstimator estimator, int workerCount) {
-    double pairCount =
-        estimateGroupCount(aggregate, concatenate(aggregate.keys(), List.of(argument)), estimator);
-    return Math.min(
-        estimator.estimateRowCount(aggregate.input()) * Long.BYTES,
-        workerCount * pairCount / Byte.SIZE);
+  /** Fewer ranges give each set longer runs of values. */
+  private static int chooseModulus(double pairCount, int workerCount) {
+    double minCount =
+        Math.max(MIN_RANGES_PER_WORKER * workerCount, pairCount / MAX_PAIRS_PER_RANGE);
+    return MODULI.stream()
+        .filter(modulus -> modulus >= minCount)
+        .findFirst()
+        .orElse(MODULI.getLast());
   }
 
   private static double estimateGroupCount(

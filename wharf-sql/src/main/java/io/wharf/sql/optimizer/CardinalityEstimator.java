@@ -165,6 +165,12 @@ public final class CardinalityEstimator {
         && range <= MAX_DENSE_RANGE_PER_ROW * estimate.sourceRowCount();
   }
 
+  /** Returns the distance between the least and the greatest value, or NaN if it is unknown. */
+  public double estimateValueSpan(Variable column) {
+    ColumnEstimate estimate = getColumn(column);
+    return estimate.maximum() - estimate.minimum();
+  }
+
   /** Returns whether a scan produces the values of {@code column}. */
   public boolean isStoredColumn(Variable column) {
     return getColumn(column).sourceId() >= 0;

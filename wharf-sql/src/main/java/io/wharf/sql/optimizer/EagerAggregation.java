@@ -10,8 +10,6 @@ import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.plan.Assignment;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expression.Cast;
-import io.wharf.sql.plan.Expression.Coalesce;
-import io.wharf.sql.plan.Expression.Constant;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
@@ -23,8 +21,6 @@ import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.Variable;
 import io.wharf.tuning.FastPath;
 import io.wharf.type.Type;
-import io.wharf.type.TypeKind;
-import io.wharf.type.Value;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -184,15 +180,7 @@ final class EagerAggregation {
   }
 
   private boolean isMovable(AggregateCall call) {
-    boolean combinesResults =
-        switch (call.function()) {
-          case COUNT, MIN, MAX, ANY_VALUE, BOOL_AND, BOOL_OR, BIT_AND, BIT_OR, BIT_XOR -> true;
-          case SUM -> hasRoomForSums(call.argumentTypes().getFirst());
-          default -> false;
-        };
-    return combinesResults
-        && !call.distinct()
-        && call.ordering().isEmpty()
+    return Reaggregation.supportsCall(call)
         && listCallInputs(call).stream()
             .map(this::getDefinition)
             .allMatch(
@@ -201,12 +189,6 @@ final class EagerAggregation {
                         && (isNullExtended
                             ? expression instanceof Variable
                             : !ExpressionAnalysis.mayFail(expression)));
-  }
-
-  /** The sum of a group without a match overflows only after ten million of the greatest values. */
-  private static boolean hasRoomForSums(Type type) {
-    return type.isInteger()
-        || (type.kind() == TypeKind.DECIMAL && type.precision() <= Type.MAX_DECIMAL_PRECISION - 7);
   }
 
   /** A probe of a replicated table costs less than grouping a row: see journal/sql-cliffs.md. */
@@ -271,24 +253,14 @@ final class EagerAggregation {
     List<AggregateCall> outerCalls = new ArrayList<>();
     for (AggregateCall call : aggregate.calls()) {
       AggregateCall inner = createInnerCall(call, innerInputs);
-      boolean isCount = call.function() == AggregateFunction.COUNT;
       Expression partial =
           isNullExtended && listCallInputs(call).isEmpty()
-              ? replaceNull(inner.output(), 1)
+              ? Reaggregation.replaceNull(inner.output(), 1)
               : inner.output();
-      AggregateCall outer =
-          createCall(
-              isCount ? AggregateFunction.SUM : call.function(),
-              List.of(assign(partial, outerInputs)),
-              null);
-      Type type = call.output().type();
-      Expression result =
-          outer.output().type().equals(type)
-              ? outer.output()
-              : new Cast(outer.output(), type, false);
-      results.add(new Assignment(call.output(), isCount ? replaceNull(result, 0) : result));
+      Reaggregation outer = Reaggregation.create(call, assign(partial, outerInputs), context);
+      results.add(new Assignment(call.output(), outer.result()));
       innerCalls.add(inner);
-      outerCalls.add(outer);
+      outerCalls.add(outer.outerCall());
     }
     PlanNode groups =
         new Aggregate(new Project(input, innerInputs), innerKeys, innerCalls, Step.SINGLE);
@@ -350,10 +322,5 @@ final class EagerAggregation {
 
   private static List<Variable> listCallInputs(AggregateCall call) {
     return Stream.concat(call.arguments().stream(), Stream.ofNullable(call.filter())).toList();
-  }
-
-  private static Expression replaceNull(Expression count, long replacement) {
-    return new Coalesce(
-        List.of(count, new Constant(Type.BIGINT, Value.of(replacement))), Type.BIGINT);
   }
 }

@@ -145,6 +145,7 @@ final class ExpressionInterpreter {
           case LEAST ->
               arguments.stream().mapToLong(ExpressionInterpreter::toLong).min().orElseThrow();
           case DIVIDE -> left / right;
+          case MODULO -> left % right;
           case SHIFT_RIGHT -> left >> right;
           case BIT_AND -> left & right;
           default -> throw new IllegalArgumentException("unsupported " + call);

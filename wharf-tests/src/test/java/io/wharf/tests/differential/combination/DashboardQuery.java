@@ -34,6 +34,8 @@ final class DashboardQuery implements Operation {
       SELECT $KEY_a, sum(a.i) FROM $A GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 3
       SELECT a.b, count(DISTINCT a.i), $CALLS_a FROM $A GROUP BY 1
       SELECT count(DISTINCT $KEY_a), $CALLS_a FROM $A WHERE $FILTER_a
+      SELECT b.b, count(DISTINCT a.t), count(*), sum(a.i), max(a.z) FROM $A JOIN $B ON a.s = b.id WHERE $FILTER_a GROUP BY 1
+      SELECT a.b, count(DISTINCT a.id * 829348951::bigint), max(a.n) FROM $A WHERE $FILTER_a GROUP BY 1
       SELECT * FROM (SELECT a.id, rank() OVER (PARTITION BY a.s ORDER BY $KEY_a) AS position FROM $A) q WHERE position <= 2
       SELECT a.id, sum(a.n) OVER (PARTITION BY $KEY_a) FROM $A WHERE $FILTER_a
       """;

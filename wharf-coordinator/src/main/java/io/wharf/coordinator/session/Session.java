@@ -119,6 +119,11 @@ final class Session implements ClientSession, SessionDirectory.Member {
   }
 
   @Override
+  public boolean canBatchWrites() {
+    return transactions.canDeferWrite();
+  }
+
+  @Override
   public List<String> executeBatch(Prepared prepared, List<List<Expression.Constant>> executions) {
     List<String> commandTags = new ArrayList<>();
     if (canBatchWrites()) {

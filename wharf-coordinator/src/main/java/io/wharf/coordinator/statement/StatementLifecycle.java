@@ -284,11 +284,7 @@ public final class StatementLifecycle {
       List<WriteResult> writes) {
     RedoLog log = session.transactions().getRedoLog();
     SourceStatement source = bound.scope().source();
-    BoundStatement executed =
-        bound.statement() instanceof BoundStatement.Execute execute
-            ? execute.statement()
-            : bound.statement();
-    if (!(executed instanceof BoundStatement.Modify modify)
+    if (!(getExecutedStatement(bound) instanceof BoundStatement.Modify modify)
         || modify.kind() == BoundStatement.ModifyKind.RESTORE
         || !modify.resultColumns().isEmpty()) {
       log.discardWrites();
@@ -301,12 +297,17 @@ public final class StatementLifecycle {
             writes.equals(
                 callWithViewMemory(
                     () -> redoWrites(source, executions, startMicroseconds, intent))),
-        modify.kind() == BoundStatement.ModifyKind.UPSERT,
         source.estimateHeapBytes()
             + executions.stream()
                 .flatMap(List::stream)
                 .mapToLong(parameter -> MemoryAccount.estimateBytes(parameter.value()))
                 .sum());
+  }
+
+  private static BoundStatement getExecutedStatement(StatementBinder.Bound bound) {
+    return bound.statement() instanceof BoundStatement.Execute execute
+        ? execute.statement()
+        : bound.statement();
   }
 
   /** Returns no results if the statement's target is no longer that of {@code intent}. */
@@ -447,6 +448,10 @@ public final class StatementLifecycle {
       Function<StatementScope, T> body) {
     Transaction transaction = session.transactions().getTransaction();
     binder.recordBinding(bound.scope(), isWrite);
+    if (getExecutedStatement(bound) instanceof BoundStatement.Modify modify
+        && modify.kind() == BoundStatement.ModifyKind.UPSERT) {
+      session.transactions().getRedoLog().beginUpsert();
+    }
     try {
       T results = body.apply(new StatementScope(bound.scope(), values, cancellation, false));
       if (isWrite) {

@@ -32,9 +32,13 @@ public final class RedoLog {
     memory = new MemoryAccount(channel);
   }
 
+  /** Called before an upsert runs, since it can have a conflict before it has a result. */
+  public void beginUpsert() {
+    hasUpsert = true;
+  }
+
   /** {@code redo} runs the write again, and returns whether it has the same result. */
-  public void addWrite(BooleanSupplier redo, boolean isUpsert, long retainedBytes) {
-    hasUpsert |= isUpsert;
+  public void addWrite(BooleanSupplier redo, long retainedBytes) {
     byteCount += retainedBytes;
     if (isDiscarded || byteCount > (hasUpsert ? MAX_BYTES : MAX_BYTES_WITHOUT_UPSERT)) {
       discardWrites();

@@ -6,6 +6,7 @@ import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableIndex;
 import io.wharf.schema.TableKeys;
+import io.wharf.schema.TombstoneSet;
 import io.wharf.sql.ast.DataChange;
 import io.wharf.sql.ast.DataChange.MatchKind;
 import io.wharf.sql.binder.MergeBuilder.BoundClause;
@@ -17,6 +18,7 @@ import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.RowOperation;
+import io.wharf.sql.plan.ScanVersion;
 import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.Variable;
 import io.wharf.type.Type;
@@ -237,15 +239,31 @@ final class UpsertBinder {
   private PlanNode rankWithinKeys(PlanNode rows, Variable rank) {
     List<Variable> key = Lists.mapAll(keyIndexes, index -> (Variable) proposedRow.get(index));
     boolean dependsOnOrder = !clause.updatesRow() || !updateCondition.equals(Expression.TRUE);
-    if (!dependsOnOrder || !hasOrder(rows)) {
-      return PlanBuilders.numberRows(rows, key, List.of(), rank);
+    PlanNode ranked = rows;
+    List<SortKey> ordering = new ArrayList<>();
+    if (dependsOnOrder && hasOrder(rows)) {
+      Variable ordinal = state.allocateVariable("ordinal", Type.BIGINT);
+      ranked = PlanBuilders.numberRows(rows, List.of(), List.of(), ordinal);
+      ordering.add(new SortKey(ordinal, clause.updatesRow(), false));
     }
-    Variable ordinal = state.allocateVariable("ordinal", Type.BIGINT);
-    return PlanBuilders.numberRows(
-        PlanBuilders.numberRows(rows, List.of(), List.of(), ordinal),
-        key,
-        List.of(new SortKey(ordinal, clause.updatesRow(), false)),
-        rank);
+    Field eraseKey = TableKeys.findEraseKey(table);
+    if (!clause.updatesRow()
+        && eraseKey != null
+        && !TableKeys.getUniqueKey(table).contains(eraseKey)) {
+      // A row that the erase guard will skip must not displace another. The guard validates its
+      // key.
+      for (TombstoneSet set : TableKeys.listTombstoneSets(table)) {
+        PlanNode tombstones = KeyLookups.scanTombstones(set, new ScanVersion.Unvalidated(), state);
+        Variable tombstone = tombstones.outputs().getFirst();
+        Expression hash =
+            KeyLookups.hashKey(set, proposedRow.get(table.fields().indexOf(eraseKey)));
+        ranked =
+            PlanBuilders.createJoin(
+                PlanNode.JoinKind.LEFT, ranked, tombstones, KeyLookups.equate(hash, tombstone));
+        ordering.addFirst(new SortKey(tombstone, false, /* nullsFirst= */ true));
+      }
+    }
+    return PlanBuilders.numberRows(ranked, key, ordering, rank);
   }
 
   private static boolean hasOrder(PlanNode node) {

@@ -54,7 +54,6 @@ final class DataChangeParser {
         columnNames.isEmpty() && tokens.accept("default", "values")
             ? Query.ofBody(new Query.ValuesList(List.of(List.of())))
             : queries.parseQuery();
-    tokens.refuse("on", "ON CONFLICT");
     DataChange.OnConflict onConflict = tokens.accept("on") ? parseOnConflict() : null;
     return new DataChange.Insert(with, target, columnNames, source, onConflict, parseReturning());
   }

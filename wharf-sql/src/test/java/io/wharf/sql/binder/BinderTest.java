@@ -74,7 +74,6 @@ class BinderTest {
             "ALTER TABLE s ADD FOREIGN KEY (a) REFERENCES t",
             "ALTER TABLE s ADD COLUMN y integer DEFAULT random()",
             "ALTER TABLE t ALTER a TYPE date",
-            "INSERT INTO s VALUES (1) ON CONFLICT DO NOTHING",
             "SELECT * FROM t FOR UPDATE",
             "SELECT c FROM t ORDER BY c COLLATE \"en_US\"",
             "WITH x AS (DELETE FROM t RETURNING a) SELECT * FROM x")) {

@@ -27,6 +27,7 @@ final class ScriptGenerator {
         register(4, PINNED_SNAPSHOT, new BulkInsert()),
         register(6, PINNED_SNAPSHOT, new RandomChange()),
         register(8, PINNED_SNAPSHOT, new Correction()),
+        register(4, PINNED_SNAPSHOT, new ChangeCapture()),
         register(1, TRANSACTION, new Truncation()),
         register(3, TRANSACTION, new SchemaChange()),
         register(1, TRANSACTION, new LayoutChange()),

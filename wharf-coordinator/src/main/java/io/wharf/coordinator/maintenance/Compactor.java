@@ -255,6 +255,20 @@ public final class Compactor {
               context,
               new CompactDeletionVectors(context, 0, definition, files),
               new Cancellation(Duration.ZERO));
+      scheduler.warmReplacements(
+          definition.id(),
+          0,
+          files.stream()
+              .map(
+                  version ->
+                      new FileVersion(
+                          version.file(),
+                          version.firstRowId(),
+                          version.dataSequence(),
+                          DeletionVector.of(requireNonNull(vectors.get(version.file().id()))),
+                          false))
+              .toList(),
+          new Cancellation(Duration.ZERO));
       MaintenanceCommits.tryCommit(
           commits,
           snapshot,
@@ -302,19 +316,9 @@ public final class Compactor {
             sorting,
             cancellation);
     result.outputs().forEach(file -> writtenBytes.add(file.byteSize()));
-    List<FileVersion> outputs =
-        result.outputs().stream()
-            .map(
-                file ->
-                    new FileVersion(
-                        file,
-                        FileVersion.UNASSIGNED,
-                        FileVersion.UNASSIGNED,
-                        DeletionVector.EMPTY,
-                        false))
-            .toList();
+    List<FileVersion> outputs = result.outputs().stream().map(FileVersion::ofNewFile).toList();
     long rowCount = outputs.stream().mapToLong(FileVersion::getLiveRowCount).sum();
-    scheduler.warmFiles(tableId, rowCount, () -> outputs, cancellation);
+    scheduler.warmReplacements(tableId, rowCount, outputs, cancellation);
     List<Long> inputIds = inputs.stream().map(version -> version.file().id()).toList();
     List<Change> changes = new ArrayList<>();
     changes.add(

@@ -8,6 +8,7 @@ import io.wharf.rpc.Clock;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.NodeUnreachableException;
 import io.wharf.rpc.Transport;
+import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.FileVersion;
 import io.wharf.tuning.FastPath;
 import java.util.LinkedHashMap;
@@ -33,8 +34,10 @@ final class CacheWarmer {
   private final Transport transport;
   private final NodeSelector nodes;
   private final Clock clock;
+  private final boolean isStoreRemote;
 
-  CacheWarmer(Transport transport, NodeSelector nodes, Clock clock) {
+  CacheWarmer(Transport transport, NodeSelector nodes, Clock clock, boolean isStoreRemote) {
+    this.isStoreRemote = isStoreRemote;
     this.transport = transport;
     this.nodes = nodes;
     this.clock = clock;
@@ -46,10 +49,49 @@ final class CacheWarmer {
       long changedRowCount,
       Supplier<List<FileVersion>> files,
       Cancellation cancellation) {
-    if (!FastPath.CACHE_WARMING.tryUse(changedRowCount)) {
-      return;
+    if (FastPath.CACHE_WARMING.tryUse(changedRowCount)) {
+      loadFiles(tableId, changedRowCount, files.get(), cancellation);
     }
-    List<FileVersion> changedFiles = files.get();
+  }
+
+  /** See {@link Scheduler#prefetchFiles}. */
+  void prefetchFiles(long tableId, long changedRowCount, List<DataFile> files) {
+    if (isStoreRemote && !FastPath.CACHE_WARMING.admits(changedRowCount)) {
+      var _ =
+          sendFiles(
+              tableId,
+              files.stream()
+                  .filter(file -> file.inlineContent() == null)
+                  .map(FileVersion::ofNewFile)
+                  .toList());
+    }
+  }
+
+  /** See {@link Scheduler#warmReplacements}. */
+  void warmReplacements(
+      long tableId, long rowCount, List<FileVersion> files, Cancellation cancellation) {
+    if (FastPath.CACHE_WARMING.tryUse(rowCount) || isStoreRemote) {
+      loadFiles(tableId, rowCount, files, cancellation);
+    }
+  }
+
+  private Map<NodeAddress, CompletableFuture<Acknowledgement>> sendFiles(
+      long tableId, List<FileVersion> files) {
+    Map<NodeAddress, CompletableFuture<Acknowledgement>> replies = new LinkedHashMap<>();
+    nodes
+        .getRouter()
+        .groupByHolder(files)
+        .forEach(
+            (holder, assignment) ->
+                replies.put(holder, transport.call(holder, WarmFiles.of(tableId, assignment))));
+    return replies;
+  }
+
+  private void loadFiles(
+      long tableId,
+      long changedRowCount,
+      List<FileVersion> changedFiles,
+      Cancellation cancellation) {
     List<FileVersion> largeFiles =
         changedFiles.stream()
             .filter(
@@ -61,13 +103,8 @@ final class CacheWarmer {
     long startNanos = clock.getNanos();
     long timeoutNanos =
         Math.min(MAX_TIMEOUT_NANOS, MIN_TIMEOUT_NANOS + TIMEOUT_NANOS_PER_ROW * changedRowCount);
-    Map<NodeAddress, CompletableFuture<Acknowledgement>> replies = new LinkedHashMap<>();
-    nodes
-        .getRouter()
-        .groupByHolder(warmsSmallFiles ? changedFiles : largeFiles)
-        .forEach(
-            (holder, assignment) ->
-                replies.put(holder, transport.call(holder, WarmFiles.of(tableId, assignment))));
+    Map<NodeAddress, CompletableFuture<Acknowledgement>> replies =
+        sendFiles(tableId, warmsSmallFiles ? changedFiles : largeFiles);
     replies.forEach(
         (holder, reply) -> {
           try {

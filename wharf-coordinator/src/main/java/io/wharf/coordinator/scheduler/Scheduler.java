@@ -17,6 +17,7 @@ import io.wharf.sql.distribution.SkippableInput;
 import io.wharf.sql.plan.EvaluationContext;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.storage.ObjectStore;
+import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.FileVersion;
 import io.wharf.table.commit.FileMetadataLimit;
 import io.wharf.table.log.LogPosition;
@@ -94,7 +95,7 @@ public final class Scheduler implements AutoCloseable {
             transport.getAddress(), membership, new Router(membership, clock, executor));
     this.hedging = new HedgingPolicy(nodes);
     this.fileLists = new FileListEncoder(transport);
-    this.warmer = new CacheWarmer(transport, nodes, clock);
+    this.warmer = new CacheWarmer(transport, nodes, clock, store.isRemote());
     transport.register(
         FindEndedStatements.class,
         request ->
@@ -257,6 +258,23 @@ public final class Scheduler implements AutoCloseable {
       Supplier<List<FileVersion>> files,
       Cancellation cancellation) {
     warmer.warmFiles(tableId, changedRowCount, files, cancellation);
+  }
+
+  /**
+   * Starts to load from a remote store the new files of a change that is too small for {@link
+   * #warmFiles}. They arrive while its commit is written.
+   */
+  public void prefetchFiles(long tableId, long changedRowCount, List<DataFile> files) {
+    warmer.prefetchFiles(tableId, changedRowCount, files);
+  }
+
+  /**
+   * Like {@link #warmFiles}, for the outputs of maintenance. No client waits for those, so in a
+   * remote store it also loads small ones.
+   */
+  public void warmReplacements(
+      long tableId, long rowCount, List<FileVersion> files, Cancellation cancellation) {
+    warmer.warmReplacements(tableId, rowCount, files, cancellation);
   }
 
   /**

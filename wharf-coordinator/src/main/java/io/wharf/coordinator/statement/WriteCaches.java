@@ -44,6 +44,7 @@ final class WriteCaches {
   /** Warms the workers' caches, and returns the running preparation of the rollups. */
   RollupCache.Preparation prepareCaches(ExecutedWrite write, @Nullable RowCapture capture) {
     RollupCache.Preparation preparation = prepareRollups(write, capture);
+    scheduler.prefetchFiles(write.table().id(), write.rows().rowCount(), write.rows().files());
     scheduler.warmFiles(
         write.table().id(),
         write.rows().rowCount(),

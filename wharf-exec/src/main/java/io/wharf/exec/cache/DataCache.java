@@ -74,6 +74,9 @@ public final class DataCache implements ManagedCache {
 
   private static final double MAX_PREFETCH_FILL = 0.9;
 
+  /** Up to this size, one copy takes less time than a request for each column of each segment. */
+  private static final long MAX_AWAITED_COPY_BYTES = 32 << 20;
+
   private final StoreReader store;
   private final @Nullable DiskColumns diskColumns;
   private final ByteBoundedCache contents;
@@ -349,6 +352,22 @@ public final class DataCache implements ManagedCache {
           RangeReader content = openUncached(file, storeBytes);
           return new TinyFile(CachedFile.read(file, content), content);
         });
+  }
+
+  /**
+   * Copies a new file whole into the disk cache, so that no lookup of its rows waits for the store.
+   * It returns after the copy only if {@code isQueried} and the file is not large.
+   */
+  public void copyToDisk(DataFile file, boolean isQueried) {
+    if (file.inlineContent() != null || file.byteSize() <= ParquetFooter.SMALL_FILE_BYTES) {
+      // The read of its footer loads all of it.
+      return;
+    }
+    if (isQueried && file.byteSize() <= MAX_AWAITED_COPY_BYTES) {
+      store.copyToDisk(ObjectVersion.ofFile(file));
+    } else {
+      store.fillDiskCache(ObjectVersion.ofFile(file));
+    }
   }
 
   /** Returns a reader of the pages of {@code file}. */

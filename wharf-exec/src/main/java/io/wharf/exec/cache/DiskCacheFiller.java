@@ -4,7 +4,9 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.storage.ObjectStore;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -13,15 +15,17 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Copies the objects that queries have read a part of into the disk cache, so that the first lookup
- * of any other row or column does not wait for the store. Thread-safe.
+ * Copies new objects, and those that queries have read a part of, into the disk cache, so that the
+ * first lookup of any other row or column does not wait for the store. Thread-safe.
  *
- * <p>It sends one request at a time, and then pauses for as long as that took, so it slows down
- * with the store. It sends none while the store is busy, and uses only the first half of the cache.
+ * <p>It copies few objects at a time. After each request it pauses for as long as that took, so it
+ * slows down with the store. It sends none while the store is busy, and uses only the first half of
+ * the cache.
  */
 final class DiskCacheFiller {
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskCacheFiller.class);
   private static final int REQUEST_BYTES = 2 << 20;
+  private static final int MAX_CONCURRENT_COPIES = 6;
   private static final int MAX_QUEUED_OBJECTS = 16_384;
   private static final Duration BUSY_PAUSE = Duration.ofMillis(100);
 
@@ -30,12 +34,15 @@ final class DiskCacheFiller {
   private final BooleanSupplier isStoreBusy;
   private final Executor executor;
 
-  /** An object stays here until it is copied, so that a purge can cancel its remaining requests. */
   @GuardedBy("this")
   private final LinkedHashSet<ObjectVersion> queue = new LinkedHashSet<>();
 
+  /** A purge removes an object from here to cancel its remaining requests. */
   @GuardedBy("this")
-  private boolean isRunning;
+  private final Set<ObjectVersion> runningCopies = new HashSet<>();
+
+  @GuardedBy("this")
+  private int threadCount;
 
   DiskCacheFiller(
       ObjectStore store, DiskCache cache, BooleanSupplier isStoreBusy, Executor executor) {
@@ -48,26 +55,33 @@ final class DiskCacheFiller {
   synchronized void addObject(ObjectVersion object) {
     if (queue.size() < MAX_QUEUED_OBJECTS
         && cache.isHalfEmpty()
+        && !runningCopies.contains(object)
         && queue.add(object)
-        && !isRunning) {
-      isRunning = true;
+        && threadCount < MAX_CONCURRENT_COPIES) {
+      threadCount++;
       executor.execute(this::copyObjects);
     }
   }
 
   synchronized void cancelObjects(Predicate<ObjectVersion> isCanceled) {
     queue.removeIf(isCanceled);
+    runningCopies.removeIf(isCanceled);
   }
 
-  private synchronized boolean isQueued(ObjectVersion object) {
-    return queue.contains(object);
+  private synchronized boolean isRunning(ObjectVersion object) {
+    return runningCopies.contains(object);
   }
 
-  /** Returns the object that follows {@code copied}, or null if the filler has stopped. */
+  /** Returns the object that follows {@code copied}, or null if the calling thread must end. */
   private synchronized @Nullable ObjectVersion advanceQueue(@Nullable ObjectVersion copied) {
-    queue.remove(copied);
-    isRunning = !queue.isEmpty();
-    return isRunning ? queue.getFirst() : null;
+    runningCopies.remove(copied);
+    if (queue.isEmpty()) {
+      threadCount--;
+      return null;
+    }
+    ObjectVersion next = queue.removeFirst();
+    runningCopies.add(next);
+    return next;
   }
 
   private void copyObjects() {
@@ -90,7 +104,7 @@ final class DiskCacheFiller {
       // Opened before the check of the queue, so that any later purge discards the write.
       DiskCache.Entry entry = object.openEntry(cache);
       offset = entry.findGapStart(offset, object.size());
-      if (offset == object.size() || !isQueued(object) || !cache.isHalfEmpty()) {
+      if (offset == object.size() || !isRunning(object) || !cache.isHalfEmpty()) {
         return byteCount;
       }
       if (isStoreBusy.getAsBoolean()) {

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongPredicate;
@@ -42,6 +43,11 @@ public final class StoreReader implements ManagedCache, AutoCloseable {
    */
   private static final int MAX_WHOLE_OBJECT_BYTES = 2 << 20;
 
+  /** A query waits for no copy, so these few large requests bound only their buffers. */
+  private static final int MAX_CONCURRENT_COPIES = 8;
+
+  private static final int COPY_REQUEST_BYTES = 8 << 20;
+
   private record Disk(DiskCache cache, DiskCacheFiller filler) {}
 
   private record Request(ObjectVersion object, long offset, int length) {}
@@ -49,6 +55,7 @@ public final class StoreReader implements ManagedCache, AutoCloseable {
   private final ObjectStore store;
   private final boolean isStoreRemote;
   private final @Nullable Disk disk;
+  private final Semaphore copyPermits = new Semaphore(MAX_CONCURRENT_COPIES);
   private final AtomicLong averageStoreNanos = new AtomicLong();
   private final AtomicLong averageDiskNanos = new AtomicLong();
 
@@ -110,6 +117,31 @@ public final class StoreReader implements ManagedCache, AutoCloseable {
   public void fillDiskCache(ObjectVersion object) {
     if (disk != null && isRemote(object.name())) {
       disk.filler().addObject(object);
+    }
+  }
+
+  /** Like {@link #fillDiskCache}, but returns after the copy, which may evict other objects. */
+  void copyToDisk(ObjectVersion object) {
+    if (disk == null || !isRemote(object.name())) {
+      return;
+    }
+    boolean _ =
+        MorselScheduler.callBlocking(
+            () -> {
+              copyPermits.acquireUninterruptibly();
+              return true;
+            });
+    try {
+      for (long offset = 0; offset < object.size(); offset += COPY_REQUEST_BYTES) {
+        byte[] _ =
+            read(
+                object,
+                offset,
+                Math.min(COPY_REQUEST_BYTES, object.size() - offset),
+                new LongAdder());
+      }
+    } finally {
+      copyPermits.release();
     }
   }
 

@@ -146,7 +146,7 @@ public final class ScanService {
 
   /**
    * Loads the footers, key indexes, deleted rows and {@code fields} of {@code files}, in one job
-   * per file, or per field if the files are few.
+   * per file, or per field if the files are few. Uncommitted files also enter the disk cache whole.
    */
   public CompletableFuture<Void> warm(
       List<FileVersion> files, List<Field> fields, Executor executor) {
@@ -154,15 +154,17 @@ public final class ScanService {
         files.size() > MAX_FILES_WARMED_BY_FIELD || fields.isEmpty()
             ? List.of(fields)
             : fields.stream().map(List::of).toList();
-    return CompletableFuture.allOf(
-        files.stream()
-            .flatMap(
-                file ->
-                    fieldGroups.stream()
-                        .map(
-                            group ->
-                                CompletableFuture.runAsync(() -> warmFile(file, group), executor)))
-            .toArray(CompletableFuture<?>[]::new));
+    List<CompletableFuture<Void>> jobs = new ArrayList<>();
+    for (FileVersion version : files) {
+      CompletableFuture<Void> copy =
+          version.firstRowId() == FileVersion.UNASSIGNED
+              ? CompletableFuture.runAsync(
+                  () -> cache.copyToDisk(version.file(), !fields.isEmpty()), executor)
+              : CompletableFuture.completedFuture(null);
+      fieldGroups.forEach(
+          group -> jobs.add(copy.thenRunAsync(() -> warmFile(version, group), executor)));
+    }
+    return CompletableFuture.allOf(jobs.toArray(CompletableFuture<?>[]::new));
   }
 
   /** Returns the bytes of each hot field of a table of which a part of {@code file} is cached. */

@@ -27,6 +27,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.roaringbitmap.RoaringBitmap;
 
 final class ScanCachingTest {
@@ -84,6 +86,29 @@ final class ScanCachingTest {
 
     assertThat(lookUpRow(service, 70_000, 0).storeBytes())
         .isBetween(1L, file.file().byteSize() / 8);
+    fillJobs.forEach(Runnable::run);
+    assertThat(lookUpRow(service, 190_000, 0).storeBytes()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void lookupInWarmedNewFileReadsNothingFromTheStore(boolean hasHotField, @TempDir Path directory)
+      throws IOException {
+    Queue<Runnable> fillJobs = new ConcurrentLinkedQueue<>();
+    ScanService service =
+        new ScanService(
+            new StoreReader(
+                warehouse.store, true, new DiskCache(directory, "a", 1 << 30), fillJobs::add),
+            1 << 30);
+
+    service
+        .warm(
+            List.of(FileVersion.ofNewFile(file.file())),
+            FIELDS.subList(0, hasHotField ? 1 : 0),
+            Runnable::run)
+        .join();
+
+    assertThat(fillJobs).as("copies that nobody has waited for").hasSize(hasHotField ? 0 : 1);
     fillJobs.forEach(Runnable::run);
     assertThat(lookUpRow(service, 190_000, 0).storeBytes()).isZero();
   }

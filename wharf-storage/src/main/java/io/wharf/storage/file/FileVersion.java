@@ -14,6 +14,11 @@ public record FileVersion(
   /** The lineage of a file that is not committed yet. */
   public static final long UNASSIGNED = -1;
 
+  /** Returns the version of a file that has been written, but is in no table yet. */
+  public static FileVersion ofNewFile(DataFile file) {
+    return new FileVersion(file, UNASSIGNED, UNASSIGNED, DeletionVector.EMPTY, false);
+  }
+
   public int getLiveRowCount() {
     return file.rowCount() - deleted.cardinality();
   }

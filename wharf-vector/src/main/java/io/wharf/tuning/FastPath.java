@@ -19,6 +19,10 @@ public enum FastPath {
   EAGER_AGGREGATION(Kind.OPTIONAL, 100_000),
   /** Replaces a window aggregate with a join, from this many rows in a partition. */
   WINDOW_AGGREGATE_JOIN(Kind.OPTIONAL, 8),
+  /** Computes a total over groups from a second scan, from this many groups. */
+  WINDOW_GROUP_TOTALS(Kind.OPTIONAL, 50_000),
+  /** Finds the rows nearest to a correlated value by a range join. */
+  AS_OF_JOIN(Kind.OPTIONAL, 0),
   /** Hashes a join on an OR of equalities, from this many rows for each equality. */
   DISJUNCTIVE_JOIN(Kind.OPTIONAL, 2),
   /** Aggregates once for all grouping sets, from this many rows in a group. */
@@ -27,6 +31,12 @@ public enum FastPath {
   RANK_LIMIT(Kind.OPTIONAL, 0),
   /** Filters a scan by the keys of a join, from this many scanned rows. */
   DYNAMIC_FILTER(Kind.OPTIONAL, 1_000_000),
+  /** Computes the keys of a small build side while planning, in place of a key set. */
+  PLANNED_KEY_FILTER(Kind.OPTIONAL, 0),
+  /** Joins with a table that workers keep indexed, from this many statements since it changed. */
+  KEPT_JOIN_TABLE(Kind.OPTIONAL, 3),
+  /** Tests the values that a condition on several columns allows in one of them first. */
+  IMPLIED_VALUE_LIST(Kind.OPTIONAL, 0),
   /** Groups by the argument of each DISTINCT call first, from this many input rows. */
   SEPARATE_DISTINCT_CALLS(Kind.OPTIONAL, 50_000),
   /** Merges the sets of a distinct count on many workers, from this many gathered bytes. */

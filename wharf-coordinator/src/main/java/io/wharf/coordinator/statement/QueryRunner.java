@@ -41,6 +41,7 @@ public final class QueryRunner {
   private final RollupCache rollups;
   private final ExportFiles exportFiles;
   private final MemoryPool memory;
+  private final JoinHistory joinHistory = new JoinHistory();
 
   public QueryRunner(
       StatementExecutor executor, RollupCache rollups, ExportFiles exportFiles, MemoryPool memory) {
@@ -50,10 +51,15 @@ public final class QueryRunner {
     this.memory = memory;
   }
 
+  /** Returns a plan that is valid only on the snapshot of {@code scope}. */
+  DistributedPlan planQuery(StatementScope scope, BoundStatement.Select select) {
+    return scope.plan(select.query(), new QueryStatistics(scope, executor, joinHistory));
+  }
+
   Results runSelect(StatementScope scope, BoundStatement.Select select) {
     return Results.ofExecution(
         select.resultColumns(),
-        startQuery(scope, scope.plan(select.query())).execution(),
+        startQuery(scope, planQuery(scope, select)).execution(),
         rowCount -> "SELECT " + rowCount);
   }
 

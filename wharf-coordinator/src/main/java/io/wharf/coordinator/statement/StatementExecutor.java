@@ -39,6 +39,11 @@ public final class StatementExecutor {
     this.systemTables = systemTables;
   }
 
+  /** See {@link Scheduler#getMinWorkerCacheBytes}. */
+  long getMinWorkerCacheBytes() {
+    return scheduler.getMinWorkerCacheBytes();
+  }
+
   /** Runs a plan that reads only tables and system tables. */
   Execution executeQuery(StatementScope scope, DistributedPlan plan) {
     return execute(scope, plan.fragments(), createInputs(scope));

@@ -205,14 +205,14 @@ public final class StatementRunner {
           explain,
           PlanPrinter.print(
               statement instanceof BoundStatement.Select select
-                  ? scope.plan(select.query())
+                  ? queries.planQuery(scope, select)
                   : modifications.plan(scope, statement)));
     }
     long startNanos = System.nanoTime();
     List<String> lines = new ArrayList<>();
     WriteResult write = null;
     if (statement instanceof BoundStatement.Select select) {
-      DistributedPlan plan = scope.plan(select.query());
+      DistributedPlan plan = queries.planQuery(scope, select);
       QueryRunner.StartedQuery query = queries.startQuery(scope, plan);
       try (Results rows = Results.ofExecution(select.resultColumns(), query.execution(), _ -> "")) {
         rows.drain(_ -> {});

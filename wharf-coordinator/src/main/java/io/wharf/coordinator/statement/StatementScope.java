@@ -7,6 +7,7 @@ import io.wharf.sql.distribution.Planner;
 import io.wharf.sql.plan.DistributedPlan;
 import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.sql.plan.PlanningCancellation;
+import io.wharf.sql.plan.Statistics;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.ScanRead;
 import io.wharf.type.Value;
@@ -69,6 +70,10 @@ record StatementScope(
   }
 
   DistributedPlan plan(LogicalStatement statement) {
+    return plan(statement, catalog());
+  }
+
+  DistributedPlan plan(LogicalStatement statement, Statistics statistics) {
     return PlanningCancellation.callWithCheck(
         cancellation::throwIfRequested,
         () ->
@@ -76,7 +81,7 @@ record StatementScope(
                 statement,
                 parameters,
                 binding.getConstantEvaluator(),
-                catalog(),
+                statistics,
                 cancellation::throwIfRequested));
   }
 

@@ -15,20 +15,38 @@ import org.jspecify.annotations.Nullable;
  * @param end a build value that must be at least a probe value; null if there is none
  */
 record RangeCondition(@Nullable Bound start, @Nullable Bound end) {
-  /** The operands of an inequality, each of which uses the columns of only one input. */
-  record Bound(Expression build, Expression probe) {}
+  /**
+   * The operands of an inequality, each of which uses the columns of only one input.
+   *
+   * @param isBuildOpen whether a NULL build value satisfies the condition, as the end of an open
+   *     interval
+   * @param isProbeOpen likewise for a NULL probe value
+   */
+  record Bound(Expression build, Expression probe, boolean isBuildOpen, boolean isProbeOpen) {}
 
   /** Returns null if the condition of {@code layout} has no inequality between its inputs. */
   static @Nullable RangeCondition find(JoinLayout layout) {
     Bound start = null;
     Bound end = null;
     for (Expression conjunct : Expressions.splitConjuncts(layout.condition)) {
-      if (!(conjunct instanceof Expression.Comparison(var operator, var left, var right))
+      Expression openOperand = null;
+      Expression inequality = conjunct;
+      if (conjunct instanceof Expression.Or(var operands) && operands.size() == 2) {
+        int testIndex = operands.getFirst() instanceof Expression.IsNull ? 0 : 1;
+        inequality = operands.get(1 - testIndex);
+        openOperand = findTestedOperand(operands.get(testIndex), inequality);
+        if (openOperand == null) {
+          continue;
+        }
+      }
+      if (!(inequality instanceof Expression.Comparison(var operator, var left, var right))
           || ExpressionAnalysis.isVolatile(conjunct)) {
         continue;
       }
       boolean isBuildLeft = ExpressionAnalysis.usesOnly(left, layout.buildColumns);
-      Bound bound = isBuildLeft ? new Bound(left, right) : new Bound(right, left);
+      Expression build = isBuildLeft ? left : right;
+      Expression probe = isBuildLeft ? right : left;
+      Bound bound = new Bound(build, probe, build.equals(openOperand), probe.equals(openOperand));
       if (isComputedFrom(bound.build(), layout.buildColumns)
           && isComputedFrom(bound.probe(), layout.probeColumns)) {
         switch (isBuildLeft ? operator : operator.commute()) {
@@ -39,6 +57,21 @@ record RangeCondition(@Nullable Bound start, @Nullable Bound end) {
       }
     }
     return start == null && end == null ? null : new RangeCondition(start, end);
+  }
+
+  /**
+   * Returns the operand of {@code inequality} that is NULL whenever {@code test} holds, or null.
+   */
+  private static @Nullable Expression findTestedOperand(Expression test, Expression inequality) {
+    if (test instanceof Expression.IsNull(Expression tested)
+        && inequality instanceof Expression.Comparison) {
+      for (Expression operand : Expressions.getChildren(inequality)) {
+        if (tested.equals(operand instanceof Expression.Cast cast ? cast.operand() : operand)) {
+          return operand;
+        }
+      }
+    }
+    return null;
   }
 
   private static boolean isComputedFrom(Expression operand, List<Variable> columns) {

@@ -76,11 +76,10 @@ final class RangeIndex {
 
   /** Returns a searcher for one thread. */
   Searcher openSearcher(TaskRuntime runtime, JoinLayout layout, RangeCondition condition) {
-    RangeCondition.Bound start = condition.start();
-    RangeCondition.Bound end = condition.end();
+
     return new Searcher(
-        new RangeOperand(start == null ? null : start.probe(), false, layout.probeColumns, runtime),
-        new RangeOperand(end == null ? null : end.probe(), true, layout.probeColumns, runtime));
+        createProbeOperand(runtime, layout, condition.start(), false),
+        createProbeOperand(runtime, layout, condition.end(), true));
   }
 
   private static RangeOperand createBuildOperand(
@@ -89,7 +88,24 @@ final class RangeIndex {
       RangeCondition.@Nullable Bound bound,
       boolean isLesser) {
     return new RangeOperand(
-        bound == null ? null : bound.build(), isLesser, layout.buildColumns, runtime);
+        bound == null ? null : bound.build(),
+        isLesser,
+        bound != null && bound.isBuildOpen(),
+        layout.buildColumns,
+        runtime);
+  }
+
+  private static RangeOperand createProbeOperand(
+      TaskRuntime runtime,
+      JoinLayout layout,
+      RangeCondition.@Nullable Bound bound,
+      boolean isLesser) {
+    return new RangeOperand(
+        bound == null ? null : bound.probe(),
+        isLesser,
+        bound != null && bound.isProbeOpen(),
+        layout.probeColumns,
+        runtime);
   }
 
   private static long[] computeWords(BuildPages pages, RangeOperand operand) {

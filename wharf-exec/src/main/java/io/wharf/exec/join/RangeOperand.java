@@ -24,7 +24,10 @@ final class RangeOperand {
 
   private final RowComparator order;
 
-  /** The word that satisfies the inequality with any other. Its complement stands for NULL. */
+  /**
+   * The word that satisfies the inequality with any other. Its complement satisfies it only with
+   * this one.
+   */
   private final long unboundedWord;
 
   private long[] words = {};
@@ -33,17 +36,21 @@ final class RangeOperand {
    * Creates the lesser or the greater operand of an inequality.
    *
    * @param expression null if the inequality is absent
+   * @param isOpen whether NULL satisfies the inequality
    */
   RangeOperand(
       @Nullable Expression expression,
       boolean isLesser,
+      boolean isOpen,
       List<Variable> inputs,
       TaskRuntime runtime) {
     unboundedWord = isLesser ? Long.MIN_VALUE : Long.MAX_VALUE;
     if (expression == null) {
       order = new RowComparator(List.of());
     } else {
-      order = new RowComparator(List.of(new SortColumn(0, expression.type(), false, !isLesser)));
+      order =
+          new RowComparator(
+              List.of(new SortColumn(0, expression.type(), false, isLesser == isOpen)));
       evaluator =
           ExpressionCompiler.compile(
               expression, inputs, runtime.getContext().getEvaluationContext());

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.wharf.exec.cache.OrderedKeys;
 import io.wharf.exec.cache.PackedIntegers;
 import io.wharf.schema.Field;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.optimizer.DomainExtractor;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
@@ -49,9 +50,14 @@ public final class ScanFilter {
    * A predicate on one table column that holds exactly for {@code domain}, and never fails.
    *
    * @param ranges the domain as {@link OrderedKeys}, or null if the range kernels do not apply
+   * @param isImplied whether it is not part of the filter, but follows from a residual conjunct
    */
   record DomainConjunct(
-      int[] columnIndexes, Expression predicate, Domain domain, long @Nullable [] ranges)
+      int[] columnIndexes,
+      Expression predicate,
+      Domain domain,
+      long @Nullable [] ranges,
+      boolean isImplied)
       implements Conjunct {}
 
   /** A key set, which must be {@code exact} unless a join tests the output rows again. */
@@ -114,8 +120,15 @@ public final class ScanFilter {
         residuals.add(new ResidualConjunct(getColumnIndexes(inputs), predicate, !isVolatile));
       }
     }
-    domainPredicates.forEach(this::addDomainConjunct);
-    DomainExtractor.extract(scan.filter()).forEach(this::addDomainRestriction);
+    domainPredicates.forEach((column, predicates) -> addDomainConjunct(column, predicates, false));
+    Map<Variable, Domain> domains = DomainExtractor.extract(scan.filter());
+    domains.forEach(
+        (column, domain) -> {
+          if (!domainPredicates.containsKey(column)) {
+            addImpliedValueList(column, domain);
+          }
+        });
+    domains.forEach(this::addDomainRestriction);
     for (PlanNode.DynamicFilter filter : scan.dynamicFilters()) {
       KeySet keys = keySets.get(filter.filterId());
       if (keys != null) {
@@ -192,7 +205,7 @@ public final class ScanFilter {
     for (Conjunct conjunct : conjuncts) {
       if (conjunct instanceof ResidualConjunct residual) {
         predicates.add(residual.predicate());
-      } else if (conjunct instanceof DomainConjunct exact) {
+      } else if (conjunct instanceof DomainConjunct exact && !exact.isImplied()) {
         ColumnStatistics statistics = source.findStatistics(fields.get(exact.columnIndexes()[0]));
         if (statistics == null || !covers(exact.domain(), statistics, rowCount)) {
           predicates.add(exact.predicate());
@@ -285,7 +298,31 @@ public final class ScanFilter {
     return !fields.get(columnIndex).isSystemField();
   }
 
-  private void addDomainConjunct(Variable variable, List<Expression> predicates) {
+  /**
+   * Tests the values that a condition such as {@code (a, b) IN (...)} allows in one column by
+   * themselves, which needs no other column and lets the scan build block filters.
+   */
+  private void addImpliedValueList(Variable variable, Domain domain) {
+    if (isTableColumn(variables.indexOf(variable))
+        && !domain.ranges().isEmpty()
+        && isShortValueList(domain)
+        && FastPath.IMPLIED_VALUE_LIST.tryUse()) {
+      List<Expression> values =
+          Lists.mapAll(
+              domain.ranges(), range -> new Expression.Constant(variable.type(), range.low()));
+      addDomainConjunct(variable, List.of(new Expression.InList(variable, values)), true);
+    }
+  }
+
+  private static boolean isShortValueList(Domain domain) {
+    return !domain.nullAllowed()
+        && domain.ranges().size() <= MAX_INDEX_KEYS
+        && domain.ranges().stream()
+            .allMatch(range -> !range.low().isNull() && range.low().equals(range.high()));
+  }
+
+  private void addDomainConjunct(
+      Variable variable, List<Expression> predicates, boolean isImplied) {
     Expression predicate = Expressions.combineConjuncts(predicates);
     Domain domain = requireNonNull(DomainExtractor.extract(predicate).get(variable));
     PhysicalType physicalType = variable.type().getPhysicalType();
@@ -297,7 +334,8 @@ public final class ScanFilter {
             new int[] {variables.indexOf(variable)},
             predicate,
             domain,
-            hasKernel ? OrderedKeys.toRanges(domain) : null));
+            hasKernel ? OrderedKeys.toRanges(domain) : null,
+            isImplied));
   }
 
   private void addDomainRestriction(Variable variable, Domain domain) {
@@ -313,18 +351,13 @@ public final class ScanFilter {
               && exact.ranges() != null;
     }
     restrictions.add(new DomainRestriction(columnIndex, domain, hasKernel));
-    if (domain.nullAllowed() || domain.ranges().size() > MAX_INDEX_KEYS) {
-      return;
+    if (isShortValueList(domain)) {
+      long[] keys =
+          domain.ranges().stream()
+              .mapToLong(range -> KeyIndex.toKey(variable.type(), range.low()))
+              .toArray();
+      indexProbes.add(IndexProbe.of(fields.get(columnIndex), keys));
     }
-    long[] keys = new long[domain.ranges().size()];
-    for (int i = 0; i < keys.length; i++) {
-      Domain.Range range = domain.ranges().get(i);
-      if (range.low().isNull() || !range.low().equals(range.high())) {
-        return;
-      }
-      keys[i] = KeyIndex.toKey(variable.type(), range.low());
-    }
-    indexProbes.add(IndexProbe.of(fields.get(columnIndex), keys));
   }
 
   private void addKeyConjunct(int[] columnIndexes, KeySet keys, boolean exact) {

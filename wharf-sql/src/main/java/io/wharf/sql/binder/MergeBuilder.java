@@ -94,7 +94,9 @@ final class MergeBuilder {
               new Expression.IsNull(sourcePresence),
               selectClause(clauses, MatchKind.NOT_MATCHED_BY_SOURCE)));
     }
-    Projection selection = Projection.extend(join, state);
+    Projection selection =
+        Projection.extend(
+            keepsTarget ? filterUnmatchedTargetRows(join, sourcePresence, clauses) : join, state);
     Variable clauseIndex =
         selection.append(
             "clause",
@@ -109,6 +111,42 @@ final class MergeBuilder {
       plan = new PlanNode.Filter(plan, new Expression.Or(List.of(matched, hasClause)));
     }
     return new Result(applyClauses(plan, clauseIndex, clauses), sourcePresence);
+  }
+
+  /**
+   * Repeats the conditions of the NOT MATCHED BY SOURCE actions in a form that the optimizer can
+   * move into the target's scan.
+   */
+  private PlanNode filterUnmatchedTargetRows(
+      PlanNode join, Expression sourcePresence, List<BoundClause> clauses) {
+    List<Expression> alternatives =
+        new ArrayList<>(List.of(new Expression.Not(new Expression.IsNull(sourcePresence))));
+    for (BoundClause clause : clauses) {
+      if (clause.kind == MatchKind.NOT_MATCHED_BY_SOURCE && clause.operation != RowOperation.NONE) {
+        alternatives.add(
+            Expressions.combineConjuncts(
+                Expressions.splitConjuncts(clause.condition).stream()
+                    .filter(this::isSafeOnEveryTargetRow)
+                    .toList()));
+      }
+    }
+    return alternatives.contains(Expression.TRUE)
+        ? join
+        : new PlanNode.Filter(join, new Expression.Or(alternatives));
+  }
+
+  private boolean isSafeOnEveryTargetRow(Expression conjunct) {
+    return !ExpressionAnalysis.isVolatile(conjunct)
+        && !Expressions.containsMatch(conjunct, Expression.Subquery.class::isInstance)
+        && ExpressionAnalysis.usesOnly(conjunct, target.scan().outputs())
+        && !ExpressionAnalysis.mayFail(removeConstantOperands(conjunct));
+  }
+
+  /** An operand without columns is folded later, and fails for all rows or for none. */
+  private static Expression removeConstantOperands(Expression expression) {
+    return Expressions.collectVariables(expression).isEmpty()
+        ? PlanBuilders.createNull(expression.type())
+        : Expressions.mapChildren(expression, MergeBuilder::removeConstantOperands);
   }
 
   private static JoinKind getJoinKind(boolean keepsTarget, boolean keepsSource) {

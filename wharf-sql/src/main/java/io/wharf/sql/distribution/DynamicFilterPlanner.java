@@ -2,10 +2,13 @@ package io.wharf.sql.distribution;
 
 import static io.wharf.sql.collection.Lists.mapAll;
 
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.optimizer.CardinalityEstimator;
+import io.wharf.sql.optimizer.OptimizerContext;
 import io.wharf.sql.optimizer.Plans;
 import io.wharf.sql.plan.Assignment;
 import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Fragment.DynamicFilterSource;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
@@ -40,6 +43,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which scans under the probe side of a join are filtered by the keys of its build side.
@@ -64,23 +68,33 @@ final class DynamicFilterPlanner {
   private static final double MAX_NARROWED_FRACTION_RATIO = 5;
   private static final double NEGLIGIBLE_FRACTION = 0.01;
 
+  /** Sending a row to another node costs as much as scanning this many. */
+  private static final double SCANNED_ROWS_PER_SHUFFLED_ROW = 32;
+
   private final CardinalityEstimator estimator;
+  private final KeyPredicates keyPredicates;
   private final OptionalInt targetScanId;
   private final Map<Integer, List<DynamicFilter>> filtersByScanId = new HashMap<>();
+  private final Map<Integer, List<Expression>> predicatesByScanId = new HashMap<>();
   private int nextFilterId;
 
   /** {@code keys} pair columns of {@code scan}, on the left, with columns of the build side. */
   private record Candidate(Scan scan, List<JoinKey> keys) {}
 
-  DynamicFilterPlanner(CardinalityEstimator estimator, OptionalInt targetScanId) {
-    this.estimator = estimator;
+  DynamicFilterPlanner(OptimizerContext context, OptionalInt targetScanId) {
+    this.estimator = context.getEstimator();
+    this.keyPredicates = new KeyPredicates(context);
     this.targetScanId = targetScanId;
   }
 
   /**
    * Returns the key sets that the build side must produce. Call it before planning the probe side.
+   *
+   * @param smallBuild the replicated build side, whose keys may be computed now; null if it is
+   *     large
    */
-  List<DynamicFilterSource> planDynamicFilterSources(Join join, boolean isCachedLookup) {
+  List<DynamicFilterSource> planDynamicFilterSources(
+      Join join, boolean isCachedLookup, @Nullable PlanNode smallBuild) {
     if (!KINDS_THAT_DROP_UNMATCHED_PROBE_ROWS.contains(join.kind())) {
       return List.of();
     }
@@ -100,7 +114,17 @@ final class DynamicFilterPlanner {
     for (Candidate composite : candidates) {
       Candidate candidate = isTarget(composite.scan()) ? composite : narrowKeys(join, composite);
       boolean isExpected = isTarget(candidate.scan()) || isProfitable(join, candidate);
-      if (isExpected || mayBeProfitable(join, candidate)) {
+      // A cached result that holds the keys must scan their table too, so that its purge drops it.
+      boolean feedsJoin = candidate.scan().equals(Plans.findStreamedScan(join.left()));
+      Expression predicate =
+          isExpected && feedsJoin && smallBuild != null && targetScanId.isEmpty()
+              ? keyPredicates.tryCreate(smallBuild, candidate.keys())
+              : null;
+      if (predicate != null) {
+        predicatesByScanId
+            .computeIfAbsent(candidate.scan().scanId(), _ -> new ArrayList<>())
+            .addAll(Expressions.splitConjuncts(predicate));
+      } else if (isExpected || mayBeProfitable(join, candidate)) {
         long tableId =
             isTarget(candidate.scan()) ? candidate.scan().tableId() : DynamicFilterSource.NO_TABLE;
         DynamicFilterSource source =
@@ -125,7 +149,10 @@ final class DynamicFilterPlanner {
         scan.tableName(),
         scan.version(),
         scan.columns(),
-        scan.filter(),
+        Expressions.combineConjuncts(
+            Lists.concatenate(
+                Expressions.splitConjuncts(scan.filter()),
+                predicatesByScanId.getOrDefault(scan.scanId(), List.of()))),
         filters,
         replicated,
         scan.outputs(),
@@ -133,6 +160,13 @@ final class DynamicFilterPlanner {
   }
 
   boolean filtersAnyScan(PlanNode root) {
+    return hasKeySetFilter(root)
+        || PlanNodes.containsMatch(
+            root,
+            node -> node instanceof Scan scan && predicatesByScanId.containsKey(scan.scanId()));
+  }
+
+  boolean hasKeySetFilter(PlanNode root) {
     return PlanNodes.containsMatch(
         root, node -> node instanceof Scan scan && filtersByScanId.containsKey(scan.scanId()));
   }
@@ -144,9 +178,11 @@ final class DynamicFilterPlanner {
   private boolean isProfitable(Join join, Candidate candidate) {
     double keyCount = estimator.estimateRowCount(join.right());
     double scannedRowCount = estimator.estimateScannedRowCount(candidate.scan());
-    // A small scan costs less than waiting for a key set.
+    // A small scan costs less than waiting for a key set, unless the join has to exchange its rows.
+    double cost =
+        scannedRowCount * (join.kind().tracksBuildMatches() ? SCANNED_ROWS_PER_SHUFFLED_ROW : 1);
     return keyCount <= MAX_KEY_COUNT
-        && FastPath.DYNAMIC_FILTER.admits(scannedRowCount)
+        && FastPath.DYNAMIC_FILTER.admits(cost)
         && scannedRowCount >= keyCount * MIN_SCANNED_ROWS_PER_KEY
         && FastPath.DYNAMIC_FILTER.recordUseIf(
             estimateMatchedFraction(join, candidate) <= MAX_MATCHED_FRACTION);

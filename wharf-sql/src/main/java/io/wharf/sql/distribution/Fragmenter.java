@@ -71,9 +71,8 @@ final class Fragmenter {
     this.graph = graph;
     this.workerCount = workerCount;
     this.hasTarget = targetScanId.isPresent();
-    this.dynamicFilters = new DynamicFilterPlanner(context.getEstimator(), targetScanId);
-    this.joins =
-        new JoinDistributor(this, graph, dynamicFilters, context.getEstimator(), workerCount);
+    this.dynamicFilters = new DynamicFilterPlanner(context, targetScanId);
+    this.joins = new JoinDistributor(this, graph, dynamicFilters, context, workerCount);
   }
 
   /**

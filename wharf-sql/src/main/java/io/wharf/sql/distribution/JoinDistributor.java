@@ -4,6 +4,8 @@ import static io.wharf.sql.collection.Lists.mapAll;
 import static io.wharf.sql.optimizer.Plans.MAX_REPLICATED_ROW_COUNT;
 
 import io.wharf.sql.optimizer.CardinalityEstimator;
+import io.wharf.sql.optimizer.KeptJoinTables;
+import io.wharf.sql.optimizer.OptimizerContext;
 import io.wharf.sql.optimizer.Plans;
 import io.wharf.sql.plan.Exchange;
 import io.wharf.sql.plan.Expressions;
@@ -23,6 +25,7 @@ import io.wharf.vector.Batch;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Chooses how the rows of a join's build side reach the tasks that probe them. */
 final class JoinDistributor {
@@ -44,35 +47,38 @@ final class JoinDistributor {
   private final FragmentGraph graph;
   private final DynamicFilterPlanner dynamicFilters;
   private final CardinalityEstimator estimator;
+  private final KeptJoinTables keptJoinTables;
   private final int workerCount;
 
   JoinDistributor(
       Fragmenter fragmenter,
       FragmentGraph graph,
       DynamicFilterPlanner dynamicFilters,
-      CardinalityEstimator estimator,
+      OptimizerContext context,
       int workerCount) {
     this.fragmenter = fragmenter;
     this.graph = graph;
     this.dynamicFilters = dynamicFilters;
-    this.estimator = estimator;
+    this.estimator = context.getEstimator();
+    this.keptJoinTables = context.getKeptJoinTables();
     this.workerCount = workerCount;
   }
 
   Branch distribute(Join join) {
     List<DynamicFilterSource> dynamicFilterSources =
-        dynamicFilters.planDynamicFilterSources(join, isCachedLookup(join));
+        dynamicFilters.planDynamicFilterSources(join, isCachedLookup(join), findSmallBuild(join));
     List<Branch> probes = fragmenter.distribute(join.left());
     boolean singleProbe = probes.size() == 1 && probes.getFirst().isSingle();
     // Whether a build row has a match is known only to a task that sees all candidate probe rows.
     boolean allowsCopies = singleProbe || !join.kind().tracksBuildMatches();
     if (allowsCopies
         && dynamicFilterSources.isEmpty()
-        && isReplicable(
-            join.right(),
-            (double)
-                FastPath.EXCHANGED_BUILD_SIDE.scaleLimit(
-                    (long) computeMaxReplicatedRowCount(join, probes)))) {
+        && (isReplicable(
+                join.right(),
+                (double)
+                    FastPath.EXCHANGED_BUILD_SIDE.scaleLimit(
+                        (long) computeMaxReplicatedRowCount(join, probes)))
+            || isKept(join, probes))) {
       return attachBuild(join, graph.merge(probes), replicate(join.right()), List.of());
     }
     List<Branch> builds = fragmenter.distribute(join.right());
@@ -107,6 +113,22 @@ final class JoinDistributor {
         && join.keys().size() == 1
         && join.keys().getFirst().left().type().isString()
         && isReplicable(join.right(), SMALL_BUILD_ROW_COUNT);
+  }
+
+  /** Returns the build side as one task computes it, if that is cheap now, or else null. */
+  private @Nullable PlanNode findSmallBuild(Join join) {
+    return isReplicable(join.right(), SMALL_BUILD_ROW_COUNT)
+            && !dynamicFilters.hasKeySetFilter(join.right())
+        ? replicate(join.right())
+        : null;
+  }
+
+  /** The joins above may wait for key sets that filter the build side, which is then not cached. */
+  private boolean isKept(Join join, List<Branch> probes) {
+    return !join.keys().isEmpty()
+        && probes.stream().noneMatch(Branch::isSingle)
+        && !dynamicFilters.filtersAnyScan(join.right())
+        && keptJoinTables.isKept(join.right(), join.left());
   }
 
   private boolean prefersBroadcast(

@@ -177,7 +177,7 @@ final class DependentJoin {
           case Series series ->
               PlanNodes.mapChildren(series, input -> withInner(input).joinInner(Expression.TRUE));
           case Aggregate aggregate when aggregate.keys().isEmpty() -> {
-            Unnested input = unnestByKeys(aggregate.input());
+            Unnested input = unnestAggregateInput(aggregate);
             yield joinGlobalAggregate(outer.getPlan(), Map.of(), aggregate, input);
           }
           case Scan _,
@@ -449,7 +449,7 @@ final class DependentJoin {
   }
 
   private Unnested unnestAggregate(Aggregate aggregate) {
-    Unnested input = unnestByKeys(aggregate.input());
+    Unnested input = unnestAggregateInput(aggregate);
     if (!aggregate.keys().isEmpty()) {
       return input
           .withPlan(
@@ -516,9 +516,31 @@ final class DependentJoin {
         .toList();
   }
 
+  private Unnested unnestAggregateInput(Aggregate aggregate) {
+    Unnested rows = unnest(aggregate.input());
+    Unnested nearest = tryKeepNearestRows(rows, AsOfRewriter.findDecidingOrder(aggregate), 1);
+    return requireKeys(nearest == null ? rows : nearest);
+  }
+
+  /** See {@link AsOfRewriter#tryRewrite}. */
+  private @Nullable Unnested tryKeepNearestRows(
+      Unnested input, List<SortKey> ordering, long count) {
+    AsOfRewriter.NearestRows nearest =
+        AsOfRewriter.tryRewrite(input.plan(), input.predicates(), ordering, count, context);
+    return nearest == null
+        ? null
+        : new Unnested(
+            nearest.plan(), nearest.predicates(), input.domain(), input.ordering(), false);
+  }
+
   private Unnested unnestLimit(Limit limit) {
-    Unnested input = unnestByKeys(limit.input());
+    Unnested rows = unnest(limit.input());
     RowLimit bounds = RowLimit.of(limit);
+    Unnested nearest = tryKeepNearestRows(rows, rows.ordering(), bounds.getInputRowCount());
+    if (nearest != null && bounds.offset() == 0) {
+      return nearest;
+    }
+    Unnested input = requireKeys(nearest == null ? rows : nearest);
     Variable rowNumber = context.allocate("row_number", Type.BIGINT);
 
     List<Expression> inRange =

@@ -17,7 +17,9 @@ import io.wharf.sql.plan.PlanNode.Scan;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.Variable;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 
 /**
@@ -37,14 +39,19 @@ final class HashJoinPlanner {
 
   private final OptimizerContext context;
   private final OptionalInt targetScanId;
+  private final PlanNode root;
 
-  private HashJoinPlanner(OptimizerContext context, OptionalInt targetScanId) {
+  /** The scans of {@link #root} without their unused columns; empty until one is needed. */
+  private final Map<Integer, Scan> prunedScansById = new HashMap<>();
+
+  private HashJoinPlanner(PlanNode root, OptimizerContext context, OptionalInt targetScanId) {
+    this.root = root;
     this.context = context;
     this.targetScanId = targetScanId;
   }
 
   static PlanNode rewrite(PlanNode root, OptimizerContext context, OptionalInt targetScanId) {
-    return new HashJoinPlanner(context, targetScanId).rewriteNode(root);
+    return new HashJoinPlanner(root, context, targetScanId).rewriteNode(root);
   }
 
   private PlanNode rewriteNode(PlanNode original) {
@@ -71,6 +78,12 @@ final class HashJoinPlanner {
         && (kind == JoinKind.INNER || kind == JoinKind.SEMI)
         && containsTarget(join.left())) {
       return false;
+    }
+    if (hasKeys && kind != JoinKind.FULL && isKept(join.right(), join.left())) {
+      return false;
+    }
+    if (hasKeys && kind == JoinKind.INNER && isKept(join.left(), join.right())) {
+      return true;
     }
     // A lookup table is replicated without an exchange, and bounds the cost of a wrong estimate.
     if (kind == JoinKind.INNER
@@ -114,6 +127,18 @@ final class HashJoinPlanner {
             <= Math.min(
                 Plans.MAX_REPLICATED_ROW_COUNT,
                 MAX_REPLICATED_ROWS_PER_PROBE_ROW * probeRowCount / estimator.getWorkerCount());
+  }
+
+  private boolean isKept(PlanNode table, PlanNode probe) {
+    return context.getKeptJoinTables().isKept(table, probe, this::pruneScan);
+  }
+
+  private Scan pruneScan(Scan scan) {
+    if (prunedScansById.isEmpty()) {
+      PlanNodes.collect(new ColumnPruner().prune(root, root.outputs()), Scan.class)
+          .forEach(pruned -> prunedScansById.put(pruned.scanId(), pruned));
+    }
+    return prunedScansById.getOrDefault(scan.scanId(), scan);
   }
 
   private boolean isReplicable(PlanNode node) {

@@ -28,7 +28,9 @@ public final class OptimizerContext {
   private final VariableAllocator variables;
   private final ExpressionSimplifier simplifier;
   private final List<PlanNode> sharedPlans = new ArrayList<>();
+  private final Statistics statistics;
   private final CardinalityEstimator estimator;
+  private final KeptJoinTables keptJoinTables;
   private final OptionalInt targetScanId;
   private final Runnable cancellationCheck;
   private int nextScanId;
@@ -44,7 +46,9 @@ public final class OptimizerContext {
     this.variables = new VariableAllocator(statement.nextVariableId());
     this.targetScanId = Optimizer.findTargetScanId(statement);
     this.simplifier = new ExpressionSimplifier(parameters, evaluator);
+    this.statistics = statistics;
     this.estimator = new CardinalityEstimator(statistics, sharedPlans);
+    this.keptJoinTables = new KeptJoinTables(statistics, estimator);
   }
 
   /** Throws 57014 if the statement is canceled or has timed out. */
@@ -94,6 +98,14 @@ public final class OptimizerContext {
 
   public ExpressionSimplifier getSimplifier() {
     return simplifier;
+  }
+
+  public Statistics getStatistics() {
+    return statistics;
+  }
+
+  public KeptJoinTables getKeptJoinTables() {
+    return keptJoinTables;
   }
 
   public CardinalityEstimator getEstimator() {

@@ -210,6 +210,14 @@ public final class Plans {
     return node instanceof Scan scan && scan.filter().equals(Expression.TRUE) ? scan : null;
   }
 
+  /** Returns the scan whose tasks compute {@code node}, or null if its rows may be gathered. */
+  public static @Nullable Scan findStreamedScan(PlanNode node) {
+    if (node instanceof Project || node instanceof Filter || node instanceof Join) {
+      return findStreamedScan(PlanNodes.getChildren(node).getFirst());
+    }
+    return node instanceof Scan scan ? scan : null;
+  }
+
   public static boolean containsScan(PlanNode root, int scanId) {
     return PlanNodes.containsMatch(
         root, node -> node instanceof Scan scan && scan.scanId() == scanId);

@@ -258,6 +258,9 @@ final class PredicatePushdown {
       condition = moveConjuncts(condition, rightColumns, right);
       inferred.stream().filter(conjunct -> usesOnly(conjunct, rightColumns)).forEach(right::add);
     }
+    if (kind == JoinKind.LEFT || kind == JoinKind.FULL) {
+      left.addAll(boundPreservedRows(join, above));
+    }
     PlanNode newLeft = push(join.left(), left);
     PlanNode newRight = push(join.right(), right);
     if ((Plans.isEmpty(newLeft) && kind != JoinKind.FULL)
@@ -269,6 +272,38 @@ final class PredicatePushdown {
             createJoin(kind, newLeft, newRight, Connectives.conjoin(condition), join.mark()),
             above),
         join.outputs());
+  }
+
+  /**
+   * Returns conjuncts for the left input of an outer join. A left row counts only if it can have a
+   * match, or if it satisfies {@code conjuncts} without one, as for WHEN NOT MATCHED BY SOURCE.
+   */
+  private List<Expression> boundPreservedRows(Join join, List<Expression> conjuncts) {
+    Set<Variable> leftColumns = new HashSet<>(join.left().outputs());
+    Set<Variable> rightColumns = new HashSet<>(join.right().outputs());
+    List<Expression> unmatched = new ArrayList<>();
+    for (Expression conjunct : conjuncts) {
+      if (conjunct instanceof Or(var alternatives) && !isVolatile(conjunct)) {
+        Expression remainder =
+            Connectives.disjoin(
+                alternatives.stream()
+                    .filter(other -> !ExpressionAnalysis.rejectsNulls(other, rightColumns))
+                    .toList());
+        unmatched.add(Connectives.findImplied(remainder, leftColumns));
+      }
+    }
+    if (Connectives.conjoin(unmatched).equals(Expression.TRUE)) {
+      return List.of();
+    }
+    List<Expression> condition = splitConjuncts(join.condition());
+    Expression matchable =
+        Connectives.findImplied(
+            combineConjuncts(concatenate(condition, EqualityInference.infer(join, condition))),
+            leftColumns);
+    Expression bound = Connectives.disjoin(List.of(matchable, Connectives.conjoin(unmatched)));
+    return splitConjuncts(bound).stream()
+        .filter(conjunct -> !isVolatile(conjunct) && ExpressionAnalysis.isLeakproof(conjunct))
+        .toList();
   }
 
   /**

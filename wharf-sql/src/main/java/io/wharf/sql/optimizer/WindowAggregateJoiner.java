@@ -35,6 +35,12 @@ final class WindowAggregateJoiner {
       return node;
     }
     PlanNode rows = findScannedRows(((Window) original).input());
+    PlanNode totals = rows == null ? GroupTotals.tryCreate(window, context) : null;
+    if (totals != null
+        && FastPath.WINDOW_GROUP_TOTALS.tryUse(
+            context.getEstimator().estimateRowCount(window.input()))) {
+      return joinResults(window, new PlanCopier(totals, context));
+    }
     if (rows == null
         || !rows.outputs().containsAll(PlanVariables.collectUsed(window))
         || !context.isCopyable(rows)) {
@@ -55,6 +61,11 @@ final class WindowAggregateJoiner {
             / estimator.estimateRowCount(copier.getCopy()))) {
       return node;
     }
+    return joinResults(window, copier);
+  }
+
+  /** The plan of {@code copier} has one row for each partition, with its keys and call results. */
+  private static PlanNode joinResults(Window window, PlanCopier copier) {
     List<Expression> equalities =
         Lists.mapAll(
             window.partitionKeys(),
@@ -73,7 +84,7 @@ final class WindowAggregateJoiner {
    * Returns the rows of {@code node} without the columns that depend on other windows, or null
    * unless they come from one scan.
    */
-  private static @Nullable PlanNode findScannedRows(PlanNode node) {
+  static @Nullable PlanNode findScannedRows(PlanNode node) {
     if (!(node instanceof Project || node instanceof Window)) {
       return node instanceof Scan ? node : null;
     }

@@ -2,6 +2,8 @@ package io.wharf.sql.plan;
 
 import io.wharf.statistics.ColumnStatistics;
 import io.wharf.statistics.Domain;
+import io.wharf.type.Value;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -14,4 +16,21 @@ public interface Statistics {
   @Nullable ColumnStatistics findColumnStatistics(PlanNode.Scan scan, int fieldId);
 
   int getWorkerCount();
+
+  /**
+   * Returns the most bytes of a join table on the whole table of {@code scan} that the workers
+   * should keep for later statements. It is 0 until statements have joined its current rows
+   * repeatedly.
+   */
+  default long getJoinTableBudget(PlanNode.Scan scan) {
+    return 0;
+  }
+
+  /**
+   * Returns the only column of the rows of {@code plan} in the statement's snapshot, or null if
+   * they cannot be computed while planning. Its scans are replicated, and have no dynamic filter.
+   */
+  default @Nullable List<Value> tryEvaluateColumn(PlanNode plan) {
+    return null;
+  }
 }

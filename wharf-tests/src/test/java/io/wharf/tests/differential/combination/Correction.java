@@ -18,6 +18,7 @@ final class Correction implements Operation {
       UPDATE $A SET d = {d}, z = {z}, b = NOT b WHERE a.id % 11 = {s}
       UPDATE $A SET s = {s}, i = {i}, l = {l}, t = {t}, u = {u} WHERE a.id % 17 = {s}
       UPDATE $A SET id = id + 1 WHERE $FILTER_a
+      MERGE INTO $A USING (SELECT DISTINCT b.id FROM $B WHERE b.id < 40) b ON a.id = b.id WHEN MATCHED THEN UPDATE SET s = {s} WHEN NOT MATCHED BY SOURCE AND a.id BETWEEN 30 AND 50 THEN DELETE
       UPDATE $A SET m = {m} WHERE EXISTS (SELECT FROM $B WHERE $MATCH_a AND b.id < {i})
       """
           + UPSERT;

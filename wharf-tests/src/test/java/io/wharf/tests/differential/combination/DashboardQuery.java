@@ -38,6 +38,15 @@ final class DashboardQuery implements Operation {
       SELECT a.b, count(DISTINCT a.id * 829348951::bigint), max(a.n) FROM $A WHERE $FILTER_a GROUP BY 1
       SELECT * FROM (SELECT a.id, rank() OVER (PARTITION BY a.s ORDER BY $KEY_a) AS position FROM $A) q WHERE position <= 2
       SELECT a.id, sum(a.n) OVER (PARTITION BY $KEY_a) FROM $A WHERE $FILTER_a
+      SELECT a.id, sum(sum(a.i)) OVER (), sum(count(a.t)) OVER (), max(max(a.n)) OVER () FROM $A WHERE $FILTER_a GROUP BY 1
+      SELECT a.id, a.b, sum(sum(a.n)) OVER (PARTITION BY a.b) FROM $A GROUP BY 1, 2
+      SELECT a.id, x.id FROM $A LEFT JOIN LATERAL (SELECT b.id FROM $B WHERE b.s = a.s AND b.z <= a.z ORDER BY b.z DESC, b.id LIMIT 1) x ON true WHERE a.id < 200
+      SELECT a.id, x.id FROM $A, LATERAL (SELECT b.id FROM $B WHERE b.d > a.p AND b.b = a.b ORDER BY b.d, b.id LIMIT 3) x WHERE a.id < 200
+      SELECT a.id, (SELECT max(b.i) FROM $B WHERE b.i < a.l) FROM $A WHERE a.id < 200
+      SELECT a.id, $KEYS_a FROM $A WHERE (a.id, a.b) IN (({i}, true), ({i}, false), (7, NULL))
+      SELECT $KEY_b, $CALLS_a FROM $A LEFT JOIN $B ON a.i = b.id WHERE $LOOKUP_a GROUP BY 1
+      SELECT $CALLS_a FROM $A JOIN $B ON a.i = b.id WHERE b.id BETWEEN 2 AND 5
+      SELECT a.id, b.id FROM $A FULL JOIN $B ON a.id = b.id AND a.id < 90 WHERE b.id IS NOT NULL OR $LOOKUP_a
       """;
 
   @Override

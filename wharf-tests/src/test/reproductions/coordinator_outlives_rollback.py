@@ -10,10 +10,10 @@ QUERY = "SELECT count(*) FROM t"
 
 def check_rollback() -> None:
     with create_directory() as directory, Nodes(directory) as nodes:
-        log_directory = directory / "store" / "log"
         nodes.start_node("coordinator", 0, directory / "store")
         connection = nodes.connect()
         connection.execute("CREATE TABLE t WITH (auto_compaction = false) AS SELECT 1 AS id")
+        log_directory = next((directory / "store" / "log").glob("*-*"))
         entry_count = len(list(log_directory.glob("[0-9]*")))
         connection.execute("INSERT INTO t VALUES (2)")
         for _ in range(10):

@@ -9,12 +9,12 @@ def check_lost_tail() -> None:
         with cluster.connect() as connection:
             connection.execute("CREATE TABLE t (id int, customer_id int) WITH (erase_key = 'customer_id', auto_compaction = false)")
             connection.execute("INSERT INTO t VALUES (1, 42), (2, 43)")
-            entry_count = len(list((store / "log").iterdir()))
+            entry_count = len(list((store / "log").glob("*-*/*")))
             connection.execute("ERASE FROM t WHERE customer_id = 42")
             connection.execute("INSERT INTO t VALUES (3, 44)")
         cluster.stop()
         if not IS_CONTROL:
-            for entry in sorted((store / "log").iterdir())[entry_count:]:
+            for entry in sorted((store / "log").glob("*-*/*"))[entry_count:]:
                 entry.unlink()
         if run_wharf("verify", "--store", store).returncode == 3:
             return

@@ -16,6 +16,7 @@ import io.wharf.table.log.SlotNames;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.GcWatermark;
 import io.wharf.table.model.LocationAliases;
+import io.wharf.table.model.LogFormat;
 import io.wharf.table.model.ResidualCopy;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -137,7 +138,9 @@ final class PortableSnapshots {
                 snapshot.overlay(
                     List.of(new Change.AddLedgerDigests(0, List.of(snapshot.getWarehouseId())))))
             .setWarehouseId(ValueCodec.encodeUuid(warehouseId))
-            .setSequence(sequence));
+            .setSequence(sequence)
+            .setFormatVersion(LogFormat.CURRENT_VERSION)
+            .setLastFlatSequence(0));
   }
 
   /** Returns the snapshot object of a backup of {@code source}. */

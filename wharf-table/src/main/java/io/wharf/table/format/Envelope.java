@@ -17,8 +17,8 @@ import java.util.zip.CRC32C;
 
 /** The frame of every stored message: magic, format version, message, CRC-32C of all before it. */
 public enum Envelope {
-  ENTRY("WLOG", 4),
-  CHECKPOINT("WCKP", 4),
+  ENTRY("WLOG", 5),
+  CHECKPOINT("WCKP", 5),
   MANIFEST("WMAN", 3),
   POSITION_MAP("WMAP", 1),
   KEY_SET("WKEY", 1),

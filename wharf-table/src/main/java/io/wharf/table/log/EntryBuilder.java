@@ -11,6 +11,7 @@ import io.wharf.table.format.ValueCodec;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.CommitOutcome;
 import io.wharf.table.model.CommitRecord;
+import io.wharf.table.model.LogFormat;
 import io.wharf.table.model.LogTime;
 import io.wharf.table.model.StatementSummary;
 import java.util.ArrayList;
@@ -36,7 +37,9 @@ public final class EntryBuilder {
 
   private EntryBuilder(
       Environment environment, Snapshot previous, LogTime.Reading reading, String committer) {
-    snapshot = SnapshotEditor.beginEntryAt(previous, reading, committer).build();
+    SnapshotEditor editor = SnapshotEditor.beginEntryAt(previous, reading, committer);
+    editor.recordFormatVersion(LogFormat.CURRENT_VERSION);
+    snapshot = editor.build();
     entry =
         Stored.Entry.newBuilder()
             .setWarehouseId(ValueCodec.encodeUuid(snapshot.getWarehouseId()))
@@ -44,6 +47,9 @@ public final class EntryBuilder {
             .setWriterToken(ValueCodec.encodeUuid(environment.createId()))
             .setCommitter(committer);
     LogTimeCodec.encodeReading(reading, entry);
+    if (previous.getFormat().version() < LogFormat.CURRENT_VERSION) {
+      entry.setFormatVersion(LogFormat.CURRENT_VERSION);
+    }
   }
 
   /** Starts the entry after {@code previous}, linked to it if that is the tail of {@code log}. */

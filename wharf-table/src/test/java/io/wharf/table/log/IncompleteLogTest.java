@@ -125,7 +125,7 @@ class IncompleteLogTest {
   private String getSlotName(long sequence) throws IOException {
     return sequence == 0
         ? SlotNames.FIRST_NAME
-        : new SlotNames(WarehouseIds.findId(store), Long.MAX_VALUE).getName(sequence);
+        : new SlotNames(WarehouseIds.findId(store), 0).getName(sequence);
   }
 
   private CommitLog openLog() throws IOException {

@@ -40,7 +40,7 @@ final class StoreAudit {
 
   /** Returns the name of a log slot of a warehouse that this release has created. */
   static String getSlotName(ObjectStore store, long sequence) throws IOException {
-    return new SlotNames(WarehouseIds.findId(store), Long.MAX_VALUE).getName(sequence);
+    return new SlotNames(WarehouseIds.findId(store), 0).getName(sequence);
   }
 
   static CommitLog openLog(ObjectStore store) throws IOException {

@@ -1,6 +1,7 @@
 package io.wharf.table;
 
 import io.wharf.error.Completions;
+import io.wharf.error.WharfException;
 import io.wharf.storage.ObjectStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -61,18 +63,34 @@ public record Environment(
     for (int start = 0; start < items.size(); start += PARALLEL_CALLS) {
       List<CompletableFuture<Void>> calls = new ArrayList<>();
       for (T item : items.subList(start, Math.min(items.size(), start + PARALLEL_CALLS))) {
-        calls.add(
-            CompletableFuture.runAsync(
-                () -> {
-                  try {
-                    action.run(item);
-                  } catch (IOException e) {
-                    throw new UncheckedIOException(e);
-                  }
-                },
-                executor));
+        calls.add(startAction(item, action));
       }
       calls.forEach(Completions::join);
+    }
+  }
+
+  /** Runs {@code action} on the executor. */
+  public <T> CompletableFuture<Void> startAction(T item, StoreAction<T> action) {
+    return CompletableFuture.runAsync(
+        () -> {
+          try {
+            action.run(item);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        },
+        executor);
+  }
+
+  /** Waits for the result of {@link #startAction}, and throws what its action threw. */
+  public static void awaitAction(CompletableFuture<Void> action) throws IOException {
+    try {
+      action.join();
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof UncheckedIOException failure) {
+        throw new IOException(failure.getMessage(), failure);
+      }
+      throw WharfException.from(e);
     }
   }
 }

@@ -65,6 +65,12 @@ public enum FastPath {
   HOT_ROLLUP(Kind.OPTIONAL, 16),
   /** Loads a change's files into the caches before its commit, from this many changed rows. */
   CACHE_WARMING(Kind.OPTIONAL, 10_000),
+  /** Proves a snapshot to be the newest by the coordinators' reports, not by a remote store. */
+  REPORT_BARRIER(Kind.OPTIONAL, 0),
+  /** Checks the log's tail beside the write of the next entry to a remote store. */
+  CONCURRENT_TAIL_CHECK(Kind.OPTIONAL, 0),
+  /** Delays an append for the clients of the previous one, from this many of its commits. */
+  COMMIT_DELAY(Kind.OPTIONAL, 4),
   /** Reserves a write's read set, from this many scanned rows. */
   RESERVATION(Kind.REQUIRED, 1_000_000),
   /** Stores a key set instead of sending it, from this many keys in a stage. */

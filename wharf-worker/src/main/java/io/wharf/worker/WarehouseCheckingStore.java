@@ -19,13 +19,14 @@ import org.jspecify.annotations.Nullable;
  * restore into its location. Otherwise an acknowledged object would be in another place than the
  * log, or a collection would delete the other warehouse's objects.
  *
- * <p>A bucket cannot be unmounted and return, so there the log entry's check covers new table
- * objects, and the log checks its tail before each entry.
+ * <p>A bucket cannot be unmounted and return, so there the log's check of its tail covers new
+ * entries, whose names no other warehouse uses, and the table objects that they name.
  */
 final class WarehouseCheckingStore extends ForwardingObjectStore {
   private static final String FIRST_ENTRY_NAME = SlotNames.FIRST_NAME;
 
   private final UUID warehouseId;
+  private final String slotPrefix;
   private final boolean isRemote;
 
   /** A first log entry that has {@link #warehouseId}; null until one is read. */
@@ -35,6 +36,7 @@ final class WarehouseCheckingStore extends ForwardingObjectStore {
     super(store);
     this.isRemote = isRemote;
     this.warehouseId = warehouseId;
+    slotPrefix = new SlotNames(warehouseId, 0).getWarehousePrefix();
   }
 
   @Override
@@ -56,6 +58,9 @@ final class WarehouseCheckingStore extends ForwardingObjectStore {
 
   @Override
   public boolean putIfAbsent(String name, byte[] content) throws IOException {
+    if (isRemote && name.startsWith(slotPrefix)) {
+      return super.putIfAbsent(name, content);
+    }
     if (!isRemote) {
       requireWarehouse();
     }

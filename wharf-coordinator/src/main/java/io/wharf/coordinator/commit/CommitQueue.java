@@ -13,7 +13,6 @@ import io.wharf.table.commit.Committer;
 import io.wharf.table.commit.Submission;
 import io.wharf.table.commit.Validator;
 import io.wharf.table.log.CommitLog;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -22,16 +21,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
 
 /**
  * The leader's side of a commit: each submission is prepared on its own thread, and one thread
  * commits all that are waiting as one entry. The leader is the writer of the last entry.
  */
 final class CommitQueue implements AutoCloseable {
-  private static final int MAX_BATCH_SIZE = 256;
-  private static final long IDLE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
   private record Waiter(
       Submission submission,
       boolean takesLeadership,
@@ -45,6 +40,7 @@ final class CommitQueue implements AutoCloseable {
   private final Clock clock;
   private final PhaseTimers timers;
   private final BlockingQueue<Waiter> waiters = new LinkedBlockingQueue<>();
+  private final BatchCollector<Waiter> collector;
   private final Map<Submission, UUID> statementIdsBySubmission = new ConcurrentHashMap<>();
 
   @GuardedBy("this")
@@ -56,6 +52,7 @@ final class CommitQueue implements AutoCloseable {
     this.log = log;
     this.validator = validator;
     this.address = address;
+    collector = new BatchCollector<>(waiters, clock, log.getEnvironment().store().isRemote());
     committer = new Committer(validator, address);
   }
 
@@ -127,10 +124,8 @@ final class CommitQueue implements AutoCloseable {
 
   private void commitBatches() {
     while (!isFinished()) {
-      Waiter first = clock.poll(waiters, IDLE_POLL_NANOS);
-      if (first != null) {
-        List<Waiter> batch = new ArrayList<>(List.of(first));
-        waiters.drainTo(batch, MAX_BATCH_SIZE - 1);
+      List<Waiter> batch = collector.collectBatch();
+      if (!batch.isEmpty()) {
         commitBatch(batch);
       }
     }
@@ -143,6 +138,7 @@ final class CommitQueue implements AutoCloseable {
         batch.forEach(waiter -> timers.recordEnd(Phase.QUEUE, waiter.startNanos()));
         committer.commit(batch.stream().map(Waiter::submission).toList());
         timers.recordEnd(Phase.BATCH, startNanos);
+        collector.recordBatch(batch.size(), clock.getNanos() - startNanos);
       }
       batch.forEach(waiter -> waiter.done().complete(null));
     } catch (RuntimeException | Error e) {

@@ -40,6 +40,10 @@ final class CommitRouter {
   private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(2);
   static final Duration RESOLUTION_TIMEOUT = Duration.ofSeconds(10);
+
+  /** A submission that fails after this long has used up the store's own retries. */
+  private static final Duration STORE_TIMEOUT = Duration.ofSeconds(50);
+
   private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** A submission is copied several times, here and on every other coordinator. */
@@ -102,6 +106,7 @@ final class CommitRouter {
     String failureReason = null;
     long backoffNanos = 0;
     while (true) {
+      Deadline storeDeadline = Deadline.after(clock, STORE_TIMEOUT);
       switch (submitWithMemory(
           request, resolutionDeadline != null, abortRequest, cancellationCheck)) {
         case CommitOutcome.Committed committed -> {
@@ -122,6 +127,10 @@ final class CommitRouter {
         }
         case CommitOutcome.Unknown unknown -> {
           String reason = unknown.reason();
+          if (storeDeadline.getRemainingNanos() <= 0
+              && lastStall.leader().equals(follower.getAddress())) {
+            throw createUnknownError(request, reason);
+          }
           if (!unknown.equals(STALLED) || request.reads().isEmpty()) {
             failureReason = reason;
           }

@@ -53,6 +53,7 @@ final class LogFollower {
   private final AtomicBoolean isCatchingUp = new AtomicBoolean();
 
   private volatile CompletableFuture<Void> nextEntry = new CompletableFuture<>();
+  private volatile long lastEntryNanos;
   private volatile boolean hasStoppedReporting;
 
   LogFollower(CommitLog log, CommitRuntime runtime, boolean isProbeOnly) {
@@ -60,6 +61,7 @@ final class LogFollower {
     this.log = log;
     this.transport = runtime.transport();
     this.clock = runtime.clock();
+    lastEntryNanos = clock.getNanos();
     address = transport.getAddress().toString();
     incarnationId = log.getEnvironment().createId();
     storeProbes =
@@ -92,6 +94,11 @@ final class LogFollower {
 
   boolean hasStoppedReporting() {
     return hasStoppedReporting;
+  }
+
+  /** Returns the time since this node applied its newest entry. */
+  long getEntryAgeNanos() {
+    return clock.getNanos() - lastEntryNanos;
   }
 
   /** Returns the other active coordinators. */
@@ -133,7 +140,7 @@ final class LogFollower {
    * Completes once the local log has everything that {@code member} had after this call, and fails
    * if another incarnation replies. The future may complete on a network thread.
    */
-  CompletableFuture<Void> catchUpWith(Incarnation member) {
+  CompletableFuture<Void> catchUpWith(Incarnation member, boolean acceptsOverdueAppend) {
     CompletableFuture<LogReport> reply =
         member.address().equals(address)
             ? CompletableFuture.supplyAsync(this::createReport, Runnable::run)
@@ -141,6 +148,13 @@ final class LogFollower {
     return reply.thenCompose(
         report -> {
           requireIncarnation(member, report.incarnationId());
+          if (report.hasOverdueAppend() && !acceptsOverdueAppend) {
+            throw WharfException.format(
+                SqlState.CANNOT_CONNECT_NOW,
+                "coordinator %s awaits the outcome of log entry %d",
+                member.address(),
+                report.sequence() + 1);
+          }
           // A second process at the address may answer the fetch, with a shorter log.
           return report.sequence() <= log.getLatest().getSequence()
               ? CompletableFuture.completedFuture(null)
@@ -198,7 +212,8 @@ final class LogFollower {
           address,
           isProbeOnly ? "runs with --probe-only" : "has stopped");
     }
-    return new LogReport(incarnationId, log.getLatest().getSequence(), false);
+    boolean hasOverdueAppend = log.hasOverdueAppend();
+    return new LogReport(incarnationId, log.getLatest().getSequence(), hasOverdueAppend);
   }
 
   /** Completes once the local log has everything that {@code peer} had after this call. */
@@ -255,6 +270,7 @@ final class LogFollower {
   }
 
   private void announceEntry(AppliedEntry entry) {
+    lastEntryNanos = clock.getNanos();
     CompletableFuture<Void> applied = nextEntry;
     nextEntry = new CompletableFuture<>();
     applied.complete(null);

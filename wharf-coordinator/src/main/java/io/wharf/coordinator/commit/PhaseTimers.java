@@ -9,7 +9,7 @@ public final class PhaseTimers {
   public enum Phase {
     /** A read barrier that the coordinators' reports have confirmed. */
     BARRIER_REPORTS,
-    /** A read barrier that a probe of the store has confirmed. */
+    /** A read barrier that has probed the store. */
     BARRIER_STORE,
     /** A whole commit on the statement's coordinator, with its waits for reservations. */
     COMMIT,

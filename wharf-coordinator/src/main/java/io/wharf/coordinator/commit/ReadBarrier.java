@@ -8,6 +8,7 @@ import io.wharf.rpc.Clock;
 import io.wharf.table.Snapshot;
 import io.wharf.table.log.CommitLog;
 import io.wharf.table.model.Coordinators;
+import io.wharf.tuning.FastPath;
 import io.wharf.tuning.RoundTripCounter;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,14 +20,21 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
- * Confirms that the local log holds every acknowledged commit (P1): a probe of the store, made here
- * or by a peer, finds the next slot absent. Each later confirmation is a hedge for the earlier
- * ones.
+ * Confirms that the local log holds every acknowledged commit (P1). There are two proofs, and
+ * neither uses time: a probe of the store, made here or by a peer, finds the next slot absent; or
+ * all listed incarnations report their sequences. {@link CoordinatorMembership} explains why the
+ * reports miss no commit.
  *
- * <p>While the store answers no coordinator (P7), the reports of all listed incarnations confirm it
- * instead. {@link CoordinatorMembership} explains why they miss no commit.
+ * <p>A remote store is slower than the peers, so there the reports come first. A directory is
+ * faster, so its reports count only while it answers no coordinator (P7). Each later confirmation
+ * is a hedge for the earlier ones.
  */
 final class ReadBarrier {
+  private static final long REPORT_HEDGE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  /** Twice the time after which the writer of an entry reports its append as overdue. */
+  private static final long MIN_UNWITNESSED_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private static final long STORE_HEDGE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int MAX_UNANSWERED_TICKS = 5;
 
@@ -41,7 +49,8 @@ final class ReadBarrier {
   private final CoordinatorMembership membership;
   private final Clock clock;
   private final PhaseTimers timers;
-  private final RequestCoalescer peerReports = new RequestCoalescer(this::collectPeerReports);
+  private final RequestCoalescer primaryReports = new RequestCoalescer(() -> collectReports(false));
+  private final RequestCoalescer fallbackReports = new RequestCoalescer(() -> collectReports(true));
   private final RequestCoalescer peerProbes = new RequestCoalescer(this::probeThroughPeers);
 
   /** The ticks since the first probe after the last one that succeeded, here or on a peer. */
@@ -89,6 +98,10 @@ final class ReadBarrier {
           follower.getPeers(snapshot),
           snapshot.getSequence());
     }
+    if (!isReplicated) {
+      // By then the writer of the last entry has applied it, or sends readers to the store.
+      clock.sleep(Math.max(0, MIN_UNWITNESSED_AGE_NANOS - follower.getEntryAgeNanos()));
+    }
     return snapshot;
   }
 
@@ -128,15 +141,24 @@ final class ReadBarrier {
     return unansweredTickCount.get() < MAX_UNANSWERED_TICKS;
   }
 
-  /** Returns the phase that names the proof. */
+  /** Returns {@link Phase#BARRIER_STORE} if it had to probe the store, which has answered. */
   private Phase catchUpWithLog() {
-    List<String> peers = follower.getPeers(log.getLatest());
+    Snapshot known = log.getLatest();
+    List<String> peers = follower.getPeers(known);
+    boolean arePeersResponsive = peers.stream().allMatch(follower::isResponsive);
+    boolean prefersReports =
+        log.getEnvironment().store().isRemote() && FastPath.REPORT_BARRIER.isEnabled();
     List<CompletableFuture<Void>> confirmations = new ArrayList<>();
+    if (prefersReports
+        && arePeersResponsive
+        && known.getCoordinators().allowsReports()
+        && awaitConfirmation(confirmations, primaryReports.requestRound(), REPORT_HEDGE_NANOS)) {
+      FastPath.REPORT_BARRIER.recordUse();
+      return Phase.BARRIER_REPORTS;
+    }
     // The reports are requested at once, so that they are at hand if the probes fail.
     CompletableFuture<Void> reports =
-        !peers.isEmpty() && peers.stream().allMatch(follower::isResponsive)
-            ? peerReports.requestRound()
-            : null;
+        !peers.isEmpty() && arePeersResponsive ? fallbackReports.requestRound() : null;
     long hedgeNanos = isStoreResponsive() || peers.isEmpty() ? STORE_HEDGE_NANOS : 0;
     if (awaitConfirmation(confirmations, probeStore(), hedgeNanos)
         || (peers.isEmpty() && awaitProbes(confirmations, MAX_UNANSWERED_TICKS_WITHOUT_PEERS))) {
@@ -147,12 +169,14 @@ final class ReadBarrier {
       if (awaitProbes(confirmations, MAX_UNANSWERED_TICKS)) {
         return Phase.BARRIER_STORE;
       }
-      if (reports != null) {
-        confirmations.add(reports);
-      }
-      if (awaitConfirmation(confirmations, peerReports.requestRound(), BARRIER_TIMEOUT_NANOS)) {
-        return Phase.BARRIER_REPORTS;
-      }
+    }
+    if (reports != null) {
+      confirmations.add(reports);
+    }
+    if ((prefersReports || !peers.isEmpty())
+        && awaitConfirmation(
+            confirmations, fallbackReports.requestRound(), BARRIER_TIMEOUT_NANOS)) {
+      return Phase.BARRIER_REPORTS;
     }
     throw WharfException.format(
         SqlState.CANNOT_CONNECT_NOW,
@@ -191,7 +215,7 @@ final class ReadBarrier {
   }
 
   /** The reports prove freshness only if the membership view is the same after catching up. */
-  private CompletableFuture<Void> collectPeerReports() {
+  private CompletableFuture<Void> collectReports(boolean acceptsOverdueAppend) {
     Coordinators view = log.getLatest().getCoordinators();
     if (!view.allowsReports()) {
       return CompletableFuture.failedFuture(
@@ -200,7 +224,7 @@ final class ReadBarrier {
     }
     return CompletableFuture.allOf(
             view.incarnations().stream()
-                .map(follower::catchUpWith)
+                .map(member -> follower.catchUpWith(member, acceptsOverdueAppend))
                 .toArray(CompletableFuture<?>[]::new))
         .thenRun(
             () -> {

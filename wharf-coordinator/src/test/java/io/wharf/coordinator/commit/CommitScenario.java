@@ -38,7 +38,7 @@ final class CommitScenario {
   private final CommitBug bug;
   private final SimulatedNetwork network;
   private final CommitOracle oracle;
-  private final ObjectStore store = new MemoryObjectStore();
+  private final ObjectStore store;
 
   /** The last process at each address. One that has left the list keeps serving its clients. */
   private final Map<NodeAddress, SimulatedCoordinator> nodes = new LinkedHashMap<>();
@@ -58,7 +58,8 @@ final class CommitScenario {
 
   private long faultEndNanos;
 
-  CommitScenario(EventLoop loop, CommitBug bug) {
+  CommitScenario(EventLoop loop, CommitBug bug, boolean isRemote) {
+    this.store = new MemoryObjectStore(isRemote);
     this.loop = loop;
     this.bug = bug;
     this.network = new SimulatedNetwork(loop);

@@ -6,14 +6,16 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** See {@link Seeds} for how to run more seeds, or to replay one. */
 class CommitSimulationTest {
-  @Test
-  void everyHistoryIsStrictlySerializable() {
+  @ParameterizedTest(name = "remote store: {0}")
+  @ValueSource(booleans = {false, true})
+  void everyHistoryIsStrictlySerializable(boolean isRemote) {
     Seeds.assertAllPass(
         200,
-        createScenario(CommitBug.NONE),
+        createScenario(CommitBug.NONE, isRemote),
         "Committed",
         "FreshRead",
         "LoggedRefusal",
@@ -29,23 +31,26 @@ class CommitSimulationTest {
         "DISK_FULL");
   }
 
-  @Test
-  void seedReplaysExactly() {
-    Seeds.assertExactReplay(createScenario(CommitBug.NONE));
-    Seeds.assertExactReplay(createScenario(ReplacementBug.NONE));
+  @ParameterizedTest(name = "remote store: {0}")
+  @ValueSource(booleans = {false, true})
+  void seedReplaysExactly(boolean isRemote) {
+    Seeds.assertExactReplay(createScenario(CommitBug.NONE, isRemote));
+    Seeds.assertExactReplay(createScenario(ReplacementBug.NONE, isRemote));
   }
 
   @ParameterizedTest
   @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
   void catchesPlantedBug(CommitBug bug) {
-    Seeds.assertAnyFails(createScenario(bug), bug.messagePattern);
+    Seeds.assertAnyFails(createScenario(bug, false), bug.messagePattern);
+    Seeds.assertAnyFails(createScenario(bug, true), bug.messagePattern);
   }
 
-  @Test
-  void noReplacementOfCoordinatorsCausesStaleRead() {
+  @ParameterizedTest(name = "remote store: {0}")
+  @ValueSource(booleans = {false, true})
+  void noReplacementOfCoordinatorsCausesStaleRead(boolean isRemote) {
     Seeds.assertAllPass(
         200,
-        createScenario(ReplacementBug.NONE),
+        createScenario(ReplacementBug.NONE, isRemote),
         "Committed",
         "DuplicateAddress",
         "LoggedStop",
@@ -58,14 +63,33 @@ class CommitSimulationTest {
   @ParameterizedTest
   @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
   void catchesPlantedReplacementBug(ReplacementBug bug) {
-    Seeds.assertAnyFails(createScenario(bug), "stale read");
+    Seeds.assertAnyFails(createScenario(bug, false), "stale read");
+    Seeds.assertAnyFails(createScenario(bug, true), "stale read");
   }
 
-  private static Consumer<EventLoop> createScenario(ReplacementBug bug) {
-    return loop -> new ReplacementScenario(loop, bug).run();
+  @Test
+  void noCommitBuildsOnLostLog() {
+    Seeds.assertAllPass(
+        100,
+        loop -> new StoreLossScenario(loop, StoreLossScenario.Bug.NONE).run(),
+        "Committed",
+        "LateWrite",
+        "LossDetected",
+        "WriteAfterLostTail",
+        "WriteOfReplacedWarehouse");
   }
 
-  private static Consumer<EventLoop> createScenario(CommitBug bug) {
-    return loop -> new CommitScenario(loop, bug).run();
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
+  void catchesPlantedStoreLossBug(StoreLossScenario.Bug bug) {
+    Seeds.assertAnyFails(loop -> new StoreLossScenario(loop, bug).run(), bug.messagePattern);
+  }
+
+  private static Consumer<EventLoop> createScenario(ReplacementBug bug, boolean isRemote) {
+    return loop -> new ReplacementScenario(loop, bug, isRemote).run();
+  }
+
+  private static Consumer<EventLoop> createScenario(CommitBug bug, boolean isRemote) {
+    return loop -> new CommitScenario(loop, bug, isRemote).run();
   }
 }

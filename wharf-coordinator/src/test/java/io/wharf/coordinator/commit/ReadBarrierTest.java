@@ -43,8 +43,12 @@ class ReadBarrierTest {
 
   private final EventLoop loop = new EventLoop(0);
   private final SimulatedNetwork network = new SimulatedNetwork(loop);
-  private final ObjectStore store = new MemoryObjectStore();
+  private ObjectStore store = new MemoryObjectStore();
   private boolean isStoreSilent;
+
+  /** Applies to the next write only. */
+  private long writeReplyDelayNanos;
+
   private JoinOptions options = JoinOptions.DEFAULT;
 
   @Test
@@ -337,6 +341,71 @@ class ReadBarrierTest {
         });
   }
 
+  @Test
+  void readWaitsForNoRemoteStore() {
+    store = new MemoryObjectStore(true);
+    loop.runScenario(
+        () -> {
+          SimulatedCoordinator first = startNode(FIRST, List.of(FIRST));
+          assertReadNeedsNoStore(first);
+          SimulatedCoordinator second = startNode(SECOND, List.of(FIRST, SECOND));
+          assertReadsCommit(first, second);
+          assertReadNeedsNoStore(first);
+          assertReadNeedsNoStore(second);
+        });
+  }
+
+  @Test
+  void remoteStoreHedgesTheReportOfPausedPeer() {
+    store = new MemoryObjectStore(true);
+    loop.runScenario(
+        () -> {
+          SimulatedCoordinator reader = startNode(FIRST, List.of(FIRST, SECOND));
+          SimulatedCoordinator writer = startNode(SECOND, List.of(FIRST, SECOND));
+          isolateNode(SECOND);
+          assertThat(loop.runUntil(startTableCreation(writer)::isDone, STEP_NANOS)).isTrue();
+          writer.process.pause(STEP_NANOS);
+          long startNanos = loop.getNanos();
+
+          assertThat(readSnapshot(reader).join().findTable(TestCluster.TABLE_ID)).isNotNull();
+          assertThat(loop.getNanos() - startNanos).isLessThan(MILLISECONDS.toNanos(200));
+        });
+  }
+
+  @Test
+  void reportsMissNoEntryThatUnwitnessedCoordinatorHasShown() {
+    store = new MemoryObjectStore(true);
+    loop.runScenario(
+        () -> {
+          SimulatedCoordinator leader = startNode(FIRST, List.of(FIRST));
+          SimulatedCoordinator stranger =
+              startNode(new SimulatedNetwork(loop), SECOND, List.of(FIRST, SECOND), Long.MAX_VALUE);
+          loop.runFor(4 * STEP_NANOS);
+          Snapshot before = leader.service.getLastKnownSnapshot();
+          writeReplyDelayNanos = 4 * STEP_NANOS;
+          CompletableFuture<?> commit = startTableCreation(leader);
+          String slotName = SlotNames.of(before).getName(before.getSequence() + 1);
+          assertThat(loop.runUntil(() -> hasObject(slotName), STEP_NANOS)).isTrue();
+          // This keeps the leader's periodic probe from finding the entry.
+          leader.store.outageEndNanos = Long.MAX_VALUE;
+
+          assertThat(readSnapshot(stranger).join().findTable(TestCluster.TABLE_ID)).isNotNull();
+          leader.store.outageEndNanos = 0;
+
+          assertThat(readSnapshot(leader).join().findTable(TestCluster.TABLE_ID)).isNotNull();
+          assertThat(commit).isNotDone();
+        });
+  }
+
+  private void assertReadNeedsNoStore(SimulatedCoordinator node) {
+    isStoreSilent = true;
+    long startNanos = loop.getNanos();
+    assertThat(readSnapshot(node)).isCompleted();
+    assertThat(loop.getNanos() - startNanos).isLessThan(MILLISECONDS.toNanos(50));
+    isStoreSilent = false;
+    loop.runFor(STEP_NANOS);
+  }
+
   private void assertReadsCommit(SimulatedCoordinator reader, SimulatedCoordinator writer) {
     CompletableFuture<?> commit = startTableCreation(writer);
     assertThat(loop.runUntil(commit::isDone, STEP_NANOS)).isTrue();
@@ -373,6 +442,14 @@ class ReadBarrierTest {
 
   private SimulatedCoordinator startNode(
       SimulatedNetwork nodeNetwork, NodeAddress address, List<NodeAddress> list) {
+    return startNode(nodeNetwork, address, list, 0);
+  }
+
+  private SimulatedCoordinator startNode(
+      SimulatedNetwork nodeNetwork,
+      NodeAddress address,
+      List<NodeAddress> list,
+      long diskFullEndNanos) {
     SimulatedProcess process = nodeNetwork.startProcess(address);
     ObjectStore nodeStore =
         new ForwardingObjectStore(store) {
@@ -383,10 +460,20 @@ class ReadBarrierTest {
             }
             return super.get(name);
           }
+
+          @Override
+          public boolean putIfAbsent(String name, byte[] content) throws IOException {
+            long delayNanos = writeReplyDelayNanos;
+            writeReplyDelayNanos = 0;
+            boolean isCreated = super.putIfAbsent(name, content);
+            process.sleep(delayNanos);
+            return isCreated;
+          }
         };
     SimulatedCoordinator node =
         new SimulatedCoordinator(
             loop, process, nodeStore, new CommitOracle(loop), CommitBug.NONE, () -> 0);
+    node.store.diskFullEndNanos = diskFullEndNanos;
     node.process.execute(() -> node.start(list, options, new SimulatedExitDetector(0, _ -> false)));
     loop.runFor(STEP_NANOS);
     return node;

@@ -10,6 +10,7 @@ import io.wharf.protocol.commit.CommitMessages.FetchLogTail;
 import io.wharf.protocol.commit.CommitMessages.GetLogSequence;
 import io.wharf.protocol.commit.CommitMessages.LogReport;
 import io.wharf.protocol.commit.CommitMessages.LogTail;
+import io.wharf.protocol.commit.CommitMessages.PushLogEntry;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.Request;
 import io.wharf.storage.MemoryObjectStore;
@@ -53,14 +54,14 @@ final class ReplacementScenario {
   private double probeOnlyProbability;
   private boolean runsClients;
 
-  ReplacementScenario(EventLoop loop, ReplacementBug bug) {
+  ReplacementScenario(EventLoop loop, ReplacementBug bug, boolean isRemote) {
     this.loop = loop;
     this.bug = bug;
     oracle = new CommitOracle(loop);
     networks = List.of(new SimulatedNetwork(loop), new SimulatedNetwork(loop));
     environment =
         Environment.createSteady(
-            new MemoryObjectStore(),
+            new MemoryObjectStore(isRemote),
             loop.getRandom(),
             () -> loop.getNanos() / 1_000_000,
             Runnable::run);
@@ -192,9 +193,15 @@ final class ReplacementScenario {
             oracle,
             CommitBug.NONE,
             () -> faultProbability);
+    // Without pushes, peers that do not probe the store know only what they ask for.
+    boolean losesPushes = environment.store().isRemote() && loop.drawBoolean(0.5);
     node.process
         .getTransport()
-        .setInterceptor((target, request, sender) -> sendWithBug(node, target, request, sender));
+        .setInterceptor(
+            (target, request, sender) ->
+                losesPushes && request instanceof PushLogEntry
+                    ? new CompletableFuture<>()
+                    : sendWithBug(node, target, request, sender));
     ExitDetector exitDetector =
         new SimulatedExitDetector(
             nodes.size(),

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.storage.ObjectStore;
 import io.wharf.storage.file.DataFile;
 import io.wharf.table.Environment;
 import io.wharf.table.HeapSizes;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -38,9 +40,7 @@ public final class CommitLog {
   public static final long DEFAULT_HISTORY_BYTES =
       Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 8);
 
-  private static final int APPEND_ATTEMPTS = 3;
   private static final int MIN_LARGE_SNAPSHOT_BYTES = 1 << 20;
-  private static final long LISTING_RETENTION_MILLIS = 2000;
 
   /** After this many single entries, a reader looks for groups of at least as many. */
   private static final int READS_PER_GROUP_PROBE = 8;
@@ -52,6 +52,7 @@ public final class CommitLog {
   private final LogStore logStore;
   private final LogSlots slots;
   private final EntryDecoder decoder;
+  private final SlotWriter writer;
   private final LogClock clock;
   private final List<Consumer<AppliedEntry>> listeners = new CopyOnWriteArrayList<>();
 
@@ -60,11 +61,6 @@ public final class CommitLog {
 
   @GuardedBy("this")
   private final LogHistory history;
-
-  private record Listing(long highestSequence, long startMillis) {}
-
-  /** Null until this node has tried to become the committer. */
-  private volatile @Nullable Listing lastListing;
 
   private volatile Snapshot latest;
 
@@ -84,6 +80,7 @@ public final class CommitLog {
     position = slots.getCheckpointPosition(latest.getSequence());
     history = new LogHistory(latest, maxHistoryBytes);
     clock = new LogClock(environment, latest);
+    writer = new SlotWriter(this, environment, slots);
   }
 
   /** Reads the log up to its tail, and creates the warehouse if there is none; XX001 at a gap. */
@@ -116,11 +113,21 @@ public final class CommitLog {
     return position;
   }
 
-  /** Throws XX001 unless the store still holds the newest entry that this node knows. */
+  /**
+   * Throws XX001 unless the store still holds the newest entry that this node knows. A late PUT can
+   * create that entry in a remote store that holds another warehouse, so entry 0 is checked too.
+   */
   public void verifyTail() throws IOException {
     LogPosition expected = position;
+    ObjectStore store = environment.store();
     try {
-      LogPosition stored = expected.requireStored(environment.store());
+      CompletableFuture<Void> firstEntryCheck =
+          store.isRemote()
+              ? environment.startAction(
+                  new LogPosition(expected.names(), 0, null), first -> first.requireStored(store))
+              : CompletableFuture.completedFuture(null);
+      LogPosition stored = expected.requireStored(store);
+      Environment.awaitAction(firstEntryCheck);
       tailFailure = null;
       synchronized (this) {
         if (expected.writerToken() == null && expected.equals(position)) {
@@ -133,6 +140,15 @@ public final class CommitLog {
       }
       throw e;
     }
+  }
+
+  boolean hasLostTail() {
+    return tailFailure != null;
+  }
+
+  /** See {@link SlotWriter#hasOverdueWrite}. */
+  public boolean hasOverdueAppend() {
+    return writer.hasOverdueWrite();
   }
 
   /** Repeats the XX001 of the last {@link #verifyTail}, without a request to the store. */
@@ -159,6 +175,7 @@ public final class CommitLog {
   /** Reads entries until {@code sequence} is applied or a slot is absent. */
   public Snapshot readUpTo(long sequence) throws IOException {
     requireVerifiedTail();
+    long lastReadSequence = -1;
     for (int readCount = 1; latest.getSequence() < sequence; readCount++) {
       long next = latest.getSequence() + 1;
       long probeMillis = environment.monotonicMillis().getAsLong();
@@ -167,6 +184,10 @@ public final class CommitLog {
         clock.recordTailProbe(probeMillis);
         break;
       }
+      if (lastReadSequence != next - 1) {
+        requirePredecessor(next);
+      }
+      lastReadSequence = next;
       acceptEntry(next, bytes);
       // A caller that names a sequence knows how far it is behind.
       if (readCount % READS_PER_GROUP_PROBE == 0 || sequence < Long.MAX_VALUE) {
@@ -174,6 +195,19 @@ public final class CommitLog {
       }
     }
     return latest;
+  }
+
+  /**
+   * In a remote store, an entry may have been written after the loss of its predecessor. Nobody may
+   * build on it then. A checkpoint stands in for its own entry.
+   */
+  private void requirePredecessor(long sequence) throws IOException {
+    LogPosition known = position;
+    if (environment.store().isRemote()
+        && known.sequence() == sequence - 1
+        && known.writerToken() != null) {
+      verifyTail();
+    }
   }
 
   /** Applies a durable entry if it is the next one, and otherwise ignores it. */
@@ -252,36 +286,12 @@ public final class CommitLog {
    *
    * @return false if another entry won the slot
    * @throws IOException if the outcome is unknown
-   * @throws WharfException 53100 if the store is full, or XX001 if it has lost the slot; the entry
-   *     was not written then
+   * @throws WharfException 53100 if the store is full, so that the entry was not written, or XX001
+   *     if it has lost the previous entry
    */
   public boolean append(AppliedEntry entry) throws IOException {
     long sequence = entry.snapshot().getSequence();
-    IOException failure = null;
-    byte[] winner = null;
-    for (int attempt = 0; attempt < APPEND_ATTEMPTS && winner == null; attempt++) {
-      try {
-        verifyTail();
-        // A node that takes over may be far behind, where an absent slot is not the tail.
-        if (!entry.snapshot().getCommitter().equals(latest.getCommitter())) {
-          requireNoGap(sequence);
-        }
-        // A collision may be with an earlier attempt of this write, so the slot's content decides.
-        winner =
-            environment.store().putIfAbsent(slots.getNames().getName(sequence), entry.bytes())
-                ? entry.bytes()
-                : slots.readSlot(sequence);
-      } catch (IOException e) {
-        failure = e;
-      } catch (WharfException e) {
-        if (failure == null) {
-          throw e;
-        }
-      }
-    }
-    if (winner == null) {
-      throw new IOException("log entry %d could not be written: %s".formatted(sequence, failure));
-    }
+    byte[] winner = writer.writeSlot(entry);
     if (Arrays.equals(winner, entry.bytes())) {
       install(entry);
       return true;
@@ -294,20 +304,6 @@ public final class CommitLog {
     // A purge may have redacted this entry since an earlier attempt wrote it.
     return LogPosition.of(names, stored)
         .equals(LogPosition.of(names, names.parseEntry(sequence, entry.bytes())));
-  }
-
-  /** A recent listing is reused, or a busy committer would win every race for a slot. */
-  private void requireNoGap(long sequence) throws IOException {
-    long nowMillis = environment.clockMillis().getAsLong();
-    Listing listing = lastListing;
-    if (listing == null
-        || sequence <= listing.highestSequence()
-        || Math.abs(nowMillis - listing.startMillis()) >= LISTING_RETENTION_MILLIS) {
-      lastListing =
-          new Listing(
-              LogContinuity.requireNoGap(environment.store(), slots.getNames(), sequence),
-              nowMillis);
-    }
   }
 
   /** Returns the statements of entries (start, end], which must be applied; 72000 if expired. */

@@ -49,7 +49,7 @@ public record SlotNames(UUID warehouseId, long lastFlatSequence) {
     return (sequence <= lastFlatSequence ? PREFIX : getWarehousePrefix()) + LogStore.pad(sequence);
   }
 
-  String getWarehousePrefix() {
+  public String getWarehousePrefix() {
     return PREFIX + warehouseId + "/";
   }
 

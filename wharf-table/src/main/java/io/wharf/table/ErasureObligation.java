@@ -1,5 +1,6 @@
 package io.wharf.table;
 
+import io.wharf.schema.EraseDomains;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.schema.TableDefinition;
@@ -17,7 +18,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * An erased permanent table that a transaction drops or renames, or whose reserved name it uses.
+ * An erased permanent table that a transaction drops or renames, or whose reserved name it uses. An erase domain counts as one, and reserves the names of its dropped members.
  *
  * @param table its last definition
  * @param lostNames the names that its erasures apply to, and that it does not have at the end
@@ -55,7 +56,7 @@ public record ErasureObligation(
       erasedNames.forEach(
           (tableId, names) -> {
             TableDefinition table = requireNonNull(definitions.get(tableId));
-            if (!hasTombstones(end, table)) {
+            if (!hasErasures(end, table) || (EraseDomains.isDomain(table) && end.findTable(tableId) == null)) {
               return;
             }
             boolean isLive = end.findTable(tableId) != null;
@@ -64,7 +65,7 @@ public record ErasureObligation(
                 || !List.copyOf(names).equals(base.getErasureGuard(tableId).reservedNames())
                 || names.stream()
                     .anyMatch(name -> end.hasRelation(name.schemaName(), name.name()))) {
-              Securable object = Securable.ofTable(tableId);
+              Securable object = Securable.of(table);
               obligations.add(
                   new ErasureObligation(
                       table,
@@ -97,7 +98,8 @@ public record ErasureObligation(
       addCommittedTable(erase.tableId());
       addCommittedTable(erase.sourceId());
       TableDefinition table = requireNonNull(definitions.get(erase.tableId()));
-      if (TableDefinition.isTemporarySchema(table.schemaName())) {
+      // The erasures of a domain do not concern the name of a member that is only a copy.
+if (TableDefinition.isTemporarySchema(table.schemaName()) || (erase.sourceId() == 0 && EraseDomains.isDomainOrMember(table))) {
         return;
       }
       TableState last = end.findTable(table.id());
@@ -120,8 +122,7 @@ public record ErasureObligation(
       if (state == null || definitions.putIfAbsent(tableId, state.definition) != null) {
         return;
       }
-      if (hasTombstones(base, state.definition)
-          && !base.getErasureGuard(tableId).isReleased()
+      if (hasErasures(base, state.definition) && !(EraseDomains.isMember(state.definition) ? EraseDomains.isCopy(state.definition) : base.getErasureGuard(tableId).isReleased())
           && !TableDefinition.isTemporarySchema(state.definition.schemaName())) {
         Set<Name> names = new TreeSet<>(base.getErasureGuard(tableId).reservedNames());
         // Another relation's name must not make every later transaction fail.
@@ -135,9 +136,9 @@ public record ErasureObligation(
       return Optional.ofNullable(base.findTable(tableId)).map(table -> Name.of(table.definition));
     }
 
-    private static boolean hasTombstones(Snapshot snapshot, TableDefinition table) {
-      TableState tombstones = snapshot.findTable(TableKeys.describeTombstones(table).id());
-      return tombstones != null && tombstones.getLiveRowCount() > 0;
+    /** A member's successor must get the later erasures of the domain, even if it has none yet. */
+private static boolean hasErasures(Snapshot snapshot, TableDefinition table) {
+ return EraseDomains.isDomainOrMember(table) || new DomainIndex(snapshot).countTombstones(TableKeys.listTombstoneSets(table)) > 0;
     }
   }
 }

@@ -1,5 +1,8 @@
 package io.wharf.table;
 
+import io.wharf.schema.TombstoneSet;
+import io.wharf.schema.EraseDomains;
+import io.wharf.schema.ErasureRequests;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.SqlState;
@@ -64,7 +67,10 @@ public final class SnapshotEditor {
   PMap<Long, SequenceRanges> keyReassignments;
   IdempotencyKeys idempotencyKeys;
 
-  /** Continues the entry of {@code base}, which is unaffected if an edit throws. */
+  /** The dropped tables of this statement. A later change of it may pass their tombstones on. */
+private final List<TableDefinition> droppedOwners = new ArrayList<>();
+
+/** Continues the entry of {@code base}, which is unaffected if an edit throws. */
   public SnapshotEditor(Snapshot base) {
     warehouseId = base.warehouseId;
     sequence = base.sequence;
@@ -143,6 +149,7 @@ public final class SnapshotEditor {
   }
 
   public Snapshot build() {
+removeUnusedTombstones();
     return new Snapshot(this);
   }
 
@@ -160,7 +167,8 @@ public final class SnapshotEditor {
       }
     }
 
-    release(summary.id());
+    removeUnusedTombstones();
+release(summary.id());
     if (summary.idempotencyKey() != null) {
       CommitOutcome.Committed result =
           new CommitOutcome.Committed(sequence, position, summary.commandTag(), summary.rowCount());
@@ -233,7 +241,7 @@ public final class SnapshotEditor {
         TableDefinition dropped = getTable(tableId).definition;
         dropTable(tableId);
         if (dataSequence != FileVersion.UNASSIGNED) {
-          removeTombstoneTables(dropped);
+          droppedOwners.add(dropped);
         }
       }
       case Change.SetErasureGuard set -> setErasureGuard(set);
@@ -330,7 +338,7 @@ public final class SnapshotEditor {
     return switch (object.kind()) {
       case DATABASE -> true;
       case SCHEMA -> namespace.schemaNames().contains(object.schemaName());
-      case TABLE -> tables.containsKey(object.tableId());
+      case TABLE, ERASE_DOMAIN -> tables.containsKey(object.tableId());
       case VIEW ->
           namespace
               .views()
@@ -355,21 +363,19 @@ public final class SnapshotEditor {
   }
 
   /** A set of tombstones ends with the last table that uses it. */
-  private void removeTombstoneTables(TableDefinition dropped) {
-    for (TableDefinition tombstones : listTombstoneTables(dropped)) {
+  private void removeUnusedTombstones() {
+for (TableDefinition tombstones : droppedOwners.stream().flatMap(owner -> listTombstoneTables(owner).stream()).distinct().toList()) {
       if (tables.values().stream()
           .noneMatch(other -> listTombstoneTables(other.definition).contains(tombstones))) {
         tables = tables.minus(tombstones.id());
       }
     }
+droppedOwners.clear();
   }
 
   private static List<TableDefinition> listTombstoneTables(TableDefinition owner) {
     return TableKeys.findEraseKey(owner) == null
-        ? List.of()
-        : List.of(
-            TableKeys.describeTombstones(owner),
-            TableKind.ROW_TOMBSTONES.describeTable(owner.id()));
+        ? List.of() : Stream.concat(TableKind.TOMBSTONE_KINDS.stream().map(kind -> kind.describeTable(owner.id())), TableKeys.listTombstoneSets(owner).stream().map(TombstoneSet::describeTable)).toList();
   }
 
   void setErasureGuard(Change.SetErasureGuard change) {
@@ -397,7 +403,7 @@ public final class SnapshotEditor {
     residualCopies =
         residualCopies.addDroppedOriginals(table, tables.values(), fileLedger, sequence);
     keyReassignments = keyReassignments.minus(tableId);
-    access = access.removeObject(Securable.ofTable(tableId));
+    access = access.removeObject(Securable.of(definition));
     erasureGuards = erasureGuards.minus(tableId);
     if (erasures.containsKey(tableId)) {
       addOriginals(tableId, table.getFiles().stream());
@@ -439,7 +445,7 @@ public final class SnapshotEditor {
   }
 
   private String getOwnerName(long tableId) {
-    return access.getList(Securable.ofTable(tableId)).ownerName();
+    return access.getList(Securable.of(getTable(tableId).definition)).ownerName();
   }
 
   private void advancePurge(Change.AdvancePurge step) {
@@ -466,7 +472,10 @@ public final class SnapshotEditor {
         throw new IllegalArgumentException("table id " + table.definition.id() + " is in use");
       }
       addTombstoneTables(table.definition);
-    }
+    } else if (EraseDomains.isDomain(table.definition)) {
+addTombstoneTables(table.definition);
+if (!tables.containsKey(ErasureRequests.TABLE.id())) { putTable(createEmptyTable(ErasureRequests.TABLE)); }
+}
     putTable(table);
   }
 
@@ -503,7 +512,7 @@ public final class SnapshotEditor {
           table.definition.name(),
           table.definition.schemaVersion());
     }
-    namespace = namespace.removeTable(table.definition).addTable(definition);
+    if (!EraseDomains.isDomain(definition)) { namespace = namespace.removeTable(table.definition).addTable(definition); }
 
     putTable(table.withDefinition(definition));
     addTombstoneTables(definition);

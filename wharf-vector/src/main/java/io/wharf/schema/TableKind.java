@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * What a stored table holds. A user's table with an erase key owns one table of each other kind.
+ * What a stored table holds. A user's table with an erase key owns one table of each of the {@link #TOMBSTONE_KINDS}.
  * Those have no name in any schema, and are compacted, cached and validated like all tables.
  *
  * <p>The stored format has no field for the kind: it follows from the schema and name. An owned
@@ -19,17 +19,26 @@ public enum TableKind {
   KEY_TOMBSTONES("tombstones_", Long.MAX_VALUE),
 
   /** The row ids of erased rows, which hide their past versions with another key. */
-  ROW_TOMBSTONES("row_tombstones_", Long.MAX_VALUE - (1L << 32));
+  ROW_TOMBSTONES("row_tombstones_", Long.MAX_VALUE - (1L << 32)),
+
+/** See {@link EraseDomains}. */
+ERASE_DOMAIN("erase_domain_", 0),
+
+/** See {@link ErasureRequests}. */
+ERASURE_REQUESTS("erasure_requests", 0);
 
   public static final List<TableKind> TOMBSTONE_KINDS = List.of(KEY_TOMBSTONES, ROW_TOMBSTONES);
 
-  private static final String TOMBSTONE_SCHEMA = "system";
+  static final String SYSTEM_SCHEMA = "system";
 
   public static TableKind of(TableDefinition table) {
-    if (!table.schemaName().equals(TOMBSTONE_SCHEMA)) {
+    if (!table.schemaName().equals(SYSTEM_SCHEMA)) {
       return USER;
     }
-    return table.name().startsWith(ROW_TOMBSTONES.namePrefix) ? ROW_TOMBSTONES : KEY_TOMBSTONES;
+    for (TableKind kind : List.of(ROW_TOMBSTONES, ERASE_DOMAIN, ERASURE_REQUESTS)) {
+ if (table.name().startsWith(kind.namePrefix)) { return kind; }
+}
+return KEY_TOMBSTONES;
   }
 
   private final String namePrefix;
@@ -40,7 +49,9 @@ public enum TableKind {
     this.idMask = idMask;
   }
 
-  /** Returns the id of the table of this kind that belongs to the user's table {@code ownerId}. */
+  String getNamePrefix() { return namePrefix; }
+
+/** Returns the id of the table of this kind that belongs to the user's table {@code ownerId}. */
   public long getTableId(long ownerId) {
     return ownerId ^ idMask;
   }
@@ -54,7 +65,7 @@ public enum TableKind {
   public TableDefinition describeTable(long ownerId) {
     Field field =
         switch (this) {
-          case USER -> throw new IllegalStateException("a user's table has no fixed definition");
+          case USER, ERASE_DOMAIN, ERASURE_REQUESTS -> throw new IllegalStateException("a table of kind " + this + " holds no tombstones");
           case KEY_TOMBSTONES -> TableKeys.KEY_HASH;
           case ROW_TOMBSTONES ->
               new Field(1, "row_id", Type.BIGINT, false, null, Value.NULL, List.of(), List.of());
@@ -62,7 +73,7 @@ public enum TableKind {
     List<Integer> fieldIds = List.of(field.id());
     return new TableDefinition(
         getTableId(ownerId),
-        TOMBSTONE_SCHEMA,
+        SYSTEM_SCHEMA,
         namePrefix + ownerId,
         1,
         List.of(field),

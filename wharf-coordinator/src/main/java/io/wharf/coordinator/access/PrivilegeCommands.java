@@ -1,5 +1,6 @@
 package io.wharf.coordinator.access;
 
+import io.wharf.schema.EraseDomains;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Privilege;
@@ -27,7 +28,9 @@ public record PrivilegeCommands(Authorizer user) {
   public List<Change> addOwnership(List<Change> changes) {
     List<Change> completed = new ArrayList<>(changes);
     for (Change change : changes) {
-      if (change instanceof Change.CreateTable(TableDefinition table)) {
+      if (change instanceof Change.CreateTable(TableDefinition table) && EraseDomains.isDomain(table)) {
+completed.add(new Change.SetOwner(Securable.of(table), user.role().name()));
+} else if (change instanceof Change.CreateTable(TableDefinition table)) {
         completed.addAll(planNewRelation(Securable.ofTable(table.id()), table.schemaName()));
       } else if (change instanceof Change.CreateView(ViewDefinition view)) {
         completed.addAll(planNewRelation(Securable.ofView(view), view.schemaName()));
@@ -117,7 +120,7 @@ public record PrivilegeCommands(Authorizer user) {
   private static Change describeDrop(Securable object) {
     return switch (object.kind()) {
       case SCHEMA -> new Change.DropSchema(object.schemaName());
-      case TABLE -> new Change.DropTable(object.tableId());
+      case TABLE, ERASE_DOMAIN -> new Change.DropTable(object.tableId());
       case VIEW -> new Change.DropView(object.schemaName(), object.name());
       case DATABASE, FUTURE_RELATIONS ->
           throw new IllegalArgumentException(object + " always belongs to the built-in role");
@@ -174,7 +177,12 @@ public record PrivilegeCommands(Authorizer user) {
         names.forEach(name -> user.requireOwner(Securable.ofSchema(name), "schema " + name));
         yield names.stream().map(Securable::ofSchema).toList();
       }
-      case AccessCommand.Database(String name) -> {
+      case AccessCommand.EraseDomain _ -> {
+TableDefinition domain = ((Catalog.Table) relations.getFirst()).definition();
+user.requireDomainOwner(domain);
+yield List.of(Securable.of(domain));
+}
+case AccessCommand.Database(String name) -> {
         user.requireOwner(Securable.DATABASE, "database " + name);
         yield List.of(Securable.DATABASE);
       }

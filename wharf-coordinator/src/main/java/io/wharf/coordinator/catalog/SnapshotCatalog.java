@@ -1,5 +1,8 @@
 package io.wharf.coordinator.catalog;
 
+import io.wharf.schema.TombstoneSet;
+import io.wharf.schema.EraseDomains;
+import io.wharf.table.DomainIndex;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.coordinator.progress.StatementProgress;
@@ -95,7 +98,27 @@ public final class SnapshotCatalog implements Catalog, Statistics {
     lookups.addRead(CatalogRead.IndexName.of(schemaName, name, lookups.committed));
   }
 
-  /** An ERASE also hides rows from the transactions that began before it. */
+  @Override
+public @Nullable TableDefinition findDomain(String name) {
+ lookups.addRead(CatalogRead.EraseDomain.of(name, false, lookups.committed));
+ return new DomainIndex(snapshot).findDomain(name);
+}
+
+@Override
+public List<TableDefinition> listMembers(TableDefinition domain) {
+ lookups.addRead(CatalogRead.EraseDomain.of(EraseDomains.getDomainName(domain), true, lookups.committed));
+ return new DomainIndex(snapshot).listMembers(domain.id());
+}
+
+@Override
+public boolean hasTombstones(TombstoneSet set) {
+ CatalogRead absence = new CatalogRead.NoTombstones(set.describeTable().id());
+ if (!absence.holdsIn(snapshot)) { return true; }
+ lookups.addRead(absence);
+ return false;
+}
+
+/** An ERASE also hides rows from the transactions that began before it. */
   @Override
   public @Nullable Erasures findErasures(long tableId, long sequence) {
     requireReadableHistory(tableId, sequence);
@@ -344,14 +367,8 @@ public final class SnapshotCatalog implements Catalog, Statistics {
 
   private long countTombstones(long tableId, ScanVersion version) {
     Snapshot resolved = resolveSnapshot(version);
-    TableState table = resolved.findTable(tableId);
-    return table == null
-        ? 0
-        : TableKeys.listTombstoneSets(table.getDefinition()).stream()
-            .mapToLong(
-                set ->
-                    requireNonNull(resolved.findTable(set.describeTable().id())).getLiveRowCount())
-            .sum();
+TableState table = resolved.findTable(tableId);
+return table == null ? 0 : new DomainIndex(resolved).countTombstones(TableKeys.listTombstoneSets(table.getDefinition()));
   }
 
   private TableState selectWrittenFiles(long tableId) {

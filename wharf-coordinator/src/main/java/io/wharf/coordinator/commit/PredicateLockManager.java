@@ -1,5 +1,8 @@
 package io.wharf.coordinator.commit;
 
+import io.wharf.schema.EraseDomains;
+import io.wharf.schema.TableKind;
+import java.util.stream.Stream;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.protocol.commit.CommitMessages.RenewReservations;
@@ -32,6 +35,9 @@ final class PredicateLockManager {
 
   private static final int EXPIRY_TICKS = 10;
 
+/** The total idle time after which a reservation that concerns an erase domain is not renewed. */
+private static final int MAX_IDLE_TICKS = 20;
+
   private final CommitLog log;
   private final Transport transport;
   private final Clock clock;
@@ -44,7 +50,8 @@ final class PredicateLockManager {
   private final Set<UUID> recentOwnerIds = ConcurrentHashMap.newKeySet();
 
   private final Map<UUID, Integer> ticksSinceRenewal = new ConcurrentHashMap<>();
-  private final Map<UUID, BooleanSupplier> stallChecks = new ConcurrentHashMap<>();
+  private final Map<UUID, Integer> idleTicks = new ConcurrentHashMap<>();
+private final Map<UUID, BooleanSupplier> stallChecks = new ConcurrentHashMap<>();
 
   PredicateLockManager(
       CommitLog log,
@@ -114,7 +121,8 @@ final class PredicateLockManager {
     activeOwnerIds.addAll(renewedOwnerIds);
     activeOwnerIds.removeIf(
         ownerId -> stallChecks.getOrDefault(ownerId, () -> false).getAsBoolean());
-    RenewReservations renewal = new RenewReservations(List.copyOf(activeOwnerIds));
+    activeOwnerIds.removeAll(countIdleTicks(known));
+RenewReservations renewal = new RenewReservations(List.copyOf(activeOwnerIds));
     if (!renewal.ownerIds().isEmpty()) {
       handleRenewal(renewal);
       follower.getPeers(known).forEach(peer -> transport.notify(NodeAddress.parse(peer), renewal));
@@ -122,6 +130,7 @@ final class PredicateLockManager {
     Set<UUID> liveOwnerIds =
         known.getReservations().stream().map(Reservation::ownerId).collect(Collectors.toSet());
     ticksSinceRenewal.keySet().retainAll(liveOwnerIds);
+idleTicks.keySet().retainAll(liveOwnerIds);
     for (UUID ownerId : liveOwnerIds) {
       if (ticksSinceRenewal.merge(ownerId, 1, Integer::sum) % EXPIRY_TICKS == 0) {
         release(ownerId);
@@ -129,7 +138,30 @@ final class PredicateLockManager {
     }
   }
 
-  /** Returns the owner of the youngest older reservation on the same keys, or null if none. */
+  /**
+ * Returns the owners that have reached {@link #MAX_IDLE_TICKS}. Otherwise, one user's occasional
+ * statements could block the erasures of all members of a domain.
+ */
+private Set<UUID> countIdleTicks(Snapshot snapshot) {
+ Set<UUID> exhaustedOwnerIds = new HashSet<>();
+ for (Reservation reservation : snapshot.getReservations()) {
+  UUID ownerId = reservation.ownerId();
+  boolean isIdle = !renewedOwnerIds.contains(ownerId) || stallChecks.getOrDefault(ownerId, () -> false).getAsBoolean();
+  if (idleTicks.merge(ownerId, isIdle ? 1 : 0, Integer::sum) >= MAX_IDLE_TICKS && concernsDomain(reservation, snapshot)) {
+   exhaustedOwnerIds.add(ownerId);
+  }
+ }
+ return exhaustedOwnerIds;
+}
+
+private static boolean concernsDomain(Reservation reservation, Snapshot snapshot) {
+ return reservation.reads().stream()
+  .flatMap(read -> Stream.of(read.tableId(), TableKind.KEY_TOMBSTONES.getOwnerId(read.tableId())))
+  .map(snapshot::findTable)
+  .anyMatch(table -> table != null && (EraseDomains.isDomainOrMember(table.getDefinition()) || TableKind.of(table.getDefinition()) == TableKind.ERASURE_REQUESTS));
+}
+
+/** Returns the owner of the youngest older reservation on the same keys, or null if none. */
   private @Nullable UUID findPredecessor(Reservation reservation) {
     boolean isOlder = false;
     for (Reservation other : log.getLatest().getReservations().reversed()) {

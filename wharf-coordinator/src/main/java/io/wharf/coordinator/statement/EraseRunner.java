@@ -1,5 +1,12 @@
 package io.wharf.coordinator.statement;
 
+import io.wharf.sql.plan.LogicalStatement;
+import io.wharf.table.Snapshot;
+import io.wharf.sql.plan.ScanVersion;
+import java.util.function.Consumer;
+import io.wharf.schema.EraseDomains;
+import io.wharf.vector.Batch;
+import io.wharf.schema.TombstoneSet;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.coordinator.scheduler.Execution;
@@ -41,15 +48,28 @@ public final class EraseRunner {
   Results run(StatementScope scope, BoundStatement.Erase erase) {
 
     scope.transactions().requireWritable("ERASE");
-    DistributedPlan plan = scope.plan(erase.keys());
+    List<Value> keys = evaluateKeys(scope, erase.keys(), _ -> {});
+    long rowCount = 0;
+    if (!keys.isEmpty()) {
+      rowCount = deleteKeys(scope, erase.table(), keys);
+      long keyCount = runPart(scope, EraseSteps.bindKeyTombstones(erase.table(), keys, scope.binding()));
+      recordChange(scope, Change.Erase.of(erase.table().id(), keyCount));
+    }
+    return Results.ofWrite(new WriteResult("ERASE " + rowCount, rowCount));
+  }
+
+  /** Returns the first column of {@code query}, and shows each batch of it to {@code observer}. */
+  List<Value> evaluateKeys(StatementScope scope, LogicalStatement.Query query, Consumer<Batch> observer) {
+    DistributedPlan plan = scope.plan(query);
     List<Value> keys = new ArrayList<>();
     List<ScanRead> keyReads;
     try (Execution execution = executor.executeQuery(scope, plan)) {
       Results.ofExecution(List.of(), execution, _ -> "")
           .drain(
               batch -> {
-                for (int row = 0; row < batch.rowCount(); row++) {
-                  Value key = batch.getColumn(0).getValue(row);
+ observer.accept(batch);
+ for (int row = 0; row < batch.rowCount(); row++) {
+ Value key = batch.getColumn(0).getValue(row);
                   scope
                       .session()
                       .objects()
@@ -68,16 +88,28 @@ public final class EraseRunner {
     }
     // Recorded first, so that they are validated if the deletion moves to a newer snapshot.
     scope.transactions().getTransaction().record(keyReads, List.of());
-    long rowCount = 0;
-    if (!keys.isEmpty()) {
-      rowCount =
-          deleteRows(
-              scope, erase.table(), EraseSteps.bindDeletion(erase.table(), keys, scope.binding()));
-      long keyCount =
-          runPart(scope, EraseSteps.bindKeyTombstones(erase.table(), keys, scope.binding()));
-      recordChange(scope, Change.Erase.of(erase.table().id(), keyCount));
-    }
-    return Results.ofWrite(new WriteResult("ERASE " + rowCount, rowCount));
+    return keys;
+  }
+
+  /** Deletes the rows of {@code keys}, and returns their count. */
+  long deleteKeys(StatementScope scope, TableDefinition table, List<Value> keys) {
+    return deleteRows(scope, table, EraseSteps.bindDeletion(table, keys, needsRowTombstones(scope, table), scope.binding()));
+  }
+
+  /** Deletes the rows whose keys are in {@code set}, and returns their count. */
+  long deleteKeys(StatementScope scope, TableDefinition table, TombstoneSet set) {
+    return deleteRows(scope, table, EraseSteps.bindCopiedDeletion(table, set, needsRowTombstones(scope, table), scope.binding()));
+  }
+
+  /**
+   * A row has a version with another key only if a retained version has assigned one. Log format 1
+   * did not record that, so only the members of a domain rely on it, which saves each a file.
+   */
+  private static boolean needsRowTombstones(StatementScope scope, TableDefinition table) {
+    Snapshot snapshot = scope.catalog().getSnapshot();
+    // The transaction's own assignments have the snapshot's sequence, which may be the oldest.
+    long startSequence = snapshot.getWatermark(table.id()).snapshotSequence() - 1;
+    return !EraseDomains.isMember(table) || !snapshot.getKeyReassignments(table.id(), startSequence).bounds().isEmpty();
   }
 
   /** Each step sees the changes of the one before, like the statements of a transaction. */
@@ -107,10 +139,11 @@ public final class EraseRunner {
 
   /**
    * Returns whether {@code table} has every tombstone of {@code source}. If so, a later ERASE on
-   * the source conflicts.
+ * the source conflicts, or also reaches the table.
    */
   boolean hasAllTombstones(StatementScope scope, TableDefinition table, TableDefinition source) {
-    // Such a table has no set of tombstones to scan.
+    if (EraseDomains.isDomainOrMember(source)) { return EraseDomains.listMissingSets(table, source).isEmpty(); }
+// Such a table has no set of tombstones to scan.
     if (TableKeys.findEraseKey(table) == null) {
       return false;
     }
@@ -136,8 +169,7 @@ public final class EraseRunner {
     replaceSecret(initialScope, copy);
     StatementScope scope = initialScope.refreshSnapshot();
     long rowCount =
-        deleteRows(
-            scope, table, EraseSteps.bindCopiedDeletion(table, copy.source(), scope.binding()));
+        deleteKeys(scope, table, TableKeys.getOwnSet(copy.source()));
     StatementScope deleted = scope.refreshSnapshot();
     long originSequence = findFirstCopiedSequence(deleted, copy);
     long keyCount = copyTombstones(deleted, copy);
@@ -212,9 +244,10 @@ public final class EraseRunner {
                 scope.catalog().getSnapshot(),
                 restore.getTable().id()));
     if (TableKeys.findEraseKey(restore.source()) != null) {
-      long _ =
-          runPart(
-              scope.refreshSnapshot(), EraseSteps.bindRestoredTombstones(restore, scope.binding()));
+for (TombstoneSet set : EraseDomains.listMissingSets(restore.getTable(), restore.source())) {
+ TombstoneSet copy = EraseDomains.listMissingSets(restore.source(), restore.getTable()).reversed().stream().filter(added -> added.secret().equals(set.secret())).findFirst().orElseThrow();
+ long _ = runPart(scope.refreshSnapshot(), EraseSteps.bindSetCopy(set, new ScanVersion.Past(restore.sequence()), copy, scope.binding()));
+}
       recordCopiedTombstones(
           scope,
           restore.getTable(),
@@ -269,8 +302,7 @@ public final class EraseRunner {
     long oldestSequence = scope.catalog().getSnapshot().getWatermark(table.id()).snapshotSequence();
     List<Value> rowIds = new ArrayList<>();
     try (Results results = modifications.run(scope, deletion)) {
-      long rowCount =
-          results.drain(
+      results.drain(
               batch -> {
                 for (int row = 0; row < batch.rowCount(); row++) {
                   // Either is NULL for a row that this transaction wrote.
@@ -287,7 +319,7 @@ public final class EraseRunner {
                 }
               });
       flushRowTombstones(scope, table, rowIds);
-      return rowCount;
+return requireNonNull(results.getWrite()).rowCount();
     }
   }
 
@@ -298,11 +330,11 @@ public final class EraseRunner {
     }
   }
 
-  private static void recordChange(StatementScope scope, Change change) {
+  static void recordChange(StatementScope scope, Change change) {
     scope.transactions().getTransaction().record(List.of(), List.of(change));
   }
 
-  private long runPart(StatementScope scope, BoundStatement part) {
+  long runPart(StatementScope scope, BoundStatement part) {
     try (Results results = modifications.run(scope, part)) {
       return requireNonNull(results.getWrite()).rowCount();
     }

@@ -1,5 +1,6 @@
 package io.wharf.coordinator.statement;
 
+import io.wharf.schema.EraseDomains;
 import io.wharf.coordinator.access.PrivilegeCommands;
 import io.wharf.coordinator.access.StatementPrivileges;
 import io.wharf.coordinator.transaction.WriteResult;
@@ -24,6 +25,7 @@ public final class StatementRunner {
   private final QueryRunner queries;
   private final ModificationRunner modifications;
   private final EraseRunner erasures;
+private final DomainRunner domains;
   private final DefinitionRunner definitions;
   private final MaintenanceRunner maintenance;
   private final SessionDirectory sessions;
@@ -38,6 +40,7 @@ public final class StatementRunner {
     this.queries = queries;
     this.modifications = modifications;
     this.erasures = erasures;
+this.domains = new DomainRunner(erasures);
     this.definitions = definitions;
     this.maintenance = maintenance;
     this.sessions = sessions;
@@ -74,6 +77,7 @@ public final class StatementRunner {
         List.of(),
         AdoptionTransfers.planRebuilds(transaction.getBase(), transaction.listChanges()));
     ErasureTransfer.prepareCommit(transaction, erasures, scopeFactory);
+DomainEnrollment.prepareCommit(transaction, domains, scopeFactory);
   }
 
   private Results dispatch(StatementScope scope, BoundStatement statement) {
@@ -91,7 +95,8 @@ public final class StatementRunner {
               change.command().commandTag(),
               new AccessCommandRunner(scope).planChanges(change));
       case BoundStatement.RestoreDropped restore -> erasures.restoreDropped(scope, restore);
-      case BoundStatement.CopyErasures copy -> erasures.copyErasures(scope, copy);
+      case BoundStatement.CopyErasures copy -> EraseDomains.isMember(copy.table()) ? domains.copyErasures(scope, copy) : erasures.copyErasures(scope, copy);
+case BoundStatement.OnDomain onDomain -> domains.run(scope, onDomain);
       case BoundStatement.Erase erase -> erasures.run(scope, erase);
       case BoundStatement.CopyTo copy -> queries.runCopyTo(scope, copy);
       case BoundStatement.Explain explain -> runExplain(scope.withProfiling(), explain);

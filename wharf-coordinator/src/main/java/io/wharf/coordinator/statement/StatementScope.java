@@ -1,5 +1,6 @@
 package io.wharf.coordinator.statement;
 
+import io.wharf.table.commit.Transaction;
 import io.wharf.coordinator.catalog.SnapshotCatalog;
 import io.wharf.coordinator.scheduler.Cancellation;
 import io.wharf.coordinator.transaction.TransactionController;
@@ -58,7 +59,13 @@ record StatementScope(
     return withCatalog(catalog().withSnapshot(transactions().beginStatement(false)));
   }
 
-  StatementScope withChanges(List<Change> changes) {
+  /** Like {@link #includeRecordedChanges}, without a move to a newer snapshot and its validation. */
+StatementScope keepSnapshot() {
+ Transaction transaction = transactions().getTransaction();
+ return withCatalog(catalog().withSnapshot(transaction.beginStatement(transaction.getBase())));
+}
+
+StatementScope withChanges(List<Change> changes) {
     return withCatalog(catalog().withChanges(changes));
   }
 

@@ -30,7 +30,7 @@ final class WriteIntents {
           Command.CopyFrom _,
           Command.Truncate _,
           Command.Erase _,
-          Command.EraseLike _,
+          Command.EraseLike _, Command.OnDomain _,
           Command.Restore _,
           Command.Analyze _ ->
           statement;
@@ -110,7 +110,8 @@ final class WriteIntents {
       case BoundStatement.CopyFrom copy -> List.of(copy.modification().table());
       case BoundStatement.RestoreDropped restore -> List.of(restore.getTable());
       case BoundStatement.CopyErasures copy -> List.of(copy.table());
-      case BoundStatement.Erase erase -> List.of(erase.table());
+      case BoundStatement.OnDomain onDomain -> List.of(onDomain.domain());
+case BoundStatement.Erase erase -> List.of(erase.table());
       case BoundStatement.CreateTable create -> List.of(create.table());
       case BoundStatement.AlterTable alter -> List.of(alter.table());
       case BoundStatement.AddFiles add -> List.of(add.table());

@@ -1,5 +1,8 @@
 package io.wharf.coordinator.system;
 
+import io.wharf.table.DomainIndex;
+import io.wharf.schema.EraseDomains;
+import static java.util.Objects.requireNonNull;
 import io.wharf.coordinator.access.Authorizer;
 import io.wharf.coordinator.system.SystemTable.Column;
 import io.wharf.coordinator.workload.SessionDirectory;
@@ -135,7 +138,8 @@ final class AccessTables {
         .map(TableState::getDefinition)
         .filter(table -> snapshot.getSchemaNames().contains(table.schemaName()))
         .forEach(table -> objects.add(Securable.ofTable(table.id())));
-    access.getStoredLists().keySet().stream()
+    new DomainIndex(snapshot).listDomains().forEach(domain -> objects.add(Securable.of(domain)));
+access.getStoredLists().keySet().stream()
         .filter(object -> object.kind() == Securable.Kind.FUTURE_RELATIONS)
         .forEach(objects::add);
     List<PrivilegeRow> rows = new ArrayList<>();
@@ -143,7 +147,7 @@ final class AccessTables {
       TableState table =
           object.kind() == Securable.Kind.TABLE ? snapshot.findTable(object.tableId()) : null;
       String schemaName = table == null ? object.schemaName() : table.getDefinition().schemaName();
-      String name = table == null ? object.name() : table.getDefinition().name();
+      String name = object.kind() == Securable.Kind.ERASE_DOMAIN ? EraseDomains.getDomainName(requireNonNull(snapshot.findTable(object.tableId())).getDefinition()) : table == null ? object.name() : table.getDefinition().name();
       AccessList list = access.getList(object);
       if (object.kind() != Securable.Kind.FUTURE_RELATIONS) {
         list = list.withPrivileges(list.ownerName(), object.kind().listPrivileges(), true);

@@ -1,5 +1,6 @@
 package io.wharf.coordinator.system;
 
+import io.wharf.sql.binder.ErasureRequestsView;
 import io.wharf.coordinator.access.Authorizer;
 import io.wharf.coordinator.system.AccessTables.Ownership;
 import io.wharf.coordinator.system.SystemTable.Column;
@@ -107,11 +108,7 @@ final class CatalogTables {
     tables = Stream.concat(otherTables.stream(), createTables()).toList();
     builtinRelations.put(
         "system",
-        tables.stream()
-            .collect(
-                Collectors.toMap(
-                    table -> table.qualifiedName().substring("system.".length()),
-                    SystemTable::describe)));
+        Stream.concat(tables.stream().map(SystemTable::describe), Stream.of(ErasureRequestsView.RELATION)).collect(Collectors.toMap(table -> table.sourceName().substring("system.".length()), table -> table)));
   }
 
   /** Returns all tables of the schema {@code system}. */

@@ -1,5 +1,6 @@
 package io.wharf.coordinator.system;
 
+import io.wharf.sql.binder.ErasureRequestsView;
 import io.wharf.coordinator.access.Authorizer;
 import io.wharf.coordinator.adopt.LinkHistory;
 import io.wharf.coordinator.system.SystemTable.Column;
@@ -37,7 +38,13 @@ final class ErasuresTable {
       return table == null ? batch.tableName() : table.name();
     }
 
-    boolean hasResidualCopies() {
+    String formatState() { return hasResidualCopies() ? "residual" : batch.state().name().toLowerCase(Locale.ROOT); }
+
+@Nullable Long findDeadlineMillis() { return table == null ? null : batch.getDeadlineMillis(table); }
+
+@Nullable Long findPurgeMillis() { return isComplete ? batch.stateMillis() : null; }
+
+boolean hasResidualCopies() {
       return batch.state() == ErasureBatch.State.PURGED && !isComplete;
     }
   }
@@ -54,7 +61,9 @@ final class ErasuresTable {
     }
   }
 
-  private ErasuresTable() {}
+  private record RangeRow(Row row, long lastSequence) {}
+
+private ErasuresTable() {}
 
   static SystemTable<?> create() {
     return new SystemTable<Row>(
@@ -66,28 +75,36 @@ final class ErasuresTable {
             Column.ofBigint("first_sequence", row -> row.batch().originSequence()),
             Column.ofBigint("last_sequence", row -> row.batch().lastSequence()),
             Column.ofBigint("key_count", row -> row.batch().keyCount()),
-            Column.ofText(
-                "state",
-                row ->
-                    row.hasResidualCopies()
-                        ? "residual"
-                        : row.batch().state().name().toLowerCase(Locale.ROOT)),
+            Column.ofText("state", Row::formatState),
             Column.ofTimestamp("first_erased_at", row -> row.batch().firstMillis()),
-            new Column<>(
-                "purge_deadline",
-                Type.TIMESTAMPTZ,
-                row ->
-                    row.table() == null
-                        ? Value.NULL
-                        : toTimestamp(row.batch().getDeadlineMillis(row.table()))),
-            new Column<>(
-                "purged_at",
-                Type.TIMESTAMPTZ,
-                row -> row.isComplete() ? toTimestamp(row.batch().stateMillis()) : Value.NULL),
+            Column.ofTimestamp("purge_deadline", Row::findDeadlineMillis), Column.ofTimestamp("purged_at", Row::findPurgeMillis),
             Column.ofBigint("written_bytes", row -> row.batch().writtenBytes())));
   }
 
-  static SystemTable<?> createResidualCopies() {
+  /** Returns {@link ErasureRequestsView#BATCHES_SOURCE}. */
+static SystemTable<?> createRequestBatches() {
+ return new SystemTable<RangeRow>(ErasureRequestsView.BATCHES_SOURCE, session -> listRanges(session.getSnapshot()),
+  List.of(Column.ofBigint("table_id", range -> range.row().tableId()),
+   Column.ofBigint("first_sequence", range -> range.row().batch().firstSequence()),
+   Column.ofBigint("last_sequence", RangeRow::lastSequence),
+   Column.ofText("state", range -> range.row().formatState()),
+   Column.ofTimestamp("purge_deadline", range -> range.row().findDeadlineMillis()),
+   Column.ofTimestamp("purged_at", range -> range.row().findPurgeMillis())));
+}
+
+/** If one log entry has requests of two batches, they all count as the later one's. */
+private static List<RangeRow> listRanges(Snapshot snapshot) {
+ List<RangeRow> ranges = new ArrayList<>();
+ Row next = null;
+ for (Row row : listAllRows(snapshot).reversed()) {
+  long limit = next != null && next.tableId() == row.tableId() ? next.batch().firstSequence() - 1 : Long.MAX_VALUE;
+  ranges.add(new RangeRow(row, Math.min(row.batch().lastSequence(), limit)));
+  next = row;
+ }
+ return ranges;
+}
+
+static SystemTable<?> createResidualCopies() {
     return new SystemTable<CopyRow>(
         "system.residual_copies",
         session -> listCopyRows(session.getSnapshot(), session.getAccessPolicy()),
@@ -125,7 +142,7 @@ final class ErasuresTable {
         .map(copy -> new CopyRow(owner, copy));
   }
 
-  private static List<Row> listRows(Snapshot snapshot, Authorizer user) {
+  private static List<Row> listAllRows(Snapshot snapshot) {
     List<Row> rows = new ArrayList<>();
     snapshot
         .getErasures()
@@ -142,7 +159,12 @@ final class ErasuresTable {
                               table == null ? null : table.getDefinition(),
                               batch.isComplete(firstCopySequence))));
             });
-    rows.removeIf(
+    return rows;
+}
+
+private static List<Row> listRows(Snapshot snapshot, Authorizer user) {
+List<Row> rows = listAllRows(snapshot);
+rows.removeIf(
         row ->
             row.table() == null
                 ? !user.role().isAdministrator()
@@ -150,7 +172,5 @@ final class ErasuresTable {
     return rows;
   }
 
-  private static Value toTimestamp(long epochMillis) {
-    return Value.of(TimeUnit.MILLISECONDS.toMicros(epochMillis));
-  }
+  
 }

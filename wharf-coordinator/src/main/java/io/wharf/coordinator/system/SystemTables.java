@@ -1,5 +1,6 @@
 package io.wharf.coordinator.system;
 
+import java.util.stream.Stream;
 import io.wharf.coordinator.commit.CommitService;
 import io.wharf.coordinator.monitoring.Monitoring;
 import io.wharf.coordinator.system.SystemTable.Column;
@@ -50,12 +51,12 @@ public final class SystemTables {
                 createFiles(),
                 SpanningIndexesTable.create(),
                 ErasuresTable.create(),
-                ErasuresTable.createResidualCopies(),
+                ErasuresTable.createResidualCopies(), DomainTables.createDomains(), DomainTables.createMembers(),
                 createIdempotencyRuns(),
                 createRejectedRows(),
                 createCompactions(commits)));
     tablesByName =
-        catalogTables.getTables().stream()
+        Stream.concat(catalogTables.getTables().stream(), Stream.of(DomainTables.createAuditedDomains(), ErasuresTable.createRequestBatches()))
             .collect(Collectors.toMap(SystemTable::qualifiedName, table -> table));
   }
 

@@ -131,7 +131,10 @@ public sealed interface AccessCommand extends Statement {
   /** Schemas. */
   record Schemas(List<String> names) implements Target {}
 
-  /** The database. */
+  /** An erase domain. */
+record EraseDomain(String name) implements Target {}
+
+/** The database. */
   record Database(String name) implements Target {}
 
   /** The tables and views that roles will create, in any schema if {@code schemaNames} is empty. */

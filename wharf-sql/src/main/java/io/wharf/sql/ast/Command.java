@@ -48,7 +48,26 @@ public sealed interface Command extends Statement {
   /** ERASE of the keys that were erased from {@code source}. */
   record EraseLike(QualifiedName table, QualifiedName source) implements Command {}
 
-  /** RESTORE TABLE. */
+  /** A statement on an erase domain. */
+sealed interface OnDomain extends Command { String domainName(); }
+
+/** CREATE ERASE DOMAIN. */
+record CreateDomain(String domainName, TypeName type, boolean ifNotExists) implements OnDomain {}
+
+/** DROP ERASE DOMAIN. */
+record DropDomain(String domainName, boolean ifExists) implements OnDomain {}
+
+/** ALTER ERASE DOMAIN with ADD ERASURES FROM. */
+record ExtendDomain(String domainName, QualifiedName member) implements OnDomain {}
+
+/**
+ * ERASE FROM DOMAIN.
+ *
+ * @param requestId null without REQUEST
+ */
+record EraseFromDomain(String domainName, Expr condition, @Nullable Expr requestId) implements OnDomain {}
+
+/** RESTORE TABLE. */
   record Restore(QualifiedName table, FromItem.AsOf asOf) implements Command {}
 
   /**

@@ -63,7 +63,8 @@ final class CommandBinder {
       case Command.Optimize optimize ->
           new BoundStatement.Optimize(
               state.getRelations().resolveTableOrStoredView(optimize.table()), optimize.purge());
-      case Command.EraseLike erase -> EraseBinder.bind(erase, state);
+      case Command.OnDomain onDomain -> DomainBinder.bind(onDomain, state);
+case Command.EraseLike erase -> EraseBinder.bind(erase, state);
       case Command.Erase erase -> EraseBinder.bind(erase, state);
       case Command.Restore restore -> HistoryBinder.bindRestore(restore, state);
       case Command.Vacuum vacuum ->

@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import io.wharf.schema.EraseDomains;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.SqlState;
@@ -31,12 +32,14 @@ final class DefinitionBinder {
   private final Catalog catalog;
   private final RelationResolver relations;
   private final IndexBinder indexes;
+private final MembershipBinder memberships;
 
   DefinitionBinder(BindState state) {
     this.state = state;
     this.catalog = state.getContext().getCatalog();
     this.relations = state.getRelations();
     this.indexes = new IndexBinder(state);
+this.memberships = new MembershipBinder(catalog);
   }
 
   static void checkDistinctNames(List<String> columnNames) {
@@ -107,8 +110,8 @@ final class DefinitionBinder {
         setDefault(definition, column.name(), column.defaultValue());
       }
     }
-    create.header().options().forEach(definition::setOption);
-    create.keys().forEach(key -> indexes.addIndex(definition, key));
+    memberships.setOptions(definition, create.header().options());
+ create.keys().forEach(key -> indexes.addIndex(definition, key));
     return new BoundStatement.CreateTable(definition.build());
   }
 
@@ -131,10 +134,12 @@ final class DefinitionBinder {
 
       indexes.copyIndexes(definition, source);
     }
-    create.header().options().forEach(definition::setOption);
-    return create.copiesKeys() && TableKeys.findEraseKey(source) != null
-        ? new BoundStatement.CopyErasures(definition.build(), source, true)
-        : new BoundStatement.CreateTable(definition.build());
+    memberships.setLikeOptions(definition, create.header().options(), source, create.copiesKeys());
+TableDefinition table = definition.build();
+// A copy that stays outside the domain of its source gets none of the tombstones.
+return create.copiesKeys() && TableKeys.findEraseKey(source) != null && (EraseDomains.isMember(table) || !EraseDomains.isMember(source))
+        ? new BoundStatement.CopyErasures(table, source, true)
+        : new BoundStatement.CreateTable(table);
   }
 
   private void setDefault(
@@ -168,8 +173,8 @@ final class DefinitionBinder {
         .forEach(
             column ->
                 definition.addColumn(column.name(), types.getColumnType(column.value()), true));
-    create.header().options().forEach(definition::setOption);
-    definition.markCreatedFromQuery();
+    memberships.setQueryOptions(definition, create.header().options(), query);
+ definition.markCreatedFromQuery();
     TableDefinition table = definition.build();
     if (!create.withData()) {
       return new BoundStatement.CreateTable(table);
@@ -182,7 +187,7 @@ final class DefinitionBinder {
             new TargetColumns(table, state)
                 .completeRow(table.fields(), NamedValue.getValues(query.columns())),
             state);
-    // The tombstone table is created with the table, so it cannot be scanned and has no rows.
+    // A new table has no tombstones, except those of its domain, which the commit applies.
     return new BoundStatement.CreateTableAs(
         builder.build(null, List.of()).withoutEraseGuard(), state.getParameters().getTypes());
   }
@@ -378,7 +383,7 @@ final class DefinitionBinder {
         case Definition.SetDefault change ->
             setDefault(definition, change.columnName(), change.defaultValue());
         case Definition.SetOptions(Map<String, String> options) ->
-            options.forEach(definition::setOption);
+            memberships.setOptions(definition, options);
       }
     }
     TableDefinition table = definition.build();

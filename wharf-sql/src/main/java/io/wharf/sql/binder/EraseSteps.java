@@ -1,5 +1,9 @@
 package io.wharf.sql.binder;
 
+import io.wharf.schema.TombstoneSet;
+import java.util.stream.IntStream;
+import io.wharf.schema.EraseDomains;
+import io.wharf.schema.ErasureRequests;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.schema.Field;
@@ -25,12 +29,10 @@ public final class EraseSteps {
   private EraseSteps() {}
 
   /**
-   * Returns the DELETE of the rows with {@code keys}. It returns each row's id and update sequence.
+   * Returns the DELETE of the rows with {@code keys}. If {@code returnsRowIds}, it returns each row's id and update sequence.
    */
-  public static BoundStatement bindDeletion(
-      TableDefinition table, List<Value> keys, BindContext context) {
-    return bindDeletion(
-        table,
+  public static BoundStatement bindDeletion(TableDefinition table, List<Value> keys, boolean returnsRowIds, BindContext context) {
+    return bindDeletion(table, returnsRowIds,
         createState(context),
         (scan, key) -> {
           List<Expression> constants =
@@ -45,39 +47,47 @@ public final class EraseSteps {
 
   /**
    * Returns {@code ERASE FROM table LIKE source}. The table takes the source's secret, because a
-   * tombstone cannot be hashed again. If it has no erase key, its column of that name becomes one.
+   * tombstone cannot be hashed again. If it has no erase key, its column of that name becomes one. If the source is a member of a domain, the table joins that and shares its sets.
    */
   public static BoundStatement.CopyErasures bindRepetition(
-      TableDefinition table, TableDefinition source) {
-    TableDefinitionBuilder builder = new TableDefinitionBuilder(table);
+      TableDefinition table, TableDefinition source, Catalog catalog) {
+ TableDefinitionBuilder builder = new TableDefinitionBuilder(table);
     String keyName = EraseBinder.requireEraseKey(source).name();
     if (TableKeys.findEraseKey(table) == null) {
       builder.setEraseKey(List.of(requireNonNull(table.findField(keyName)).id()));
     }
-    builder.copyEraseSecret(source);
+    if (EraseDomains.isMember(source) || EraseDomains.isMember(table)) {
+ new MembershipBinder(catalog).joinDomain(builder, EraseDomains.isMember(source) ? source : table, false);
+} else { builder.copyEraseSecret(source); }
     TableDefinition altered = builder.build();
     return new BoundStatement.CopyErasures(
         altered.properties().equals(table.properties()) ? table : altered, source, false);
   }
 
-  /** Like {@link #bindDeletion}, for the keys that {@code source} has erased. */
-  public static BoundStatement bindCopiedDeletion(
-      TableDefinition table, TableDefinition source, BindContext context) {
+  /** Like {@link #bindDeletion}, for the keys of {@code set}. */
+  public static BoundStatement bindCopiedDeletion(TableDefinition table, TombstoneSet set, boolean returnsRowIds, BindContext context) {
     BindState state = createState(context);
-    PlanNode hashes =
-        KeyLookups.scanTombstones(
-            TableKeys.getOwnSet(source), PlanNode.Scan.CURRENT_VERSION, state);
-    return bindDeletion(
-        table,
-        state,
-        (scan, key) ->
-            KeyLookups.filterByMatch(
-                PlanNode.JoinKind.SEMI,
-                scan,
-                hashes,
-                KeyLookups.equate(
-                    KeyLookups.hashKey(TableKeys.getOwnSet(table), key),
-                    hashes.outputs().getFirst())));
+    PlanNode hashes = KeyLookups.scanTombstones(set, PlanNode.Scan.CURRENT_VERSION, state);
+    return bindDeletion(table, returnsRowIds, state,
+        (scan, key) -> KeyLookups.filterByMatch(PlanNode.JoinKind.SEMI, scan, hashes,
+                KeyLookups.equate(KeyLookups.hashKey(set, key), hashes.outputs().getFirst())));
+  }
+
+  /** Returns the INSERT of the tombstones that {@code source} has in {@code version} into {@code target}. */
+  public static BoundStatement bindSetCopy(TombstoneSet source, ScanVersion version, TombstoneSet target, BindContext context) {
+    BindState state = createState(context);
+    PlanNode hashes = KeyLookups.scanTombstones(source, version, state);
+    return bindInsertion(target.describeTable(), hashes, List.of(hashes.outputs().getFirst()), state);
+  }
+
+  /** Returns the INSERT of {@code rows}, which have the columns of {@link ErasureRequests#TABLE}. */
+  public static BoundStatement bindRequestRows(List<List<Value>> rows, BindContext context) {
+    BindState state = createState(context);
+    List<Field> fields = ErasureRequests.TABLE.fields();
+    PlanNode values = new PlanNode.Values(
+        Lists.mapAll(rows, row -> IntStream.range(0, fields.size()).<Expression>mapToObj(index -> new Expression.Constant(fields.get(index).type(), row.get(index))).toList()),
+        Lists.mapAll(fields, field -> state.allocateVariable(field.name(), field.type())));
+    return bindInsertion(ErasureRequests.TABLE, values, List.copyOf(values.outputs()), state);
   }
 
   /**
@@ -91,7 +101,7 @@ public final class EraseSteps {
     return bindInsertion(
         TableKeys.describeTombstones(table),
         rows,
-        KeyLookups.hashKey(TableKeys.getOwnSet(table), rows.outputs().getFirst()),
+        List.of(KeyLookups.hashKey(TableKeys.getOwnSet(table), rows.outputs().getFirst())),
         state);
   }
 
@@ -101,7 +111,7 @@ public final class EraseSteps {
     BindState state = createState(context);
     PlanNode rows = listValues(Type.BIGINT, rowIds, state);
     return bindInsertion(
-        TableKind.ROW_TOMBSTONES.describeTable(table.id()), rows, rows.outputs().getFirst(), state);
+        TableKind.ROW_TOMBSTONES.describeTable(table.id()), rows, List.of(rows.outputs().getFirst()), state);
   }
 
   /** Returns the INSERT of the source's key tombstones that the table lacks. */
@@ -114,8 +124,7 @@ public final class EraseSteps {
     PlanNode hashes = KeyLookups.scanTombstones(TableKeys.getOwnSet(copy.source()), version, state);
     return bindInsertion(
         TableKeys.describeTombstones(copy.table()),
-        removeExistingTombstones(hashes, copy.table(), state),
-        hashes.outputs().getFirst(),
+        removeExistingTombstones(hashes, copy, state), List.of(hashes.outputs().getFirst()),
         state);
   }
 
@@ -128,7 +137,7 @@ public final class EraseSteps {
             KeyLookups.scanTombstones(
                 TableKeys.getOwnSet(copy.source()), new ScanVersion.Unvalidated(), state));
     return bindInsertion(
-        TableKeys.describeTombstones(copy.table()), hashes, hashes.outputs().getFirst(), state);
+        TableKeys.describeTombstones(copy.table()), hashes, List.of(hashes.outputs().getFirst()), state);
   }
 
   /** Returns the query of the versions that wrote what {@link #bindCopiedTombstones} copies. */
@@ -143,7 +152,7 @@ public final class EraseSteps {
             List.of(field),
             state);
     Projection projection =
-        new Projection(removeExistingTombstones(hashes, copy.table(), state), state);
+        new Projection(removeExistingTombstones(hashes, copy, state), state);
     projection.append(field.name(), KeyLookups.getColumn(hashes, field));
     return new LogicalStatement.Query(
         PlanBuilders.removeDuplicates(projection.build()),
@@ -152,33 +161,20 @@ public final class EraseSteps {
   }
 
   private static PlanNode removeExistingTombstones(
-      PlanNode hashes, TableDefinition table, BindState state) {
-    PlanNode existing =
-        KeyLookups.scanTombstones(TableKeys.getOwnSet(table), new ScanVersion.Unvalidated(), state);
-    return KeyLookups.filterByMatch(
-        PlanNode.JoinKind.ANTI,
-        hashes,
-        existing,
-        KeyLookups.equate(hashes.outputs().getFirst(), existing.outputs().getFirst()));
-  }
-
-  /** Returns the INSERT of the key tombstones that a dropped table had. */
-  public static BoundStatement bindRestoredTombstones(
-      BoundStatement.RestoreDropped restore, BindContext context) {
-    BindState state = createState(context);
-    PlanNode hashes =
-        KeyLookups.scanTombstones(
-            TableKeys.getOwnSet(restore.source()), new ScanVersion.Past(restore.sequence()), state);
-    return bindInsertion(
-        TableKeys.describeTombstones(restore.getTable()),
-        hashes,
-        hashes.outputs().getFirst(),
-        state);
+      PlanNode hashes, BoundStatement.CopyErasures copy, BindState state) {
+PlanNode missing = hashes;
+for (TombstoneSet set : TableKeys.listTombstoneSets(copy.table())) {
+ if (set.secret().equals(TableKeys.getOwnSet(copy.source()).secret())) {
+  PlanNode existing = KeyLookups.scanTombstones(set, new ScanVersion.Unvalidated(), state);
+  missing = KeyLookups.filterByMatch(PlanNode.JoinKind.ANTI, missing, existing, KeyLookups.equate(hashes.outputs().getFirst(), existing.outputs().getFirst()));
+ }
+}
+return missing;
   }
 
   /** {@code selectRows} gets the table's scan and its erase key. */
   private static BoundStatement bindDeletion(
-      TableDefinition table, BindState state, BiFunction<PlanNode, Variable, PlanNode> selectRows) {
+      TableDefinition table, boolean returnsRowIds, BindState state, BiFunction<PlanNode, Variable, PlanNode> selectRows) {
     PlanNode.Scan scan =
         RelationBinder.createScan(
             table, PlanNode.Scan.CURRENT_VERSION, VersionComparison.LINEAGE_FIELDS, state);
@@ -193,7 +189,7 @@ public final class EraseSteps {
         selectRows.apply(scan, KeyLookups.getColumn(scan, EraseBinder.requireEraseKey(table)));
     List<NamedValue> returning =
         Lists.mapAll(
-            List.of(Field.ROW_ID, Field.LAST_UPDATED_SEQUENCE),
+            returnsRowIds ? List.of(Field.ROW_ID, Field.LAST_UPDATED_SEQUENCE) : List.<Field>of(),
             field -> new NamedValue(field.name(), KeyLookups.getColumn(scan, field)));
     Modification deletion =
         new ModificationBuilder(table, rows, RowOperation.DELETE, target.row(), state)
@@ -203,9 +199,9 @@ public final class EraseSteps {
   }
 
   private static BoundStatement bindInsertion(
-      TableDefinition tombstones, PlanNode rows, Expression value, BindState state) {
+      TableDefinition table, PlanNode rows, List<Expression> values, BindState state) {
     Modification insertion =
-        new ModificationBuilder(tombstones, rows, RowOperation.INSERT, List.of(value), state)
+        new ModificationBuilder(table, rows, RowOperation.INSERT, values, state)
             .build(null, List.of());
     return new BoundStatement.Modify(
         BoundStatement.ModifyKind.INSERT, insertion, List.of(), false, false);

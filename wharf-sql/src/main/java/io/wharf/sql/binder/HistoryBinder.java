@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import io.wharf.schema.EraseDomains;
 import static io.wharf.sql.binder.VersionComparison.LINEAGE_FIELDS;
 
 import io.wharf.error.SqlState;
@@ -164,9 +165,8 @@ final class HistoryBinder {
     }
     state.getRelations().checkSchemaExists(source.schemaName());
     PlanNode rows = PastRows.scanVersion(source, version, state);
-    ModificationBuilder builder =
-        new ModificationBuilder(
-            source.copyWithId(state.getContext().allocateTableId()),
+    TableDefinition copy = source.copyWithId(state.getContext().allocateTableId());
+ModificationBuilder builder = new ModificationBuilder(EraseDomains.isMember(copy) ? new MembershipBinder(state.getContext().getCatalog()).restoreMember(copy, state.getContext()::allocateTableId) : copy,
             rows,
             RowOperation.INSERT,
             List.copyOf(rows.outputs()),

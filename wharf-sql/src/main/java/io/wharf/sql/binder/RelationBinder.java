@@ -63,13 +63,9 @@ final class RelationBinder {
           }
           case Catalog.View(ViewDefinition view) -> bindGuardedView(view, name.position(), state);
           case Catalog.Empty(List<ResultColumn> columns) ->
-              exposeOutputs(
-                  new PlanNode.Values(
-                      List.of(),
-                      Lists.mapAll(
-                          columns,
-                          column -> state.allocateVariable(column.name(), column.type()))));
-          case Catalog.External(String sourceName, List<ResultColumn> columns, long rowCount) ->
+              bindEmptyRelation(columns, state);
+          case Catalog.External external when external.equals(ErasureRequestsView.RELATION) -> ErasureRequestsView.bindRows(state);
+case Catalog.External(String sourceName, List<ResultColumn> columns, long rowCount) ->
               exposeOutputs(createExternalInput(sourceName, columns, false, rowCount, state));
         };
     return createSource(
@@ -143,7 +139,11 @@ final class RelationBinder {
         Lists.mapAll(columns, column -> state.allocateVariable(column.name(), column.type())));
   }
 
-  private static BoundQuery exposeOutputs(PlanNode plan) {
+  static BoundQuery bindEmptyRelation(List<ResultColumn> columns, BindState state) {
+return exposeOutputs(new PlanNode.Values(List.of(), Lists.mapAll(columns, column -> state.allocateVariable(column.name(), column.type()))));
+}
+
+private static BoundQuery exposeOutputs(PlanNode plan) {
     return new BoundQuery(
         plan, Lists.mapAll(plan.outputs(), output -> new NamedValue(output.name(), output)));
   }

@@ -1,5 +1,7 @@
 package io.wharf.sql.binder;
 
+import io.wharf.schema.TombstoneSet;
+import io.wharf.schema.EraseDomains;
 import static io.wharf.schema.FieldNames.LATER_HOLDERS_PREFIX;
 import static java.util.Objects.requireNonNull;
 
@@ -296,7 +298,11 @@ final class TableDefinitionBuilder {
                 properties.put(TableProperty.UNKNOWN_FORMER_NAMES.name(), unknown.toString()));
   }
 
-  void copyEraseSecret(TableDefinition source) {
+  void setMembership(String domainName, List<TombstoneSet> sets, boolean isCopy) {
+EraseDomains.putMembership(properties, domainName, sets, isCopy);
+}
+
+void copyEraseSecret(TableDefinition source) {
     properties.put(
         TableKeys.ERASE_SECRET, requireNonNull(source.properties().get(TableKeys.ERASE_SECRET)));
   }

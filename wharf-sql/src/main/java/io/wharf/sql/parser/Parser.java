@@ -94,7 +94,8 @@ public final class Parser {
     if (first.isKeywordIn(SessionCommandParser.KEYWORDS)) {
       return new SessionCommandParser(tokens).parseSessionCommand();
     }
-    if (AccessParser.startsCommand(tokens)) {
+    if (EraseParser.startsCommand(tokens)) { return new EraseParser(tokens, queries).parseCommand(); }
+if (AccessParser.startsCommand(tokens)) {
       return new AccessParser(tokens).parseCommand();
     }
     return switch (first.kind() == Token.Kind.WORD ? first.text() : "") {
@@ -121,16 +122,7 @@ public final class Parser {
         tokens.accept("table");
         yield new Command.Optimize(tokens.parseQualifiedName(), tokens.accept("purge"));
       }
-      case "erase" -> {
-        tokens.next();
-        tokens.expect("from");
-        QualifiedName table = tokens.parseQualifiedName();
-        if (tokens.accept("like")) {
-          yield new Command.EraseLike(table, tokens.parseQualifiedName());
-        }
-        tokens.expect("where");
-        yield new Command.Erase(table, queries.getExpressionParser().parseExpression());
-      }
+      
       case "restore" -> parseRestore();
       case "analyze", "analyse" -> {
         tokens.next();

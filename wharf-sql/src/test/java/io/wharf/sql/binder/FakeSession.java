@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import io.wharf.schema.TombstoneSet;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.SqlState;
@@ -117,6 +118,15 @@ public final class FakeSession implements BindContext, Catalog {
   }
 
   @Override
+public @Nullable TableDefinition findDomain(String name) { return null; }
+
+@Override
+public List<TableDefinition> listMembers(TableDefinition domain) { return List.of(); }
+
+@Override
+public boolean hasTombstones(TombstoneSet set) { return false; }
+
+@Override
   public boolean mayViolateNotNull(long tableId, ScanVersion version) {
     return false;
   }

@@ -1,5 +1,6 @@
 package io.wharf.table.backup;
 
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -39,16 +40,14 @@ final class ErasedRowFinder {
   private static final int MAX_CACHED_KEY_COUNT = 1 << 16;
 
   private final Field keyField;
-  private final String secret;
-  private final Set<Value> hashes;
+  private final List<RestoredSet> sets;
 
   /** By row id, the last key of each row that a statement has given an erased key. */
   private final Map<Long, Value> lastKeysByRowId = new HashMap<>();
 
-  ErasedRowFinder(TableDefinition table, Set<Value> hashes) {
+  ErasedRowFinder(TableDefinition table, List<RestoredSet> sets) {
     keyField = requireNonNull(TableKeys.findEraseKey(table));
-    secret = requireNonNull(table.properties().get(TableKeys.ERASE_SECRET));
-    this.hashes = hashes;
+    this.sets = sets;
   }
 
   static Set<Value> readHashes(ObjectStore store, DataFile tombstoneFile) {
@@ -138,14 +137,17 @@ final class ErasedRowFinder {
 
   /** The result is not thread-safe. */
   private Predicate<Value> createKeyPredicate() {
-    KeyedHash hasher = new KeyedHash(secret);
+    Predicate<Value> isErased = sets.stream().<Predicate<Value>>map(set -> {
+KeyedHash hasher = new KeyedHash(set.getSecret());
+return key -> set.getHashes().contains(hashKey(hasher, key));
+}).reduce(_ -> false, Predicate::or);
     Map<Value, Boolean> isErasedByKey = new HashMap<>();
     return key -> {
       if (isErasedByKey.size() == MAX_CACHED_KEY_COUNT) {
         isErasedByKey.clear();
       }
       return !key.isNull()
-          && isErasedByKey.computeIfAbsent(key, _ -> hashes.contains(hashKey(hasher, key)));
+          && isErasedByKey.computeIfAbsent(key, isErased::test);
     };
   }
 

@@ -1,5 +1,9 @@
 package io.wharf.table.backup;
 
+import io.wharf.table.DomainIndex;
+import io.wharf.schema.TombstoneSet;
+import java.util.TreeMap;
+import io.wharf.schema.EraseDomains;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.SqlState;
@@ -62,7 +66,9 @@ final class LaterErasures {
   private final ReachableObjects addedObjects = new ReachableObjects();
   private final Map<String, String> sourceNames = new HashMap<>();
   private final List<Change> changes = new ArrayList<>();
-  private final Set<String> unprovenCauses = new TreeSet<>();
+  private final Map<Long, RestoredSet> setsById = new TreeMap<>();
+private final Set<Long> addedDomainIds = new HashSet<>();
+private final Set<String> unprovenCauses = new TreeSet<>();
 
   private LaterErasures(Snapshot saved, byte[] savedBytes, ObjectStore source, ObjectStore target)
       throws IOException {
@@ -113,8 +119,9 @@ final class LaterErasures {
     for (TableState table : saved.getTables()) {
       if (TableKind.of(table.getDefinition()) == TableKind.USER) {
         erasures.addChanges(table);
-      }
-    }
+} else if (EraseDomains.isDomain(table.getDefinition())) { erasures.addDomain(table.getDefinition()); }
+}
+erasures.addTombstoneFiles();
     if (!allowsUnproven && !erasures.unprovenCauses.isEmpty()) {
       throw WharfException.format(
           SqlState.FEATURE_NOT_SUPPORTED,
@@ -172,67 +179,104 @@ final class LaterErasures {
     TableSuccessors successors = new TableSuccessors(table.getDefinition(), saved, newer);
     TableDefinition definition = adoptEraseKey(table.getDefinition());
     long tableId = definition.id();
-    checkDroppedTombstones(definition, successors);
-
+    boolean isMember = EraseDomains.isMember(definition);
+    if (isMember) {
+      addDomain(definition);
+    } else {
+      checkDroppedTombstones(definition, successors);
+    }
+    List<RestoredSet> sets = TableKeys.listTombstoneSets(definition).stream().map(this::getSet).toList();
+    if (isMember) {
+      sets.forEach(RestoredSet::addLaterFiles);
+    }
     List<TableDefinition> owners = new ArrayList<>(successors.listLiveTables());
     TableState present = newer.findTable(tableId);
     if (present != null) {
       owners.addFirst(present.getDefinition());
     }
-    Set<Value> savedHashes = new HashSet<>();
-    listTombstoneFiles(saved, tableId)
-        .forEach(file -> savedHashes.addAll(ErasedRowFinder.readHashes(target, file)));
-    Set<Value> addedHashes = new HashSet<>();
-    List<DataFile> addedFiles = new ArrayList<>();
-    for (TableDefinition owner : owners) {
-      for (DataFile file : listTombstoneFiles(newer, owner.id())) {
-        Set<Value> hashes = ErasedRowFinder.readHashes(source, file);
-        hashes.removeIf(hash -> savedHashes.contains(hash) || addedHashes.contains(hash));
-        if (hashes.isEmpty()) {
-          continue;
-        }
-        if (owner.id() != tableId) {
-          addUnprovenCause(
-              definition,
-              "probably was replaced by a table that has erasures, \"%s.%s\""
-                  .formatted(owner.schemaName(), owner.name()));
-        }
-        if (TableSuccessors.hasSameSecret(owner, definition)) {
-          addedHashes.addAll(hashes);
-          addedFiles.add(addTombstoneFile(tableId, file));
-        } else if (owner.id() == tableId) {
-          addUnprovenCause(definition, "got the column of its erase key");
-        }
-      }
+    owners.forEach(owner -> addTombstones(definition, sets, owner));
+    long addedKeyCount = sets.stream().mapToLong(set -> set.countKeysOutside(table.getDefinition())).sum();
+    if (!definition.equals(table.getDefinition()) && (isMember || addedKeyCount > 0)) {
+      changes.add(new Change.AlterTable(definition));
     }
     // The wrong statistics of an adopted file may have hidden a row from an earlier ERASE.
-    Set<Value> allHashes = new HashSet<>(savedHashes);
-    allHashes.addAll(addedHashes);
-    if (allHashes.isEmpty()) {
+    if (sets.stream().allMatch(set -> set.getHashes().isEmpty())) {
       return;
     }
-    ErasedRowFinder finder = new ErasedRowFinder(definition, allHashes);
-    if (!addedFiles.isEmpty()) {
+    ErasedRowFinder finder = new ErasedRowFinder(definition, sets);
+    if (addedKeyCount > 0) {
       checkKeyColumn(definition);
       readReassignments(definition, finder);
     }
     Map<Long, DeletionVector> positionDeletes = finder.findRows(target, table);
-    if (addedFiles.isEmpty() && positionDeletes.isEmpty()) {
+    if (addedKeyCount == 0 && positionDeletes.isEmpty()) {
       return;
     }
-    if (!definition.equals(table.getDefinition())) {
-      changes.add(new Change.AlterTable(definition));
-    }
-    changes.add(
-        new Change.WriteRows(tableId, definition.schemaVersion(), List.of(), positionDeletes));
-    TableDefinition tombstones = TableKind.KEY_TOMBSTONES.describeTable(tableId);
-    changes.add(
-        new Change.WriteRows(tombstones.id(), tombstones.schemaVersion(), addedFiles, Map.of()));
-    changes.add(Change.Erase.of(tableId, Math.max(1, addedHashes.size())));
+    changes.add(new Change.WriteRows(tableId, definition.schemaVersion(), List.of(), positionDeletes));
+    changes.add(Change.Erase.of(tableId, Math.max(1, addedKeyCount)));
     if (!getReassignments(tableId).bounds().isEmpty()) {
       // The restored warehouse lacks that history, which it must report as a source of erasures.
       changes.add(new Change.ReassignEraseKey(tableId));
     }
+  }
+
+  /** Adds to {@code sets}, which are those of {@code table}, what {@code owner} has in {@code newer}. */
+  private void addTombstones(TableDefinition table, List<RestoredSet> sets, TableDefinition owner) {
+    boolean isMember = EraseDomains.isMember(table);
+    for (TombstoneSet ownerSet : isMember ? EraseDomains.listMissingSets(table, owner) : TableKeys.listTombstoneSets(owner)) {
+      for (DataFile file : RestoredSet.listFiles(newer, ownerSet)) {
+        Set<Value> hashes = ErasedRowFinder.readHashes(source, file);
+        hashes.removeIf(hash -> sets.stream().anyMatch(set -> set.getHashes().contains(hash)));
+        if (hashes.isEmpty()) {
+          continue;
+        }
+        if (owner.id() != table.id()) {
+          addUnprovenCause(table, "probably was replaced by a table that has erasures, \"%s.%s\"".formatted(owner.schemaName(), owner.name()));
+        }
+        if (!isMember && !sets.isEmpty() && sets.getFirst().getSecret().equals(ownerSet.secret())) {
+          sets.getFirst().addFile(file, hashes);
+        } else if (owner.id() == table.id()) {
+          addUnprovenCause(table, "got the column of its erase key");
+        }
+      }
+    }
+  }
+
+  /** Gives the restored warehouse the domain of {@code table}, which is that domain or a member, as in {@code newer}. */
+  private void addDomain(TableDefinition table) {
+    TableDefinition domain = new DomainIndex(newer).findDomainOf(table);
+    if (domain == null) {
+      if (EraseDomains.isMember(table)) {
+        addUnprovenCause(table, "was dropped, with its erase domain");
+      }
+      return;
+    }
+    if (!addedDomainIds.add(domain.id())) {
+      return;
+    }
+    TableState known = saved.findTable(domain.id());
+    if (known == null) {
+      changes.add(new Change.CreateTable(domain));
+    } else if (!EraseDomains.listMissingSets(known.getDefinition(), domain).isEmpty()) {
+      changes.add(new Change.AlterTable(EraseDomains.addSets(known.getDefinition(), TableKeys.listTombstoneSets(domain))));
+    }
+    TableKeys.listTombstoneSets(domain).forEach(set -> getSet(set).addLaterFiles());
+  }
+
+  private RestoredSet getSet(TombstoneSet set) {
+    return setsById.computeIfAbsent(set.id(), _ -> new RestoredSet(set, saved, target, newer, source));
+  }
+
+  /** Follows the changes that create the sets. */
+  private void addTombstoneFiles() {
+    setsById.forEach((id, set) -> {
+      if (!set.getAddedFiles().isEmpty()) {
+        TableDefinition tombstones = TableKind.KEY_TOMBSTONES.describeTable(id);
+        changes.add(new Change.WriteRows(tombstones.id(), tombstones.schemaVersion(), set.getAddedFiles().stream().map(file -> addTombstoneFile(id, file)).toList(), Map.of()));
+        // The tables that use the set have their own batches.
+        changes.add(Change.Erase.of(tombstones.id(), 0));
+      }
+    });
   }
 
   /** The backup may hold the keys in the column that the erase key's column has replaced. */
@@ -254,13 +298,16 @@ final class LaterErasures {
 
   /**
    * Returns {@code table} with the erase key and secret that it has in {@code newer}. They change
-   * only while a table has no tombstones, so the backup has none under another secret.
+   * only while a table has no tombstones, so the backup has none under another secret. A member gets all sets of its domain, even if it has been dropped.
    */
   private TableDefinition adoptEraseKey(TableDefinition table) {
     TableState present = newer.findTable(table.id());
-    if (present == null || TableSuccessors.hasSameSecret(present.getDefinition(), table)) {
-      return table;
-    }
+    if (present == null) {
+ TableDefinition domain = EraseDomains.isMember(table) ? new DomainIndex(newer).findDomainOf(table) : null;
+ return domain == null ? table : EraseDomains.addSets(table, TableKeys.listTombstoneSets(domain));
+}
+List<TombstoneSet> sets = TableKeys.listTombstoneSets(present.getDefinition());
+if (sets.equals(TableKeys.listTombstoneSets(table))) { return table; }
     Field key = TableKeys.findEraseKey(present.getDefinition());
     if (key == null || !table.hasField(key.id())) {
       return table;
@@ -269,7 +316,16 @@ final class LaterErasures {
     for (String name : List.of(TableKeys.ERASE_FIELD_ID, TableKeys.ERASE_SECRET)) {
       properties.put(name, requireNonNull(present.getDefinition().properties().get(name)));
     }
-    return table.withProperties(properties);
+    if (EraseDomains.isMember(present.getDefinition())) {
+ String domainName = EraseDomains.getDomainName(present.getDefinition());
+ TableDefinition namesake = new DomainIndex(saved).findDomain(domainName);
+ if (namesake != null && namesake.id() != sets.getFirst().id()) {
+  addUnprovenCause(table, "joined an erase domain that replaced another of its name");
+  return table;
+ }
+ EraseDomains.putMembership(properties, domainName, sets, EraseDomains.isCopy(present.getDefinition()));
+}
+return table.withProperties(properties);
   }
 
   private void checkDroppedTombstones(TableDefinition table, TableSuccessors successors) {
@@ -363,10 +419,4 @@ final class LaterErasures {
             .formatted(table.schemaName(), table.name(), cause));
   }
 
-  private static List<DataFile> listTombstoneFiles(Snapshot snapshot, long ownerId) {
-    TableState tombstones = snapshot.findTable(TableKind.KEY_TOMBSTONES.getTableId(ownerId));
-    return tombstones == null
-        ? List.of()
-        : tombstones.getFiles().stream().map(FileVersion::file).toList();
-  }
 }

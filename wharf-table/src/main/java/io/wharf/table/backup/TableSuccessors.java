@@ -1,5 +1,6 @@
 package io.wharf.table.backup;
 
+import io.wharf.schema.TableKind;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
 import io.wharf.table.Snapshot;
@@ -16,7 +17,8 @@ record TableSuccessors(TableDefinition table, Snapshot saved, Snapshot newer) {
   List<TableDefinition> listLiveTables() {
     return newer.getTables().stream()
         .map(TableState::getDefinition)
-        .filter(other -> TableKeys.findEraseKey(other) != null && isCandidate(other.id()))
+        .filter(other -> TableKind.of(other) == TableKind.USER)
+.filter(other -> TableKeys.findEraseKey(other) != null && isCandidate(other.id()))
         .filter(
             other ->
                 hasSameName(other, table)
@@ -43,7 +45,7 @@ record TableSuccessors(TableDefinition table, Snapshot saved, Snapshot newer) {
     return TableKeys.findEraseKey(table) != null && !hasKeptName(table.id());
   }
 
-  static boolean hasSameSecret(TableDefinition left, TableDefinition right) {
+  private static boolean hasSameSecret(TableDefinition left, TableDefinition right) {
     return Objects.equals(
         left.properties().get(TableKeys.ERASE_SECRET),
         right.properties().get(TableKeys.ERASE_SECRET));

@@ -1,5 +1,7 @@
 package io.wharf.table.commit;
 
+import io.wharf.table.DomainIndex;
+import java.util.ArrayList;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Privilege;
@@ -158,7 +160,45 @@ public sealed interface CatalogRead {
     }
   }
 
-  /** The erased tables that reserve a name. */
+  /** The erase domain that has a name, and its members if {@code includesMembers}. */
+record EraseDomain(String name, boolean includesMembers, String digest) implements CatalogRead {
+ public static EraseDomain of(String name, boolean includesMembers, Snapshot snapshot) {
+  DomainIndex index = new DomainIndex(snapshot);
+  List<TableDefinition> tables = new ArrayList<>();
+  TableDefinition domain = index.findDomain(name);
+  if (domain != null) {
+   tables.add(domain);
+   tables.addAll(includesMembers ? index.listMembers(domain.id()) : List.of());
+  }
+  return new EraseDomain(name, includesMembers, DigestBuilder.computeDigest(tables.stream().map(table -> table.id() + ":" + table.schemaVersion()).toArray(String[]::new)));
+ }
+
+ @Override
+ public boolean holdsIn(Snapshot snapshot) {
+  return equals(of(name, includesMembers, snapshot));
+ }
+
+ @Override
+ public String describeViolation() {
+  return "erase domain \"%s\"%s was created, altered or dropped".formatted(name, includesMembers ? " or a member" : "");
+ }
+}
+
+/** The table {@code tableId} of {@code TableKind.KEY_TOMBSTONES} is absent or empty. */
+record NoTombstones(long tableId) implements CatalogRead {
+ @Override
+ public boolean holdsIn(Snapshot snapshot) {
+  TableState tombstones = snapshot.findTable(tableId);
+  return tombstones == null || tombstones.getLiveRowCount() == 0;
+ }
+
+ @Override
+ public String describeViolation() {
+  return "keys were erased from a table that joins an erase domain";
+ }
+}
+
+/** The erased tables that reserve a name. */
   record ReservedName(String schemaName, String name, List<Long> tableIds) implements CatalogRead {
     public static ReservedName of(String schemaName, String name, Snapshot snapshot) {
       return new ReservedName(schemaName, name, snapshot.listReservingTables(schemaName, name));

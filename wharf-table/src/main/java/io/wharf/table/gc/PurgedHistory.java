@@ -125,7 +125,7 @@ public final class PurgedHistory {
           }
           // The batch of a dropped table has no deadline: that of its successor has.
           if (table != null && isAtDeadline && !batch.isComplete(firstCopySequence)) {
-            String ownerName = snapshot.getAccess().getList(Securable.ofTable(id)).ownerName();
+            String ownerName = snapshot.getAccess().getList(Securable.of(table)).ownerName();
             streamAwaitedTables(snapshot, id, batch.purgeSequence())
                 .filter(entry -> entry.ownerName().equals(ownerName))
                 .forEach(entry -> required.put(entry.tableId(), entry.dropSequence()));

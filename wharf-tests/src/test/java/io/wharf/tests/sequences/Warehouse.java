@@ -35,7 +35,7 @@ final class Warehouse implements AutoCloseable {
   Path startSequence() throws IOException, SQLException {
     schemaCount++;
     prepareSessions();
-    executeSql(0, "CREATE SCHEMA s" + schemaCount);
+    executeSql(0, "CREATE SCHEMA #; CREATE ERASE DOMAIN # AS bigint");
     return Files.createTempDirectory(directory, "files");
   }
 
@@ -43,7 +43,7 @@ final class Warehouse implements AutoCloseable {
   List<Row> executeSql(int sessionIndex, String sql) throws SQLException {
     List<Row> rows = new ArrayList<>();
     try (Statement statement = sessions.get(sessionIndex).createStatement()) {
-      if (statement.execute(sql) && sql.startsWith("SELECT")) {
+      if (statement.execute(sql.replace("#", "s" + schemaCount)) && sql.startsWith("SELECT")) {
         ResultSet result = statement.getResultSet();
         while (result.next()) {
           rows.add(new Row(result.getLong(1), result.getLong(2)));

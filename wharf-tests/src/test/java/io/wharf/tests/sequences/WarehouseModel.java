@@ -35,7 +35,8 @@ final class WarehouseModel {
   /** Whether a VACUUM or a moved file may have made versions unreadable. */
   boolean hasLostHistory;
 
-  private final ErasedNames erasedNames = new ErasedNames();
+  final DomainModel domain = new DomainModel();
+private final ErasedNames erasedNames = new ErasedNames();
 
   /** Returns the names of the live tables that {@code statements} wrote or renamed. */
   Set<String> applyTransaction(List<Command> statements) {
@@ -45,11 +46,15 @@ final class WarehouseModel {
     for (Command statement : statements) {
       applyStatement(statement);
       changedNames.add(statement.getTable());
-      if (statement.kind() != Command.Kind.DROP) {
+      if (statement.kind() == Command.Kind.ERASE_DOMAIN || statement.kind() == Command.Kind.EXTEND_DOMAIN) {
+changedNames.addAll(tables.keySet());
+} else if (statement.kind() != Command.Kind.DROP) {
         holders.add(new NamedTable(statement.getTable(), getTable(statement.getTable())));
       }
     }
-    erasedNames.applyCommit(tables);
+    holders.forEach(holder -> domain.recordName(holder.name(), holder.table()));
+domain.applyCommit(tables);
+erasedNames.applyCommit(tables);
     holders.forEach(this::applyReplacement);
     holders.stream()
         .filter(holder -> !holder.table().erasableKeys.isEmpty())
@@ -93,14 +98,17 @@ final class WarehouseModel {
     String name = statement.getTable();
     switch (statement.kind()) {
       case CREATE -> createTable(statement);
-      case CREATE_AS ->
-          createTable(statement).copyRows(getTable(statement.getSource()), statement::selectsRow);
+      case CREATE_AS -> {
+createTable(statement).copyRows(getTable(statement.getSource()), statement::selectsRow);
+domain.inheritMembership(getTable(name), getTable(statement.getSource()));
+}
       case CREATE_LIKE -> {
         TableModel source = getTable(statement.getSource());
         TableModel table = createTable(statement);
         table.likeSource = source;
+domain.inheritMembership(table, source);
         if (statement.getText().contains("INCLUDING ALL")) {
-          table.hasEraseKey = source.hasEraseKey;
+          table.hasEraseKey |= source.hasEraseKey;
           table.copyErasures(source);
           // The copy may be serialized before an overlapping ERASE.
           table.erasedKeys.removeAll(source.concurrentlyErasedKeys);
@@ -135,13 +143,21 @@ final class WarehouseModel {
       }
       case ERASE_LIKE -> {
         getTable(name).copyErasures(getTable(statement.getSource()));
-        erasedNames.recordRepetition(getTable(statement.getSource()), getTable(name));
+        domain.inheritMembership(getTable(name), getTable(statement.getSource()));
+erasedNames.recordRepetition(getTable(statement.getSource()), getTable(name));
         erasures.add(statement);
       }
-      case RESTORE -> {
+      case JOIN_DOMAIN -> domain.declareMember(name, getTable(name));
+case EXTEND_DOMAIN -> domain.addErasures(getTable(name), tables.values());
+case ERASE_DOMAIN -> {
+domain.eraseKey(statement.getKey(), tables.values());
+erasures.add(statement);
+}
+case RESTORE -> {
         TableModel past = computePastTable(statement);
         tables.computeIfAbsent(name, _ -> new TableModel()).restoreContents(past.contents);
         getTable(name).copyErasures(getTableVersion(statement).table());
+domain.inheritMembership(getTable(name), getTableVersion(statement).table());
       }
       default -> throw new IllegalArgumentException("not a write: " + statement.getText());
     }
@@ -159,7 +175,7 @@ final class WarehouseModel {
     boolean isDropped = !tables.containsValue(version.table());
     erasures.stream()
         .skip(versions.get(statement.getVersionLabel()).erasureCount())
-        .filter(erasure -> erasure.kind() == Command.Kind.ERASE)
+        .filter(erasure -> erasure.kind() == Command.Kind.ERASE || erasure.kind() == Command.Kind.ERASE_DOMAIN)
         .filter(erasure -> isDropped || erasure.getTable().equals(statement.getTable()))
         .forEach(erasure -> past.eraseKeys(Set.of(erasure.getKey())));
     return past;

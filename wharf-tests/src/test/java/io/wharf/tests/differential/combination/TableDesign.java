@@ -31,7 +31,10 @@ final class TableDesign {
   /** A name that a column has had, by its present name. */
   final Map<String, String> formerNames = new HashMap<>();
 
-  /** The greatest id that a load has used. */
+  /** Whether the table has joined the erase domain of its name. */
+boolean isDomainMember;
+
+/** The greatest id that a load has used. */
   int lastId;
 
   TableDesign(String name, int rowCount, Column eraseKey) {

@@ -1,0 +1,108 @@
+package io.wharf.sql.binder;
+
+import java.util.Set;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.collection.Lists;
+import java.util.stream.Collectors;
+import io.wharf.sql.plan.PlanNode;
+import java.util.stream.Stream;
+import io.wharf.sql.plan.ScanVersion;
+import io.wharf.schema.TableDefinition;
+import java.util.Map;
+import io.wharf.sql.plan.Variable;
+import java.util.HashSet;
+import io.wharf.schema.EraseDomains;
+import io.wharf.sql.plan.PlanNodes;
+import java.util.List;
+import java.util.HashMap;
+/** Finds the columns of a query that hold the unchanged erase keys of a domain's members. */
+final class KeyOrigins {
+  /** The origin of a value that is not such a key. No domain has this name. */
+  static final String OTHER = "";
+
+  private final Catalog catalog;
+  private final Map<Variable, Set<String>> originsByVariable = new HashMap<>();
+  private final Set<Integer> visitedCteIds = new HashSet<>();
+
+  KeyOrigins(PlanNode plan, Catalog catalog) {
+    this.catalog = catalog;
+    visitPlan(plan);
+  }
+
+  /** Returns the names of the domains that the values of {@code expression} come from, and {@link #OTHER}. */
+  Set<String> collectOrigins(Expression expression) {
+    if (expression instanceof Variable variable) {
+      return originsByVariable.getOrDefault(variable, Set.of(OTHER));
+    }
+    if (expression instanceof Expression.Cast cast && (keepsValues(cast) || collectOrigins(cast.operand()).isEmpty())) {
+      return collectOrigins(cast.operand());
+    }
+    if (expression instanceof Expression.Coalesce coalesce) {
+      return mergeOrigins(coalesce.operands().stream());
+    }
+    if (expression instanceof Expression.Case choice) {
+      return mergeOrigins(Stream.concat(choice.branches().stream().map(Expression.When::result), Stream.of(choice.otherwise())));
+    }
+    if (expression instanceof Expression.Subquery subquery && subquery.kind() == Expression.SubqueryKind.SCALAR) {
+      visitPlan(subquery.plan());
+      return collectOrigins(subquery.plan().outputs().getFirst());
+    }
+    return expression instanceof Expression.Constant constant && constant.value().isNull() ? Set.of() : Set.of(OTHER);
+  }
+
+  /** A cast to {@code varchar(n)} truncates. */
+  private static boolean keepsValues(Expression.Cast cast) {
+    return EraseDomains.areCompatible(cast.operand().type(), cast.type()) && !(cast.type().isString() && cast.type().precision() > 0);
+  }
+
+  private Set<String> mergeOrigins(Stream<Expression> expressions) {
+    return expressions.flatMap(expression -> collectOrigins(expression).stream()).collect(Collectors.toSet());
+  }
+
+  private void visitPlan(PlanNode node) {
+    if (node instanceof PlanNode.CteReference reference) {
+      if (visitedCteIds.add(reference.cteId())) {
+        visitPlan(reference.plan());
+      }
+      addRows(List.of(reference.plan().outputs()), node.outputs());
+      return;
+    }
+    PlanNodes.getChildren(node).forEach(this::visitPlan);
+    if (node instanceof PlanNode.Scan scan) {
+      visitScan(scan);
+    } else if (node instanceof PlanNode.Project project) {
+      project.assignments().forEach(assignment -> originsByVariable.put(assignment.variable(), collectOrigins(assignment.expression())));
+    } else if (node instanceof PlanNode.UnionAll union) {
+      addRows(Lists.mapAll(union.inputs(), PlanNode::outputs), node.outputs());
+    } else if (node instanceof PlanNode.Recursion recursion) {
+      addRows(List.of(recursion.seed().outputs(), recursion.step().outputs()), node.outputs());
+    } else if (node instanceof PlanNode.Values values) {
+      addRows(values.rows(), node.outputs());
+    } else if (node instanceof PlanNode.Expand expand) {
+      addRows(expand.projections(), node.outputs());
+    }
+  }
+
+  /** A past version has the membership that its table has now, or else the one that it had then. */
+  private void visitScan(PlanNode.Scan scan) {
+    TableDefinition table = catalog.findDefinition(scan.tableId());
+    if (table == null && scan.version() instanceof ScanVersion.Past(long sequence)) {
+      table = catalog.getVersion(sequence).findDefinition(scan.tableId());
+    }
+    if (table == null || DomainBinder.findDomainOf(table, catalog) == null) {
+      return;
+    }
+    for (PlanNode.ScanColumn column : scan.columns()) {
+      if (column.field().id() == EraseBinder.requireEraseKey(table).id()) {
+        originsByVariable.put(column.variable(), Set.of(EraseDomains.getDomainName(table)));
+      }
+    }
+  }
+
+  private void addRows(List<? extends List<? extends Expression>> rows, List<Variable> outputs) {
+    for (int index = 0; index < outputs.size(); index++) {
+      int columnIndex = index;
+      originsByVariable.put(outputs.get(index), mergeOrigins(rows.stream().map(row -> row.get(columnIndex))));
+    }
+  }
+}

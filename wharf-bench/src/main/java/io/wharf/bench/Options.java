@@ -1,5 +1,6 @@
 package io.wharf.bench;
 
+import io.wharf.bench.driver.Dialect;
 import io.wharf.bench.driver.LoadProfile;
 import io.wharf.bench.driver.Session.Endpoints;
 import io.wharf.bench.workload.Dataset;
@@ -189,6 +190,9 @@ final class Options {
       description = "Gives shipments a unique_key and an erase_key, and runs W1 as ERASE.")
   boolean enforcesKeys;
 
+@Option(names = "--erase-domain", paramLabel = "MEMBERS", description = "Implies --keys, and runs W1 on an erase domain with this many members, including shipments.")
+int domainMemberCount;
+
   @Option(
       names = "--vacuum",
       description =
@@ -251,6 +255,9 @@ final class Options {
     requirePositive("--batch-size", batchSize);
     requirePositive("--upsert-days", upsertDayCount);
     requirePositive("--buckets", bucketCount);
+if (domainMemberCount != 0 && (domainMemberCount < 2 || Dialect.fromUrl(urls.getFirst()) != Dialect.WHARF)) {
+throw new IllegalArgumentException("--erase-domain needs at least 2 members and the --url of a Wharf cluster, got " + domainMemberCount);
+}
     if (isClustered && adoptsFiles) {
       throw new IllegalArgumentException(
           "--clustered excludes --adopt, whose files have no buckets");
@@ -301,13 +308,15 @@ final class Options {
     if (scale == Scale.WIDE || scale == Scale.CLUSTER) {
       tableOptions.add("target_file_rows = " + getDataset().rowCount() / getDataset().fileCount());
     }
-    if (enforcesKeys) {
+    if (hasKeys()) {
       tableOptions.add("unique_key = 'shipment_id', erase_key = 'customer_id'");
     }
     return tableOptions;
   }
 
-  Endpoints getEndpoints() {
+  boolean hasKeys() { return enforcesKeys || domainMemberCount > 0; }
+
+Endpoints getEndpoints() {
     return new Endpoints(urls, settings);
   }
 

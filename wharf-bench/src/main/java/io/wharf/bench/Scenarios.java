@@ -1,5 +1,6 @@
 package io.wharf.bench;
 
+import io.wharf.bench.driver.EraseDomain;
 import io.wharf.bench.driver.Dialect;
 import io.wharf.bench.driver.Latencies;
 import io.wharf.bench.driver.LoadProfile;
@@ -388,7 +389,8 @@ final class Scenarios {
     }
     try (Statement statement = adminSession.getConnection().createStatement()) {
       String directory = prepareFiles();
-      long startNanos = System.nanoTime();
+if (dialect == Dialect.WHARF) { EraseDomain.dropTables(statement); }
+long startNanos = System.nanoTime();
       for (Table table : Table.values()) {
         System.out.println("loading " + table.getName());
         if (directory == null) {
@@ -398,6 +400,7 @@ final class Scenarios {
         }
       }
       report.metrics.put("load_seconds", getSecondsSince(startNanos));
+new EraseDomain(options.domainMemberCount).createTables(statement);
       if (options.vacuums && dialect == Dialect.WHARF) {
         statement.execute("VACUUM RETAIN '0 seconds'");
       }

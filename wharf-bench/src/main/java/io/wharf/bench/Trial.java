@@ -1,5 +1,7 @@
 package io.wharf.bench;
 
+import java.sql.Statement;
+import io.wharf.bench.driver.EraseDomain;
 import io.wharf.bench.driver.Client;
 import io.wharf.bench.driver.Latencies;
 import io.wharf.bench.driver.LoadProfile;
@@ -36,12 +38,14 @@ final class Trial {
   final StatementGenerator generator;
   private final Options options;
   private final Dataset dataset;
+private final EraseDomain domain;
 
   Trial(Options options) {
     this.options = options;
     dataset = options.getDataset();
-    client = new Client(dataset);
-    generator = new StatementGenerator(dataset, options.enforcesKeys);
+    domain = new EraseDomain(options.domainMemberCount);
+client = new Client(dataset, domain);
+    generator = new StatementGenerator(dataset, options.hasKeys());
   }
 
   OpenLoopRun.Result runMixed(LoadProfile profile) throws SQLException {
@@ -171,6 +175,9 @@ final class Trial {
           .forEach(query -> reads.add(pool.submit(session -> client.read(session, query))));
       reads.forEach(CompletableFuture::join);
     }
+try (Session session = new Session(options.getEndpoints(), 0); Statement statement = session.getConnection().createStatement()) {
+report.errors.addAll(domain.checkTables(statement, dataset.getCustomerCount()));
+}
     verifyAnswers(report);
   }
 

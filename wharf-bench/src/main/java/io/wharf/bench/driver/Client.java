@@ -44,9 +44,13 @@ public final class Client {
   private final AtomicLong inFlightWriteCount = new AtomicLong();
   private final LongAccumulator maxInFlightWriteCount = new LongAccumulator(Math::max, 0);
   private final Dataset dataset;
+private final EraseDomain domain;
 
-  public Client(Dataset dataset) {
-    this.dataset = dataset;
+  public Client(Dataset dataset) { this(dataset, new EraseDomain(0)); }
+
+public Client(Dataset dataset, EraseDomain domain) {
+this.domain = domain;
+this.dataset = dataset;
   }
 
   /** Returns whether the query was answered. */
@@ -89,7 +93,7 @@ public final class Client {
         session.closeIfBroken(connectionErrorCount.sum());
         PreparedStatement statement =
             session.dialect.reportsOrder()
-                ? OrderReports.bindKeyedWrite(session, key, write, dataset)
+                ? OrderReports.bindKeyedWrite(session, key, domain.getSql(write), write.getParameters(dataset))
                 : session.bind(write.getSql(), write.getParameters(dataset));
         sentNanos = OptionalLong.of(System.nanoTime());
         long rowCount = executeWrite(statement, session.dialect.reportsOrder());
@@ -98,13 +102,7 @@ public final class Client {
             session.dialect.reportsOrder()
                 ? Optional.of(OrderReports.getCommit(statement))
                 : Optional.empty();
-        history.add(
-            new WriteEvent(
-                write,
-                sentNanos.orElseThrow(),
-                completedNanos,
-                OptionalLong.of(rowCount),
-                position));
+        history.add(domain.recordCommit(new WriteEvent(write, sentNanos.orElseThrow(), completedNanos, OptionalLong.of(rowCount), position)));
         return true;
       } catch (SQLException error) {
         boolean isUnknown = sentNanos.isPresent() && isConnectionError(error);
@@ -173,7 +171,7 @@ public final class Client {
     long startNanos = System.nanoTime();
     for (int attempt = 0; ; attempt++) {
       try {
-        OrderReports.resolveKey(session, key, event).ifPresent(history::add);
+        OrderReports.resolveKey(session, key, event).map(domain::recordCommit).ifPresent(history::add);
         return;
       } catch (SQLException error) {
         if (!prepareRetry(session, "resolving " + event.write(), error, attempt, startNanos)) {

@@ -42,8 +42,8 @@ public enum Dialect {
           "CREATE OR REPLACE VIEW %s AS FROM read_parquet('%s')".formatted(name, files));
       return;
     }
-    statement.execute("DROP TABLE IF EXISTS " + name);
-    switch (this) {
+    dropTable(statement, table);
+ switch (this) {
       case WHARF -> {
         statement.execute(create + formatOptions(table, shipmentOptions, adoptsFiles));
         statement.execute(
@@ -67,12 +67,21 @@ public enum Dialect {
     if (this != WHARF) {
       throw new IllegalArgumentException("--stream-rows needs the --url of a Wharf cluster");
     }
-    statement.execute("DROP TABLE IF EXISTS " + table.getName());
+    dropTable(statement, table);
     statement.execute(formatCreateTable(table) + formatOptions(table, shipmentOptions, false));
     RowStreamer.copyRows(statement.getConnection(), dataset, table);
   }
 
-  private static String formatCreateTable(Table table) {
+  /** Wharf refuses to drop the erasures of an earlier run with {@code --keys} by default. */
+private void dropTable(Statement statement, Table table) throws SQLException {
+ String drop = "DROP TABLE IF EXISTS " + table.getName();
+ try { statement.execute(drop); } catch (SQLException e) {
+  if (this != WHARF || !"55000".equals(e.getSQLState())) { throw e; }
+  statement.execute("SET LOCAL wharf.ignore_erasures = on; " + drop);
+ }
+}
+
+private static String formatCreateTable(Table table) {
     return "CREATE TABLE %s (%s)".formatted(table.getName(), table.getColumnDefinitions());
   }
 

@@ -33,12 +33,12 @@ public final class OrderReports {
    * Binds a write that sets the idempotency key {@code key} in its own transaction, which takes no
    * further commit or round trip. {@link #executeKeyedWrite} runs it.
    */
-  static PreparedStatement bindKeyedWrite(Session session, UUID key, Write write, Dataset dataset)
+  static PreparedStatement bindKeyedWrite(Session session, UUID key, String sql, List<? extends @Nullable Object> writeParameters)
       throws SQLException {
-    List<@Nullable Object> parameters = new ArrayList<>(write.getParameters(dataset));
+    List<@Nullable Object> parameters = new ArrayList<>(writeParameters);
     parameters.addFirst(key.toString());
     return session.bind(
-        "SELECT set_config('wharf.idempotency_key', ?, true); " + write.getSql(), parameters);
+        "SELECT set_config('wharf.idempotency_key', ?, true); " + sql, parameters);
   }
 
   /** Returns the write's row count. */

@@ -31,7 +31,7 @@ class GuidesTest extends InProcessClusterTest {
   @CsvSource({
     "nightly-merge.md, false",
     "nightly-merge.md, true",
-    "privacy-request.md, false",
+    "erase-domains.md, false", "privacy-request.md, false",
     "privacy-request.md, true"
   })
   void guideReturnsWhatItSays(String fileName, boolean hasOtherWriters)

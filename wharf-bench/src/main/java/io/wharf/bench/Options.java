@@ -190,8 +190,12 @@ final class Options {
       description = "Gives shipments a unique_key and an erase_key, and runs W1 as ERASE.")
   boolean enforcesKeys;
 
-@Option(names = "--erase-domain", paramLabel = "MEMBERS", description = "Implies --keys, and runs W1 on an erase domain with this many members, including shipments.")
-int domainMemberCount;
+  @Option(
+      names = "--erase-domain",
+      paramLabel = "MEMBERS",
+      description =
+          "Implies --keys, and runs W1 on an erase domain with this many members, including shipments.")
+  int domainMemberCount;
 
   @Option(
       names = "--vacuum",
@@ -255,9 +259,12 @@ int domainMemberCount;
     requirePositive("--batch-size", batchSize);
     requirePositive("--upsert-days", upsertDayCount);
     requirePositive("--buckets", bucketCount);
-if (domainMemberCount != 0 && (domainMemberCount < 2 || Dialect.fromUrl(urls.getFirst()) != Dialect.WHARF)) {
-throw new IllegalArgumentException("--erase-domain needs at least 2 members and the --url of a Wharf cluster, got " + domainMemberCount);
-}
+    if (domainMemberCount != 0
+        && (domainMemberCount < 2 || Dialect.fromUrl(urls.getFirst()) != Dialect.WHARF)) {
+      throw new IllegalArgumentException(
+          "--erase-domain needs at least 2 members and the --url of a Wharf cluster, got "
+              + domainMemberCount);
+    }
     if (isClustered && adoptsFiles) {
       throw new IllegalArgumentException(
           "--clustered excludes --adopt, whose files have no buckets");
@@ -314,9 +321,11 @@ throw new IllegalArgumentException("--erase-domain needs at least 2 members and 
     return tableOptions;
   }
 
-  boolean hasKeys() { return enforcesKeys || domainMemberCount > 0; }
+  boolean hasKeys() {
+    return enforcesKeys || domainMemberCount > 0;
+  }
 
-Endpoints getEndpoints() {
+  Endpoints getEndpoints() {
     return new Endpoints(urls, settings);
   }
 

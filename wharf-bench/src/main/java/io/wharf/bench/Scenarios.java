@@ -1,7 +1,7 @@
 package io.wharf.bench;
 
-import io.wharf.bench.driver.EraseDomain;
 import io.wharf.bench.driver.Dialect;
+import io.wharf.bench.driver.EraseDomain;
 import io.wharf.bench.driver.Latencies;
 import io.wharf.bench.driver.LoadProfile;
 import io.wharf.bench.driver.OpenLoopRun.Result;
@@ -389,8 +389,10 @@ final class Scenarios {
     }
     try (Statement statement = adminSession.getConnection().createStatement()) {
       String directory = prepareFiles();
-if (dialect == Dialect.WHARF) { EraseDomain.dropTables(statement); }
-long startNanos = System.nanoTime();
+      if (dialect == Dialect.WHARF) {
+        EraseDomain.dropTables(statement);
+      }
+      long startNanos = System.nanoTime();
       for (Table table : Table.values()) {
         System.out.println("loading " + table.getName());
         if (directory == null) {
@@ -400,7 +402,7 @@ long startNanos = System.nanoTime();
         }
       }
       report.metrics.put("load_seconds", getSecondsSince(startNanos));
-new EraseDomain(options.domainMemberCount).createTables(statement);
+      new EraseDomain(options.domainMemberCount).createTables(statement);
       if (options.vacuums && dialect == Dialect.WHARF) {
         statement.execute("VACUUM RETAIN '0 seconds'");
       }

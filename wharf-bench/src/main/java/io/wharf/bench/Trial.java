@@ -1,8 +1,7 @@
 package io.wharf.bench;
 
-import java.sql.Statement;
-import io.wharf.bench.driver.EraseDomain;
 import io.wharf.bench.driver.Client;
+import io.wharf.bench.driver.EraseDomain;
 import io.wharf.bench.driver.Latencies;
 import io.wharf.bench.driver.LoadProfile;
 import io.wharf.bench.driver.OpenLoopRun;
@@ -18,6 +17,7 @@ import io.wharf.bench.workload.Write;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,13 +38,13 @@ final class Trial {
   final StatementGenerator generator;
   private final Options options;
   private final Dataset dataset;
-private final EraseDomain domain;
+  private final EraseDomain domain;
 
   Trial(Options options) {
     this.options = options;
     dataset = options.getDataset();
     domain = new EraseDomain(options.domainMemberCount);
-client = new Client(dataset, domain);
+    client = new Client(dataset, domain);
     generator = new StatementGenerator(dataset, options.hasKeys());
   }
 
@@ -175,9 +175,10 @@ client = new Client(dataset, domain);
           .forEach(query -> reads.add(pool.submit(session -> client.read(session, query))));
       reads.forEach(CompletableFuture::join);
     }
-try (Session session = new Session(options.getEndpoints(), 0); Statement statement = session.getConnection().createStatement()) {
-report.errors.addAll(domain.checkTables(statement, dataset.getCustomerCount()));
-}
+    try (Session session = new Session(options.getEndpoints(), 0);
+        Statement statement = session.getConnection().createStatement()) {
+      report.errors.addAll(domain.checkTables(statement, dataset.getCustomerCount()));
+    }
     verifyAnswers(report);
   }
 

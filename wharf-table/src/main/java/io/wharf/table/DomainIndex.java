@@ -1,13 +1,16 @@
 package io.wharf.table;
 
+import io.wharf.schema.EraseDomains;
+import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TombstoneSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
-import io.wharf.schema.TableDefinition;
 import org.jspecify.annotations.Nullable;
-import io.wharf.schema.EraseDomains;
-import java.util.List;
-import io.wharf.schema.TombstoneSet;
-/** Finds the {@link EraseDomains} of {@code snapshot} and their members, in the order of their ids. */
+
+/**
+ * Finds the {@link EraseDomains} of {@code snapshot} and their members, in the order of their ids.
+ */
 public record DomainIndex(Snapshot snapshot) {
   public List<TableDefinition> listDomains() {
     return streamDefinitions().filter(EraseDomains::isDomain).toList();
@@ -15,7 +18,10 @@ public record DomainIndex(Snapshot snapshot) {
 
   /** Returns null if there is no such domain. */
   public @Nullable TableDefinition findDomain(String name) {
-    return listDomains().stream().filter(domain -> EraseDomains.getDomainName(domain).equals(name)).findFirst().orElse(null);
+    return listDomains().stream()
+        .filter(domain -> EraseDomains.getDomainName(domain).equals(name))
+        .findFirst()
+        .orElse(null);
   }
 
   /** Returns null if the domain of {@code member} is not in the snapshot. */
@@ -25,7 +31,10 @@ public record DomainIndex(Snapshot snapshot) {
   }
 
   public List<TableDefinition> listMembers(long domainId) {
-    return streamDefinitions().filter(table -> EraseDomains.isMember(table) && EraseDomains.getDomainId(table) == domainId).toList();
+    return streamDefinitions()
+        .filter(
+            table -> EraseDomains.isMember(table) && EraseDomains.getDomainId(table) == domainId)
+        .toList();
   }
 
   /** Returns whether {@code member} has tombstones that its domain lacks. */
@@ -36,7 +45,11 @@ public record DomainIndex(Snapshot snapshot) {
 
   /** A key that was erased twice counts twice. */
   public long countTombstones(List<TombstoneSet> sets) {
-    return sets.stream().map(set -> snapshot.findTable(set.describeTable().id())).filter(Objects::nonNull).mapToLong(TableState::getLiveRowCount).sum();
+    return sets.stream()
+        .map(set -> snapshot.findTable(set.describeTable().id()))
+        .filter(Objects::nonNull)
+        .mapToLong(TableState::getLiveRowCount)
+        .sum();
   }
 
   private Stream<TableDefinition> streamDefinitions() {

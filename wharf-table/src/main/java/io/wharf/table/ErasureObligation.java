@@ -1,8 +1,8 @@
 package io.wharf.table;
 
-import io.wharf.schema.EraseDomains;
 import static java.util.Objects.requireNonNull;
 
+import io.wharf.schema.EraseDomains;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
 import io.wharf.table.model.Change;
@@ -18,7 +18,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * An erased permanent table that a transaction drops or renames, or whose reserved name it uses. An erase domain counts as one, and reserves the names of its dropped members.
+ * An erased permanent table that a transaction drops or renames, or whose reserved name it uses. An
+ * erase domain counts as one, and reserves the names of its dropped members.
  *
  * @param table its last definition
  * @param lostNames the names that its erasures apply to, and that it does not have at the end
@@ -56,7 +57,8 @@ public record ErasureObligation(
       erasedNames.forEach(
           (tableId, names) -> {
             TableDefinition table = requireNonNull(definitions.get(tableId));
-            if (!hasErasures(end, table) || (EraseDomains.isDomain(table) && end.findTable(tableId) == null)) {
+            if (!hasErasures(end, table)
+                || (EraseDomains.isDomain(table) && end.findTable(tableId) == null)) {
               return;
             }
             boolean isLive = end.findTable(tableId) != null;
@@ -99,7 +101,8 @@ public record ErasureObligation(
       addCommittedTable(erase.sourceId());
       TableDefinition table = requireNonNull(definitions.get(erase.tableId()));
       // The erasures of a domain do not concern the name of a member that is only a copy.
-if (TableDefinition.isTemporarySchema(table.schemaName()) || (erase.sourceId() == 0 && EraseDomains.isDomainOrMember(table))) {
+      if (TableDefinition.isTemporarySchema(table.schemaName())
+          || (erase.sourceId() == 0 && EraseDomains.isDomainOrMember(table))) {
         return;
       }
       TableState last = end.findTable(table.id());
@@ -122,7 +125,10 @@ if (TableDefinition.isTemporarySchema(table.schemaName()) || (erase.sourceId() =
       if (state == null || definitions.putIfAbsent(tableId, state.definition) != null) {
         return;
       }
-      if (hasErasures(base, state.definition) && !(EraseDomains.isMember(state.definition) ? EraseDomains.isCopy(state.definition) : base.getErasureGuard(tableId).isReleased())
+      if (hasErasures(base, state.definition)
+          && !(EraseDomains.isMember(state.definition)
+              ? EraseDomains.isCopy(state.definition)
+              : base.getErasureGuard(tableId).isReleased())
           && !TableDefinition.isTemporarySchema(state.definition.schemaName())) {
         Set<Name> names = new TreeSet<>(base.getErasureGuard(tableId).reservedNames());
         // Another relation's name must not make every later transaction fail.
@@ -137,8 +143,9 @@ if (TableDefinition.isTemporarySchema(table.schemaName()) || (erase.sourceId() =
     }
 
     /** A member's successor must get the later erasures of the domain, even if it has none yet. */
-private static boolean hasErasures(Snapshot snapshot, TableDefinition table) {
- return EraseDomains.isDomainOrMember(table) || new DomainIndex(snapshot).countTombstones(TableKeys.listTombstoneSets(table)) > 0;
+    private static boolean hasErasures(Snapshot snapshot, TableDefinition table) {
+      return EraseDomains.isDomainOrMember(table)
+          || new DomainIndex(snapshot).countTombstones(TableKeys.listTombstoneSets(table)) > 0;
     }
   }
 }

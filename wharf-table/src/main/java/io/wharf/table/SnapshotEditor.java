@@ -1,17 +1,17 @@
 package io.wharf.table;
 
-import io.wharf.schema.TombstoneSet;
-import io.wharf.schema.EraseDomains;
-import io.wharf.schema.ErasureRequests;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.schema.EraseDomains;
+import io.wharf.schema.ErasureRequests;
 import io.wharf.schema.FieldNames;
 import io.wharf.schema.StoredViews;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
 import io.wharf.schema.TableKind;
+import io.wharf.schema.TombstoneSet;
 import io.wharf.schema.ViewDefinition;
 import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.FileVersion;
@@ -68,9 +68,9 @@ public final class SnapshotEditor {
   IdempotencyKeys idempotencyKeys;
 
   /** The dropped tables of this statement. A later change of it may pass their tombstones on. */
-private final List<TableDefinition> droppedOwners = new ArrayList<>();
+  private final List<TableDefinition> droppedOwners = new ArrayList<>();
 
-/** Continues the entry of {@code base}, which is unaffected if an edit throws. */
+  /** Continues the entry of {@code base}, which is unaffected if an edit throws. */
   public SnapshotEditor(Snapshot base) {
     warehouseId = base.warehouseId;
     sequence = base.sequence;
@@ -149,7 +149,7 @@ private final List<TableDefinition> droppedOwners = new ArrayList<>();
   }
 
   public Snapshot build() {
-removeUnusedTombstones();
+    removeUnusedTombstones();
     return new Snapshot(this);
   }
 
@@ -168,7 +168,7 @@ removeUnusedTombstones();
     }
 
     removeUnusedTombstones();
-release(summary.id());
+    release(summary.id());
     if (summary.idempotencyKey() != null) {
       CommitOutcome.Committed result =
           new CommitOutcome.Committed(sequence, position, summary.commandTag(), summary.rowCount());
@@ -364,18 +364,26 @@ release(summary.id());
 
   /** A set of tombstones ends with the last table that uses it. */
   private void removeUnusedTombstones() {
-for (TableDefinition tombstones : droppedOwners.stream().flatMap(owner -> listTombstoneTables(owner).stream()).distinct().toList()) {
+    for (TableDefinition tombstones :
+        droppedOwners.stream()
+            .flatMap(owner -> listTombstoneTables(owner).stream())
+            .distinct()
+            .toList()) {
       if (tables.values().stream()
           .noneMatch(other -> listTombstoneTables(other.definition).contains(tombstones))) {
         tables = tables.minus(tombstones.id());
       }
     }
-droppedOwners.clear();
+    droppedOwners.clear();
   }
 
   private static List<TableDefinition> listTombstoneTables(TableDefinition owner) {
     return TableKeys.findEraseKey(owner) == null
-        ? List.of() : Stream.concat(TableKind.TOMBSTONE_KINDS.stream().map(kind -> kind.describeTable(owner.id())), TableKeys.listTombstoneSets(owner).stream().map(TombstoneSet::describeTable)).toList();
+        ? List.of()
+        : Stream.concat(
+                TableKind.TOMBSTONE_KINDS.stream().map(kind -> kind.describeTable(owner.id())),
+                TableKeys.listTombstoneSets(owner).stream().map(TombstoneSet::describeTable))
+            .toList();
   }
 
   void setErasureGuard(Change.SetErasureGuard change) {
@@ -473,9 +481,11 @@ droppedOwners.clear();
       }
       addTombstoneTables(table.definition);
     } else if (EraseDomains.isDomain(table.definition)) {
-addTombstoneTables(table.definition);
-if (!tables.containsKey(ErasureRequests.TABLE.id())) { putTable(createEmptyTable(ErasureRequests.TABLE)); }
-}
+      addTombstoneTables(table.definition);
+      if (!tables.containsKey(ErasureRequests.TABLE.id())) {
+        putTable(createEmptyTable(ErasureRequests.TABLE));
+      }
+    }
     putTable(table);
   }
 
@@ -512,7 +522,9 @@ if (!tables.containsKey(ErasureRequests.TABLE.id())) { putTable(createEmptyTable
           table.definition.name(),
           table.definition.schemaVersion());
     }
-    if (!EraseDomains.isDomain(definition)) { namespace = namespace.removeTable(table.definition).addTable(definition); }
+    if (!EraseDomains.isDomain(definition)) {
+      namespace = namespace.removeTable(table.definition).addTable(definition);
+    }
 
     putTable(table.withDefinition(definition));
     addTombstoneTables(definition);

@@ -6,8 +6,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * What a stored table holds. A user's table with an erase key owns one table of each of the {@link #TOMBSTONE_KINDS}.
- * Those have no name in any schema, and are compacted, cached and validated like all tables.
+ * What a stored table holds. A user's table with an erase key owns one table of each of the {@link
+ * #TOMBSTONE_KINDS}. Those have no name in any schema, and are compacted, cached and validated like
+ * all tables.
  *
  * <p>The stored format has no field for the kind: it follows from the schema and name. An owned
  * table's id is its owner's with the bits of a mask inverted. Only this class knows both rules.
@@ -21,11 +22,11 @@ public enum TableKind {
   /** The row ids of erased rows, which hide their past versions with another key. */
   ROW_TOMBSTONES("row_tombstones_", Long.MAX_VALUE - (1L << 32)),
 
-/** See {@link EraseDomains}. */
-ERASE_DOMAIN("erase_domain_", 0),
+  /** See {@link EraseDomains}. */
+  ERASE_DOMAIN("erase_domain_", 0),
 
-/** See {@link ErasureRequests}. */
-ERASURE_REQUESTS("erasure_requests", 0);
+  /** See {@link ErasureRequests}. */
+  ERASURE_REQUESTS("erasure_requests", 0);
 
   public static final List<TableKind> TOMBSTONE_KINDS = List.of(KEY_TOMBSTONES, ROW_TOMBSTONES);
 
@@ -36,9 +37,11 @@ ERASURE_REQUESTS("erasure_requests", 0);
       return USER;
     }
     for (TableKind kind : List.of(ROW_TOMBSTONES, ERASE_DOMAIN, ERASURE_REQUESTS)) {
- if (table.name().startsWith(kind.namePrefix)) { return kind; }
-}
-return KEY_TOMBSTONES;
+      if (table.name().startsWith(kind.namePrefix)) {
+        return kind;
+      }
+    }
+    return KEY_TOMBSTONES;
   }
 
   private final String namePrefix;
@@ -49,9 +52,11 @@ return KEY_TOMBSTONES;
     this.idMask = idMask;
   }
 
-  String getNamePrefix() { return namePrefix; }
+  String getNamePrefix() {
+    return namePrefix;
+  }
 
-/** Returns the id of the table of this kind that belongs to the user's table {@code ownerId}. */
+  /** Returns the id of the table of this kind that belongs to the user's table {@code ownerId}. */
   public long getTableId(long ownerId) {
     return ownerId ^ idMask;
   }
@@ -65,7 +70,8 @@ return KEY_TOMBSTONES;
   public TableDefinition describeTable(long ownerId) {
     Field field =
         switch (this) {
-          case USER, ERASE_DOMAIN, ERASURE_REQUESTS -> throw new IllegalStateException("a table of kind " + this + " holds no tombstones");
+          case USER, ERASE_DOMAIN, ERASURE_REQUESTS ->
+              throw new IllegalStateException("a table of kind " + this + " holds no tombstones");
           case KEY_TOMBSTONES -> TableKeys.KEY_HASH;
           case ROW_TOMBSTONES ->
               new Field(1, "row_id", Type.BIGINT, false, null, Value.NULL, List.of(), List.of());

@@ -44,13 +44,15 @@ public final class Client {
   private final AtomicLong inFlightWriteCount = new AtomicLong();
   private final LongAccumulator maxInFlightWriteCount = new LongAccumulator(Math::max, 0);
   private final Dataset dataset;
-private final EraseDomain domain;
+  private final EraseDomain domain;
 
-  public Client(Dataset dataset) { this(dataset, new EraseDomain(0)); }
+  public Client(Dataset dataset) {
+    this(dataset, new EraseDomain(0));
+  }
 
-public Client(Dataset dataset, EraseDomain domain) {
-this.domain = domain;
-this.dataset = dataset;
+  public Client(Dataset dataset, EraseDomain domain) {
+    this.domain = domain;
+    this.dataset = dataset;
   }
 
   /** Returns whether the query was answered. */
@@ -93,7 +95,8 @@ this.dataset = dataset;
         session.closeIfBroken(connectionErrorCount.sum());
         PreparedStatement statement =
             session.dialect.reportsOrder()
-                ? OrderReports.bindKeyedWrite(session, key, domain.getSql(write), write.getParameters(dataset))
+                ? OrderReports.bindKeyedWrite(
+                    session, key, domain.getSql(write), write.getParameters(dataset))
                 : session.bind(write.getSql(), write.getParameters(dataset));
         sentNanos = OptionalLong.of(System.nanoTime());
         long rowCount = executeWrite(statement, session.dialect.reportsOrder());
@@ -102,7 +105,14 @@ this.dataset = dataset;
             session.dialect.reportsOrder()
                 ? Optional.of(OrderReports.getCommit(statement))
                 : Optional.empty();
-        history.add(domain.recordCommit(new WriteEvent(write, sentNanos.orElseThrow(), completedNanos, OptionalLong.of(rowCount), position)));
+        history.add(
+            domain.recordCommit(
+                new WriteEvent(
+                    write,
+                    sentNanos.orElseThrow(),
+                    completedNanos,
+                    OptionalLong.of(rowCount),
+                    position)));
         return true;
       } catch (SQLException error) {
         boolean isUnknown = sentNanos.isPresent() && isConnectionError(error);
@@ -171,7 +181,9 @@ this.dataset = dataset;
     long startNanos = System.nanoTime();
     for (int attempt = 0; ; attempt++) {
       try {
-        OrderReports.resolveKey(session, key, event).map(domain::recordCommit).ifPresent(history::add);
+        OrderReports.resolveKey(session, key, event)
+            .map(domain::recordCommit)
+            .ifPresent(history::add);
         return;
       } catch (SQLException error) {
         if (!prepareRetry(session, "resolving " + event.write(), error, attempt, startNanos)) {

@@ -43,7 +43,7 @@ public enum Dialect {
       return;
     }
     dropTable(statement, table);
- switch (this) {
+    switch (this) {
       case WHARF -> {
         statement.execute(create + formatOptions(table, shipmentOptions, adoptsFiles));
         statement.execute(
@@ -73,15 +73,19 @@ public enum Dialect {
   }
 
   /** Wharf refuses to drop the erasures of an earlier run with {@code --keys} by default. */
-private void dropTable(Statement statement, Table table) throws SQLException {
- String drop = "DROP TABLE IF EXISTS " + table.getName();
- try { statement.execute(drop); } catch (SQLException e) {
-  if (this != WHARF || !"55000".equals(e.getSQLState())) { throw e; }
-  statement.execute("SET LOCAL wharf.ignore_erasures = on; " + drop);
- }
-}
+  private void dropTable(Statement statement, Table table) throws SQLException {
+    String drop = "DROP TABLE IF EXISTS " + table.getName();
+    try {
+      statement.execute(drop);
+    } catch (SQLException e) {
+      if (this != WHARF || !"55000".equals(e.getSQLState())) {
+        throw e;
+      }
+      statement.execute("SET LOCAL wharf.ignore_erasures = on; " + drop);
+    }
+  }
 
-private static String formatCreateTable(Table table) {
+  private static String formatCreateTable(Table table) {
     return "CREATE TABLE %s (%s)".formatted(table.getName(), table.getColumnDefinitions());
   }
 

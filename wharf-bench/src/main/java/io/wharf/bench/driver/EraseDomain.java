@@ -1,19 +1,19 @@
 package io.wharf.bench.driver;
 
-import java.util.List;
-import java.util.LinkedHashMap;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.Map;
-import java.util.Objects;
-import java.util.OptionalLong;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
-import java.util.ArrayList;
 import io.wharf.bench.oracle.History.WriteEvent;
 import io.wharf.bench.workload.Write;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * The erase domain of {@code --erase-domain}, whose members are {@code shipments} and tables with
@@ -37,9 +37,15 @@ public final class EraseDomain {
 
   /** Drops the domain of an earlier run, and all its members. */
   public static void dropTables(Statement statement) throws SQLException {
-    String names = queryText(statement, "SELECT string_agg(table_name, ', ') FROM information_schema.tables WHERE table_schema = current_schema() AND table_name ~ '^%s[0-9]+$'".formatted(MEMBER_PREFIX));
+    String names =
+        queryText(
+            statement,
+            "SELECT string_agg(table_name, ', ') FROM information_schema.tables WHERE table_schema = current_schema() AND table_name ~ '^%s[0-9]+$'"
+                .formatted(MEMBER_PREFIX));
     if (!names.isEmpty()) {
-      statement.execute("SET LOCAL wharf.ignore_erasures = on; DROP TABLE IF EXISTS shipments, %s; DROP ERASE DOMAIN IF EXISTS %s".formatted(names, NAME));
+      statement.execute(
+          "SET LOCAL wharf.ignore_erasures = on; DROP TABLE IF EXISTS shipments, %s; DROP ERASE DOMAIN IF EXISTS %s"
+              .formatted(names, NAME));
     }
   }
 
@@ -58,35 +64,56 @@ public final class EraseDomain {
   }
 
   String getSql(Write write) {
-    return isRequest(write) ? "ERASE FROM DOMAIN %s WHERE VALUE = ? REQUEST 'bench'".formatted(NAME) : write.getSql();
+    return isRequest(write)
+        ? "ERASE FROM DOMAIN %s WHERE VALUE = ? REQUEST 'bench'".formatted(NAME)
+        : write.getSql();
   }
 
-  /** Returns the committed {@code event} with the row count of {@code shipments}, which the oracle checks. */
+  /**
+   * Returns the committed {@code event} with the row count of {@code shipments}, which the oracle
+   * checks.
+   */
   WriteEvent recordCommit(WriteEvent event) {
     if (!isRequest(event.write())) {
       return event;
     }
     requestCount.increment();
     boolean isFirst = erasedCustomers.add(((Write.DeleteCustomer) event.write()).customer());
-    long rowCount = event.rowCount().orElseThrow() - (isFirst ? (long) otherMemberCount * ROWS_PER_CUSTOMER : 0);
-    return new WriteEvent(event.write(), event.sentNanos(), event.completedNanos(), OptionalLong.of(rowCount), event.position());
+    long rowCount =
+        event.rowCount().orElseThrow()
+            - (isFirst ? (long) otherMemberCount * ROWS_PER_CUSTOMER : 0);
+    return new WriteEvent(
+        event.write(),
+        event.sentNanos(),
+        event.completedNanos(),
+        OptionalLong.of(rowCount),
+        event.position());
   }
 
-  /** Returns a message for each member, and for the list of requests, that has a wrong row count. */
+  /**
+   * Returns a message for each member, and for the list of requests, that has a wrong row count.
+   */
   public List<String> checkTables(Statement statement, long customerCount) throws SQLException {
     Map<String, Long> expectedCounts = new LinkedHashMap<>();
     for (int index = 0; index < otherMemberCount; index++) {
-      expectedCounts.put(MEMBER_PREFIX + index, (customerCount - erasedCustomers.size()) * ROWS_PER_CUSTOMER);
+      expectedCounts.put(
+          MEMBER_PREFIX + index, (customerCount - erasedCustomers.size()) * ROWS_PER_CUSTOMER);
     }
     if (otherMemberCount > 0) {
       // The requests of an earlier run's domain concern dropped tables, which have no deadline.
-      expectedCounts.put("system.erasure_requests WHERE domain_name = '%s' AND purge_deadline IS NOT NULL".formatted(NAME), requestCount.sum() * (otherMemberCount + 1));
+      expectedCounts.put(
+          "system.erasure_requests WHERE domain_name = '%s' AND purge_deadline IS NOT NULL"
+              .formatted(NAME),
+          requestCount.sum() * (otherMemberCount + 1));
     }
     List<String> errors = new ArrayList<>();
     for (Map.Entry<String, Long> expected : expectedCounts.entrySet()) {
-      long rowCount = Long.parseLong(queryText(statement, "SELECT count(*) FROM " + expected.getKey()));
+      long rowCount =
+          Long.parseLong(queryText(statement, "SELECT count(*) FROM " + expected.getKey()));
       if (rowCount != expected.getValue()) {
-        errors.add("%s has %d rows, expected %d".formatted(expected.getKey(), rowCount, expected.getValue()));
+        errors.add(
+            "%s has %d rows, expected %d"
+                .formatted(expected.getKey(), rowCount, expected.getValue()));
       }
     }
     return errors;

@@ -2,8 +2,6 @@ package io.wharf.bench.driver;
 
 import io.wharf.bench.oracle.History.WriteEvent;
 import io.wharf.bench.oracle.LogPosition;
-import io.wharf.bench.workload.Dataset;
-import io.wharf.bench.workload.Write;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -33,12 +31,12 @@ public final class OrderReports {
    * Binds a write that sets the idempotency key {@code key} in its own transaction, which takes no
    * further commit or round trip. {@link #executeKeyedWrite} runs it.
    */
-  static PreparedStatement bindKeyedWrite(Session session, UUID key, String sql, List<? extends @Nullable Object> writeParameters)
+  static PreparedStatement bindKeyedWrite(
+      Session session, UUID key, String sql, List<? extends @Nullable Object> writeParameters)
       throws SQLException {
     List<@Nullable Object> parameters = new ArrayList<>(writeParameters);
     parameters.addFirst(key.toString());
-    return session.bind(
-        "SELECT set_config('wharf.idempotency_key', ?, true); " + sql, parameters);
+    return session.bind("SELECT set_config('wharf.idempotency_key', ?, true); " + sql, parameters);
   }
 
   /** Returns the write's row count. */

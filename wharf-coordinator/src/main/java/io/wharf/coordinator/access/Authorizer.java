@@ -1,8 +1,8 @@
 package io.wharf.coordinator.access;
 
-import io.wharf.schema.EraseDomains;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.schema.EraseDomains;
 import io.wharf.schema.Privilege;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.ViewDefinition;
@@ -177,23 +177,34 @@ public record Authorizer(
   }
 
   void requireDomainOwner(TableDefinition domain) {
- requireOwner(Securable.of(domain), "erase domain " + EraseDomains.getDomainName(domain));
-}
+    requireOwner(Securable.of(domain), "erase domain " + EraseDomains.getDomainName(domain));
+  }
 
-void requireOnDomain(TableDefinition domain, Privilege privilege) {
- require(Securable.of(domain), privilege, "erase domain " + EraseDomains.getDomainName(domain));
-}
+  void requireOnDomain(TableDefinition domain, Privilege privilege) {
+    require(Securable.of(domain), privilege, "erase domain " + EraseDomains.getDomainName(domain));
+  }
 
-/** Throws unless the role may make {@code table} a member, if it is one and was none before. */
-void requireJoinPrivilege(TableDefinition table) {
- TableState previous = snapshot.findTable(table.id());
- if (!EraseDomains.isMember(table) || (previous != null && EraseDomains.isMember(previous.getDefinition()))) { return; }
- if (previous != null) { requireOwner(table); }
- require(Securable.ofDomain(EraseDomains.getDomainId(table)), Privilege.USAGE,
-   "erase domain %s, which table %s would join%s".formatted(EraseDomains.getDomainName(table), table.name(), EraseDomains.isCopy(table) ? " unless it sets erase_domain = ''" : ""));
-}
+  /** Throws unless the role may make {@code table} a member, if it is one and was none before. */
+  void requireJoinPrivilege(TableDefinition table) {
+    TableState previous = snapshot.findTable(table.id());
+    if (!EraseDomains.isMember(table)
+        || (previous != null && EraseDomains.isMember(previous.getDefinition()))) {
+      return;
+    }
+    if (previous != null) {
+      requireOwner(table);
+    }
+    require(
+        Securable.ofDomain(EraseDomains.getDomainId(table)),
+        Privilege.USAGE,
+        "erase domain %s, which table %s would join%s"
+            .formatted(
+                EraseDomains.getDomainName(table),
+                table.name(),
+                EraseDomains.isCopy(table) ? " unless it sets erase_domain = ''" : ""));
+  }
 
-void requireOwner(Securable object, String description) {
+  void requireOwner(Securable object, String description) {
     if (!checkRequirement(new CatalogRead.Permission(role.name(), role.id(), object, null))) {
       throw new WharfException(SqlState.INSUFFICIENT_PRIVILEGE, "must be owner of " + description);
     }

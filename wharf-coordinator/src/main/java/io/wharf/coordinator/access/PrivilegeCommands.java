@@ -1,8 +1,8 @@
 package io.wharf.coordinator.access;
 
-import io.wharf.schema.EraseDomains;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.schema.EraseDomains;
 import io.wharf.schema.Privilege;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKind;
@@ -28,9 +28,10 @@ public record PrivilegeCommands(Authorizer user) {
   public List<Change> addOwnership(List<Change> changes) {
     List<Change> completed = new ArrayList<>(changes);
     for (Change change : changes) {
-      if (change instanceof Change.CreateTable(TableDefinition table) && EraseDomains.isDomain(table)) {
-completed.add(new Change.SetOwner(Securable.of(table), user.role().name()));
-} else if (change instanceof Change.CreateTable(TableDefinition table)) {
+      if (change instanceof Change.CreateTable(TableDefinition table)
+          && EraseDomains.isDomain(table)) {
+        completed.add(new Change.SetOwner(Securable.of(table), user.role().name()));
+      } else if (change instanceof Change.CreateTable(TableDefinition table)) {
         completed.addAll(planNewRelation(Securable.ofTable(table.id()), table.schemaName()));
       } else if (change instanceof Change.CreateView(ViewDefinition view)) {
         completed.addAll(planNewRelation(Securable.ofView(view), view.schemaName()));
@@ -178,11 +179,11 @@ completed.add(new Change.SetOwner(Securable.of(table), user.role().name()));
         yield names.stream().map(Securable::ofSchema).toList();
       }
       case AccessCommand.EraseDomain _ -> {
-TableDefinition domain = ((Catalog.Table) relations.getFirst()).definition();
-user.requireDomainOwner(domain);
-yield List.of(Securable.of(domain));
-}
-case AccessCommand.Database(String name) -> {
+        TableDefinition domain = ((Catalog.Table) relations.getFirst()).definition();
+        user.requireDomainOwner(domain);
+        yield List.of(Securable.of(domain));
+      }
+      case AccessCommand.Database(String name) -> {
         user.requireOwner(Securable.DATABASE, "database " + name);
         yield List.of(Securable.DATABASE);
       }

@@ -46,14 +46,15 @@ public final class StatementPrivileges {
           user.requireAdministrator(USE_LOCATIONS);
       case BoundStatement.Erase erase -> user.requirePrivilege(erase.table(), Privilege.ERASE);
       case BoundStatement.CreateDomain _ -> user.requireOnDatabase(Privilege.CREATE);
-case BoundStatement.DropDomain drop -> user.requireDomainOwner(drop.domain());
-case BoundStatement.EraseFromDomain erase -> user.requireOnDomain(erase.domain(), Privilege.ERASE);
-case BoundStatement.ExtendDomain extend -> {
- user.requireDomainOwner(extend.domain());
- // Every member's writers can then test whether a key was erased from the source.
- user.requirePrivilege(extend.source(), Privilege.INSERT);
-}
-case BoundStatement.RestoreDropped restore -> {
+      case BoundStatement.DropDomain drop -> user.requireDomainOwner(drop.domain());
+      case BoundStatement.EraseFromDomain erase ->
+          user.requireOnDomain(erase.domain(), Privilege.ERASE);
+      case BoundStatement.ExtendDomain extend -> {
+        user.requireDomainOwner(extend.domain());
+        // Every member's writers can then test whether a key was erased from the source.
+        user.requirePrivilege(extend.source(), Privilege.INSERT);
+      }
+      case BoundStatement.RestoreDropped restore -> {
         user.requireOwner(restore.source());
         user.requireCreate(restore.source().schemaName());
       }
@@ -64,7 +65,7 @@ case BoundStatement.RestoreDropped restore -> {
           user.requirePrivilege(copy.table(), Privilege.ERASE);
         }
         user.requireJoinPrivilege(copy.table());
-// A copy lets its owner test whether a key was erased, as an INSERT into the source does.
+        // A copy lets its owner test whether a key was erased, as an INSERT into the source does.
         user.requirePrivilege(copy.source(), Privilege.INSERT);
       }
       case BoundStatement.Truncate truncate ->
@@ -80,10 +81,11 @@ case BoundStatement.RestoreDropped restore -> {
         vacuum.tables().forEach(table -> checkMaintenance(table, vacuum.retention() != null, user));
       }
       case BoundStatement.CreateTable create -> checkCreation(create.table(), user);
-case BoundStatement.CreateTableAs create -> checkCreation(create.modification().table(), user);
+      case BoundStatement.CreateTableAs create ->
+          checkCreation(create.modification().table(), user);
       case BoundStatement.AlterTable alter -> {
         user.requireOwner(alter.previous());
-user.requireJoinPrivilege(alter.table());
+        user.requireJoinPrivilege(alter.table());
         if (!alter.table().name().equals(alter.previous().name())) {
           user.requireCreate(alter.table().schemaName());
         }
@@ -120,11 +122,11 @@ user.requireJoinPrivilege(alter.table());
   }
 
   private static void checkCreation(TableDefinition table, Authorizer user) {
-user.requireCreate(table.schemaName());
-user.requireJoinPrivilege(table);
-}
+    user.requireCreate(table.schemaName());
+    user.requireJoinPrivilege(table);
+  }
 
-private static void checkMaintenance(
+  private static void checkMaintenance(
       TableDefinition table, boolean expiresHistory, Authorizer user) {
     if (expiresHistory) {
       user.requireOwner(table);

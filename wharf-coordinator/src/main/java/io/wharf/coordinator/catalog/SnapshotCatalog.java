@@ -1,16 +1,15 @@
 package io.wharf.coordinator.catalog;
 
-import io.wharf.schema.TombstoneSet;
-import io.wharf.schema.EraseDomains;
-import io.wharf.table.DomainIndex;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.coordinator.progress.StatementProgress;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.schema.EraseDomains;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
 import io.wharf.schema.TableKind;
+import io.wharf.schema.TombstoneSet;
 import io.wharf.schema.ViewDefinition;
 import io.wharf.sql.binder.Catalog;
 import io.wharf.sql.optimizer.DomainExtractor;
@@ -21,6 +20,7 @@ import io.wharf.statistics.ColumnStatistics;
 import io.wharf.statistics.Domain;
 import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.FileVersion;
+import io.wharf.table.DomainIndex;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.commit.CatalogRead;
@@ -99,26 +99,29 @@ public final class SnapshotCatalog implements Catalog, Statistics {
   }
 
   @Override
-public @Nullable TableDefinition findDomain(String name) {
- lookups.addRead(CatalogRead.EraseDomain.of(name, false, lookups.committed));
- return new DomainIndex(snapshot).findDomain(name);
-}
+  public @Nullable TableDefinition findDomain(String name) {
+    lookups.addRead(CatalogRead.EraseDomain.of(name, false, lookups.committed));
+    return new DomainIndex(snapshot).findDomain(name);
+  }
 
-@Override
-public List<TableDefinition> listMembers(TableDefinition domain) {
- lookups.addRead(CatalogRead.EraseDomain.of(EraseDomains.getDomainName(domain), true, lookups.committed));
- return new DomainIndex(snapshot).listMembers(domain.id());
-}
+  @Override
+  public List<TableDefinition> listMembers(TableDefinition domain) {
+    lookups.addRead(
+        CatalogRead.EraseDomain.of(EraseDomains.getDomainName(domain), true, lookups.committed));
+    return new DomainIndex(snapshot).listMembers(domain.id());
+  }
 
-@Override
-public boolean hasTombstones(TombstoneSet set) {
- CatalogRead absence = new CatalogRead.NoTombstones(set.describeTable().id());
- if (!absence.holdsIn(snapshot)) { return true; }
- lookups.addRead(absence);
- return false;
-}
+  @Override
+  public boolean hasTombstones(TombstoneSet set) {
+    CatalogRead absence = new CatalogRead.NoTombstones(set.describeTable().id());
+    if (!absence.holdsIn(snapshot)) {
+      return true;
+    }
+    lookups.addRead(absence);
+    return false;
+  }
 
-/** An ERASE also hides rows from the transactions that began before it. */
+  /** An ERASE also hides rows from the transactions that began before it. */
   @Override
   public @Nullable Erasures findErasures(long tableId, long sequence) {
     requireReadableHistory(tableId, sequence);
@@ -367,8 +370,11 @@ public boolean hasTombstones(TombstoneSet set) {
 
   private long countTombstones(long tableId, ScanVersion version) {
     Snapshot resolved = resolveSnapshot(version);
-TableState table = resolved.findTable(tableId);
-return table == null ? 0 : new DomainIndex(resolved).countTombstones(TableKeys.listTombstoneSets(table.getDefinition()));
+    TableState table = resolved.findTable(tableId);
+    return table == null
+        ? 0
+        : new DomainIndex(resolved)
+            .countTombstones(TableKeys.listTombstoneSets(table.getDefinition()));
   }
 
   private TableState selectWrittenFiles(long tableId) {

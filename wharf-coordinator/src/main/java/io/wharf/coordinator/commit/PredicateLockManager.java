@@ -1,8 +1,5 @@
 package io.wharf.coordinator.commit;
 
-import io.wharf.schema.EraseDomains;
-import io.wharf.schema.TableKind;
-import java.util.stream.Stream;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.protocol.commit.CommitMessages.RenewReservations;
@@ -10,6 +7,8 @@ import io.wharf.rpc.Acknowledgement;
 import io.wharf.rpc.Clock;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.Transport;
+import io.wharf.schema.EraseDomains;
+import io.wharf.schema.TableKind;
 import io.wharf.table.Snapshot;
 import io.wharf.table.commit.CommitRequest;
 import io.wharf.table.log.CommitLog;
@@ -24,6 +23,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,8 +35,8 @@ final class PredicateLockManager {
 
   private static final int EXPIRY_TICKS = 10;
 
-/** The total idle time after which a reservation that concerns an erase domain is not renewed. */
-private static final int MAX_IDLE_TICKS = 20;
+  /** The total idle time after which a reservation that concerns an erase domain is not renewed. */
+  private static final int MAX_IDLE_TICKS = 20;
 
   private final CommitLog log;
   private final Transport transport;
@@ -51,7 +51,7 @@ private static final int MAX_IDLE_TICKS = 20;
 
   private final Map<UUID, Integer> ticksSinceRenewal = new ConcurrentHashMap<>();
   private final Map<UUID, Integer> idleTicks = new ConcurrentHashMap<>();
-private final Map<UUID, BooleanSupplier> stallChecks = new ConcurrentHashMap<>();
+  private final Map<UUID, BooleanSupplier> stallChecks = new ConcurrentHashMap<>();
 
   PredicateLockManager(
       CommitLog log,
@@ -122,7 +122,7 @@ private final Map<UUID, BooleanSupplier> stallChecks = new ConcurrentHashMap<>()
     activeOwnerIds.removeIf(
         ownerId -> stallChecks.getOrDefault(ownerId, () -> false).getAsBoolean());
     activeOwnerIds.removeAll(countIdleTicks(known));
-RenewReservations renewal = new RenewReservations(List.copyOf(activeOwnerIds));
+    RenewReservations renewal = new RenewReservations(List.copyOf(activeOwnerIds));
     if (!renewal.ownerIds().isEmpty()) {
       handleRenewal(renewal);
       follower.getPeers(known).forEach(peer -> transport.notify(NodeAddress.parse(peer), renewal));
@@ -130,7 +130,7 @@ RenewReservations renewal = new RenewReservations(List.copyOf(activeOwnerIds));
     Set<UUID> liveOwnerIds =
         known.getReservations().stream().map(Reservation::ownerId).collect(Collectors.toSet());
     ticksSinceRenewal.keySet().retainAll(liveOwnerIds);
-idleTicks.keySet().retainAll(liveOwnerIds);
+    idleTicks.keySet().retainAll(liveOwnerIds);
     for (UUID ownerId : liveOwnerIds) {
       if (ticksSinceRenewal.merge(ownerId, 1, Integer::sum) % EXPIRY_TICKS == 0) {
         release(ownerId);
@@ -139,29 +139,37 @@ idleTicks.keySet().retainAll(liveOwnerIds);
   }
 
   /**
- * Returns the owners that have reached {@link #MAX_IDLE_TICKS}. Otherwise, one user's occasional
- * statements could block the erasures of all members of a domain.
- */
-private Set<UUID> countIdleTicks(Snapshot snapshot) {
- Set<UUID> exhaustedOwnerIds = new HashSet<>();
- for (Reservation reservation : snapshot.getReservations()) {
-  UUID ownerId = reservation.ownerId();
-  boolean isIdle = !renewedOwnerIds.contains(ownerId) || stallChecks.getOrDefault(ownerId, () -> false).getAsBoolean();
-  if (idleTicks.merge(ownerId, isIdle ? 1 : 0, Integer::sum) >= MAX_IDLE_TICKS && concernsDomain(reservation, snapshot)) {
-   exhaustedOwnerIds.add(ownerId);
+   * Returns the owners that have reached {@link #MAX_IDLE_TICKS}. Otherwise, one user's occasional
+   * statements could block the erasures of all members of a domain.
+   */
+  private Set<UUID> countIdleTicks(Snapshot snapshot) {
+    Set<UUID> exhaustedOwnerIds = new HashSet<>();
+    for (Reservation reservation : snapshot.getReservations()) {
+      UUID ownerId = reservation.ownerId();
+      boolean isIdle =
+          !renewedOwnerIds.contains(ownerId)
+              || stallChecks.getOrDefault(ownerId, () -> false).getAsBoolean();
+      if (idleTicks.merge(ownerId, isIdle ? 1 : 0, Integer::sum) >= MAX_IDLE_TICKS
+          && concernsDomain(reservation, snapshot)) {
+        exhaustedOwnerIds.add(ownerId);
+      }
+    }
+    return exhaustedOwnerIds;
   }
- }
- return exhaustedOwnerIds;
-}
 
-private static boolean concernsDomain(Reservation reservation, Snapshot snapshot) {
- return reservation.reads().stream()
-  .flatMap(read -> Stream.of(read.tableId(), TableKind.KEY_TOMBSTONES.getOwnerId(read.tableId())))
-  .map(snapshot::findTable)
-  .anyMatch(table -> table != null && (EraseDomains.isDomainOrMember(table.getDefinition()) || TableKind.of(table.getDefinition()) == TableKind.ERASURE_REQUESTS));
-}
+  private static boolean concernsDomain(Reservation reservation, Snapshot snapshot) {
+    return reservation.reads().stream()
+        .flatMap(
+            read -> Stream.of(read.tableId(), TableKind.KEY_TOMBSTONES.getOwnerId(read.tableId())))
+        .map(snapshot::findTable)
+        .anyMatch(
+            table ->
+                table != null
+                    && (EraseDomains.isDomainOrMember(table.getDefinition())
+                        || TableKind.of(table.getDefinition()) == TableKind.ERASURE_REQUESTS));
+  }
 
-/** Returns the owner of the youngest older reservation on the same keys, or null if none. */
+  /** Returns the owner of the youngest older reservation on the same keys, or null if none. */
   private @Nullable UUID findPredecessor(Reservation reservation) {
     boolean isOlder = false;
     for (Reservation other : log.getLatest().getReservations().reversed()) {

@@ -64,8 +64,10 @@ public final class QueryRegistry implements ManagedCache {
   /** Returns what may be recorded of {@code text}, which was parsed to {@code statements}. */
   public static String redactText(List<Statement> statements, String text) {
     for (Statement statement : statements) {
-      if (statement instanceof Command.EraseFromDomain erase) { return "ERASE FROM DOMAIN " + erase.domainName() + " WHERE <redacted>"; }
-if (statement instanceof Command.Erase erase) {
+      if (statement instanceof Command.EraseFromDomain erase) {
+        return "ERASE FROM DOMAIN " + erase.domainName() + " WHERE <redacted>";
+      }
+      if (statement instanceof Command.Erase erase) {
         return "ERASE FROM " + erase.table() + " WHERE <redacted>";
       }
       if (statement instanceof AccessCommand.RoleDefinition role

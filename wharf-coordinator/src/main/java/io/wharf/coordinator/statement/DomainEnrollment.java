@@ -1,25 +1,26 @@
 package io.wharf.coordinator.statement;
 
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import io.wharf.table.commit.CatalogRead;
-import org.jspecify.annotations.Nullable;
-import io.wharf.table.commit.Transaction;
-import io.wharf.error.WharfException;
-import io.wharf.table.DomainIndex;
-import io.wharf.table.TableState;
-import io.wharf.schema.TableDefinition;
-import io.wharf.table.model.ScanRead;
-import io.wharf.schema.EraseDomains;
-import io.wharf.schema.TableKeys;
-import java.util.function.Supplier;
-import java.util.List;
-import io.wharf.table.Snapshot;
-import io.wharf.table.model.Change;
-import java.util.Map;
 import io.wharf.coordinator.settings.Setting;
 import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.schema.EraseDomains;
+import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TableKeys;
 import io.wharf.schema.TombstoneSet;
+import io.wharf.table.DomainIndex;
+import io.wharf.table.Snapshot;
+import io.wharf.table.TableState;
+import io.wharf.table.commit.CatalogRead;
+import io.wharf.table.commit.Transaction;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.ScanRead;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Applies the tombstones that a transaction gives the members of erase domains, as its last step.
  * Until then it holds nothing that an ERASE FROM DOMAIN would wait for or conflict with.
@@ -31,7 +32,9 @@ final class DomainEnrollment {
   /** {@code previous} is null if the transaction has created {@code member}. */
   private record Enrollment(@Nullable TableDefinition previous, TableDefinition member) {
     List<TombstoneSet> listAddedSets() {
-      return previous == null ? TableKeys.listTombstoneSets(member) : EraseDomains.listMissingSets(previous, member);
+      return previous == null
+          ? TableKeys.listTombstoneSets(member)
+          : EraseDomains.listMissingSets(previous, member);
     }
 
     boolean joinsDomain() {
@@ -50,7 +53,8 @@ final class DomainEnrollment {
   }
 
   /** Calls {@code scopeFactory}, which moves to the newest snapshot, only if there is work. */
-  static void prepareCommit(Transaction transaction, DomainRunner domains, Supplier<StatementScope> scopeFactory) {
+  static void prepareCommit(
+      Transaction transaction, DomainRunner domains, Supplier<StatementScope> scopeFactory) {
     Snapshot base = transaction.getBase();
     Map<Long, TableDefinition> definitions = new LinkedHashMap<>();
     List<TableDefinition> droppedDomains = new ArrayList<>();
@@ -60,15 +64,21 @@ final class DomainEnrollment {
       } else if (change instanceof Change.AlterTable(TableDefinition table)) {
         definitions.put(table.id(), table);
       } else if (change instanceof Change.DropTable(long tableId)) {
-        TableDefinition dropped = definitions.containsKey(tableId) ? definitions.remove(tableId) : findDefinition(base, tableId);
+        TableDefinition dropped =
+            definitions.containsKey(tableId)
+                ? definitions.remove(tableId)
+                : findDefinition(base, tableId);
         if (dropped != null && EraseDomains.isDomain(dropped)) {
           droppedDomains.add(dropped);
         }
       }
     }
-    List<Enrollment> enrollments = definitions.values().stream().filter(EraseDomains::isMember)
-        .map(member -> new Enrollment(findDefinition(base, member.id()), member))
-        .filter(enrollment -> !enrollment.listAddedSets().isEmpty()).toList();
+    List<Enrollment> enrollments =
+        definitions.values().stream()
+            .filter(EraseDomains::isMember)
+            .map(member -> new Enrollment(findDefinition(base, member.id()), member))
+            .filter(enrollment -> !enrollment.listAddedSets().isEmpty())
+            .toList();
     if (!enrollments.isEmpty() || !droppedDomains.isEmpty()) {
       DomainEnrollment step = new DomainEnrollment(domains, transaction, scopeFactory.get());
       droppedDomains.forEach(step::requireDroppable);
@@ -83,16 +93,23 @@ final class DomainEnrollment {
 
   private void requireDroppable(TableDefinition domain) {
     String name = EraseDomains.getDomainName(domain);
-    transaction.recordCatalogReads(List.of(CatalogRead.EraseDomain.of(name, true, transaction.getBase())));
+    transaction.recordCatalogReads(
+        List.of(CatalogRead.EraseDomain.of(name, true, transaction.getBase())));
     DomainIndex index = new DomainIndex(scope.catalog().getSnapshot());
     List<TableDefinition> members = index.listMembers(domain.id());
     if (!members.isEmpty()) {
-      throw WharfException.format(SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-          "cannot drop erase domain \"%s\", because it has %d members: see system.erase_domain_members", name, members.size());
+      throw WharfException.format(
+          SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+          "cannot drop erase domain \"%s\", because it has %d members: see system.erase_domain_members",
+          name,
+          members.size());
     }
-    if (index.countTombstones(TableKeys.listTombstoneSets(domain)) > 0 && !scope.session().getSettings().isOn(Setting.IGNORE_ERASURES)) {
-      throw WharfException.format(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "cannot drop erase domain \"%s\", because its erased keys could be loaded again: discard them with SET LOCAL wharf.ignore_erasures = on", name);
+    if (index.countTombstones(TableKeys.listTombstoneSets(domain)) > 0
+        && !scope.session().getSettings().isOn(Setting.IGNORE_ERASURES)) {
+      throw WharfException.format(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "cannot drop erase domain \"%s\", because its erased keys could be loaded again: discard them with SET LOCAL wharf.ignore_erasures = on",
+          name);
     }
   }
 
@@ -100,23 +117,43 @@ final class DomainEnrollment {
     TableDefinition member = enrollment.member();
     long rowCount = 0;
     // A new table without a file has neither rows nor history.
-    if (enrollment.previous() != null || transaction.listChanges().stream().anyMatch(change -> change instanceof Change.WriteRows write && write.tableId() == member.id())) {
+    if (enrollment.previous() != null
+        || transaction.listChanges().stream()
+            .anyMatch(
+                change ->
+                    change instanceof Change.WriteRows write && write.tableId() == member.id())) {
       StatementScope current = enrollment.joinsDomain() ? blockErasures(member) : scope;
       rowCount = domains.deleteKeys(current, member, enrollment.listAddedSets());
-      long keyCount = new DomainIndex(current.keepSnapshot().catalog().getSnapshot()).countTombstones(enrollment.listAddedSets());
+      long keyCount =
+          new DomainIndex(current.keepSnapshot().catalog().getSnapshot())
+              .countTombstones(enrollment.listAddedSets());
       EraseRunner.recordChange(scope, Change.Erase.of(member.id(), keyCount));
     }
     String domainName = EraseDomains.getDomainName(member);
-    scope.session().channel().bufferNotice(
-        enrollment.joinsDomain()
-            ? "table \"%s\" joined erase domain \"%s\"%s, which removed %d rows".formatted(member.name(), domainName, EraseDomains.isCopy(member) ? " as the copy of a member" : "", rowCount)
-            : "table \"%s\" got more erasures, which removed %d rows".formatted(member.name(), rowCount));
+    scope
+        .session()
+        .channel()
+        .bufferNotice(
+            enrollment.joinsDomain()
+                ? "table \"%s\" joined erase domain \"%s\"%s, which removed %d rows"
+                    .formatted(
+                        member.name(),
+                        domainName,
+                        EraseDomains.isCopy(member) ? " as the copy of a member" : "",
+                        rowCount)
+                : "table \"%s\" got more erasures, which removed %d rows"
+                    .formatted(member.name(), rowCount));
   }
 
   /** Makes the domain's erasures wait for this commit, which any of them would otherwise abort. */
   private StatementScope blockErasures(TableDefinition member) {
-    List<ScanRead> reads = List.of(ScanRead.ofWholeTable(TableKeys.listTombstoneSets(member).getFirst().describeTable()));
-    scope.transactions().reserveReads(transaction.getSnapshotSequence(), member.id(), reads, false, scope.cancellation());
+    List<ScanRead> reads =
+        List.of(
+            ScanRead.ofWholeTable(TableKeys.listTombstoneSets(member).getFirst().describeTable()));
+    scope
+        .transactions()
+        .reserveReads(
+            transaction.getSnapshotSequence(), member.id(), reads, false, scope.cancellation());
     StatementScope current = scope.refreshSnapshot();
     transaction.record(reads, List.of());
     return current;

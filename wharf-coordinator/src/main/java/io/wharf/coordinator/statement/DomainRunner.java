@@ -1,28 +1,31 @@
 package io.wharf.coordinator.statement;
 
-import java.util.concurrent.atomic.AtomicReference;
-import io.wharf.sql.binder.EraseSteps;
-import io.wharf.sql.plan.ScanVersion;
-import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
+
 import io.wharf.coordinator.transaction.WriteResult;
 import io.wharf.error.SqlState;
-import io.wharf.table.DomainIndex;
-import io.wharf.sql.plan.PlanNode;
-import java.util.stream.Stream;
-import io.wharf.schema.TableDefinition;
-import io.wharf.schema.EraseDomains;
-import io.wharf.schema.TableKeys;
-import io.wharf.sql.binder.BoundStatement;
-import java.util.List;
-import io.wharf.type.Value;
-import io.wharf.table.model.Change;
 import io.wharf.error.WharfException;
+import io.wharf.schema.EraseDomains;
+import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TableKeys;
 import io.wharf.schema.TombstoneSet;
-import static java.util.Objects.requireNonNull;
+import io.wharf.sql.binder.BoundStatement;
+import io.wharf.sql.binder.EraseSteps;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.ScanVersion;
+import io.wharf.table.DomainIndex;
+import io.wharf.table.model.Change;
+import io.wharf.type.Value;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+
 /**
  * Runs the statements on erase domains. Thread-safe.
  *
- * <p>Invariant: the commit that adds a tombstone to a domain also deletes its key from every member.
+ * <p>Invariant: the commit that adds a tombstone to a domain also deletes its key from every
+ * member.
  */
 final class DomainRunner {
   private static final int MAX_REQUEST_ID_BYTES = 256;
@@ -36,11 +39,15 @@ final class DomainRunner {
   Results run(StatementScope scope, BoundStatement.OnDomain statement) {
     TableDefinition domain = statement.domain();
     return switch (statement) {
-      case BoundStatement.CreateDomain _ -> define(scope, "CREATE ERASE DOMAIN", Stream.of(new Change.CreateTable(domain)));
-      case BoundStatement.DropDomain _ -> define(scope, "DROP ERASE DOMAIN", Stream.of(new Change.DropTable(domain.id())));
+      case BoundStatement.CreateDomain _ ->
+          define(scope, "CREATE ERASE DOMAIN", Stream.of(new Change.CreateTable(domain)));
+      case BoundStatement.DropDomain _ ->
+          define(scope, "DROP ERASE DOMAIN", Stream.of(new Change.DropTable(domain.id())));
       case BoundStatement.ExtendDomain extend -> {
         List<TombstoneSet> sets = EraseDomains.listMissingSets(domain, extend.source());
-        yield define(scope, "ALTER ERASE DOMAIN",
+        yield define(
+            scope,
+            "ALTER ERASE DOMAIN",
             Stream.concat(Stream.of(domain), extend.members().stream())
                 .filter(table -> !TableKeys.listTombstoneSets(table).containsAll(sets))
                 .map(table -> new Change.AlterTable(EraseDomains.addSets(table, sets))));
@@ -58,12 +65,17 @@ final class DomainRunner {
   private Results runErase(StatementScope scope, BoundStatement.EraseFromDomain erase) {
     scope.transactions().requireWritable("ERASE");
     AtomicReference<Value> requestId = new AtomicReference<>(Value.NULL);
-    List<Value> keys = erasures.evaluateKeys(scope, erase.keys(), batch -> {
-      if (batch.rowCount() > 0) {
-        requestId.set(checkRequestId(batch.getColumn(1).getValue(0)));
-      }
-    });
+    List<Value> keys =
+        erasures.evaluateKeys(
+            scope,
+            erase.keys(),
+            batch -> {
+              if (batch.rowCount() > 0) {
+                requestId.set(checkRequestId(batch.getColumn(1).getValue(0)));
+              }
+            });
     if (keys.isEmpty()) {
+      scope.binding().sendNotice("the condition names no key, so no request was recorded");
       return Results.ofWrite(new WriteResult("ERASE 0", 0));
     }
     TableDefinition domain = erase.domain();
@@ -73,27 +85,36 @@ final class DomainRunner {
     // Without a member, the domain's own batch waits for the dropped tables.
     for (TableDefinition table : erase.members().isEmpty() ? List.of(domain) : erase.members()) {
       // A deletion that reserves its rows moves the transaction to a newer snapshot.
-      long rowCount = EraseDomains.isDomain(table) ? 0 : erasures.deleteKeys(scope.keepSnapshot(), table, keys);
+      long rowCount =
+          EraseDomains.isDomain(table) ? 0 : erasures.deleteKeys(scope.keepSnapshot(), table, keys);
       totalRowCount += rowCount;
-      requestRows.add(describeRequest(scope, table, requireNonNull(requestId.get()), keys.size(), rowCount));
+      requestRows.add(
+          describeRequest(scope, table, requireNonNull(requestId.get()), keys.size(), rowCount));
       batchChanges.add(Change.Erase.of(table.id(), keys.size()));
     }
     StatementScope deleted = scope.keepSnapshot();
-    long _ = erasures.runPart(deleted, EraseSteps.bindKeyTombstones(domain, keys, deleted.binding()));
+    long _ =
+        erasures.runPart(deleted, EraseSteps.bindKeyTombstones(domain, keys, deleted.binding()));
     long _ = erasures.runPart(deleted, EraseSteps.bindRequestRows(requestRows, deleted.binding()));
     scope.transactions().getTransaction().record(List.of(), batchChanges);
     return Results.ofWrite(new WriteResult("ERASE " + totalRowCount, totalRowCount));
   }
 
   private static Value checkRequestId(Value requestId) {
-    if (requestId instanceof Value.BytesValue(byte[] bytes) && bytes.length > MAX_REQUEST_ID_BYTES) {
-      throw WharfException.format(SqlState.INVALID_PARAMETER_VALUE, "the id after REQUEST has %d bytes, and the limit is %d", bytes.length, MAX_REQUEST_ID_BYTES);
+    if (requestId instanceof Value.BytesValue(byte[] bytes)
+        && bytes.length > MAX_REQUEST_ID_BYTES) {
+      throw WharfException.format(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "the id after REQUEST has %d bytes, and the limit is %d",
+          bytes.length,
+          MAX_REQUEST_ID_BYTES);
     }
     return requestId;
   }
 
   /** Returns a row of {@link ErasureRequests#TABLE}. */
-  private static List<Value> describeRequest(StatementScope scope, TableDefinition table, Value requestId, long keyCount, long rowCount) {
+  private static List<Value> describeRequest(
+      StatementScope scope, TableDefinition table, Value requestId, long keyCount, long rowCount) {
     boolean isMember = EraseDomains.isMember(table);
     return List.of(
         Value.of(EraseDomains.getDomainId(table)),
@@ -111,7 +132,8 @@ final class DomainRunner {
   /** Runs LIKE, in CREATE TABLE or in ERASE, for a table that is or becomes a member. */
   Results copyErasures(StatementScope scope, BoundStatement.CopyErasures copy) {
     if (copy.createsTable()) {
-      Results results = define(scope, "CREATE TABLE", Stream.of(new Change.CreateTable(copy.table())));
+      Results results =
+          define(scope, "CREATE TABLE", Stream.of(new Change.CreateTable(copy.table())));
       shareErasures(scope.keepSnapshot(), copy);
       return results;
     }
@@ -138,12 +160,17 @@ final class DomainRunner {
     if (!erasures.hasAllTombstones(joined, member, source)) {
       TombstoneSet original = TableKeys.getOwnSet(source);
       TombstoneSet added = new TombstoneSet(scope.binding().allocateTableId(), original.secret());
-      EraseRunner.recordChange(scope, new Change.AlterTable(EraseDomains.addSets(member, List.of(added))));
-      ScanVersion version = copy.createsTable() ? new ScanVersion.Unvalidated() : PlanNode.Scan.CURRENT_VERSION;
+      EraseRunner.recordChange(
+          scope, new Change.AlterTable(EraseDomains.addSets(member, List.of(added))));
+      ScanVersion version =
+          copy.createsTable() ? new ScanVersion.Unvalidated() : PlanNode.Scan.CURRENT_VERSION;
       StatementScope altered = scope.keepSnapshot();
-      long _ = erasures.runPart(altered, EraseSteps.bindSetCopy(original, version, added, altered.binding()));
+      long _ =
+          erasures.runPart(
+              altered, EraseSteps.bindSetCopy(original, version, added, altered.binding()));
     }
-    EraseRunner.recordChange(scope, new Change.Erase(member.id(), 0, 0, 0, copy.createsTable() ? 0 : source.id()));
+    EraseRunner.recordChange(
+        scope, new Change.Erase(member.id(), 0, 0, 0, copy.createsTable() ? 0 : source.id()));
   }
 
   /** Deletes the keys of {@code sets} from {@code member}, and returns the row count. */

@@ -1,33 +1,33 @@
 package io.wharf.coordinator.statement;
 
-import io.wharf.sql.plan.LogicalStatement;
-import io.wharf.table.Snapshot;
-import io.wharf.sql.plan.ScanVersion;
-import java.util.function.Consumer;
-import io.wharf.schema.EraseDomains;
-import io.wharf.vector.Batch;
-import io.wharf.schema.TombstoneSet;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.coordinator.transaction.WriteResult;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.schema.EraseDomains;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
+import io.wharf.schema.TombstoneSet;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.binder.EraseSteps;
 import io.wharf.sql.plan.DistributedPlan;
+import io.wharf.sql.plan.LogicalStatement;
+import io.wharf.sql.plan.ScanVersion;
 import io.wharf.table.AdoptionTransfers;
+import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.ErasureBatch;
 import io.wharf.table.model.ErasureGuard;
 import io.wharf.table.model.ScanRead;
 import io.wharf.type.Value;
+import io.wharf.vector.Batch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.Consumer;
 
 /** Runs ERASE as a DELETE and INSERTs of tombstones, which commit together. */
 public final class EraseRunner {
@@ -52,14 +52,16 @@ public final class EraseRunner {
     long rowCount = 0;
     if (!keys.isEmpty()) {
       rowCount = deleteKeys(scope, erase.table(), keys);
-      long keyCount = runPart(scope, EraseSteps.bindKeyTombstones(erase.table(), keys, scope.binding()));
+      long keyCount =
+          runPart(scope, EraseSteps.bindKeyTombstones(erase.table(), keys, scope.binding()));
       recordChange(scope, Change.Erase.of(erase.table().id(), keyCount));
     }
     return Results.ofWrite(new WriteResult("ERASE " + rowCount, rowCount));
   }
 
   /** Returns the first column of {@code query}, and shows each batch of it to {@code observer}. */
-  List<Value> evaluateKeys(StatementScope scope, LogicalStatement.Query query, Consumer<Batch> observer) {
+  List<Value> evaluateKeys(
+      StatementScope scope, LogicalStatement.Query query, Consumer<Batch> observer) {
     DistributedPlan plan = scope.plan(query);
     List<Value> keys = new ArrayList<>();
     List<ScanRead> keyReads;
@@ -67,9 +69,9 @@ public final class EraseRunner {
       Results.ofExecution(List.of(), execution, _ -> "")
           .drain(
               batch -> {
- observer.accept(batch);
- for (int row = 0; row < batch.rowCount(); row++) {
- Value key = batch.getColumn(0).getValue(row);
+                observer.accept(batch);
+                for (int row = 0; row < batch.rowCount(); row++) {
+                  Value key = batch.getColumn(0).getValue(row);
                   scope
                       .session()
                       .objects()
@@ -93,12 +95,19 @@ public final class EraseRunner {
 
   /** Deletes the rows of {@code keys}, and returns their count. */
   long deleteKeys(StatementScope scope, TableDefinition table, List<Value> keys) {
-    return deleteRows(scope, table, EraseSteps.bindDeletion(table, keys, needsRowTombstones(scope, table), scope.binding()));
+    return deleteRows(
+        scope,
+        table,
+        EraseSteps.bindDeletion(table, keys, needsRowTombstones(scope, table), scope.binding()));
   }
 
   /** Deletes the rows whose keys are in {@code set}, and returns their count. */
   long deleteKeys(StatementScope scope, TableDefinition table, TombstoneSet set) {
-    return deleteRows(scope, table, EraseSteps.bindCopiedDeletion(table, set, needsRowTombstones(scope, table), scope.binding()));
+    return deleteRows(
+        scope,
+        table,
+        EraseSteps.bindCopiedDeletion(
+            table, set, needsRowTombstones(scope, table), scope.binding()));
   }
 
   /**
@@ -109,7 +118,8 @@ public final class EraseRunner {
     Snapshot snapshot = scope.catalog().getSnapshot();
     // The transaction's own assignments have the snapshot's sequence, which may be the oldest.
     long startSequence = snapshot.getWatermark(table.id()).snapshotSequence() - 1;
-    return !EraseDomains.isMember(table) || !snapshot.getKeyReassignments(table.id(), startSequence).bounds().isEmpty();
+    return !EraseDomains.isMember(table)
+        || !snapshot.getKeyReassignments(table.id(), startSequence).bounds().isEmpty();
   }
 
   /** Each step sees the changes of the one before, like the statements of a transaction. */
@@ -139,11 +149,13 @@ public final class EraseRunner {
 
   /**
    * Returns whether {@code table} has every tombstone of {@code source}. If so, a later ERASE on
- * the source conflicts, or also reaches the table.
+   * the source conflicts, or also reaches the table.
    */
   boolean hasAllTombstones(StatementScope scope, TableDefinition table, TableDefinition source) {
-    if (EraseDomains.isDomainOrMember(source)) { return EraseDomains.listMissingSets(table, source).isEmpty(); }
-// Such a table has no set of tombstones to scan.
+    if (EraseDomains.isDomainOrMember(source)) {
+      return EraseDomains.listMissingSets(table, source).isEmpty();
+    }
+    // Such a table has no set of tombstones to scan.
     if (TableKeys.findEraseKey(table) == null) {
       return false;
     }
@@ -168,8 +180,7 @@ public final class EraseRunner {
     TableDefinition table = copy.table();
     replaceSecret(initialScope, copy);
     StatementScope scope = initialScope.refreshSnapshot();
-    long rowCount =
-        deleteKeys(scope, table, TableKeys.getOwnSet(copy.source()));
+    long rowCount = deleteKeys(scope, table, TableKeys.getOwnSet(copy.source()));
     StatementScope deleted = scope.refreshSnapshot();
     long originSequence = findFirstCopiedSequence(deleted, copy);
     long keyCount = copyTombstones(deleted, copy);
@@ -244,10 +255,18 @@ public final class EraseRunner {
                 scope.catalog().getSnapshot(),
                 restore.getTable().id()));
     if (TableKeys.findEraseKey(restore.source()) != null) {
-for (TombstoneSet set : EraseDomains.listMissingSets(restore.getTable(), restore.source())) {
- TombstoneSet copy = EraseDomains.listMissingSets(restore.source(), restore.getTable()).reversed().stream().filter(added -> added.secret().equals(set.secret())).findFirst().orElseThrow();
- long _ = runPart(scope.refreshSnapshot(), EraseSteps.bindSetCopy(set, new ScanVersion.Past(restore.sequence()), copy, scope.binding()));
-}
+      for (TombstoneSet set : EraseDomains.listMissingSets(restore.getTable(), restore.source())) {
+        TombstoneSet copy =
+            EraseDomains.listMissingSets(restore.source(), restore.getTable()).reversed().stream()
+                .filter(added -> added.secret().equals(set.secret()))
+                .findFirst()
+                .orElseThrow();
+        long _ =
+            runPart(
+                scope.refreshSnapshot(),
+                EraseSteps.bindSetCopy(
+                    set, new ScanVersion.Past(restore.sequence()), copy, scope.binding()));
+      }
       recordCopiedTombstones(
           scope,
           restore.getTable(),
@@ -303,23 +322,23 @@ for (TombstoneSet set : EraseDomains.listMissingSets(restore.getTable(), restore
     List<Value> rowIds = new ArrayList<>();
     try (Results results = modifications.run(scope, deletion)) {
       results.drain(
-              batch -> {
-                for (int row = 0; row < batch.rowCount(); row++) {
-                  // Either is NULL for a row that this transaction wrote.
-                  Value rowId = batch.getColumn(0).getValue(row);
-                  boolean precedesHistory =
-                      batch.getColumn(1).getValue(row) instanceof Value.LongValue(long sequence)
-                          && sequence <= oldestSequence;
-                  if (!rowId.isNull() && !precedesHistory) {
-                    rowIds.add(rowId);
-                  }
-                }
-                if (rowIds.size() >= ROW_TOMBSTONES_PER_FILE) {
-                  flushRowTombstones(scope, table, rowIds);
-                }
-              });
+          batch -> {
+            for (int row = 0; row < batch.rowCount(); row++) {
+              // Either is NULL for a row that this transaction wrote.
+              Value rowId = batch.getColumn(0).getValue(row);
+              boolean precedesHistory =
+                  batch.getColumn(1).getValue(row) instanceof Value.LongValue(long sequence)
+                      && sequence <= oldestSequence;
+              if (!rowId.isNull() && !precedesHistory) {
+                rowIds.add(rowId);
+              }
+            }
+            if (rowIds.size() >= ROW_TOMBSTONES_PER_FILE) {
+              flushRowTombstones(scope, table, rowIds);
+            }
+          });
       flushRowTombstones(scope, table, rowIds);
-return requireNonNull(results.getWrite()).rowCount();
+      return requireNonNull(results.getWrite()).rowCount();
     }
   }
 

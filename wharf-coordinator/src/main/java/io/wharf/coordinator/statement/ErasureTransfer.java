@@ -1,17 +1,17 @@
 package io.wharf.coordinator.statement;
 
-import io.wharf.schema.EraseDomains;
-import io.wharf.sql.binder.BoundStatement;
-import io.wharf.table.DomainIndex;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.coordinator.settings.Setting;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.schema.EraseDomains;
 import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
+import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.binder.EraseSteps;
+import io.wharf.table.DomainIndex;
 import io.wharf.table.ErasureObligation;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
@@ -95,7 +95,8 @@ final class ErasureTransfer {
           // DROP SCHEMA and DROP OWNED name no table, so the validation of reads may be suspended.
           transaction.beginDurableWrite();
         }
-        if (!EraseDomains.isMember(table) && obligations.stream().noneMatch(known -> known.table().id() == table.id())) {
+        if (!EraseDomains.isMember(table)
+            && obligations.stream().noneMatch(known -> known.table().id() == table.id())) {
           transaction.record(
               List.of(ScanRead.ofWholeTable(TableKeys.describeTombstones(table))), List.of());
         }
@@ -127,18 +128,20 @@ final class ErasureTransfer {
     guards.forEach(
         (tableId, guard) -> {
           recordGuardRead(transaction, tableId);
-          recordGuard(requireNonNull(scope.keepSnapshot().catalog().findDefinition(tableId)), guard);
+          recordGuard(
+              requireNonNull(scope.keepSnapshot().catalog().findDefinition(tableId)), guard);
         });
-transaction.recordCatalogReads(scope.catalog().getLookups().listCatalogReads());
+    transaction.recordCatalogReads(scope.catalog().getLookups().listCatalogReads());
   }
 
-/** Whether a member is only a copy is in its definition, which no ERASE changes. */
-private void recordGuard(TableDefinition table, ErasureGuard guard) {
- if (EraseDomains.isMember(table) && EraseDomains.isCopy(table) != guard.isReleased()) {
-  EraseRunner.recordChange(scope, new Change.AlterTable(EraseDomains.withCopyFlag(table, guard.isReleased())));
- }
- EraseRunner.recordChange(scope, new Change.SetErasureGuard(table.id(), guard));
-}
+  /** Whether a member is only a copy is in its definition, which no ERASE changes. */
+  private void recordGuard(TableDefinition table, ErasureGuard guard) {
+    if (EraseDomains.isMember(table) && EraseDomains.isCopy(table) != guard.isReleased()) {
+      EraseRunner.recordChange(
+          scope, new Change.AlterTable(EraseDomains.withCopyFlag(table, guard.isReleased())));
+    }
+    EraseRunner.recordChange(scope, new Change.SetErasureGuard(table.id(), guard));
+  }
 
   private void planObligation(ErasureObligation obligation) {
     TableDefinition source = obligation.table();
@@ -178,12 +181,12 @@ private void recordGuard(TableDefinition table, ErasureGuard guard) {
       inheritNames(successorIds.getFirst(), freeNames);
     } else if (isDropped && !isIgnored) {
       DomainIndex domains = new DomainIndex(end);
-if (!EraseDomains.isMember(source) || domains.hasOwnErasures(source)) {
-planDrop(obligation);
-      inheritNames(obligation.heirIds().getFirst(), freeNames);
-} else if (domains.findDomainOf(source) != null) {
-inheritNames(EraseDomains.getDomainId(source), freeNames);
-}
+      if (!EraseDomains.isMember(source) || domains.hasOwnErasures(source)) {
+        planDrop(obligation);
+        inheritNames(obligation.heirIds().getFirst(), freeNames);
+      } else if (domains.findDomainOf(source) != null) {
+        inheritNames(EraseDomains.getDomainId(source), freeNames);
+      }
     }
   }
 
@@ -195,11 +198,14 @@ inheritNames(EraseDomains.getDomainId(source), freeNames);
   private void planDrop(ErasureObligation obligation) {
     TableDefinition source = obligation.table();
     if (obligation.heirIds().isEmpty() && EraseDomains.isMember(source)) {
- throw WharfException.format(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-  "cannot drop table \"%s\", because it has erasures that its domain lacks: first run ALTER ERASE DOMAIN %s ADD ERASURES FROM %s, or as its owner discard them with SET LOCAL wharf.ignore_erasures = on",
-  source.name(), EraseDomains.getDomainName(source), source.name());
-}
-if (obligation.heirIds().isEmpty()) {
+      throw WharfException.format(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "cannot drop table \"%s\", because it has erasures that its domain lacks: first run ALTER ERASE DOMAIN %s ADD ERASURES FROM %s, or as its owner discard them with SET LOCAL wharf.ignore_erasures = on",
+          source.name(),
+          EraseDomains.getDomainName(source),
+          source.name());
+    }
+    if (obligation.heirIds().isEmpty()) {
       throw WharfException.format(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "cannot drop table \"%s\", because its erased keys could be loaded again: in the same transaction, first run ERASE FROM <successor> LIKE %s, or as its owner discard the erasures with SET LOCAL wharf.ignore_erasures = on",
@@ -215,9 +221,10 @@ if (obligation.heirIds().isEmpty()) {
   }
 
   /** Nobody owns the dropped members whose names a domain reserves. */
-private boolean isIgnored(TableDefinition source) {
+  private boolean isIgnored(TableDefinition source) {
     return scope.session().getSettings().isOn(Setting.IGNORE_ERASURES)
-        && (base.findTable(source.id()) == null || EraseDomains.isDomain(source)
+        && (base.findTable(source.id()) == null
+            || EraseDomains.isDomain(source)
             || base.getAccess()
                 .isOwner(scope.binding().getAccessPolicy().role(), Securable.ofTable(source.id())));
   }
@@ -276,12 +283,13 @@ private boolean isIgnored(TableDefinition source) {
       repetitions.remove(next);
       StatementScope current = scope.refreshSnapshot();
       TableDefinition target = requireNonNull(current.catalog().findDefinition(next.target().id()));
-      BoundStatement.CopyErasures copy = EraseSteps.bindRepetition(target, next.source(), current.catalog());
-if (EraseDomains.isMember(copy.table())) {
- new DomainRunner(erasures).shareErasures(current, copy);
- continue;
-}
-long rowCount = erasures.repeatErasures(current, copy);
+      BoundStatement.CopyErasures copy =
+          EraseSteps.bindRepetition(target, next.source(), current.catalog());
+      if (EraseDomains.isMember(copy.table())) {
+        new DomainRunner(erasures).shareErasures(current, copy);
+        continue;
+      }
+      long rowCount = erasures.repeatErasures(current, copy);
       scope
           .session()
           .channel()
@@ -292,10 +300,13 @@ long rowCount = erasures.repeatErasures(current, copy);
   }
 
   private static WharfException createNameError(TableDefinition source, String name, String cause) {
-if (EraseDomains.isDomain(source)) {
- return WharfException.format(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-  "cannot reuse the name \"%s\" of a dropped member of erase domain \"%s\": give the new table the options erase_key and erase_domain, or SET LOCAL wharf.ignore_erasures = on", name, EraseDomains.getDomainName(source));
-}
+    if (EraseDomains.isDomain(source)) {
+      return WharfException.format(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "cannot reuse the name \"%s\" of a dropped member of erase domain \"%s\": give the new table the options erase_key and erase_domain, or SET LOCAL wharf.ignore_erasures = on",
+          name,
+          EraseDomains.getDomainName(source));
+    }
     return WharfException.format(
         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
         "cannot reuse the name \"%s\" of a table with erasures, because %s: in the same transaction, run ERASE FROM <new table> LIKE %s, or as the erased table's owner SET LOCAL wharf.ignore_erasures = on",

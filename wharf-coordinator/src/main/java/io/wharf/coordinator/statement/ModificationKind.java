@@ -6,6 +6,7 @@ import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.coordinator.scheduler.PlanInputs;
 import io.wharf.coordinator.scheduler.Scheduler;
 import io.wharf.coordinator.transaction.WriteResult;
+import io.wharf.schema.EraseDomains;
 import io.wharf.schema.TableDefinition;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.plan.LogicalStatement.Modification;
@@ -140,6 +141,28 @@ interface ModificationKind {
     @Override
     public List<Change> listInitialChanges() {
       return List.of(new Change.CreateTable(modification.table()));
+    }
+
+    @Override
+    public void recordEffects(StatementScope scope) {
+      TableDefinition table = modification.table();
+      if (EraseDomains.isMember(table)) {
+        return;
+      }
+      PlanNodes.collect(modification.root(), PlanNode.Scan.class).stream()
+          .map(scan -> scope.catalog().findDefinition(scan.tableId()))
+          .filter(source -> source != null && EraseDomains.isMember(source))
+          .findFirst()
+          .ifPresent(
+              source ->
+                  scope
+                      .binding()
+                      .sendNotice(
+                          "table \"%s\" has data of table \"%s\", but is not a member of its erase domain \"%s\""
+                              .formatted(
+                                  table.name(),
+                                  source.name(),
+                                  EraseDomains.getDomainName(source))));
     }
   }
 

@@ -1,12 +1,12 @@
 package io.wharf.coordinator.statement;
 
-import io.wharf.schema.EraseDomains;
 import io.wharf.coordinator.access.PrivilegeCommands;
 import io.wharf.coordinator.access.StatementPrivileges;
 import io.wharf.coordinator.transaction.WriteResult;
 import io.wharf.coordinator.workload.SessionDirectory;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.schema.EraseDomains;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.explain.PlanPrinter;
 import io.wharf.sql.plan.DistributedPlan;
@@ -25,7 +25,7 @@ public final class StatementRunner {
   private final QueryRunner queries;
   private final ModificationRunner modifications;
   private final EraseRunner erasures;
-private final DomainRunner domains;
+  private final DomainRunner domains;
   private final DefinitionRunner definitions;
   private final MaintenanceRunner maintenance;
   private final SessionDirectory sessions;
@@ -40,7 +40,7 @@ private final DomainRunner domains;
     this.queries = queries;
     this.modifications = modifications;
     this.erasures = erasures;
-this.domains = new DomainRunner(erasures);
+    this.domains = new DomainRunner(erasures);
     this.definitions = definitions;
     this.maintenance = maintenance;
     this.sessions = sessions;
@@ -77,7 +77,7 @@ this.domains = new DomainRunner(erasures);
         List.of(),
         AdoptionTransfers.planRebuilds(transaction.getBase(), transaction.listChanges()));
     ErasureTransfer.prepareCommit(transaction, erasures, scopeFactory);
-DomainEnrollment.prepareCommit(transaction, domains, scopeFactory);
+    DomainEnrollment.prepareCommit(transaction, domains, scopeFactory);
   }
 
   private Results dispatch(StatementScope scope, BoundStatement statement) {
@@ -95,8 +95,11 @@ DomainEnrollment.prepareCommit(transaction, domains, scopeFactory);
               change.command().commandTag(),
               new AccessCommandRunner(scope).planChanges(change));
       case BoundStatement.RestoreDropped restore -> erasures.restoreDropped(scope, restore);
-      case BoundStatement.CopyErasures copy -> EraseDomains.isMember(copy.table()) ? domains.copyErasures(scope, copy) : erasures.copyErasures(scope, copy);
-case BoundStatement.OnDomain onDomain -> domains.run(scope, onDomain);
+      case BoundStatement.CopyErasures copy ->
+          EraseDomains.isMember(copy.table())
+              ? domains.copyErasures(scope, copy)
+              : erasures.copyErasures(scope, copy);
+      case BoundStatement.OnDomain onDomain -> domains.run(scope, onDomain);
       case BoundStatement.Erase erase -> erasures.run(scope, erase);
       case BoundStatement.CopyTo copy -> queries.runCopyTo(scope, copy);
       case BoundStatement.Explain explain -> runExplain(scope.withProfiling(), explain);

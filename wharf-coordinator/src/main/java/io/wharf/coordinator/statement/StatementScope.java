@@ -1,6 +1,5 @@
 package io.wharf.coordinator.statement;
 
-import io.wharf.table.commit.Transaction;
 import io.wharf.coordinator.catalog.SnapshotCatalog;
 import io.wharf.coordinator.scheduler.Cancellation;
 import io.wharf.coordinator.transaction.TransactionController;
@@ -9,6 +8,7 @@ import io.wharf.sql.plan.DistributedPlan;
 import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.sql.plan.PlanningCancellation;
 import io.wharf.sql.plan.Statistics;
+import io.wharf.table.commit.Transaction;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.ScanRead;
 import io.wharf.type.Value;
@@ -59,13 +59,15 @@ record StatementScope(
     return withCatalog(catalog().withSnapshot(transactions().beginStatement(false)));
   }
 
-  /** Like {@link #includeRecordedChanges}, without a move to a newer snapshot and its validation. */
-StatementScope keepSnapshot() {
- Transaction transaction = transactions().getTransaction();
- return withCatalog(catalog().withSnapshot(transaction.beginStatement(transaction.getBase())));
-}
+  /**
+   * Like {@link #includeRecordedChanges}, without a move to a newer snapshot and its validation.
+   */
+  StatementScope keepSnapshot() {
+    Transaction transaction = transactions().getTransaction();
+    return withCatalog(catalog().withSnapshot(transaction.beginStatement(transaction.getBase())));
+  }
 
-StatementScope withChanges(List<Change> changes) {
+  StatementScope withChanges(List<Change> changes) {
     return withCatalog(catalog().withChanges(changes));
   }
 

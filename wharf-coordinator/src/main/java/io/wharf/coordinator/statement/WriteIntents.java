@@ -30,7 +30,8 @@ final class WriteIntents {
           Command.CopyFrom _,
           Command.Truncate _,
           Command.Erase _,
-          Command.EraseLike _, Command.OnDomain _,
+          Command.EraseLike _,
+          Command.OnDomain _,
           Command.Restore _,
           Command.Analyze _ ->
           statement;
@@ -111,7 +112,7 @@ final class WriteIntents {
       case BoundStatement.RestoreDropped restore -> List.of(restore.getTable());
       case BoundStatement.CopyErasures copy -> List.of(copy.table());
       case BoundStatement.OnDomain onDomain -> List.of(onDomain.domain());
-case BoundStatement.Erase erase -> List.of(erase.table());
+      case BoundStatement.Erase erase -> List.of(erase.table());
       case BoundStatement.CreateTable create -> List.of(create.table());
       case BoundStatement.AlterTable alter -> List.of(alter.table());
       case BoundStatement.AddFiles add -> List.of(add.table());

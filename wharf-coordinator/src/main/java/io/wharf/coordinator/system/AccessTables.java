@@ -1,13 +1,14 @@
 package io.wharf.coordinator.system;
 
-import io.wharf.table.DomainIndex;
-import io.wharf.schema.EraseDomains;
 import static java.util.Objects.requireNonNull;
+
 import io.wharf.coordinator.access.Authorizer;
 import io.wharf.coordinator.system.SystemTable.Column;
 import io.wharf.coordinator.workload.SessionDirectory;
 import io.wharf.protocol.admin.SessionMessages;
+import io.wharf.schema.EraseDomains;
 import io.wharf.schema.Privilege;
+import io.wharf.table.DomainIndex;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.access.AccessControl;
@@ -139,7 +140,7 @@ final class AccessTables {
         .filter(table -> snapshot.getSchemaNames().contains(table.schemaName()))
         .forEach(table -> objects.add(Securable.ofTable(table.id())));
     new DomainIndex(snapshot).listDomains().forEach(domain -> objects.add(Securable.of(domain)));
-access.getStoredLists().keySet().stream()
+    access.getStoredLists().keySet().stream()
         .filter(object -> object.kind() == Securable.Kind.FUTURE_RELATIONS)
         .forEach(objects::add);
     List<PrivilegeRow> rows = new ArrayList<>();
@@ -147,7 +148,11 @@ access.getStoredLists().keySet().stream()
       TableState table =
           object.kind() == Securable.Kind.TABLE ? snapshot.findTable(object.tableId()) : null;
       String schemaName = table == null ? object.schemaName() : table.getDefinition().schemaName();
-      String name = object.kind() == Securable.Kind.ERASE_DOMAIN ? EraseDomains.getDomainName(requireNonNull(snapshot.findTable(object.tableId())).getDefinition()) : table == null ? object.name() : table.getDefinition().name();
+      String name =
+          object.kind() == Securable.Kind.ERASE_DOMAIN
+              ? EraseDomains.getDomainName(
+                  requireNonNull(snapshot.findTable(object.tableId())).getDefinition())
+              : table == null ? object.name() : table.getDefinition().name();
       AccessList list = access.getList(object);
       if (object.kind() != Securable.Kind.FUTURE_RELATIONS) {
         list = list.withPrivileges(list.ownerName(), object.kind().listPrivileges(), true);

@@ -1,6 +1,5 @@
 package io.wharf.coordinator.system;
 
-import io.wharf.sql.binder.ErasureRequestsView;
 import io.wharf.coordinator.access.Authorizer;
 import io.wharf.coordinator.system.AccessTables.Ownership;
 import io.wharf.coordinator.system.SystemTable.Column;
@@ -14,6 +13,7 @@ import io.wharf.sql.ast.SessionCommand;
 import io.wharf.sql.binder.Binder;
 import io.wharf.sql.binder.BuiltinCatalog;
 import io.wharf.sql.binder.Catalog;
+import io.wharf.sql.binder.ErasureRequestsView;
 import io.wharf.sql.binder.ResultColumn;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
@@ -108,7 +108,11 @@ final class CatalogTables {
     tables = Stream.concat(otherTables.stream(), createTables()).toList();
     builtinRelations.put(
         "system",
-        Stream.concat(tables.stream().map(SystemTable::describe), Stream.of(ErasureRequestsView.RELATION)).collect(Collectors.toMap(table -> table.sourceName().substring("system.".length()), table -> table)));
+        Stream.concat(
+                tables.stream().map(SystemTable::describe), Stream.of(ErasureRequestsView.RELATION))
+            .collect(
+                Collectors.toMap(
+                    table -> table.sourceName().substring("system.".length()), table -> table)));
   }
 
   /** Returns all tables of the schema {@code system}. */

@@ -1,24 +1,21 @@
 package io.wharf.coordinator.system;
 
-import io.wharf.sql.binder.ErasureRequestsView;
 import io.wharf.coordinator.access.Authorizer;
 import io.wharf.coordinator.adopt.LinkHistory;
 import io.wharf.coordinator.system.SystemTable.Column;
 import io.wharf.protocol.cache.LocalDirectoryId;
 import io.wharf.schema.TableDefinition;
+import io.wharf.sql.binder.ErasureRequestsView;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.model.ErasureBatch;
 import io.wharf.table.model.ResidualCopy;
-import io.wharf.type.Type;
-import io.wharf.type.Value;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,13 +35,19 @@ final class ErasuresTable {
       return table == null ? batch.tableName() : table.name();
     }
 
-    String formatState() { return hasResidualCopies() ? "residual" : batch.state().name().toLowerCase(Locale.ROOT); }
+    String formatState() {
+      return hasResidualCopies() ? "residual" : batch.state().name().toLowerCase(Locale.ROOT);
+    }
 
-@Nullable Long findDeadlineMillis() { return table == null ? null : batch.getDeadlineMillis(table); }
+    @Nullable Long findDeadlineMillis() {
+      return table == null ? null : batch.getDeadlineMillis(table);
+    }
 
-@Nullable Long findPurgeMillis() { return isComplete ? batch.stateMillis() : null; }
+    @Nullable Long findPurgeMillis() {
+      return isComplete ? batch.stateMillis() : null;
+    }
 
-boolean hasResidualCopies() {
+    boolean hasResidualCopies() {
       return batch.state() == ErasureBatch.State.PURGED && !isComplete;
     }
   }
@@ -63,7 +66,7 @@ boolean hasResidualCopies() {
 
   private record RangeRow(Row row, long lastSequence) {}
 
-private ErasuresTable() {}
+  private ErasuresTable() {}
 
   static SystemTable<?> create() {
     return new SystemTable<Row>(
@@ -77,34 +80,41 @@ private ErasuresTable() {}
             Column.ofBigint("key_count", row -> row.batch().keyCount()),
             Column.ofText("state", Row::formatState),
             Column.ofTimestamp("first_erased_at", row -> row.batch().firstMillis()),
-            Column.ofTimestamp("purge_deadline", Row::findDeadlineMillis), Column.ofTimestamp("purged_at", Row::findPurgeMillis),
+            Column.ofTimestamp("purge_deadline", Row::findDeadlineMillis),
+            Column.ofTimestamp("purged_at", Row::findPurgeMillis),
             Column.ofBigint("written_bytes", row -> row.batch().writtenBytes())));
   }
 
   /** Returns {@link ErasureRequestsView#BATCHES_SOURCE}. */
-static SystemTable<?> createRequestBatches() {
- return new SystemTable<RangeRow>(ErasureRequestsView.BATCHES_SOURCE, session -> listRanges(session.getSnapshot()),
-  List.of(Column.ofBigint("table_id", range -> range.row().tableId()),
-   Column.ofBigint("first_sequence", range -> range.row().batch().firstSequence()),
-   Column.ofBigint("last_sequence", RangeRow::lastSequence),
-   Column.ofText("state", range -> range.row().formatState()),
-   Column.ofTimestamp("purge_deadline", range -> range.row().findDeadlineMillis()),
-   Column.ofTimestamp("purged_at", range -> range.row().findPurgeMillis())));
-}
+  static SystemTable<?> createRequestBatches() {
+    return new SystemTable<RangeRow>(
+        ErasureRequestsView.BATCHES_SOURCE,
+        session -> listRanges(session.getSnapshot()),
+        List.of(
+            Column.ofBigint("table_id", range -> range.row().tableId()),
+            Column.ofBigint("first_sequence", range -> range.row().batch().firstSequence()),
+            Column.ofBigint("last_sequence", RangeRow::lastSequence),
+            Column.ofText("state", range -> range.row().formatState()),
+            Column.ofTimestamp("purge_deadline", range -> range.row().findDeadlineMillis()),
+            Column.ofTimestamp("purged_at", range -> range.row().findPurgeMillis())));
+  }
 
-/** If one log entry has requests of two batches, they all count as the later one's. */
-private static List<RangeRow> listRanges(Snapshot snapshot) {
- List<RangeRow> ranges = new ArrayList<>();
- Row next = null;
- for (Row row : listAllRows(snapshot).reversed()) {
-  long limit = next != null && next.tableId() == row.tableId() ? next.batch().firstSequence() - 1 : Long.MAX_VALUE;
-  ranges.add(new RangeRow(row, Math.min(row.batch().lastSequence(), limit)));
-  next = row;
- }
- return ranges;
-}
+  /** If one log entry has requests of two batches, they all count as the later one's. */
+  private static List<RangeRow> listRanges(Snapshot snapshot) {
+    List<RangeRow> ranges = new ArrayList<>();
+    Row next = null;
+    for (Row row : listAllRows(snapshot).reversed()) {
+      long limit =
+          next != null && next.tableId() == row.tableId()
+              ? next.batch().firstSequence() - 1
+              : Long.MAX_VALUE;
+      ranges.add(new RangeRow(row, Math.min(row.batch().lastSequence(), limit)));
+      next = row;
+    }
+    return ranges;
+  }
 
-static SystemTable<?> createResidualCopies() {
+  static SystemTable<?> createResidualCopies() {
     return new SystemTable<CopyRow>(
         "system.residual_copies",
         session -> listCopyRows(session.getSnapshot(), session.getAccessPolicy()),
@@ -160,17 +170,15 @@ static SystemTable<?> createResidualCopies() {
                               batch.isComplete(firstCopySequence))));
             });
     return rows;
-}
+  }
 
-private static List<Row> listRows(Snapshot snapshot, Authorizer user) {
-List<Row> rows = listAllRows(snapshot);
-rows.removeIf(
+  private static List<Row> listRows(Snapshot snapshot, Authorizer user) {
+    List<Row> rows = listAllRows(snapshot);
+    rows.removeIf(
         row ->
             row.table() == null
                 ? !user.role().isAdministrator()
                 : !user.canAuditErasures(row.table()));
     return rows;
   }
-
-  
 }

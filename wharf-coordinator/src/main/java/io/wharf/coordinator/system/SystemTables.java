@@ -1,6 +1,5 @@
 package io.wharf.coordinator.system;
 
-import java.util.stream.Stream;
 import io.wharf.coordinator.commit.CommitService;
 import io.wharf.coordinator.monitoring.Monitoring;
 import io.wharf.coordinator.system.SystemTable.Column;
@@ -20,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The tables of the schema {@code system}. */
@@ -51,12 +51,17 @@ public final class SystemTables {
                 createFiles(),
                 SpanningIndexesTable.create(),
                 ErasuresTable.create(),
-                ErasuresTable.createResidualCopies(), DomainTables.createDomains(), DomainTables.createMembers(),
+                ErasuresTable.createResidualCopies(),
+                DomainTables.createDomains(),
+                DomainTables.createMembers(),
                 createIdempotencyRuns(),
                 createRejectedRows(),
                 createCompactions(commits)));
     tablesByName =
-        Stream.concat(catalogTables.getTables().stream(), Stream.of(DomainTables.createAuditedDomains(), ErasuresTable.createRequestBatches()))
+        Stream.concat(
+                catalogTables.getTables().stream(),
+                Stream.of(
+                    DomainTables.createAuditedDomains(), ErasuresTable.createRequestBatches()))
             .collect(Collectors.toMap(SystemTable::qualifiedName, table -> table));
   }
 

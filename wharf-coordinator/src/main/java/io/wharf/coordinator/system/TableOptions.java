@@ -1,7 +1,7 @@
 package io.wharf.coordinator.system;
 
-import io.wharf.schema.EraseDomains;
 import io.wharf.exec.function.FormatFunctions;
+import io.wharf.schema.EraseDomains;
 import io.wharf.schema.Field;
 import io.wharf.schema.PartitionField;
 import io.wharf.schema.TableDefinition;
@@ -32,8 +32,12 @@ final class TableOptions {
     addColumns(options, "index_columns", table.indexFieldIds().stream().map(table::getField));
     addColumns(options, "unique_key", TableKeys.getUniqueKey(table).stream());
     addColumns(options, "erase_key", Stream.ofNullable(TableKeys.findEraseKey(table)));
-    addOption(options, EraseDomains.OPTION, Stream.ofNullable(table.properties().get(EraseDomains.OPTION)).map(FormatFunctions::quoteIdentifier));
-for (TableProperty<?> property : TableProperty.ALL) {
+    addOption(
+        options,
+        EraseDomains.OPTION,
+        Stream.ofNullable(table.properties().get(EraseDomains.OPTION))
+            .map(FormatFunctions::quoteIdentifier));
+    for (TableProperty<?> property : TableProperty.ALL) {
       addOption(
           options, property.name(), Stream.ofNullable(table.properties().get(property.name())));
     }

@@ -21,7 +21,8 @@ public enum CommandKind {
       case io.wharf.sql.ast.Query _ -> SELECT;
       case DataChange.Insert _ -> INSERT;
       case DataChange.Update _ -> UPDATE;
-      case DataChange.Delete _, Command.Erase _, Command.EraseLike _, Command.EraseFromDomain _ -> DELETE;
+      case DataChange.Delete _, Command.Erase _, Command.EraseLike _, Command.EraseFromDomain _ ->
+          DELETE;
       case DataChange.Merge _ -> MERGE;
       case Command.CopyFrom _, Command.CopyTo _ -> COPY;
       case SessionCommand.Commit _ -> COMMIT;

@@ -132,9 +132,9 @@ public sealed interface AccessCommand extends Statement {
   record Schemas(List<String> names) implements Target {}
 
   /** An erase domain. */
-record EraseDomain(String name) implements Target {}
+  record EraseDomain(String name) implements Target {}
 
-/** The database. */
+  /** The database. */
   record Database(String name) implements Target {}
 
   /** The tables and views that roles will create, in any schema if {@code schemaNames} is empty. */

@@ -49,25 +49,28 @@ public sealed interface Command extends Statement {
   record EraseLike(QualifiedName table, QualifiedName source) implements Command {}
 
   /** A statement on an erase domain. */
-sealed interface OnDomain extends Command { String domainName(); }
+  sealed interface OnDomain extends Command {
+    String domainName();
+  }
 
-/** CREATE ERASE DOMAIN. */
-record CreateDomain(String domainName, TypeName type, boolean ifNotExists) implements OnDomain {}
+  /** CREATE ERASE DOMAIN. */
+  record CreateDomain(String domainName, TypeName type, boolean ifNotExists) implements OnDomain {}
 
-/** DROP ERASE DOMAIN. */
-record DropDomain(String domainName, boolean ifExists) implements OnDomain {}
+  /** DROP ERASE DOMAIN. */
+  record DropDomain(String domainName, boolean ifExists) implements OnDomain {}
 
-/** ALTER ERASE DOMAIN with ADD ERASURES FROM. */
-record ExtendDomain(String domainName, QualifiedName member) implements OnDomain {}
+  /** ALTER ERASE DOMAIN with ADD ERASURES FROM. */
+  record ExtendDomain(String domainName, QualifiedName member) implements OnDomain {}
 
-/**
- * ERASE FROM DOMAIN.
- *
- * @param requestId null without REQUEST
- */
-record EraseFromDomain(String domainName, Expr condition, @Nullable Expr requestId) implements OnDomain {}
+  /**
+   * ERASE FROM DOMAIN.
+   *
+   * @param requestId null without REQUEST
+   */
+  record EraseFromDomain(String domainName, Expr condition, @Nullable Expr requestId)
+      implements OnDomain {}
 
-/** RESTORE TABLE. */
+  /** RESTORE TABLE. */
   record Restore(QualifiedName table, FromItem.AsOf asOf) implements Command {}
 
   /**

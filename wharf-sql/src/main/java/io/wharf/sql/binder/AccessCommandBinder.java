@@ -43,8 +43,9 @@ final class AccessCommandBinder {
       case AccessCommand.AllRelations all -> checkSchemas(all.schemaNames(), resolver);
       case AccessCommand.Schemas schemas -> checkSchemas(schemas.names(), resolver);
       case AccessCommand.FutureRelations future -> checkSchemas(future.schemaNames(), resolver);
-      case AccessCommand.EraseDomain(String name) -> relations.add(new Catalog.Table(DomainBinder.resolveDomain(name, catalog)));
-case AccessCommand.Database database -> resolver.checkDatabase(database.name());
+      case AccessCommand.EraseDomain(String name) ->
+          relations.add(new Catalog.Table(DomainBinder.resolveDomain(name, catalog)));
+      case AccessCommand.Database database -> resolver.checkDatabase(database.name());
     }
     return relations;
   }

@@ -137,25 +137,33 @@ public sealed interface BoundStatement {
       implements BoundStatement {}
 
   /** A statement on an erase domain. */
-sealed interface OnDomain extends BoundStatement { TableDefinition domain(); }
+  sealed interface OnDomain extends BoundStatement {
+    TableDefinition domain();
+  }
 
-/** CREATE ERASE DOMAIN. */
-record CreateDomain(TableDefinition domain) implements OnDomain {}
+  /** CREATE ERASE DOMAIN. */
+  record CreateDomain(TableDefinition domain) implements OnDomain {}
 
-/** DROP ERASE DOMAIN. */
-record DropDomain(TableDefinition domain) implements OnDomain {}
+  /** DROP ERASE DOMAIN. */
+  record DropDomain(TableDefinition domain) implements OnDomain {}
 
-/** Gives {@code domain} and all its {@code members} the erasures of the member {@code source}. */
-record ExtendDomain(TableDefinition domain, List<TableDefinition> members, TableDefinition source) implements OnDomain {}
+  /** Gives {@code domain} and all its {@code members} the erasures of the member {@code source}. */
+  record ExtendDomain(TableDefinition domain, List<TableDefinition> members, TableDefinition source)
+      implements OnDomain {}
 
-/**
- * ERASE FROM DOMAIN.
- *
- * @param keys has each key, and then the request's id or NULL
- */
-record EraseFromDomain(TableDefinition domain, List<TableDefinition> members, LogicalStatement.Query keys, List<Type> parameterTypes) implements OnDomain {}
+  /**
+   * ERASE FROM DOMAIN.
+   *
+   * @param keys has each key, and then the request's id or NULL
+   */
+  record EraseFromDomain(
+      TableDefinition domain,
+      List<TableDefinition> members,
+      LogicalStatement.Query keys,
+      List<Type> parameterTypes)
+      implements OnDomain {}
 
-/** CREATE TABLE AS. The new table is that of {@code modification}. */
+  /** CREATE TABLE AS. The new table is that of {@code modification}. */
   record CreateTableAs(LogicalStatement.Modification modification, List<Type> parameterTypes)
       implements BoundStatement {}
 

@@ -1,7 +1,7 @@
 package io.wharf.sql.binder;
 
-import io.wharf.schema.TombstoneSet;
 import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TombstoneSet;
 import io.wharf.schema.ViewDefinition;
 import io.wharf.sql.plan.ScanVersion;
 import java.util.List;
@@ -43,15 +43,17 @@ public interface Catalog {
   default void recordListing(String schemaName, String name) {}
 
   /** Returns null if there is no such erase domain. */
-@Nullable TableDefinition findDomain(String name);
+  @Nullable TableDefinition findDomain(String name);
 
-/** Returns the members of an erase domain. The statement then conflicts with a change of them. */
-List<TableDefinition> listMembers(TableDefinition domain);
+  /** Returns the members of an erase domain. The statement then conflicts with a change of them. */
+  List<TableDefinition> listMembers(TableDefinition domain);
 
-/** If this returns false, the statement conflicts with the first ERASE that writes {@code set}. */
-boolean hasTombstones(TombstoneSet set);
+  /**
+   * If this returns false, the statement conflicts with the first ERASE that writes {@code set}.
+   */
+  boolean hasTombstones(TombstoneSet set);
 
-/** Returns the catalog of the snapshot {@code sequence}, or throws if it is not retained. */
+  /** Returns the catalog of the snapshot {@code sequence}, or throws if it is not retained. */
   Catalog getVersion(long sequence);
 
   /** A table's present definition, and a committed snapshot with all of its known tombstones. */

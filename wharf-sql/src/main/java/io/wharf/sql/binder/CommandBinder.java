@@ -64,7 +64,7 @@ final class CommandBinder {
           new BoundStatement.Optimize(
               state.getRelations().resolveTableOrStoredView(optimize.table()), optimize.purge());
       case Command.OnDomain onDomain -> DomainBinder.bind(onDomain, state);
-case Command.EraseLike erase -> EraseBinder.bind(erase, state);
+      case Command.EraseLike erase -> EraseBinder.bind(erase, state);
       case Command.Erase erase -> EraseBinder.bind(erase, state);
       case Command.Restore restore -> HistoryBinder.bindRestore(restore, state);
       case Command.Vacuum vacuum ->

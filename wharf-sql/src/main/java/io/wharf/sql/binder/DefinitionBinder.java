@@ -1,10 +1,10 @@
 package io.wharf.sql.binder;
 
-import io.wharf.schema.EraseDomains;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.schema.EraseDomains;
 import io.wharf.schema.Field;
 import io.wharf.schema.Privilege;
 import io.wharf.schema.TableDefinition;
@@ -32,14 +32,14 @@ final class DefinitionBinder {
   private final Catalog catalog;
   private final RelationResolver relations;
   private final IndexBinder indexes;
-private final MembershipBinder memberships;
+  private final MembershipBinder memberships;
 
   DefinitionBinder(BindState state) {
     this.state = state;
     this.catalog = state.getContext().getCatalog();
     this.relations = state.getRelations();
     this.indexes = new IndexBinder(state);
-this.memberships = new MembershipBinder(catalog);
+    this.memberships = new MembershipBinder(catalog);
   }
 
   static void checkDistinctNames(List<String> columnNames) {
@@ -111,7 +111,7 @@ this.memberships = new MembershipBinder(catalog);
       }
     }
     memberships.setOptions(definition, create.header().options());
- create.keys().forEach(key -> indexes.addIndex(definition, key));
+    create.keys().forEach(key -> indexes.addIndex(definition, key));
     return new BoundStatement.CreateTable(definition.build());
   }
 
@@ -135,9 +135,11 @@ this.memberships = new MembershipBinder(catalog);
       indexes.copyIndexes(definition, source);
     }
     memberships.setLikeOptions(definition, create.header().options(), source, create.copiesKeys());
-TableDefinition table = definition.build();
-// A copy that stays outside the domain of its source gets none of the tombstones.
-return create.copiesKeys() && TableKeys.findEraseKey(source) != null && (EraseDomains.isMember(table) || !EraseDomains.isMember(source))
+    TableDefinition table = definition.build();
+    // A copy that stays outside the domain of its source gets none of the tombstones.
+    return create.copiesKeys()
+            && TableKeys.findEraseKey(source) != null
+            && (EraseDomains.isMember(table) || !EraseDomains.isMember(source))
         ? new BoundStatement.CopyErasures(table, source, true)
         : new BoundStatement.CreateTable(table);
   }
@@ -174,7 +176,7 @@ return create.copiesKeys() && TableKeys.findEraseKey(source) != null && (EraseDo
             column ->
                 definition.addColumn(column.name(), types.getColumnType(column.value()), true));
     memberships.setQueryOptions(definition, create.header().options(), query);
- definition.markCreatedFromQuery();
+    definition.markCreatedFromQuery();
     TableDefinition table = definition.build();
     if (!create.withData()) {
       return new BoundStatement.CreateTable(table);

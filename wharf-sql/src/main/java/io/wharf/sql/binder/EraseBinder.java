@@ -1,8 +1,8 @@
 package io.wharf.sql.binder;
 
-import io.wharf.schema.EraseDomains;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.schema.EraseDomains;
 import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
@@ -44,29 +44,38 @@ final class EraseBinder {
     TableDefinition table = state.getRelations().resolveTable(erase.table());
     TableDefinition source = state.getRelations().resolveTable(erase.source());
     requireEraseKey(table);
-if (table.id() == source.id()) { requireNoMember(table); }
-return EraseSteps.bindRepetition(table, source, state.getContext().getCatalog());
+    if (table.id() == source.id()) {
+      requireNoMember(table);
+    }
+    return EraseSteps.bindRepetition(table, source, state.getContext().getCatalog());
   }
 
   static BoundStatement bind(Command.Erase erase, BindState state) {
     TableDefinition table = state.getRelations().resolveTable(erase.table());
     Field field = requireEraseKey(table);
-requireNoMember(table);
-PlanNode keys = bindDistinctKeys(erase.condition(), field, state);
-return new BoundStatement.Erase(table, new LogicalStatement.Query(keys, List.of(field.name()), state.getNextVariableId()), state.getParameters().getTypes());
-}
+    requireNoMember(table);
+    PlanNode keys = bindDistinctKeys(erase.condition(), field, state);
+    return new BoundStatement.Erase(
+        table,
+        new LogicalStatement.Query(keys, List.of(field.name()), state.getNextVariableId()),
+        state.getParameters().getTypes());
+  }
 
-private static void requireNoMember(TableDefinition table) {
- if (EraseDomains.isMember(table)) {
-  throw WharfException.format(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "table \"%s\" is a member of erase domain \"%s\": use ERASE FROM DOMAIN", table.name(), EraseDomains.getDomainName(table));
- }
-}
+  private static void requireNoMember(TableDefinition table) {
+    if (EraseDomains.isMember(table)) {
+      throw WharfException.format(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "table \"%s\" is a member of erase domain \"%s\": use ERASE FROM DOMAIN",
+          table.name(),
+          EraseDomains.getDomainName(table));
+    }
+  }
 
-/** Returns the values of {@code field} that {@code condition} names, without NULL. */
-static PlanNode bindDistinctKeys(Expr condition, Field field, BindState state) {
- BoundQuery source = bindKeys(condition,
-            field,
-            Scope.createRoot(state).createChild(Namespace.EMPTY, Clause.VALUES));
+  /** Returns the values of {@code field} that {@code condition} names, without NULL. */
+  static PlanNode bindDistinctKeys(Expr condition, Field field, BindState state) {
+    BoundQuery source =
+        bindKeys(
+            condition, field, Scope.createRoot(state).createChild(Namespace.EMPTY, Clause.VALUES));
     Projection projection = new Projection(source.plan(), state);
     Variable key =
         projection.append(

@@ -1,15 +1,14 @@
 package io.wharf.sql.binder;
 
-import io.wharf.schema.TombstoneSet;
-import java.util.stream.IntStream;
-import io.wharf.schema.EraseDomains;
-import io.wharf.schema.ErasureRequests;
 import static java.util.Objects.requireNonNull;
 
+import io.wharf.schema.EraseDomains;
+import io.wharf.schema.ErasureRequests;
 import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
 import io.wharf.schema.TableKind;
+import io.wharf.schema.TombstoneSet;
 import io.wharf.sql.collection.Lists;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.LogicalStatement;
@@ -23,16 +22,21 @@ import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 
 /** Builds the DELETE and INSERT statements of which an ERASE consists. */
 public final class EraseSteps {
   private EraseSteps() {}
 
   /**
-   * Returns the DELETE of the rows with {@code keys}. If {@code returnsRowIds}, it returns each row's id and update sequence.
+   * Returns the DELETE of the rows with {@code keys}. If {@code returnsRowIds}, it returns each
+   * row's id and update sequence.
    */
-  public static BoundStatement bindDeletion(TableDefinition table, List<Value> keys, boolean returnsRowIds, BindContext context) {
-    return bindDeletion(table, returnsRowIds,
+  public static BoundStatement bindDeletion(
+      TableDefinition table, List<Value> keys, boolean returnsRowIds, BindContext context) {
+    return bindDeletion(
+        table,
+        returnsRowIds,
         createState(context),
         (scan, key) -> {
           List<Expression> constants =
@@ -47,46 +51,73 @@ public final class EraseSteps {
 
   /**
    * Returns {@code ERASE FROM table LIKE source}. The table takes the source's secret, because a
-   * tombstone cannot be hashed again. If it has no erase key, its column of that name becomes one. If the source is a member of a domain, the table joins that and shares its sets.
+   * tombstone cannot be hashed again. If it has no erase key, its column of that name becomes one.
+   * If the source is a member of a domain, the table joins that and shares its sets.
    */
   public static BoundStatement.CopyErasures bindRepetition(
       TableDefinition table, TableDefinition source, Catalog catalog) {
- TableDefinitionBuilder builder = new TableDefinitionBuilder(table);
+    TableDefinitionBuilder builder = new TableDefinitionBuilder(table);
     String keyName = EraseBinder.requireEraseKey(source).name();
     if (TableKeys.findEraseKey(table) == null) {
       builder.setEraseKey(List.of(requireNonNull(table.findField(keyName)).id()));
     }
     if (EraseDomains.isMember(source) || EraseDomains.isMember(table)) {
- new MembershipBinder(catalog).joinDomain(builder, EraseDomains.isMember(source) ? source : table, false);
-} else { builder.copyEraseSecret(source); }
+      new MembershipBinder(catalog)
+          .joinDomain(builder, EraseDomains.isMember(source) ? source : table, false);
+    } else {
+      builder.copyEraseSecret(source);
+    }
     TableDefinition altered = builder.build();
     return new BoundStatement.CopyErasures(
         altered.properties().equals(table.properties()) ? table : altered, source, false);
   }
 
   /** Like {@link #bindDeletion}, for the keys of {@code set}. */
-  public static BoundStatement bindCopiedDeletion(TableDefinition table, TombstoneSet set, boolean returnsRowIds, BindContext context) {
+  public static BoundStatement bindCopiedDeletion(
+      TableDefinition table, TombstoneSet set, boolean returnsRowIds, BindContext context) {
     BindState state = createState(context);
     PlanNode hashes = KeyLookups.scanTombstones(set, PlanNode.Scan.CURRENT_VERSION, state);
-    return bindDeletion(table, returnsRowIds, state,
-        (scan, key) -> KeyLookups.filterByMatch(PlanNode.JoinKind.SEMI, scan, hashes,
+    return bindDeletion(
+        table,
+        returnsRowIds,
+        state,
+        (scan, key) ->
+            KeyLookups.filterByMatch(
+                PlanNode.JoinKind.SEMI,
+                scan,
+                hashes,
                 KeyLookups.equate(KeyLookups.hashKey(set, key), hashes.outputs().getFirst())));
   }
 
-  /** Returns the INSERT of the tombstones that {@code source} has in {@code version} into {@code target}. */
-  public static BoundStatement bindSetCopy(TombstoneSet source, ScanVersion version, TombstoneSet target, BindContext context) {
+  /**
+   * Returns the INSERT of the tombstones that {@code source} has in {@code version} into {@code
+   * target}.
+   */
+  public static BoundStatement bindSetCopy(
+      TombstoneSet source, ScanVersion version, TombstoneSet target, BindContext context) {
     BindState state = createState(context);
     PlanNode hashes = KeyLookups.scanTombstones(source, version, state);
-    return bindInsertion(target.describeTable(), hashes, List.of(hashes.outputs().getFirst()), state);
+    return bindInsertion(
+        target.describeTable(), hashes, List.of(hashes.outputs().getFirst()), state);
   }
 
-  /** Returns the INSERT of {@code rows}, which have the columns of {@link ErasureRequests#TABLE}. */
+  /**
+   * Returns the INSERT of {@code rows}, which have the columns of {@link ErasureRequests#TABLE}.
+   */
   public static BoundStatement bindRequestRows(List<List<Value>> rows, BindContext context) {
     BindState state = createState(context);
     List<Field> fields = ErasureRequests.TABLE.fields();
-    PlanNode values = new PlanNode.Values(
-        Lists.mapAll(rows, row -> IntStream.range(0, fields.size()).<Expression>mapToObj(index -> new Expression.Constant(fields.get(index).type(), row.get(index))).toList()),
-        Lists.mapAll(fields, field -> state.allocateVariable(field.name(), field.type())));
+    PlanNode values =
+        new PlanNode.Values(
+            Lists.mapAll(
+                rows,
+                row ->
+                    IntStream.range(0, fields.size())
+                        .<Expression>mapToObj(
+                            index ->
+                                new Expression.Constant(fields.get(index).type(), row.get(index)))
+                        .toList()),
+            Lists.mapAll(fields, field -> state.allocateVariable(field.name(), field.type())));
     return bindInsertion(ErasureRequests.TABLE, values, List.copyOf(values.outputs()), state);
   }
 
@@ -111,7 +142,10 @@ public final class EraseSteps {
     BindState state = createState(context);
     PlanNode rows = listValues(Type.BIGINT, rowIds, state);
     return bindInsertion(
-        TableKind.ROW_TOMBSTONES.describeTable(table.id()), rows, List.of(rows.outputs().getFirst()), state);
+        TableKind.ROW_TOMBSTONES.describeTable(table.id()),
+        rows,
+        List.of(rows.outputs().getFirst()),
+        state);
   }
 
   /** Returns the INSERT of the source's key tombstones that the table lacks. */
@@ -124,7 +158,8 @@ public final class EraseSteps {
     PlanNode hashes = KeyLookups.scanTombstones(TableKeys.getOwnSet(copy.source()), version, state);
     return bindInsertion(
         TableKeys.describeTombstones(copy.table()),
-        removeExistingTombstones(hashes, copy, state), List.of(hashes.outputs().getFirst()),
+        removeExistingTombstones(hashes, copy, state),
+        List.of(hashes.outputs().getFirst()),
         state);
   }
 
@@ -137,7 +172,10 @@ public final class EraseSteps {
             KeyLookups.scanTombstones(
                 TableKeys.getOwnSet(copy.source()), new ScanVersion.Unvalidated(), state));
     return bindInsertion(
-        TableKeys.describeTombstones(copy.table()), hashes, List.of(hashes.outputs().getFirst()), state);
+        TableKeys.describeTombstones(copy.table()),
+        hashes,
+        List.of(hashes.outputs().getFirst()),
+        state);
   }
 
   /** Returns the query of the versions that wrote what {@link #bindCopiedTombstones} copies. */
@@ -151,8 +189,7 @@ public final class EraseSteps {
             new ScanVersion.Unvalidated(),
             List.of(field),
             state);
-    Projection projection =
-        new Projection(removeExistingTombstones(hashes, copy, state), state);
+    Projection projection = new Projection(removeExistingTombstones(hashes, copy, state), state);
     projection.append(field.name(), KeyLookups.getColumn(hashes, field));
     return new LogicalStatement.Query(
         PlanBuilders.removeDuplicates(projection.build()),
@@ -162,19 +199,27 @@ public final class EraseSteps {
 
   private static PlanNode removeExistingTombstones(
       PlanNode hashes, BoundStatement.CopyErasures copy, BindState state) {
-PlanNode missing = hashes;
-for (TombstoneSet set : TableKeys.listTombstoneSets(copy.table())) {
- if (set.secret().equals(TableKeys.getOwnSet(copy.source()).secret())) {
-  PlanNode existing = KeyLookups.scanTombstones(set, new ScanVersion.Unvalidated(), state);
-  missing = KeyLookups.filterByMatch(PlanNode.JoinKind.ANTI, missing, existing, KeyLookups.equate(hashes.outputs().getFirst(), existing.outputs().getFirst()));
- }
-}
-return missing;
+    PlanNode missing = hashes;
+    for (TombstoneSet set : TableKeys.listTombstoneSets(copy.table())) {
+      if (set.secret().equals(TableKeys.getOwnSet(copy.source()).secret())) {
+        PlanNode existing = KeyLookups.scanTombstones(set, new ScanVersion.Unvalidated(), state);
+        missing =
+            KeyLookups.filterByMatch(
+                PlanNode.JoinKind.ANTI,
+                missing,
+                existing,
+                KeyLookups.equate(hashes.outputs().getFirst(), existing.outputs().getFirst()));
+      }
+    }
+    return missing;
   }
 
   /** {@code selectRows} gets the table's scan and its erase key. */
   private static BoundStatement bindDeletion(
-      TableDefinition table, boolean returnsRowIds, BindState state, BiFunction<PlanNode, Variable, PlanNode> selectRows) {
+      TableDefinition table,
+      boolean returnsRowIds,
+      BindState state,
+      BiFunction<PlanNode, Variable, PlanNode> selectRows) {
     PlanNode.Scan scan =
         RelationBinder.createScan(
             table, PlanNode.Scan.CURRENT_VERSION, VersionComparison.LINEAGE_FIELDS, state);

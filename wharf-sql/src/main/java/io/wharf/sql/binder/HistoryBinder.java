@@ -1,10 +1,10 @@
 package io.wharf.sql.binder;
 
-import io.wharf.schema.EraseDomains;
 import static io.wharf.sql.binder.VersionComparison.LINEAGE_FIELDS;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.schema.EraseDomains;
 import io.wharf.schema.Field;
 import io.wharf.schema.Privilege;
 import io.wharf.schema.TableDefinition;
@@ -166,7 +166,12 @@ final class HistoryBinder {
     state.getRelations().checkSchemaExists(source.schemaName());
     PlanNode rows = PastRows.scanVersion(source, version, state);
     TableDefinition copy = source.copyWithId(state.getContext().allocateTableId());
-ModificationBuilder builder = new ModificationBuilder(EraseDomains.isMember(copy) ? new MembershipBinder(state.getContext().getCatalog()).restoreMember(copy, state.getContext()::allocateTableId) : copy,
+    ModificationBuilder builder =
+        new ModificationBuilder(
+            EraseDomains.isMember(copy)
+                ? new MembershipBinder(state.getContext().getCatalog())
+                    .restoreMember(copy, state.getContext()::allocateTableId)
+                : copy,
             rows,
             RowOperation.INSERT,
             List.copyOf(rows.outputs()),

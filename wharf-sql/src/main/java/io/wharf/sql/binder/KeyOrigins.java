@@ -1,62 +1,84 @@
 package io.wharf.sql.binder;
 
-import java.util.Set;
-import io.wharf.sql.plan.Expression;
-import io.wharf.sql.collection.Lists;
-import java.util.stream.Collectors;
-import io.wharf.sql.plan.PlanNode;
-import java.util.stream.Stream;
-import io.wharf.sql.plan.ScanVersion;
-import io.wharf.schema.TableDefinition;
-import java.util.Map;
-import io.wharf.sql.plan.Variable;
-import java.util.HashSet;
 import io.wharf.schema.EraseDomains;
+import io.wharf.schema.TableDefinition;
+import io.wharf.sql.collection.Lists;
+import io.wharf.sql.plan.ComparisonOperator;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
-import java.util.List;
+import io.wharf.sql.plan.ScanVersion;
+import io.wharf.sql.plan.Variable;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
 /** Finds the columns of a query that hold the unchanged erase keys of a domain's members. */
 final class KeyOrigins {
   /** The origin of a value that is not such a key. No domain has this name. */
   static final String OTHER = "";
 
   private final Catalog catalog;
+  private final boolean followsEqualities;
   private final Map<Variable, Set<String>> originsByVariable = new HashMap<>();
   private final Set<Integer> visitedCteIds = new HashSet<>();
 
-  KeyOrigins(PlanNode plan, Catalog catalog) {
+  /**
+   * If {@code followsEqualities}, a column that an inner join or a filter equates with a key is one
+   * too.
+   */
+  KeyOrigins(PlanNode plan, Catalog catalog, boolean followsEqualities) {
+    this.followsEqualities = followsEqualities;
     this.catalog = catalog;
     visitPlan(plan);
   }
 
-  /** Returns the names of the domains that the values of {@code expression} come from, and {@link #OTHER}. */
+  /**
+   * Returns the names of the domains that the values of {@code expression} come from, and {@link
+   * #OTHER}.
+   */
   Set<String> collectOrigins(Expression expression) {
     if (expression instanceof Variable variable) {
       return originsByVariable.getOrDefault(variable, Set.of(OTHER));
     }
-    if (expression instanceof Expression.Cast cast && (keepsValues(cast) || collectOrigins(cast.operand()).isEmpty())) {
+    if (expression instanceof Expression.Cast cast
+        && (keepsValues(cast) || collectOrigins(cast.operand()).isEmpty())) {
       return collectOrigins(cast.operand());
     }
     if (expression instanceof Expression.Coalesce coalesce) {
       return mergeOrigins(coalesce.operands().stream());
     }
     if (expression instanceof Expression.Case choice) {
-      return mergeOrigins(Stream.concat(choice.branches().stream().map(Expression.When::result), Stream.of(choice.otherwise())));
+      return mergeOrigins(
+          Stream.concat(
+              choice.branches().stream().map(Expression.When::result),
+              Stream.of(choice.otherwise())));
     }
-    if (expression instanceof Expression.Subquery subquery && subquery.kind() == Expression.SubqueryKind.SCALAR) {
+    if (expression instanceof Expression.Subquery subquery
+        && subquery.kind() == Expression.SubqueryKind.SCALAR) {
       visitPlan(subquery.plan());
       return collectOrigins(subquery.plan().outputs().getFirst());
     }
-    return expression instanceof Expression.Constant constant && constant.value().isNull() ? Set.of() : Set.of(OTHER);
+    return expression instanceof Expression.Constant constant && constant.value().isNull()
+        ? Set.of()
+        : Set.of(OTHER);
   }
 
   /** A cast to {@code varchar(n)} truncates. */
   private static boolean keepsValues(Expression.Cast cast) {
-    return EraseDomains.areCompatible(cast.operand().type(), cast.type()) && !(cast.type().isString() && cast.type().precision() > 0);
+    return EraseDomains.areCompatible(cast.operand().type(), cast.type())
+        && !(cast.type().isString() && cast.type().precision() > 0);
   }
 
   private Set<String> mergeOrigins(Stream<Expression> expressions) {
-    return expressions.flatMap(expression -> collectOrigins(expression).stream()).collect(Collectors.toSet());
+    return expressions
+        .flatMap(expression -> collectOrigins(expression).stream())
+        .collect(Collectors.toSet());
   }
 
   private void visitPlan(PlanNode node) {
@@ -70,8 +92,17 @@ final class KeyOrigins {
     PlanNodes.getChildren(node).forEach(this::visitPlan);
     if (node instanceof PlanNode.Scan scan) {
       visitScan(scan);
+    } else if (node instanceof PlanNode.Filter filter) {
+      addEqualities(filter.predicate());
+    } else if (node instanceof PlanNode.Join join && join.kind() == PlanNode.JoinKind.INNER) {
+      addEqualities(join.condition());
     } else if (node instanceof PlanNode.Project project) {
-      project.assignments().forEach(assignment -> originsByVariable.put(assignment.variable(), collectOrigins(assignment.expression())));
+      project
+          .assignments()
+          .forEach(
+              assignment ->
+                  originsByVariable.put(
+                      assignment.variable(), collectOrigins(assignment.expression())));
     } else if (node instanceof PlanNode.UnionAll union) {
       addRows(Lists.mapAll(union.inputs(), PlanNode::outputs), node.outputs());
     } else if (node instanceof PlanNode.Recursion recursion) {
@@ -80,6 +111,30 @@ final class KeyOrigins {
       addRows(values.rows(), node.outputs());
     } else if (node instanceof PlanNode.Expand expand) {
       addRows(expand.projections(), node.outputs());
+    }
+  }
+
+  private void addEqualities(Expression condition) {
+    for (Expression conjunct :
+        followsEqualities ? Expressions.splitConjuncts(condition) : List.<Expression>of()) {
+      if (conjunct
+              instanceof
+              Expression.Comparison(ComparisonOperator operator, Expression left, Expression right)
+          && operator == ComparisonOperator.EQUAL) {
+        copyOrigins(left, right);
+        copyOrigins(right, left);
+      }
+    }
+  }
+
+  private void copyOrigins(Expression source, Expression target) {
+    if (target instanceof Expression.Cast cast && keepsValues(cast)) {
+      copyOrigins(source, cast.operand());
+    } else if (target instanceof Variable variable
+        && collectOrigins(variable).equals(Set.of(OTHER))
+        && !collectOrigins(source).contains(OTHER)
+        && EraseDomains.areCompatible(source.type(), variable.type())) {
+      originsByVariable.put(variable, collectOrigins(source));
     }
   }
 
@@ -102,7 +157,8 @@ final class KeyOrigins {
   private void addRows(List<? extends List<? extends Expression>> rows, List<Variable> outputs) {
     for (int index = 0; index < outputs.size(); index++) {
       int columnIndex = index;
-      originsByVariable.put(outputs.get(index), mergeOrigins(rows.stream().map(row -> row.get(columnIndex))));
+      originsByVariable.put(
+          outputs.get(index), mergeOrigins(rows.stream().map(row -> row.get(columnIndex))));
     }
   }
 }

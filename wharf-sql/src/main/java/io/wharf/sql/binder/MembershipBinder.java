@@ -1,23 +1,24 @@
 package io.wharf.sql.binder;
 
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.schema.EraseDomains;
+import io.wharf.schema.Field;
+import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TableKeys;
+import io.wharf.schema.TombstoneSet;
+import io.wharf.sql.ast.QualifiedName;
+import io.wharf.sql.parser.Parser;
+import io.wharf.type.Type;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.Set;
-import io.wharf.sql.parser.Parser;
-import io.wharf.error.WharfException;
-import io.wharf.sql.ast.QualifiedName;
-import io.wharf.schema.Field;
-import java.util.stream.Stream;
-import io.wharf.schema.TableDefinition;
-import io.wharf.schema.EraseDomains;
-import io.wharf.schema.TableKeys;
 import java.util.List;
-import java.util.stream.Collectors;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
-import io.wharf.error.SqlState;
-import io.wharf.schema.TombstoneSet;
-import io.wharf.type.Type;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
 /**
  * Decides which erase domain a table joins. It only edits the definition: the commit of the
  * transaction applies the domain's erasures to the rows.
@@ -31,11 +32,12 @@ final class MembershipBinder {
 
   /** Sets {@code options}, and {@code erase_domain} after the {@code erase_key} that it needs. */
   void setOptions(TableDefinitionBuilder builder, Map<String, String> options) {
-    options.forEach((name, value) -> {
-      if (!name.equals(EraseDomains.OPTION)) {
-        builder.setOption(name, value);
-      }
-    });
+    options.forEach(
+        (name, value) -> {
+          if (!name.equals(EraseDomains.OPTION)) {
+            builder.setOption(name, value);
+          }
+        });
     String domainName = options.get(EraseDomains.OPTION);
     if (domainName == null) {
       return;
@@ -53,17 +55,31 @@ final class MembershipBinder {
       QualifiedName name = Parser.parseName(text);
       return name.schemaName() == null ? name.name() : text;
     } catch (WharfException e) {
-      throw new WharfException(SqlState.INVALID_PARAMETER_VALUE,
-          "invalid value \"%s\" for table option \"erase_domain\": %s".formatted(text, e.getMessage()), e);
+      throw new WharfException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "invalid value \"%s\" for table option \"erase_domain\": %s"
+              .formatted(text, e.getMessage()),
+          e);
     }
   }
 
-  /** Sets the options of a table with the columns of {@code source}, and with its sets if {@code copiesKeys}. */
-  void setLikeOptions(TableDefinitionBuilder builder, Map<String, String> options, TableDefinition source, boolean copiesKeys) {
-    setCopyOptions(builder, options,
+  /**
+   * Sets the options of a table with the columns of {@code source}, and with its sets if {@code
+   * copiesKeys}.
+   */
+  void setLikeOptions(
+      TableDefinitionBuilder builder,
+      Map<String, String> options,
+      TableDefinition source,
+      boolean copiesKeys) {
+    setCopyOptions(
+        builder,
+        options,
         DomainBinder.findDomainOf(source, catalog) == null
             ? Map.of()
-            : Map.of(EraseBinder.requireEraseKey(source).name(), Set.of(EraseDomains.getDomainName(source))));
+            : Map.of(
+                EraseBinder.requireEraseKey(source).name(),
+                Set.of(EraseDomains.getDomainName(source))));
     TableDefinition table = builder.build();
     if (copiesKeys && EraseDomains.isMember(table) && EraseDomains.isMember(source)) {
       joinDomain(builder, source, EraseDomains.isCopy(table));
@@ -71,28 +87,48 @@ final class MembershipBinder {
   }
 
   /** Sets the options of the table that stores {@code query}. */
-  void setQueryOptions(TableDefinitionBuilder builder, Map<String, String> options, BoundQuery query) {
-    KeyOrigins origins = new KeyOrigins(query.plan(), catalog);
-    Map<String, Set<String>> originsByColumn = new LinkedHashMap<>();
-    query.columns().forEach(column -> originsByColumn.put(column.name(), origins.collectOrigins(column.value())));
-    originsByColumn.values().removeIf(names -> names.stream().allMatch(KeyOrigins.OTHER::equals));
-    setCopyOptions(builder, options, originsByColumn);
+  void setQueryOptions(
+      TableDefinitionBuilder builder, Map<String, String> options, BoundQuery query) {
+    Map<String, Set<String>> copies = findKeyColumns(query, false);
+    setCopyOptions(builder, options, copies.isEmpty() ? findKeyColumns(query, true) : copies);
   }
 
-  /** {@code originsByColumn} has the columns that may hold a member's keys: see {@link KeyOrigins}. */
-  private void setCopyOptions(TableDefinitionBuilder builder, Map<String, String> options, Map<String, Set<String>> originsByColumn) {
+  private Map<String, Set<String>> findKeyColumns(BoundQuery query, boolean followsEqualities) {
+    KeyOrigins origins = new KeyOrigins(query.plan(), catalog, followsEqualities);
+    Map<String, Set<String>> originsByColumn = new LinkedHashMap<>();
+    query
+        .columns()
+        .forEach(
+            column -> originsByColumn.put(column.name(), origins.collectOrigins(column.value())));
+    originsByColumn.values().removeIf(names -> names.stream().allMatch(KeyOrigins.OTHER::equals));
+    return originsByColumn;
+  }
+
+  /**
+   * {@code originsByColumn} has the columns that may hold a member's keys: see {@link KeyOrigins}.
+   */
+  private void setCopyOptions(
+      TableDefinitionBuilder builder,
+      Map<String, String> options,
+      Map<String, Set<String>> originsByColumn) {
     setOptions(builder, options);
     TableDefinition table = builder.build();
-    if (originsByColumn.isEmpty() || options.containsKey(EraseDomains.OPTION) || TableDefinition.isTemporarySchema(table.schemaName())) {
+    if (originsByColumn.isEmpty()
+        || options.containsKey(EraseDomains.OPTION)
+        || TableDefinition.isTemporarySchema(table.schemaName())) {
       return;
     }
     Field key = TableKeys.findEraseKey(table);
     String columnName = key == null ? originsByColumn.keySet().iterator().next() : key.name();
     Set<String> domainNames = originsByColumn.getOrDefault(columnName, Set.of());
     if (domainNames.size() != 1 || (key == null && originsByColumn.size() > 1)) {
-      throw WharfException.format(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+      throw WharfException.format(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "table \"%s\" would get the keys of an erase domain in %s, so its membership is ambiguous: set the options erase_key and erase_domain, or erase_domain = '' for a copy that no erasure reaches",
-          table.name(), originsByColumn.keySet().stream().map(name -> "column \"" + name + "\"").collect(Collectors.joining(" and ")));
+          table.name(),
+          originsByColumn.keySet().stream()
+              .map(name -> "column \"" + name + "\"")
+              .collect(Collectors.joining(" and ")));
     }
     builder.setEraseKey(List.of(builder.resolveField(columnName).id()));
     joinDomain(builder, DomainBinder.resolveDomain(domainNames.iterator().next(), catalog), true);
@@ -120,18 +156,29 @@ final class MembershipBinder {
   private static void requireJoinable(TableDefinition table, TableDefinition domain) {
     String domainName = EraseDomains.getDomainName(domain);
     if (TableDefinition.isTemporarySchema(table.schemaName())) {
-      throw WharfException.format(SqlState.FEATURE_NOT_SUPPORTED,
-          "temporary table \"%s\" cannot join erase domain \"%s\", because only its session may change it", table.name(), domainName);
+      throw WharfException.format(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "temporary table \"%s\" cannot join erase domain \"%s\", because only its session may change it",
+          table.name(),
+          domainName);
     }
     Field key = TableKeys.findEraseKey(table);
     if (key == null) {
-      throw WharfException.format(SqlState.INVALID_PARAMETER_VALUE,
-          "table \"%s\" needs the option erase_key to join erase domain \"%s\"", table.name(), domainName);
+      throw WharfException.format(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "table \"%s\" needs the option erase_key to join erase domain \"%s\"",
+          table.name(),
+          domainName);
     }
     Type domainType = domain.fields().getFirst().type();
     if (!EraseDomains.areCompatible(key.type(), domainType)) {
-      throw WharfException.format(SqlState.DATATYPE_MISMATCH,
-          "erase_key column \"%s\" is of type %s, but erase domain \"%s\" is of type %s", key.name(), key.type(), domainName, domainType);
+      throw WharfException.format(
+          SqlState.DATATYPE_MISMATCH,
+          "erase_key column \"%s\" is of type %s, but erase domain \"%s\" is of type %s",
+          key.name(),
+          key.type(),
+          domainName,
+          domainType);
     }
   }
 
@@ -142,16 +189,29 @@ final class MembershipBinder {
   TableDefinition restoreMember(TableDefinition copy, LongSupplier idAllocator) {
     TableDefinition domain = DomainBinder.findDomainOf(copy, catalog);
     if (domain == null) {
-      throw WharfException.format(SqlState.UNDEFINED_OBJECT,
-          "cannot restore table \"%s\", because its erase domain \"%s\" was dropped: copy the version with CREATE TABLE AS", copy.name(), EraseDomains.getDomainName(copy));
+      throw WharfException.format(
+          SqlState.UNDEFINED_OBJECT,
+          "cannot restore table \"%s\", because its erase domain \"%s\" was dropped: copy the version with CREATE TABLE AS",
+          copy.name(),
+          EraseDomains.getDomainName(copy));
     }
-    Stream<TombstoneSet> ownSets = EraseDomains.listMissingSets(domain, copy).stream().map(TombstoneSet::secret).distinct()
-        .map(secret -> new TombstoneSet(idAllocator.getAsLong(), secret));
-    return EraseDomains.replaceMembership(copy, Stream.concat(TableKeys.listTombstoneSets(domain).stream(), ownSets).toList(), EraseDomains.isCopy(copy)).copyWithId(copy.id());
+    Stream<TombstoneSet> ownSets =
+        EraseDomains.listMissingSets(domain, copy).stream()
+            .map(TombstoneSet::secret)
+            .distinct()
+            .map(secret -> new TombstoneSet(idAllocator.getAsLong(), secret));
+    return EraseDomains.replaceMembership(
+            copy,
+            Stream.concat(TableKeys.listTombstoneSets(domain).stream(), ownSets).toList(),
+            EraseDomains.isCopy(copy))
+        .copyWithId(copy.id());
   }
 
   private static WharfException createChangeError(TableDefinition member) {
-    return WharfException.format(SqlState.FEATURE_NOT_SUPPORTED,
-        "table \"%s\" cannot leave erase domain \"%s\", because its erased keys could be loaded again", member.name(), EraseDomains.getDomainName(member));
+    return WharfException.format(
+        SqlState.FEATURE_NOT_SUPPORTED,
+        "table \"%s\" cannot leave erase domain \"%s\", because its erased keys could be loaded again",
+        member.name(),
+        EraseDomains.getDomainName(member));
   }
 }

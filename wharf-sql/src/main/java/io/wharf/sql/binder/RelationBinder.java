@@ -62,10 +62,10 @@ final class RelationBinder {
                     : createScan(table, version, List.of(), state));
           }
           case Catalog.View(ViewDefinition view) -> bindGuardedView(view, name.position(), state);
-          case Catalog.Empty(List<ResultColumn> columns) ->
-              bindEmptyRelation(columns, state);
-          case Catalog.External external when external.equals(ErasureRequestsView.RELATION) -> ErasureRequestsView.bindRows(state);
-case Catalog.External(String sourceName, List<ResultColumn> columns, long rowCount) ->
+          case Catalog.Empty(List<ResultColumn> columns) -> bindEmptyRelation(columns, state);
+          case Catalog.External external when external.equals(ErasureRequestsView.RELATION) ->
+              ErasureRequestsView.bindRows(state);
+          case Catalog.External(String sourceName, List<ResultColumn> columns, long rowCount) ->
               exposeOutputs(createExternalInput(sourceName, columns, false, rowCount, state));
         };
     return createSource(
@@ -140,10 +140,13 @@ case Catalog.External(String sourceName, List<ResultColumn> columns, long rowCou
   }
 
   static BoundQuery bindEmptyRelation(List<ResultColumn> columns, BindState state) {
-return exposeOutputs(new PlanNode.Values(List.of(), Lists.mapAll(columns, column -> state.allocateVariable(column.name(), column.type()))));
-}
+    return exposeOutputs(
+        new PlanNode.Values(
+            List.of(),
+            Lists.mapAll(columns, column -> state.allocateVariable(column.name(), column.type()))));
+  }
 
-private static BoundQuery exposeOutputs(PlanNode plan) {
+  private static BoundQuery exposeOutputs(PlanNode plan) {
     return new BoundQuery(
         plan, Lists.mapAll(plan.outputs(), output -> new NamedValue(output.name(), output)));
   }

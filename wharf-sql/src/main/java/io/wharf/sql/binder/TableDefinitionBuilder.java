@@ -1,12 +1,11 @@
 package io.wharf.sql.binder;
 
-import io.wharf.schema.TombstoneSet;
-import io.wharf.schema.EraseDomains;
 import static io.wharf.schema.FieldNames.LATER_HOLDERS_PREFIX;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.schema.EraseDomains;
 import io.wharf.schema.Field;
 import io.wharf.schema.FieldNames;
 import io.wharf.schema.PartitionField;
@@ -16,6 +15,7 @@ import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableIndex;
 import io.wharf.schema.TableKeys;
 import io.wharf.schema.TableProperty;
+import io.wharf.schema.TombstoneSet;
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.collection.Lists;
 import io.wharf.sql.parser.Parser;
@@ -299,10 +299,10 @@ final class TableDefinitionBuilder {
   }
 
   void setMembership(String domainName, List<TombstoneSet> sets, boolean isCopy) {
-EraseDomains.putMembership(properties, domainName, sets, isCopy);
-}
+    EraseDomains.putMembership(properties, domainName, sets, isCopy);
+  }
 
-void copyEraseSecret(TableDefinition source) {
+  void copyEraseSecret(TableDefinition source) {
     properties.put(
         TableKeys.ERASE_SECRET, requireNonNull(source.properties().get(TableKeys.ERASE_SECRET)));
   }

@@ -262,8 +262,10 @@ final class AccessParser {
       if (tokens.accept("schema")) {
         return new AccessCommand.Schemas(tokens.parseList(tokens::expectIdentifier));
       }
-      if (tokens.accept("erase", "domain")) { return new AccessCommand.EraseDomain(tokens.expectIdentifier()); }
-if (tokens.accept("database")) {
+      if (tokens.accept("erase", "domain")) {
+        return new AccessCommand.EraseDomain(tokens.expectIdentifier());
+      }
+      if (tokens.accept("database")) {
         return new AccessCommand.Database(tokens.expectIdentifier());
       }
       if (tokens.peek().isKeywordIn(UNSUPPORTED_OBJECTS)) {

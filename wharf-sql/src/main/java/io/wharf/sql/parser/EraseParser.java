@@ -1,10 +1,11 @@
 package io.wharf.sql.parser;
 
 import io.wharf.sql.ast.AccessCommand;
-import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.Command;
-import io.wharf.sql.ast.Statement;
 import io.wharf.sql.ast.Expr;
+import io.wharf.sql.ast.QualifiedName;
+import io.wharf.sql.ast.Statement;
+
 /** Parses ERASE, and CREATE, ALTER and DROP of an erase domain. */
 final class EraseParser {
   private final TokenStream tokens;
@@ -16,7 +17,10 @@ final class EraseParser {
   }
 
   static boolean startsCommand(TokenStream tokens) {
-    return tokens.isAt("erase") || tokens.isAt("create", "erase") || tokens.isAt("alter", "erase") || tokens.isAt("drop", "erase");
+    return tokens.isAt("erase")
+        || tokens.isAt("create", "erase")
+        || tokens.isAt("alter", "erase")
+        || tokens.isAt("drop", "erase");
   }
 
   Statement parseCommand() {
@@ -43,7 +47,8 @@ final class EraseParser {
     }
     String name = tokens.expectIdentifier();
     if (tokens.isAt("owner")) {
-      return new AccessParser(tokens).parseOwner("ALTER ERASE DOMAIN", new AccessCommand.EraseDomain(name));
+      return new AccessParser(tokens)
+          .parseOwner("ALTER ERASE DOMAIN", new AccessCommand.EraseDomain(name));
     }
     tokens.expect("add", "erasures", "from");
     return new Command.ExtendDomain(name, tokens.parseQualifiedName());
@@ -56,7 +61,8 @@ final class EraseParser {
       String name = tokens.expectIdentifier();
       tokens.expect("where");
       Expr condition = expressions.parseExpression();
-      return new Command.EraseFromDomain(name, condition, tokens.accept("request") ? expressions.parseExpression() : null);
+      return new Command.EraseFromDomain(
+          name, condition, tokens.accept("request") ? expressions.parseExpression() : null);
     }
     QualifiedName table = tokens.parseQualifiedName();
     if (tokens.accept("like")) {

@@ -94,8 +94,10 @@ public final class Parser {
     if (first.isKeywordIn(SessionCommandParser.KEYWORDS)) {
       return new SessionCommandParser(tokens).parseSessionCommand();
     }
-    if (EraseParser.startsCommand(tokens)) { return new EraseParser(tokens, queries).parseCommand(); }
-if (AccessParser.startsCommand(tokens)) {
+    if (EraseParser.startsCommand(tokens)) {
+      return new EraseParser(tokens, queries).parseCommand();
+    }
+    if (AccessParser.startsCommand(tokens)) {
       return new AccessParser(tokens).parseCommand();
     }
     return switch (first.kind() == Token.Kind.WORD ? first.text() : "") {
@@ -122,7 +124,7 @@ if (AccessParser.startsCommand(tokens)) {
         tokens.accept("table");
         yield new Command.Optimize(tokens.parseQualifiedName(), tokens.accept("purge"));
       }
-      
+
       case "restore" -> parseRestore();
       case "analyze", "analyse" -> {
         tokens.next();

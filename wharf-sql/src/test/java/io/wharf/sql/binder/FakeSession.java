@@ -1,11 +1,11 @@
 package io.wharf.sql.binder;
 
-import io.wharf.schema.TombstoneSet;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TombstoneSet;
 import io.wharf.schema.ViewDefinition;
 import io.wharf.sql.ast.SessionCommand;
 import io.wharf.sql.ast.Statement;
@@ -118,15 +118,21 @@ public final class FakeSession implements BindContext, Catalog {
   }
 
   @Override
-public @Nullable TableDefinition findDomain(String name) { return null; }
+  public @Nullable TableDefinition findDomain(String name) {
+    return null;
+  }
 
-@Override
-public List<TableDefinition> listMembers(TableDefinition domain) { return List.of(); }
+  @Override
+  public List<TableDefinition> listMembers(TableDefinition domain) {
+    return List.of();
+  }
 
-@Override
-public boolean hasTombstones(TombstoneSet set) { return false; }
+  @Override
+  public boolean hasTombstones(TombstoneSet set) {
+    return false;
+  }
 
-@Override
+  @Override
   public boolean mayViolateNotNull(long tableId, ScanVersion version) {
     return false;
   }

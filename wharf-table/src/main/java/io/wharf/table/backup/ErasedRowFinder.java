@@ -1,6 +1,5 @@
 package io.wharf.table.backup;
 
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -25,6 +24,7 @@ import io.wharf.vector.ColumnVector;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
@@ -137,17 +137,20 @@ final class ErasedRowFinder {
 
   /** The result is not thread-safe. */
   private Predicate<Value> createKeyPredicate() {
-    Predicate<Value> isErased = sets.stream().<Predicate<Value>>map(set -> {
-KeyedHash hasher = new KeyedHash(set.getSecret());
-return key -> set.getHashes().contains(hashKey(hasher, key));
-}).reduce(_ -> false, Predicate::or);
+    Predicate<Value> isErased =
+        sets.stream()
+            .<Predicate<Value>>map(
+                set -> {
+                  KeyedHash hasher = new KeyedHash(set.getSecret());
+                  return key -> set.getHashes().contains(hashKey(hasher, key));
+                })
+            .reduce(_ -> false, Predicate::or);
     Map<Value, Boolean> isErasedByKey = new HashMap<>();
     return key -> {
       if (isErasedByKey.size() == MAX_CACHED_KEY_COUNT) {
         isErasedByKey.clear();
       }
-      return !key.isNull()
-          && isErasedByKey.computeIfAbsent(key, isErased::test);
+      return !key.isNull() && isErasedByKey.computeIfAbsent(key, isErased::test);
     };
   }
 

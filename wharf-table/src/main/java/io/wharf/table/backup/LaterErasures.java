@@ -1,22 +1,20 @@
 package io.wharf.table.backup;
 
-import io.wharf.table.DomainIndex;
-import io.wharf.schema.TombstoneSet;
-import java.util.TreeMap;
-import io.wharf.schema.EraseDomains;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.schema.EraseDomains;
 import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
 import io.wharf.schema.TableKind;
+import io.wharf.schema.TombstoneSet;
 import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
 import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.DeletionVector;
-import io.wharf.storage.file.FileVersion;
+import io.wharf.table.DomainIndex;
 import io.wharf.table.ErasureRetention;
 import io.wharf.table.Snapshot;
 import io.wharf.table.SnapshotEditor;
@@ -39,6 +37,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -67,8 +66,8 @@ final class LaterErasures {
   private final Map<String, String> sourceNames = new HashMap<>();
   private final List<Change> changes = new ArrayList<>();
   private final Map<Long, RestoredSet> setsById = new TreeMap<>();
-private final Set<Long> addedDomainIds = new HashSet<>();
-private final Set<String> unprovenCauses = new TreeSet<>();
+  private final Set<Long> addedDomainIds = new HashSet<>();
+  private final Set<String> unprovenCauses = new TreeSet<>();
 
   private LaterErasures(Snapshot saved, byte[] savedBytes, ObjectStore source, ObjectStore target)
       throws IOException {
@@ -119,9 +118,11 @@ private final Set<String> unprovenCauses = new TreeSet<>();
     for (TableState table : saved.getTables()) {
       if (TableKind.of(table.getDefinition()) == TableKind.USER) {
         erasures.addChanges(table);
-} else if (EraseDomains.isDomain(table.getDefinition())) { erasures.addDomain(table.getDefinition()); }
-}
-erasures.addTombstoneFiles();
+      } else if (EraseDomains.isDomain(table.getDefinition())) {
+        erasures.addDomain(table.getDefinition());
+      }
+    }
+    erasures.addTombstoneFiles();
     if (!allowsUnproven && !erasures.unprovenCauses.isEmpty()) {
       throw WharfException.format(
           SqlState.FEATURE_NOT_SUPPORTED,
@@ -185,7 +186,8 @@ erasures.addTombstoneFiles();
     } else {
       checkDroppedTombstones(definition, successors);
     }
-    List<RestoredSet> sets = TableKeys.listTombstoneSets(definition).stream().map(this::getSet).toList();
+    List<RestoredSet> sets =
+        TableKeys.listTombstoneSets(definition).stream().map(this::getSet).toList();
     if (isMember) {
       sets.forEach(RestoredSet::addLaterFiles);
     }
@@ -195,7 +197,8 @@ erasures.addTombstoneFiles();
       owners.addFirst(present.getDefinition());
     }
     owners.forEach(owner -> addTombstones(definition, sets, owner));
-    long addedKeyCount = sets.stream().mapToLong(set -> set.countKeysOutside(table.getDefinition())).sum();
+    long addedKeyCount =
+        sets.stream().mapToLong(set -> set.countKeysOutside(table.getDefinition())).sum();
     if (!definition.equals(table.getDefinition()) && (isMember || addedKeyCount > 0)) {
       changes.add(new Change.AlterTable(definition));
     }
@@ -212,7 +215,8 @@ erasures.addTombstoneFiles();
     if (addedKeyCount == 0 && positionDeletes.isEmpty()) {
       return;
     }
-    changes.add(new Change.WriteRows(tableId, definition.schemaVersion(), List.of(), positionDeletes));
+    changes.add(
+        new Change.WriteRows(tableId, definition.schemaVersion(), List.of(), positionDeletes));
     changes.add(Change.Erase.of(tableId, Math.max(1, addedKeyCount)));
     if (!getReassignments(tableId).bounds().isEmpty()) {
       // The restored warehouse lacks that history, which it must report as a source of erasures.
@@ -220,10 +224,16 @@ erasures.addTombstoneFiles();
     }
   }
 
-  /** Adds to {@code sets}, which are those of {@code table}, what {@code owner} has in {@code newer}. */
+  /**
+   * Adds to {@code sets}, which are those of {@code table}, what {@code owner} has in {@code
+   * newer}.
+   */
   private void addTombstones(TableDefinition table, List<RestoredSet> sets, TableDefinition owner) {
     boolean isMember = EraseDomains.isMember(table);
-    for (TombstoneSet ownerSet : isMember ? EraseDomains.listMissingSets(table, owner) : TableKeys.listTombstoneSets(owner)) {
+    for (TombstoneSet ownerSet :
+        isMember
+            ? EraseDomains.listMissingSets(table, owner)
+            : TableKeys.listTombstoneSets(owner)) {
       for (DataFile file : RestoredSet.listFiles(newer, ownerSet)) {
         Set<Value> hashes = ErasedRowFinder.readHashes(source, file);
         hashes.removeIf(hash -> sets.stream().anyMatch(set -> set.getHashes().contains(hash)));
@@ -231,7 +241,10 @@ erasures.addTombstoneFiles();
           continue;
         }
         if (owner.id() != table.id()) {
-          addUnprovenCause(table, "probably was replaced by a table that has erasures, \"%s.%s\"".formatted(owner.schemaName(), owner.name()));
+          addUnprovenCause(
+              table,
+              "probably was replaced by a table that has erasures, \"%s.%s\""
+                  .formatted(owner.schemaName(), owner.name()));
         }
         if (!isMember && !sets.isEmpty() && sets.getFirst().getSecret().equals(ownerSet.secret())) {
           sets.getFirst().addFile(file, hashes);
@@ -242,7 +255,10 @@ erasures.addTombstoneFiles();
     }
   }
 
-  /** Gives the restored warehouse the domain of {@code table}, which is that domain or a member, as in {@code newer}. */
+  /**
+   * Gives the restored warehouse the domain of {@code table}, which is that domain or a member, as
+   * in {@code newer}.
+   */
   private void addDomain(TableDefinition table) {
     TableDefinition domain = new DomainIndex(newer).findDomainOf(table);
     if (domain == null) {
@@ -258,25 +274,34 @@ erasures.addTombstoneFiles();
     if (known == null) {
       changes.add(new Change.CreateTable(domain));
     } else if (!EraseDomains.listMissingSets(known.getDefinition(), domain).isEmpty()) {
-      changes.add(new Change.AlterTable(EraseDomains.addSets(known.getDefinition(), TableKeys.listTombstoneSets(domain))));
+      changes.add(
+          new Change.AlterTable(
+              EraseDomains.addSets(known.getDefinition(), TableKeys.listTombstoneSets(domain))));
     }
     TableKeys.listTombstoneSets(domain).forEach(set -> getSet(set).addLaterFiles());
   }
 
   private RestoredSet getSet(TombstoneSet set) {
-    return setsById.computeIfAbsent(set.id(), _ -> new RestoredSet(set, saved, target, newer, source));
+    return setsById.computeIfAbsent(
+        set.id(), _ -> new RestoredSet(set, saved, target, newer, source));
   }
 
   /** Follows the changes that create the sets. */
   private void addTombstoneFiles() {
-    setsById.forEach((id, set) -> {
-      if (!set.getAddedFiles().isEmpty()) {
-        TableDefinition tombstones = TableKind.KEY_TOMBSTONES.describeTable(id);
-        changes.add(new Change.WriteRows(tombstones.id(), tombstones.schemaVersion(), set.getAddedFiles().stream().map(file -> addTombstoneFile(id, file)).toList(), Map.of()));
-        // The tables that use the set have their own batches.
-        changes.add(Change.Erase.of(tombstones.id(), 0));
-      }
-    });
+    setsById.forEach(
+        (id, set) -> {
+          if (!set.getAddedFiles().isEmpty()) {
+            TableDefinition tombstones = TableKind.KEY_TOMBSTONES.describeTable(id);
+            changes.add(
+                new Change.WriteRows(
+                    tombstones.id(),
+                    tombstones.schemaVersion(),
+                    set.getAddedFiles().stream().map(file -> addTombstoneFile(id, file)).toList(),
+                    Map.of()));
+            // The tables that use the set have their own batches.
+            changes.add(Change.Erase.of(tombstones.id(), 0));
+          }
+        });
   }
 
   /** The backup may hold the keys in the column that the erase key's column has replaced. */
@@ -298,16 +323,22 @@ erasures.addTombstoneFiles();
 
   /**
    * Returns {@code table} with the erase key and secret that it has in {@code newer}. They change
-   * only while a table has no tombstones, so the backup has none under another secret. A member gets all sets of its domain, even if it has been dropped.
+   * only while a table has no tombstones, so the backup has none under another secret. A member
+   * gets all sets of its domain, even if it has been dropped.
    */
   private TableDefinition adoptEraseKey(TableDefinition table) {
     TableState present = newer.findTable(table.id());
     if (present == null) {
- TableDefinition domain = EraseDomains.isMember(table) ? new DomainIndex(newer).findDomainOf(table) : null;
- return domain == null ? table : EraseDomains.addSets(table, TableKeys.listTombstoneSets(domain));
-}
-List<TombstoneSet> sets = TableKeys.listTombstoneSets(present.getDefinition());
-if (sets.equals(TableKeys.listTombstoneSets(table))) { return table; }
+      TableDefinition domain =
+          EraseDomains.isMember(table) ? new DomainIndex(newer).findDomainOf(table) : null;
+      return domain == null
+          ? table
+          : EraseDomains.addSets(table, TableKeys.listTombstoneSets(domain));
+    }
+    List<TombstoneSet> sets = TableKeys.listTombstoneSets(present.getDefinition());
+    if (sets.equals(TableKeys.listTombstoneSets(table))) {
+      return table;
+    }
     Field key = TableKeys.findEraseKey(present.getDefinition());
     if (key == null || !table.hasField(key.id())) {
       return table;
@@ -317,15 +348,16 @@ if (sets.equals(TableKeys.listTombstoneSets(table))) { return table; }
       properties.put(name, requireNonNull(present.getDefinition().properties().get(name)));
     }
     if (EraseDomains.isMember(present.getDefinition())) {
- String domainName = EraseDomains.getDomainName(present.getDefinition());
- TableDefinition namesake = new DomainIndex(saved).findDomain(domainName);
- if (namesake != null && namesake.id() != sets.getFirst().id()) {
-  addUnprovenCause(table, "joined an erase domain that replaced another of its name");
-  return table;
- }
- EraseDomains.putMembership(properties, domainName, sets, EraseDomains.isCopy(present.getDefinition()));
-}
-return table.withProperties(properties);
+      String domainName = EraseDomains.getDomainName(present.getDefinition());
+      TableDefinition namesake = new DomainIndex(saved).findDomain(domainName);
+      if (namesake != null && namesake.id() != sets.getFirst().id()) {
+        addUnprovenCause(table, "joined an erase domain that replaced another of its name");
+        return table;
+      }
+      EraseDomains.putMembership(
+          properties, domainName, sets, EraseDomains.isCopy(present.getDefinition()));
+    }
+    return table.withProperties(properties);
   }
 
   private void checkDroppedTombstones(TableDefinition table, TableSuccessors successors) {
@@ -418,5 +450,4 @@ return table.withProperties(properties);
         "cannot repeat the erasures of table \"%s.%s\": since the backup it %s"
             .formatted(table.schemaName(), table.name(), cause));
   }
-
 }

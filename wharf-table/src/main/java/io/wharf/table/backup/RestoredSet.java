@@ -1,19 +1,22 @@
 package io.wharf.table.backup;
 
-import io.wharf.schema.TableKeys;
-import java.util.HashSet;
-import io.wharf.table.TableState;
-import io.wharf.table.Snapshot;
-import io.wharf.schema.TombstoneSet;
-import java.util.ArrayList;
 import io.wharf.schema.TableDefinition;
-import java.util.Set;
+import io.wharf.schema.TableKeys;
+import io.wharf.schema.TombstoneSet;
 import io.wharf.storage.ObjectStore;
-import io.wharf.type.Value;
 import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.FileVersion;
+import io.wharf.table.Snapshot;
+import io.wharf.table.TableState;
+import io.wharf.type.Value;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-/** One set of tombstones of a restore: the backup's, and those that are added from a newer snapshot. */
+import java.util.Set;
+
+/**
+ * One set of tombstones of a restore: the backup's, and those that are added from a newer snapshot.
+ */
 final class RestoredSet {
   private final TombstoneSet set;
   private final Snapshot newer;
@@ -23,24 +26,33 @@ final class RestoredSet {
   private final int savedCount;
   private boolean hasLaterFiles;
 
-  RestoredSet(TombstoneSet set, Snapshot saved, ObjectStore savedStore, Snapshot newer, ObjectStore newerStore) {
+  RestoredSet(
+      TombstoneSet set,
+      Snapshot saved,
+      ObjectStore savedStore,
+      Snapshot newer,
+      ObjectStore newerStore) {
     this.set = set;
     this.newer = newer;
     this.newerStore = newerStore;
-    listFiles(saved, set).forEach(file -> hashes.addAll(ErasedRowFinder.readHashes(savedStore, file)));
+    listFiles(saved, set)
+        .forEach(file -> hashes.addAll(ErasedRowFinder.readHashes(savedStore, file)));
     savedCount = hashes.size();
   }
 
   static List<DataFile> listFiles(Snapshot snapshot, TombstoneSet set) {
     TableState tombstones = snapshot.findTable(set.describeTable().id());
-    return tombstones == null ? List.of() : tombstones.getFiles().stream().map(FileVersion::file).toList();
+    return tombstones == null
+        ? List.of()
+        : tombstones.getFiles().stream().map(FileVersion::file).toList();
   }
 
   /** Adds what the same set has in the newer snapshot. Only the first call reads it. */
   void addLaterFiles() {
     if (!hasLaterFiles) {
       hasLaterFiles = true;
-      listFiles(newer, set).forEach(file -> addFile(file, ErasedRowFinder.readHashes(newerStore, file)));
+      listFiles(newer, set)
+          .forEach(file -> addFile(file, ErasedRowFinder.readHashes(newerStore, file)));
     }
   }
 
@@ -53,7 +65,8 @@ final class RestoredSet {
 
   /** Counts the keys that the backup did not yet erase from {@code savedTable}. */
   long countKeysOutside(TableDefinition savedTable) {
-    return hashes.size() - (TableKeys.listTombstoneSets(savedTable).contains(set) ? savedCount : 0);
+    return (long) hashes.size()
+        - (TableKeys.listTombstoneSets(savedTable).contains(set) ? savedCount : 0);
   }
 
   String getSecret() {

@@ -1,8 +1,8 @@
 package io.wharf.table.backup;
 
-import io.wharf.schema.TableKind;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
+import io.wharf.schema.TableKind;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.model.ErasureBatch;
@@ -18,7 +18,7 @@ record TableSuccessors(TableDefinition table, Snapshot saved, Snapshot newer) {
     return newer.getTables().stream()
         .map(TableState::getDefinition)
         .filter(other -> TableKind.of(other) == TableKind.USER)
-.filter(other -> TableKeys.findEraseKey(other) != null && isCandidate(other.id()))
+        .filter(other -> TableKeys.findEraseKey(other) != null && isCandidate(other.id()))
         .filter(
             other ->
                 hasSameName(other, table)

@@ -1,7 +1,5 @@
 package io.wharf.table.commit;
 
-import io.wharf.table.DomainIndex;
-import java.util.ArrayList;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Privilege;
@@ -10,6 +8,7 @@ import io.wharf.schema.TableIndex;
 import io.wharf.schema.TableKind;
 import io.wharf.schema.ViewDefinition;
 import io.wharf.table.AdoptionRule;
+import io.wharf.table.DomainIndex;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.model.Change;
@@ -17,6 +16,7 @@ import io.wharf.table.model.DigestBuilder;
 import io.wharf.table.model.ErasureGuard;
 import io.wharf.table.model.Role;
 import io.wharf.table.model.Securable;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
@@ -161,44 +161,51 @@ public sealed interface CatalogRead {
   }
 
   /** The erase domain that has a name, and its members if {@code includesMembers}. */
-record EraseDomain(String name, boolean includesMembers, String digest) implements CatalogRead {
- public static EraseDomain of(String name, boolean includesMembers, Snapshot snapshot) {
-  DomainIndex index = new DomainIndex(snapshot);
-  List<TableDefinition> tables = new ArrayList<>();
-  TableDefinition domain = index.findDomain(name);
-  if (domain != null) {
-   tables.add(domain);
-   tables.addAll(includesMembers ? index.listMembers(domain.id()) : List.of());
+  record EraseDomain(String name, boolean includesMembers, String digest) implements CatalogRead {
+    public static EraseDomain of(String name, boolean includesMembers, Snapshot snapshot) {
+      DomainIndex index = new DomainIndex(snapshot);
+      List<TableDefinition> tables = new ArrayList<>();
+      TableDefinition domain = index.findDomain(name);
+      if (domain != null) {
+        tables.add(domain);
+        tables.addAll(includesMembers ? index.listMembers(domain.id()) : List.of());
+      }
+      return new EraseDomain(
+          name,
+          includesMembers,
+          DigestBuilder.computeDigest(
+              tables.stream()
+                  .map(table -> table.id() + ":" + table.schemaVersion())
+                  .toArray(String[]::new)));
+    }
+
+    @Override
+    public boolean holdsIn(Snapshot snapshot) {
+      return equals(of(name, includesMembers, snapshot));
+    }
+
+    @Override
+    public String describeViolation() {
+      return "erase domain \"%s\"%s was created, altered or dropped"
+          .formatted(name, includesMembers ? " or a member" : "");
+    }
   }
-  return new EraseDomain(name, includesMembers, DigestBuilder.computeDigest(tables.stream().map(table -> table.id() + ":" + table.schemaVersion()).toArray(String[]::new)));
- }
 
- @Override
- public boolean holdsIn(Snapshot snapshot) {
-  return equals(of(name, includesMembers, snapshot));
- }
+  /** The table {@code tableId} of {@code TableKind.KEY_TOMBSTONES} is absent or empty. */
+  record NoTombstones(long tableId) implements CatalogRead {
+    @Override
+    public boolean holdsIn(Snapshot snapshot) {
+      TableState tombstones = snapshot.findTable(tableId);
+      return tombstones == null || tombstones.getLiveRowCount() == 0;
+    }
 
- @Override
- public String describeViolation() {
-  return "erase domain \"%s\"%s was created, altered or dropped".formatted(name, includesMembers ? " or a member" : "");
- }
-}
+    @Override
+    public String describeViolation() {
+      return "keys were erased from a table that joins an erase domain";
+    }
+  }
 
-/** The table {@code tableId} of {@code TableKind.KEY_TOMBSTONES} is absent or empty. */
-record NoTombstones(long tableId) implements CatalogRead {
- @Override
- public boolean holdsIn(Snapshot snapshot) {
-  TableState tombstones = snapshot.findTable(tableId);
-  return tombstones == null || tombstones.getLiveRowCount() == 0;
- }
-
- @Override
- public String describeViolation() {
-  return "keys were erased from a table that joins an erase domain";
- }
-}
-
-/** The erased tables that reserve a name. */
+  /** The erased tables that reserve a name. */
   record ReservedName(String schemaName, String name, List<Long> tableIds) implements CatalogRead {
     public static ReservedName of(String schemaName, String name, Snapshot snapshot) {
       return new ReservedName(schemaName, name, snapshot.listReservingTables(schemaName, name));

@@ -1,8 +1,8 @@
 package io.wharf.table.model;
 
-import io.wharf.schema.TableDefinition;
 import io.wharf.schema.EraseDomains;
 import io.wharf.schema.Privilege;
+import io.wharf.schema.TableDefinition;
 import io.wharf.schema.ViewDefinition;
 import java.util.Comparator;
 import java.util.EnumSet;
@@ -28,15 +28,15 @@ public record Securable(Kind kind, long tableId, String schemaName, String name)
     /** The tables and views that one role will create: ALTER DEFAULT PRIVILEGES. */
     FUTURE_RELATIONS,
 
-/** An erase domain, whose id is a table id. */
-ERASE_DOMAIN;
+    /** An erase domain, whose id is a table id. */
+    ERASE_DOMAIN;
 
     /** Returns the privileges that GRANT ALL gives. */
     public Set<Privilege> listPrivileges() {
       return switch (this) {
         case DATABASE -> EnumSet.of(Privilege.CREATE, Privilege.TEMPORARY, Privilege.CONNECT);
         case ERASE_DOMAIN -> EnumSet.of(Privilege.USAGE, Privilege.ERASE);
-case SCHEMA -> EnumSet.of(Privilege.USAGE, Privilege.CREATE);
+        case SCHEMA -> EnumSet.of(Privilege.USAGE, Privilege.CREATE);
         case TABLE, VIEW, FUTURE_RELATIONS -> EnumSet.range(Privilege.INSERT, Privilege.ERASE);
       };
     }
@@ -50,14 +50,16 @@ case SCHEMA -> EnumSet.of(Privilege.USAGE, Privilege.CREATE);
     return new Securable(Kind.TABLE, tableId, "", "");
   }
 
-  public static Securable ofDomain(long domainId) { return new Securable(Kind.ERASE_DOMAIN, domainId, "", ""); }
+  public static Securable ofDomain(long domainId) {
+    return new Securable(Kind.ERASE_DOMAIN, domainId, "", "");
+  }
 
-/** Returns the table or the erase domain that {@code table} defines. */
-public static Securable of(TableDefinition table) {
- return EraseDomains.isDomain(table) ? ofDomain(table.id()) : ofTable(table.id());
-}
+  /** Returns the table or the erase domain that {@code table} defines. */
+  public static Securable of(TableDefinition table) {
+    return EraseDomains.isDomain(table) ? ofDomain(table.id()) : ofTable(table.id());
+  }
 
-public static Securable ofView(String schemaName, String name) {
+  public static Securable ofView(String schemaName, String name) {
     return new Securable(Kind.VIEW, 0, schemaName, name);
   }
 

@@ -31,7 +31,8 @@ class GuidesTest extends InProcessClusterTest {
   @CsvSource({
     "nightly-merge.md, false",
     "nightly-merge.md, true",
-    "erase-domains.md, false", "privacy-request.md, false",
+    "erase-domains.md, false",
+    "privacy-request.md, false",
     "privacy-request.md, true"
   })
   void guideReturnsWhatItSays(String fileName, boolean hasOtherWriters)
@@ -63,7 +64,9 @@ class GuidesTest extends InProcessClusterTest {
         storeVariables(sql, variables);
       }
     }
-    assertThat(checkedCount).isEqualTo(3);
+    assertThat(checkedCount)
+        .isGreaterThanOrEqualTo(3)
+        .isEqualTo((int) guide.lines().filter(line -> line.startsWith("-- returns")).count());
   }
 
   private void storeVariables(String sql, Map<String, String> variables) throws SQLException {

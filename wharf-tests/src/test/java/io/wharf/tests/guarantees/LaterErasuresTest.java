@@ -32,10 +32,12 @@ class LaterErasuresTest {
       "CREATE TABLE adopted (id integer) WITH (erase_key = 'id', auto_compaction = false)";
   private static final String ERASE = "ERASE FROM t WHERE customer = 42;";
   private static final String CREATE_DOMAIN = "CREATE ERASE DOMAIN d AS bigint;";
-private static final String JOIN_DOMAIN = CREATE_DOMAIN + "ALTER TABLE t SET (erase_domain = 'd');";
-private static final String ERASE_DOMAIN = "ERASE FROM DOMAIN d WHERE VALUE = 42;";
-private static final String EXTEND_DOMAIN = "CREATE TABLE o (id bigint) WITH (erase_key = 'id'); ERASE FROM o WHERE id = 42; ALTER TABLE o SET (erase_domain = 'd'); ALTER ERASE DOMAIN d ADD ERASURES FROM o;";
-private static final String SWAP =
+  private static final String JOIN_DOMAIN =
+      CREATE_DOMAIN + "ALTER TABLE t SET (erase_domain = 'd');";
+  private static final String ERASE_DOMAIN = "ERASE FROM DOMAIN d WHERE VALUE = 42;";
+  private static final String EXTEND_DOMAIN =
+      "CREATE TABLE o (id bigint) WITH (erase_key = 'id'); ERASE FROM o WHERE id = 42; ALTER TABLE o SET (erase_domain = 'd'); ALTER ERASE DOMAIN d ADD ERASURES FROM o;";
+  private static final String SWAP =
       "CREATE TABLE u (LIKE t INCLUDING ALL); INSERT INTO u SELECT * FROM t;"
           + "BEGIN; ALTER TABLE t RENAME TO old; ALTER TABLE u RENAME TO t; COMMIT;";
   private static final String REBUILD = SWAP + "DROP TABLE old;";
@@ -63,56 +65,63 @@ private static final String SWAP =
   }
 
   /** The backup is updated at the bar. */
-@ParameterizedTest
-@ValueSource(strings = {
- JOIN_DOMAIN + ERASE_DOMAIN + "|SELECT 1",
- JOIN_DOMAIN + "|" + ERASE_DOMAIN,
- "SELECT 1|" + JOIN_DOMAIN + ERASE_DOMAIN,
- "SELECT 1|" + ERASE + JOIN_DOMAIN,
- CREATE_DOMAIN + ERASE_DOMAIN + "|ALTER TABLE t SET (erase_domain = 'd')",
- JOIN_DOMAIN + "|DROP TABLE t;" + ERASE_DOMAIN,
- JOIN_DOMAIN + "|" + REBUILD + ERASE_DOMAIN + REBUILD,
- JOIN_DOMAIN + "|" + EXTEND_DOMAIN,
- JOIN_DOMAIN + "|DROP TABLE t;" + EXTEND_DOMAIN
-})
-void repeatsErasuresOfDomain(String script) throws IOException {
- String[] parts = script.split("\\|", -1);
- client.execute(parts[0].split(";"));
- Backup.run(cluster.store, backup, true);
- client.execute(parts[1].split(";"));
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        JOIN_DOMAIN + ERASE_DOMAIN + "|SELECT 1",
+        JOIN_DOMAIN + "|" + ERASE_DOMAIN,
+        "SELECT 1|" + JOIN_DOMAIN + ERASE_DOMAIN,
+        "SELECT 1|" + ERASE + JOIN_DOMAIN,
+        CREATE_DOMAIN + ERASE_DOMAIN + "|ALTER TABLE t SET (erase_domain = 'd')",
+        JOIN_DOMAIN + "|DROP TABLE t;" + ERASE_DOMAIN,
+        JOIN_DOMAIN + "|" + REBUILD + ERASE_DOMAIN + REBUILD,
+        JOIN_DOMAIN + "|" + EXTEND_DOMAIN,
+        JOIN_DOMAIN + "|DROP TABLE t;" + EXTEND_DOMAIN
+      })
+  void repeatsErasuresOfDomain(String script) throws IOException {
+    String[] parts = script.split("\\|", -1);
+    client.execute(parts[0].split(";"));
+    Backup.run(cluster.store, backup, true);
+    client.execute(parts[1].split(";"));
 
- assertRestoredIds(false, "2, 3, 4");
-}
+    assertRestoredIds(false, "2, 3, 4");
+  }
 
-@Test
-void restoredDomainKeepsLaterErasuresForNewMembers() throws IOException {
- client.execute(CREATE_DOMAIN);
- Backup.run(cluster.store, backup, true);
- client.execute(ERASE_DOMAIN);
- Restore.run(backup, restored, cluster.store, false);
+  @Test
+  void restoredDomainKeepsLaterErasuresForNewMembers() throws IOException {
+    client.execute(CREATE_DOMAIN);
+    Backup.run(cluster.store, backup, true);
+    client.execute(ERASE_DOMAIN);
+    Restore.run(backup, restored, cluster.store, false);
 
- try (InProcessCluster copy = new InProcessCluster(directory.resolve("copy"), restored)) {
-  SqlClient session = copy.connect(0);
-  session.execute("ALTER TABLE t SET (erase_domain = 'd')");
-  assertThat(session.query("SELECT id FROM t ORDER BY 1")).isEqualTo("2, 3, 4");
- }
-}
+    try (InProcessCluster copy = new InProcessCluster(directory.resolve("copy"), restored)) {
+      SqlClient session = copy.connect(0);
+      session.execute("ALTER TABLE t SET (erase_domain = 'd')");
+      assertThat(session.query("SELECT id FROM t ORDER BY 1")).isEqualTo("2, 3, 4");
+    }
+  }
 
-@ParameterizedTest
-@ValueSource(strings = {
- CREATE_DOMAIN + "|CREATE TABLE u (LIKE t) WITH (erase_key = 'customer', erase_domain = 'd'); DROP TABLE t; ALTER TABLE u RENAME TO t;" + ERASE_DOMAIN,
-JOIN_DOMAIN + "|DROP TABLE t;" + ERASE_DOMAIN + "BEGIN; SET LOCAL wharf.ignore_erasures = on; DROP ERASE DOMAIN d; COMMIT"
-})
-void refusesUnprovenErasuresOfDomain(String script) throws IOException {
- String[] parts = script.split("\\|", -1);
- client.execute(parts[0].split(";"));
- Backup.run(cluster.store, backup, true);
- client.execute(parts[1].split(";"));
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        CREATE_DOMAIN
+            + "|CREATE TABLE u (LIKE t) WITH (erase_key = 'customer', erase_domain = 'd'); DROP TABLE t; ALTER TABLE u RENAME TO t;"
+            + ERASE_DOMAIN,
+        JOIN_DOMAIN
+            + "|DROP TABLE t;"
+            + ERASE_DOMAIN
+            + "BEGIN; SET LOCAL wharf.ignore_erasures = on; DROP ERASE DOMAIN d; COMMIT"
+      })
+  void refusesUnprovenErasuresOfDomain(String script) throws IOException {
+    String[] parts = script.split("\\|", -1);
+    client.execute(parts[0].split(";"));
+    Backup.run(cluster.store, backup, true);
+    client.execute(parts[1].split(";"));
 
- assertRefusal();
-}
+    assertRefusal();
+  }
 
-@Test
+  @Test
   void repeatsErasuresUnderReplacedSecret() throws IOException {
     client.execute(
         "CREATE TABLE other (customer bigint) WITH (erase_key = 'customer')",

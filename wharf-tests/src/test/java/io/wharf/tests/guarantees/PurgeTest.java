@@ -758,20 +758,28 @@ class PurgeTest {
   }
 
   @Test
-void automaticPurgeOfDomainLeavesNoTraceInAnyMember() throws IOException {
- client.execute("CREATE ERASE DOMAIN d AS bigint", "ALTER TABLE t SET (erase_domain = 'd')", "CREATE TABLE inherited AS TABLE t", "CREATE TABLE late WITH (erase_domain = '') AS TABLE t",
-  "ERASE FROM DOMAIN d WHERE VALUE = %s REQUEST 'R-1'".formatted(CUSTOMER), "ALTER TABLE late SET (erase_key = 'customer', erase_domain = 'd')");
- assertThat(findTraces()).isNotEmpty();
- long nowMillis = System.currentTimeMillis();
+  void automaticPurgeOfDomainLeavesNoTraceInAnyMember() throws IOException {
+    client.execute(
+        "CREATE ERASE DOMAIN d AS bigint",
+        "ALTER TABLE t SET (erase_domain = 'd')",
+        "CREATE TABLE inherited AS TABLE t",
+        "CREATE TABLE late WITH (erase_domain = '') AS TABLE t",
+        "ERASE FROM DOMAIN d WHERE VALUE = %s REQUEST 'R-1'".formatted(CUSTOMER),
+        "ALTER TABLE late SET (erase_key = 'customer', erase_domain = 'd')");
+    assertThat(findTraces()).isNotEmpty();
+    long nowMillis = System.currentTimeMillis();
 
- cluster.getPurger().purgeIfDue(nowMillis + Duration.ofDays(22).toMillis());
- cluster.getPurger().purgeIfDue(nowMillis + Duration.ofDays(30).minusHours(2).toMillis());
+    cluster.getPurger().purgeIfDue(nowMillis + Duration.ofDays(22).toMillis());
+    cluster.getPurger().purgeIfDue(nowMillis + Duration.ofDays(30).minusHours(2).toMillis());
 
- assertThat(client.query("SELECT request_id, table_name, state FROM system.erasure_requests ORDER BY 2")).isEqualTo("R-1 inherited purged, R-1 t purged");
- assertThat(findTraces()).isEmpty();
-}
+    assertThat(
+            client.query(
+                "SELECT request_id, table_name, state FROM system.erasure_requests ORDER BY 2"))
+        .isEqualTo("R-1 inherited purged, R-1 t purged");
+    assertThat(findTraces()).isEmpty();
+  }
 
-@Test
+  @Test
   void purgeMeetsDeadlineThatWasLoweredAfterRewrite() {
     client.execute("ERASE FROM t WHERE customer = " + CUSTOMER);
     long nowMillis = System.currentTimeMillis();

@@ -697,26 +697,30 @@ class IcebergTest {
   }
 
   @Test
-void publishesMembersWithoutKeysOfTheirDomain() throws Exception {
- warehouse.execute("CREATE ERASE DOMAIN published AS bigint", "ERASE FROM DOMAIN published WHERE VALUE = 1",
-  "CREATE TABLE joined AS SELECT generate_series(1, 3) AS id");
- assertThat(listLowerBounds("joined")).containsExactly(1);
+  void publishesMembersWithoutKeysOfTheirDomain() throws Exception {
+    warehouse.execute(
+        "CREATE ERASE DOMAIN published AS bigint",
+        "ERASE FROM DOMAIN published WHERE VALUE = 1",
+        "CREATE TABLE joined AS SELECT generate_series(1, 3) AS id");
+    assertThat(listLowerBounds("joined")).containsExactly(1);
 
- warehouse.execute("ALTER TABLE joined SET (erase_key = 'id', erase_domain = 'published')", "CREATE TABLE inherited AS TABLE joined");
- assertThat(listLowerBounds("joined")).isEmpty();
- assertThat(listLowerBounds("inherited")).containsExactly(2);
- warehouse.execute("ERASE FROM DOMAIN published WHERE VALUE = 2");
+    warehouse.execute(
+        "ALTER TABLE joined SET (erase_key = 'id', erase_domain = 'published')",
+        "CREATE TABLE inherited AS TABLE joined");
+    assertThat(listLowerBounds("joined")).isEmpty();
+    assertThat(listLowerBounds("inherited")).containsExactly(2);
+    warehouse.execute("ERASE FROM DOMAIN published WHERE VALUE = 2");
 
- for (String name : List.of("joined", "inherited")) {
-  warehouse.assertPublished(name);
-  assertThat(listLowerBounds(name)).isEmpty();
-  assertThat(warehouse.loadTable(name).properties()).doesNotContainKey("tombstone_sets");
-  warehouse.execute("OPTIMIZE %s PURGE".formatted(name));
-  assertThat(listLowerBounds(name)).containsExactly(3);
- }
-}
+    for (String name : List.of("joined", "inherited")) {
+      warehouse.assertPublished(name);
+      assertThat(listLowerBounds(name)).isEmpty();
+      assertThat(warehouse.loadTable(name).properties()).doesNotContainKey("tombstone_sets");
+      warehouse.execute("OPTIMIZE %s PURGE".formatted(name));
+      assertThat(listLowerBounds(name)).containsExactly(3);
+    }
+  }
 
-private static List<Integer> listLowerBounds(String tableName) throws IOException {
+  private static List<Integer> listLowerBounds(String tableName) throws IOException {
     List<Integer> bounds = new ArrayList<>();
     try (var tasks = warehouse.loadTable(tableName).newScan().includeColumnStats().planFiles()) {
       for (var task : tasks) {

@@ -7,7 +7,10 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** One line of a script. Lines in upper case are SQL, in which '$' is the directory of files and '#' the erase domain. */
+/**
+ * One line of a script. Lines in upper case are SQL, in which '$' is the directory of files and '#'
+ * the erase domain.
+ */
 record Command(Kind kind, Matcher match) {
   /** Precedes a statement that a second session commits, on the other coordinator. */
   static final String CONCURRENT_PREFIX = "concurrently ";
@@ -29,9 +32,9 @@ record Command(Kind kind, Matcher match) {
     COPY_TO("COPY <table> TO '\\$/<path>' \\(FORMAT parquet\\)"),
     ERASE("ERASE FROM <table> WHERE customer = (?<key>\\d+)"),
     ERASE_LIKE("ERASE FROM <table> LIKE <source>"),
-JOIN_DOMAIN("ALTER TABLE <table> SET \\(erase_key = 'customer', erase_domain = '#'\\)"),
-EXTEND_DOMAIN("ALTER ERASE DOMAIN # ADD ERASURES FROM <table>"),
-ERASE_DOMAIN("ERASE FROM DOMAIN # WHERE VALUE = (?<key>\\d+)(?<table>)"),
+    JOIN_DOMAIN("ALTER TABLE <table> SET \\(erase_key = 'customer', erase_domain = '#'\\)"),
+    EXTEND_DOMAIN("ALTER ERASE DOMAIN # ADD ERASURES FROM <table>"),
+    ERASE_DOMAIN("ERASE FROM DOMAIN # WHERE VALUE = (?<key>\\d+)(?<table>)"),
     RESTORE("RESTORE TABLE <table> TO VERSION AS OF <version>"),
     TIME_TRAVEL("SELECT \\* FROM <table> FOR VERSION AS OF <version>"),
     OPTIMIZE("OPTIMIZE <table>( PURGE)?"),

@@ -1,13 +1,14 @@
 package io.wharf.tests.sequences;
 
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.Collection;
-import java.util.HashMap;
+
 /**
- * The invariant of a sequence's erase domain: no member has one of its keys, and every table that is
- * committed under the name of a declared member is a member.
+ * The invariant of a sequence's erase domain: no member has one of its keys, and every table that
+ * is committed under the name of a declared member is a member.
  */
 final class DomainModel {
   /** The keys that members must lack, and those that they may lack. */
@@ -50,7 +51,9 @@ final class DomainModel {
   }
 
   private void allowOmissions(Collection<TableModel> tables) {
-    tables.stream().filter(table -> table.mayBeMember).forEach(table -> table.erasableKeys.addAll(keys.erasableKeys));
+    tables.stream()
+        .filter(table -> table.mayBeMember)
+        .forEach(table -> table.erasableKeys.addAll(keys.erasableKeys));
   }
 
   void recordName(String name, TableModel table) {
@@ -64,19 +67,21 @@ final class DomainModel {
   }
 
   void applyCommit(Map<String, TableModel> tables) {
-    uncommittedDeclarations.forEach((name, table) -> {
-      if (table.equals(tables.get(name))) {
-        declaredNames.add(name);
-      }
-    });
+    uncommittedDeclarations.forEach(
+        (name, table) -> {
+          if (table.equals(tables.get(name))) {
+            declaredNames.add(name);
+          }
+        });
     uncommittedDeclarations.clear();
-    tables.forEach((name, table) -> {
-      table.isMember |= declaredNames.contains(name);
-      table.mayBeMember |= formerNames.contains(name);
-      if (table.isMember) {
-        table.eraseKeys(keys.erasedKeys);
-      }
-    });
+    tables.forEach(
+        (name, table) -> {
+          table.isMember |= declaredNames.contains(name);
+          table.mayBeMember |= formerNames.contains(name);
+          if (table.isMember) {
+            table.eraseKeys(keys.erasedKeys);
+          }
+        });
     allowOmissions(tables.values());
   }
 }

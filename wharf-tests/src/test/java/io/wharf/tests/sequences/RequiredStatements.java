@@ -11,11 +11,14 @@ record RequiredStatements(WarehouseModel model) {
     if (statement.kind() == Command.Kind.VACUUM) {
       return statement.getText().contains("RETAIN");
     }
-    if (statement.kind() == Command.Kind.ERASE_DOMAIN) { return true; }
-TableModel table = model.tables.get(statement.getTable());
+    if (statement.kind() == Command.Kind.ERASE_DOMAIN) {
+      return true;
+    }
+    TableModel table = model.tables.get(statement.getTable());
     if (table == null) {
       return !model.namesWithErasures.contains(statement.getTable())
-          && !model.domain.isFormerName(statement.getTable()) && isRequiredForVacantName(statement);
+          && !model.domain.isFormerName(statement.getTable())
+          && isRequiredForVacantName(statement);
     }
     return switch (statement.kind()) {
       case INSERT, DELETE, TRUNCATE, COPY_TO, JOIN_DOMAIN -> true;
@@ -24,7 +27,7 @@ TableModel table = model.tables.get(statement.getTable());
       case COPY_FROM -> !model.listFiles(statement.getPath()).isEmpty();
       case ADD_FILES -> areUnambiguous(table, model.listFiles(statement.getPath()));
       case ERASE -> !table.mayBeMember && (table.hasEraseKey || !table.erasedKeys.isEmpty());
-case EXTEND_DOMAIN -> table.isMember;
+      case EXTEND_DOMAIN -> table.isMember;
       case DROP -> table.erasableKeys.isEmpty();
       case RESTORE, TIME_TRAVEL -> hasReadableVersion(statement, table::equals);
       default -> false;

@@ -48,11 +48,24 @@ final class SequenceGenerator {
     registerChoice(writes, 1, () -> lines.add("TRUNCATE " + pickTable()));
     registerChoice(writes, 3, () -> addVersionStatement("RESTORE TABLE ", " TO"));
     if (choices.nextChance(40)) {
-writes.addAll(Collections.nCopies(4, () -> lines.add("ALTER TABLE " + pickTable() + " SET (erase_key = 'customer', erase_domain = '#')")));
-writes.addAll(Collections.nCopies(4, () -> lines.add("ERASE FROM DOMAIN # WHERE VALUE = " + choices.nextInt(CUSTOMER_COUNT - 1))));
-registerChoice(writes, 2, () -> lines.add("ALTER ERASE DOMAIN # ADD ERASURES FROM " + pickTable()));
-}
-operations.addAll(writes);
+      writes.addAll(
+          Collections.nCopies(
+              4,
+              () ->
+                  lines.add(
+                      "ALTER TABLE "
+                          + pickTable()
+                          + " SET (erase_key = 'customer', erase_domain = '#')")));
+      writes.addAll(
+          Collections.nCopies(
+              4,
+              () ->
+                  lines.add(
+                      "ERASE FROM DOMAIN # WHERE VALUE = " + choices.nextInt(CUSTOMER_COUNT - 1))));
+      registerChoice(
+          writes, 2, () -> lines.add("ALTER ERASE DOMAIN # ADD ERASURES FROM " + pickTable()));
+    }
+    operations.addAll(writes);
     registerChoice(operations, 5, this::addSwap);
     registerChoice(operations, 4, this::addTransaction);
     registerChoice(operations, 1, this::addNameExchange);

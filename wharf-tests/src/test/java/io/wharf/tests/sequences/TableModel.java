@@ -48,10 +48,10 @@ final class TableModel {
   Contents contents = new Contents();
   boolean hasEraseKey;
 
-/** Whether the table must be a member of the erase domain. */
-boolean isMember;
+  /** Whether the table must be a member of the erase domain. */
+  boolean isMember;
 
-boolean mayBeMember;
+  boolean mayBeMember;
 
   /** Null unless the table was created LIKE another. */
   @Nullable TableModel likeSource;

@@ -14,7 +14,7 @@ import java.util.TreeSet;
 final class WarehouseModel {
   record FileModel(List<Row> rows, boolean isExport) {}
 
-  record TableVersion(TableModel table, TableModel.Contents contents) {}
+  record TableVersion(TableModel table, TableModel.Contents contents, boolean isMember) {}
 
   /** The tables by name, after {@code erasureCount} ERASE statements. */
   record Version(long sequence, Map<String, TableVersion> tables, int erasureCount) {}
@@ -36,7 +36,7 @@ final class WarehouseModel {
   boolean hasLostHistory;
 
   final DomainModel domain = new DomainModel();
-private final ErasedNames erasedNames = new ErasedNames();
+  private final ErasedNames erasedNames = new ErasedNames();
 
   /** Returns the names of the live tables that {@code statements} wrote or renamed. */
   Set<String> applyTransaction(List<Command> statements) {
@@ -46,15 +46,16 @@ private final ErasedNames erasedNames = new ErasedNames();
     for (Command statement : statements) {
       applyStatement(statement);
       changedNames.add(statement.getTable());
-      if (statement.kind() == Command.Kind.ERASE_DOMAIN || statement.kind() == Command.Kind.EXTEND_DOMAIN) {
-changedNames.addAll(tables.keySet());
-} else if (statement.kind() != Command.Kind.DROP) {
+      if (statement.kind() == Command.Kind.ERASE_DOMAIN
+          || statement.kind() == Command.Kind.EXTEND_DOMAIN) {
+        changedNames.addAll(tables.keySet());
+      } else if (statement.kind() != Command.Kind.DROP) {
         holders.add(new NamedTable(statement.getTable(), getTable(statement.getTable())));
       }
     }
     holders.forEach(holder -> domain.recordName(holder.name(), holder.table()));
-domain.applyCommit(tables);
-erasedNames.applyCommit(tables);
+    domain.applyCommit(tables);
+    erasedNames.applyCommit(tables);
     holders.forEach(this::applyReplacement);
     holders.stream()
         .filter(holder -> !holder.table().erasableKeys.isEmpty())
@@ -99,14 +100,14 @@ erasedNames.applyCommit(tables);
     switch (statement.kind()) {
       case CREATE -> createTable(statement);
       case CREATE_AS -> {
-createTable(statement).copyRows(getTable(statement.getSource()), statement::selectsRow);
-domain.inheritMembership(getTable(name), getTable(statement.getSource()));
-}
+        createTable(statement).copyRows(getTable(statement.getSource()), statement::selectsRow);
+        domain.inheritMembership(getTable(name), getTable(statement.getSource()));
+      }
       case CREATE_LIKE -> {
         TableModel source = getTable(statement.getSource());
         TableModel table = createTable(statement);
         table.likeSource = source;
-domain.inheritMembership(table, source);
+        domain.inheritMembership(table, source);
         if (statement.getText().contains("INCLUDING ALL")) {
           table.hasEraseKey |= source.hasEraseKey;
           table.copyErasures(source);
@@ -144,20 +145,24 @@ domain.inheritMembership(table, source);
       case ERASE_LIKE -> {
         getTable(name).copyErasures(getTable(statement.getSource()));
         domain.inheritMembership(getTable(name), getTable(statement.getSource()));
-erasedNames.recordRepetition(getTable(statement.getSource()), getTable(name));
+        erasedNames.recordRepetition(getTable(statement.getSource()), getTable(name));
         erasures.add(statement);
       }
       case JOIN_DOMAIN -> domain.declareMember(name, getTable(name));
-case EXTEND_DOMAIN -> domain.addErasures(getTable(name), tables.values());
-case ERASE_DOMAIN -> {
-domain.eraseKey(statement.getKey(), tables.values());
-erasures.add(statement);
-}
-case RESTORE -> {
+      case EXTEND_DOMAIN -> domain.addErasures(getTable(name), tables.values());
+      case ERASE_DOMAIN -> {
+        domain.eraseKey(statement.getKey(), tables.values());
+        erasures.add(statement);
+      }
+      case RESTORE -> {
         TableModel past = computePastTable(statement);
         tables.computeIfAbsent(name, _ -> new TableModel()).restoreContents(past.contents);
         getTable(name).copyErasures(getTableVersion(statement).table());
-domain.inheritMembership(getTable(name), getTableVersion(statement).table());
+        TableVersion version = getTableVersion(statement);
+        TableModel source = new TableModel();
+        source.isMember = version.isMember();
+        source.mayBeMember = version.table().mayBeMember;
+        domain.inheritMembership(getTable(name), source);
       }
       default -> throw new IllegalArgumentException("not a write: " + statement.getText());
     }
@@ -175,7 +180,9 @@ domain.inheritMembership(getTable(name), getTableVersion(statement).table());
     boolean isDropped = !tables.containsValue(version.table());
     erasures.stream()
         .skip(versions.get(statement.getVersionLabel()).erasureCount())
-        .filter(erasure -> erasure.kind() == Command.Kind.ERASE || erasure.kind() == Command.Kind.ERASE_DOMAIN)
+        .filter(
+            erasure ->
+                erasure.kind() == Command.Kind.ERASE || erasure.kind() == Command.Kind.ERASE_DOMAIN)
         .filter(erasure -> isDropped || erasure.getTable().equals(statement.getTable()))
         .forEach(erasure -> past.eraseKeys(Set.of(erasure.getKey())));
     return past;
@@ -202,7 +209,8 @@ domain.inheritMembership(getTable(name), getTableVersion(statement).table());
   void labelVersion(String label, long sequence) {
     Map<String, TableVersion> copies = new HashMap<>();
     tables.forEach(
-        (name, table) -> copies.put(name, new TableVersion(table, table.contents.createCopy())));
+        (name, table) ->
+            copies.put(name, new TableVersion(table, table.contents.createCopy(), table.isMember)));
     versions.put(label, new Version(sequence, copies, erasures.size()));
   }
 

@@ -10,13 +10,21 @@ final class DomainErasure implements Operation {
     TableDesign table = script.pickTable();
     table.isDomainMember = true;
     // The domain has the table's name.
-    script.addForWharf("CREATE ERASE DOMAIN IF NOT EXISTS %s AS %s".formatted(table.name, table.eraseKey.type().getColumnType()));
-    script.addForWharf("ALTER TABLE %1$s SET (erase_key = '%2$s', erase_domain = '%1$s')".formatted(table.name, table.eraseKey.sql()));
+    script.addForWharf(
+        "CREATE ERASE DOMAIN IF NOT EXISTS %s AS %s"
+            .formatted(table.name, table.eraseKey.type().getColumnType()));
+    script.addForWharf(
+        "ALTER TABLE %1$s SET (erase_key = '%2$s', erase_domain = '%1$s')"
+            .formatted(table.name, table.eraseKey.sql()));
     script.addForWharf("ALTER ERASE DOMAIN %1$s ADD ERASURES FROM %1$s".formatted(table.name));
     String copy = script.choices.createName(table.name + "_copy");
-    script.add("CREATE TABLE %s AS SELECT %s AS k, count(*) FROM %s GROUP BY 1".formatted(copy, table.eraseKey.sql(), table.name));
+    script.add(
+        "CREATE TABLE %s AS SELECT %s AS k, count(*) FROM %s GROUP BY 1"
+            .formatted(copy, table.eraseKey.sql(), table.name));
     Erasure.addErase(script, table, Erasure.generateKey(script.choices, table));
-    script.addForModel("DELETE FROM %s WHERE k::text IN (SELECT key FROM model.tombstones WHERE relation = '%s'::regclass)".formatted(copy, table.name));
+    script.addForModel(
+        "DELETE FROM %s WHERE k::text IN (SELECT key FROM model.tombstones WHERE relation = '%s'::regclass)"
+            .formatted(copy, table.name));
     script.add("SELECT * FROM " + copy);
     script.add("DROP TABLE " + copy);
     script.addContentCheck(table);

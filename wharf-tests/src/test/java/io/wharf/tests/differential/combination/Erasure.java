@@ -29,7 +29,10 @@ final class Erasure implements Operation {
     script.add(
         script
             .createStatement(
-                table.isDomainMember ? "ERASE FROM DOMAIN %s WHERE VALUE IN (%s)".formatted(table.name, keys) : "ERASE FROM %s WHERE %s IN (%s)".formatted(table.name, table.eraseKey.sql(), keys))
+                table.isDomainMember
+                    ? "ERASE FROM DOMAIN %s WHERE VALUE IN (%s)".formatted(table.name, keys)
+                    : "ERASE FROM %s WHERE %s IN (%s)"
+                        .formatted(table.name, table.eraseKey.sql(), keys))
             .withModel(
                 "CALL model.erase_query('%s', '%s')"
                     .formatted(table.name, query.replace("'", "''")))

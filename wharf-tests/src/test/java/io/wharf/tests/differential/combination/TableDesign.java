@@ -32,9 +32,9 @@ final class TableDesign {
   final Map<String, String> formerNames = new HashMap<>();
 
   /** Whether the table has joined the erase domain of its name. */
-boolean isDomainMember;
+  boolean isDomainMember;
 
-/** The greatest id that a load has used. */
+  /** The greatest id that a load has used. */
   int lastId;
 
   TableDesign(String name, int rowCount, Column eraseKey) {

@@ -62,7 +62,7 @@ class StarJoinTest {
     SqlClient analyst = cluster.connect(0, "user=analyst");
 
     assertThat(client.query("EXPLAIN SELECT * FROM totals")).contains("739");
-    assertThat(analyst.query("EXPLAIN SELECT * FROM totals")).doesNotContain("739");
+    assertThat(analyst.tryExecute("EXPLAIN SELECT * FROM totals")).isEqualTo("42501");
     assertThat(analyst.queryLong("SELECT * FROM totals")).isEqualTo(11_000);
   }
 

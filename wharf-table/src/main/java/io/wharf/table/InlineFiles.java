@@ -1,6 +1,7 @@
 package io.wharf.table;
 
 import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TableKind;
 import io.wharf.schema.TableProperty;
 import io.wharf.storage.file.DataFile;
 import io.wharf.table.model.Change;
@@ -34,7 +35,9 @@ public final class InlineFiles {
   public static long computeAllowance(
       Snapshot base, List<Change> earlierChanges, TableDefinition table) {
     // Only compaction moves the rows to the store, and only an owner's VACUUM redacts the log.
-    if (!table.getProperty(TableProperty.AUTO_COMPACTION)
+    // A tombstone's object reveals its ERASE to a restore whose source has lost its last entries.
+    if (TableKind.of(table) != TableKind.USER
+        || !table.getProperty(TableProperty.AUTO_COMPACTION)
         || TableDefinition.isTemporarySchema(table.schemaName())
         || earlierChanges.size() > MAX_TRANSACTION_CHANGE_COUNT) {
       return 0;

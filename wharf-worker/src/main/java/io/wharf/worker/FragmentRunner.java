@@ -60,7 +60,11 @@ final class FragmentRunner {
       case Fragment.ToDataFiles destination -> {
         try (DataFileWriter writer =
             new DataFileWriter(
-                destination, columns, writeContext, task.statement().maxFileMetadataBytes())) {
+                destination,
+                columns,
+                writeContext,
+                task.statement().maxFileMetadataBytes(),
+                task.statement().maxInlineBytes())) {
           execute(() -> List.of(writer.createSink()));
           yield new TaskOutput.Written(
               FileCodec.serializeFiles(writer.finish().join()), rowCount.sum());
@@ -76,7 +80,11 @@ final class FragmentRunner {
             new PositionDeleteWriter(positionDeletes, columns, writeContext);
         try (DataFileWriter fileWriter =
             new DataFileWriter(
-                files, columns, writeContext, task.statement().maxFileMetadataBytes())) {
+                files,
+                columns,
+                writeContext,
+                task.statement().maxFileMetadataBytes(),
+                task.statement().maxInlineBytes())) {
           execute(() -> List.of(deleteWriter.createSink(), fileWriter.createSink()));
           yield new TaskOutput.Updated(
               deleteWriter.finish(),

@@ -112,6 +112,7 @@ class AttemptRegistryTest {
             null,
             Long.MAX_VALUE,
             Long.MAX_VALUE,
+            0,
             null);
     MemoryPool memory = new MemoryPool("test", 0);
     SpillQuotas quotas = new SpillQuotas(directory);

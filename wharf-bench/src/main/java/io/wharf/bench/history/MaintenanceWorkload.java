@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -97,7 +98,11 @@ final class MaintenanceWorkload implements Workload {
               .stream()
               .flatMap(index -> Arrays.stream(index.getFirst().split(",", -1)))
               .toList();
-      List<Violation> violations = compareListing(storedNames, files, indexNames);
+      Set<String> presentNames = new HashSet<>(storedNames);
+      session
+          .query("SELECT object_name FROM system.files WHERE is_inline")
+          .forEach(file -> presentNames.add(file.getFirst()));
+      List<Violation> violations = compareListing(presentNames, files, indexNames);
       if (violations.isEmpty() || collectionCount == MAX_COLLECTION_COUNT) {
         System.out.printf(
             "store: %d objects for %d data files after %d collections%n",

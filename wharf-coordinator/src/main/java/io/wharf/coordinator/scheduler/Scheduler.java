@@ -132,6 +132,7 @@ public final class Scheduler implements AutoCloseable {
         null,
         Long.MAX_VALUE,
         FileMetadataLimit.PERMANENT_LIMIT_BYTES,
+        0,
         logPositionSource.get());
   }
 

@@ -81,7 +81,7 @@ public final class StatementExecutor {
                 Setting.parseSizeLimit(
                     scope.transactions().getSettings().get(Setting.TEMP_FILE_LIMIT)));
     return fragments.stream().anyMatch(Fragment::writesTable)
-        ? context.withModification()
+        ? context.withModification(0)
         : context;
   }
 

@@ -156,6 +156,7 @@ final class SimulatedCluster {
               null,
               Long.MAX_VALUE,
               Long.MAX_VALUE,
+              0,
               null);
       PlanInputs inputs = PlanInputs.ofFiles((_, _) -> query.files(), LocalInputs.NONE, null);
       runningQueryCount++;

@@ -7,7 +7,9 @@ import io.wharf.memory.MemoryReservation;
 import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
 import io.wharf.storage.ObjectNames;
+import io.wharf.storage.Ranges;
 import io.wharf.storage.file.DataFile;
+import io.wharf.storage.file.InlineContent;
 import io.wharf.storage.index.KeyIndexWriter;
 import io.wharf.storage.parquet.ParquetWriter;
 import io.wharf.vector.Batch;
@@ -18,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +37,7 @@ final class DataFileEncoder implements AutoCloseable {
   private final DataFile.PartitionKey partition;
   private final @Nullable List<Integer> sortFieldIds;
   private final int rowsPerFile;
+  private final LongPredicate inlineReservation;
   private final WriteContext context;
   private final List<Field> indexedFields;
   private final int[] indexedColumnIndexes;
@@ -53,6 +57,8 @@ final class DataFileEncoder implements AutoCloseable {
   /**
    * Creates an encoder of batches that have the table's fields, then any lineage fields: {@code
    * fields}. The files record {@code sortFieldIds} as their order.
+   *
+   * @param inlineReservation returns whether a file of the given size may stay in its descriptor
    */
   DataFileEncoder(
       TableDefinition table,
@@ -60,7 +66,9 @@ final class DataFileEncoder implements AutoCloseable {
       DataFile.PartitionKey partition,
       @Nullable List<Integer> sortFieldIds,
       int rowsPerFile,
+      LongPredicate inlineReservation,
       WriteContext context) {
+    this.inlineReservation = inlineReservation;
     this.sortFieldIds = sortFieldIds;
     this.table = table;
     this.fields = fields;
@@ -183,8 +191,15 @@ final class DataFileEncoder implements AutoCloseable {
     openFile = null;
     String name = context.createName(table, ObjectNames.Kind.PARQUET);
     ParquetWriter.WrittenFile written = file.rows().finish();
-    putFile(name, written.parts());
     List<ByteBuffer> indexParts = file.index().finish();
+    InlineContent inlineContent = null;
+    if (indexParts.isEmpty()
+        && spilledPrefix == null
+        && inlineReservation.test(written.byteSize())) {
+      inlineContent = new InlineContent(Ranges.concatenate(written.parts()));
+    } else {
+      putFile(name, written.parts());
+    }
     if (!indexParts.isEmpty()) {
       context.put(ObjectNames.getIndexName(name), indexParts);
     }
@@ -199,7 +214,7 @@ final class DataFileEncoder implements AutoCloseable {
             written.statistics(),
             indexParts.isEmpty() ? List.of() : table.indexFieldIds(),
             null,
-            null,
+            inlineContent,
             sortFieldIds));
   }
 }

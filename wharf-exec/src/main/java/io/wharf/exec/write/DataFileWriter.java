@@ -85,6 +85,7 @@ public final class DataFileWriter implements AutoCloseable {
   private final WriterMemory memory;
   private final long maxPartitionCount;
   private final long maxMetadataBytes;
+  private final AtomicLong inlineAllowance;
   private final AtomicLong metadataBytes = new AtomicLong();
 
   /** Rows that have left their partition's buffer. */
@@ -94,12 +95,14 @@ public final class DataFileWriter implements AutoCloseable {
    * Creates a writer of batches whose columns are {@code inputs}.
    *
    * @param maxStatementMetadataBytes the most heap bytes of the whole statement's file descriptors
+   * @param maxStatementInlineBytes the most bytes of the whole statement's inline files
    */
   public DataFileWriter(
       Fragment.ToDataFiles destination,
       List<Variable> inputs,
       WriteContext context,
-      long maxStatementMetadataBytes) {
+      long maxStatementMetadataBytes,
+      long maxStatementInlineBytes) {
     this.table = destination.table();
     this.partitionVariables = destination.columns().partitionValues();
     this.inputs = inputs;
@@ -125,6 +128,7 @@ public final class DataFileWriter implements AutoCloseable {
     this.maxMetadataBytes =
         maxStatementMetadataBytes
             / Math.min(context.task().getTaskCount(), MAX_METADATA_SHARE_COUNT);
+    this.inlineAllowance = new AtomicLong(maxStatementInlineBytes / context.task().getTaskCount());
     this.memory = new WriterMemory(context.task().getMemoryPool());
   }
 
@@ -186,6 +190,7 @@ public final class DataFileWriter implements AutoCloseable {
             new DataFile.PartitionKey(table.partitionSpecs().currentId(), file.partitionValues()),
             table.sortFieldIds(),
             targetRowCount,
+            this::tryReserveInlineBytes,
             context)) {
       memory.reserveDescriptor(
           DESCRIPTOR_BYTES + (long) DESCRIPTOR_BYTES_PER_FIELD * fields.size());
@@ -194,6 +199,11 @@ public final class DataFileWriter implements AutoCloseable {
     } finally {
       memory.finishWrite(file.bytes());
     }
+  }
+
+  private boolean tryReserveInlineBytes(long byteCount) {
+    return inlineAllowance.getAndUpdate(free -> free >= byteCount ? free - byteCount : free)
+        >= byteCount;
   }
 
   private void addFiles(List<DataFile> written) {

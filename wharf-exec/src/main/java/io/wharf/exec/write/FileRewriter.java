@@ -92,6 +92,7 @@ public final class FileRewriter {
                 getPartitionKey(inputs),
                 sorting ? table.sortFieldIds() : getKeptOrder(inputs),
                 computeRowsPerFile(inputs),
+                _ -> false,
                 context);
         MemoryReservation reservation = pool.createReservation();
         MemoryReservation indexReservation = pool.createReservation()) {

@@ -167,7 +167,8 @@ public final class TestWarehouse extends SingleTaskContext {
             new LogicalStatement.RowColumns(variables, partitionValues, withRowId ? rowId : null)),
         Stream.concat(variables.stream(), Stream.of(rowId)).toList(),
         getWriteContext(),
-        Long.MAX_VALUE);
+        Long.MAX_VALUE,
+        0);
   }
 
   /** Writes rows that have the table's fields, and possibly a row id after them. */

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param quota null if the user has no memory limit
  * @param tempFileLimitBytes the most bytes in the statement's spill files on each node
  * @param maxFileMetadataBytes the most heap bytes that the coordinator accepts for new files
+ * @param maxInlineBytes how many bytes of new files all tasks may return instead of storing them
  * @param logPosition the coordinator's newest entry; null while it is starting
  */
 public record StatementContext(
@@ -34,6 +35,7 @@ public record StatementContext(
     @Nullable MemoryQuota quota,
     long tempFileLimitBytes,
     long maxFileMetadataBytes,
+    long maxInlineBytes,
     @Nullable LogPosition logPosition) {
   public StatementContext withUser(
       String newUserName, @Nullable MemoryQuota newQuota, long newTempFileLimitBytes) {
@@ -50,6 +52,7 @@ public record StatementContext(
         newQuota,
         newTempFileLimitBytes,
         maxFileMetadataBytes,
+        maxInlineBytes,
         logPosition);
   }
 
@@ -68,10 +71,11 @@ public record StatementContext(
         quota,
         tempFileLimitBytes,
         maxFileMetadataBytes,
+        maxInlineBytes,
         logPosition);
   }
 
-  public StatementContext withModification() {
+  public StatementContext withModification(long newMaxInlineBytes) {
     return new StatementContext(
         statementId,
         coordinator,
@@ -85,6 +89,7 @@ public record StatementContext(
         quota,
         tempFileLimitBytes,
         maxFileMetadataBytes,
+        newMaxInlineBytes,
         logPosition);
   }
 }

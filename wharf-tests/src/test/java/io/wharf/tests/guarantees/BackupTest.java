@@ -239,7 +239,8 @@ class BackupTest {
     assertThatThrownBy(() -> StoreAudit.openLog(backup)).hasMessageContaining("holds a backup");
     assertThatThrownBy(() -> Backup.run(source, backup, false)).hasMessageContaining("--update");
 
-    client.execute("TRUNCATE shipments", "INSERT INTO shipments VALUES (1, 1)");
+    client.execute(
+        "TRUNCATE shipments", "INSERT INTO shipments VALUES (1, 1)", "OPTIMIZE shipments");
     assertThat(Backup.run(source, backup, true).objectCount()).isEqualTo(1);
     assertThat(backup.list("data/")).hasSize(1);
 

@@ -154,6 +154,7 @@ class RollupCacheTest extends RollupTestBase {
   @Test
   void scansAPartitionWhoseChangedRowsCouldNotBeFetched() {
     createEvents("day");
+    client.execute("ALTER TABLE events SET (auto_compaction = false)");
     String query = "SELECT sum(id) FROM events WHERE id < 3";
     cacheStates(query);
     double discardedCount = readMetric("wharf_rollup_discarded_changes_total");

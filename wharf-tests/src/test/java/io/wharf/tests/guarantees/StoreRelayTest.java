@@ -47,7 +47,7 @@ class StoreRelayTest {
     AtomicReference<String> partitionedNode = new AtomicReference<>();
     try (InProcessCluster cluster = new InProcessCluster(directory, 400 << 20, 64 << 20)) {
       SqlClient client = cluster.connect(0);
-      client.execute("CREATE TABLE t (id integer)");
+      client.execute("CREATE TABLE t (id integer) WITH (auto_compaction = false)");
       cluster.setInterceptor(
           call -> {
             if (call.writes(".parquet")) {

@@ -149,9 +149,20 @@ final class PlanValidator {
 
   private void checkRows(List<List<Expression>> rows, List<Variable> outputs) {
     for (List<Expression> row : rows) {
-      row.forEach(this::checkExpression);
-      checkColumns(row, outputs);
+      if (!hasOnlyConstants(row, outputs)) {
+        row.forEach(this::checkExpression);
+        checkColumns(row, outputs);
+      }
     }
+  }
+
+  /** The rows of a batch are most of its plan, and have exactly the types of their columns. */
+  private static boolean hasOnlyConstants(List<Expression> row, List<Variable> outputs) {
+    int index = 0;
+    while (index < Math.min(row.size(), outputs.size()) && row.get(index) instanceof Constant constant && constant.type().equals(outputs.get(index).type())) {
+      index++;
+    }
+    return index == row.size() && index == outputs.size();
   }
 
   private void checkColumns(List<? extends Expression> values, List<Variable> outputs) {

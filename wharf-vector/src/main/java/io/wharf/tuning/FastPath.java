@@ -73,6 +73,8 @@ public enum FastPath {
   COMMIT_DELAY(Kind.OPTIONAL, 4),
   /** Reserves a write's read set, from this many scanned rows. */
   RESERVATION(Kind.REQUIRED, 1_000_000),
+  /** Runs the executions of a driver's batch as one statement, from this many executions. */
+  STATEMENT_BATCH(Kind.OPTIONAL, 2),
   /** Stores a key set instead of sending it, from this many keys in a stage. */
   STORED_KEY_SET(Kind.REQUIRED, 1 << 18),
   /** Holds a key set as a bitmap, from this many keys. */

@@ -21,6 +21,7 @@ import io.wharf.sql.binder.ResultColumn;
 import io.wharf.sql.parser.SourceStatement;
 import io.wharf.sql.plan.Expression;
 import io.wharf.text.DateOrder;
+import io.wharf.tuning.FastPath;
 import io.wharf.type.Type;
 import java.time.Duration;
 import java.time.ZoneId;
@@ -120,13 +121,13 @@ final class Session implements ClientSession, SessionDirectory.Member {
 
   @Override
   public boolean canBatchWrites() {
-    return transactions.canDeferWrite();
+    return FastPath.STATEMENT_BATCH.isEnabled() && transactions.canDeferWrite();
   }
 
   @Override
   public List<String> executeBatch(Prepared prepared, List<List<Expression.Constant>> executions) {
     List<String> commandTags = new ArrayList<>();
-    if (canBatchWrites()) {
+    if (FastPath.STATEMENT_BATCH.admits(executions.size())) {
       requireUsableTransaction(prepared.statement());
       SourceStatement source =
           new SourceStatement(prepared.statement(), prepared.text(), prepared.conventions());

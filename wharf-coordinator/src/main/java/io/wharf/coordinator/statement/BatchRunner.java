@@ -109,6 +109,7 @@ final class BatchRunner {
       runRound(round, indexes, rowCounts);
     }
     schedule.completeRowCounts(rowCounts);
+    FastPath.STATEMENT_BATCH.recordUse();
     ModificationKind kind =
         new ModificationKind.Plain(
             batch.statement().modification(), batch.statement().kind(), false);

@@ -159,7 +159,9 @@ final class PlanValidator {
   /** The rows of a batch are most of its plan, and have exactly the types of their columns. */
   private static boolean hasOnlyConstants(List<Expression> row, List<Variable> outputs) {
     int index = 0;
-    while (index < Math.min(row.size(), outputs.size()) && row.get(index) instanceof Constant constant && constant.type().equals(outputs.get(index).type())) {
+    while (index < Math.min(row.size(), outputs.size())
+        && row.get(index) instanceof Constant constant
+        && constant.type().equals(outputs.get(index).type())) {
       index++;
     }
     return index == row.size() && index == outputs.size();

@@ -3,6 +3,7 @@ package io.wharf.tests.differential;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.tests.guarantees.InProcessCluster;
+import io.wharf.tuning.FastPath;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
@@ -128,6 +129,7 @@ class DriverBatchTest {
       throws SQLException {
     wharf.setAutoCommit(false);
     reference.setAutoCommit(false);
+    long previousUseCount = FastPath.STATEMENT_BATCH.getUseCount();
     Map<Boolean, Integer> countsBySuccess = new HashMap<>();
     for (int round = 0; round < ROUND_COUNT; round++) {
       for (String template : STATEMENTS) {
@@ -164,6 +166,8 @@ class DriverBatchTest {
       }
     }
     assertThat(countsBySuccess).containsOnlyKeys(true, false);
+    assertThat(FastPath.STATEMENT_BATCH.getUseCount() - previousUseCount)
+        .isGreaterThan(ROUND_COUNT * STATEMENTS.size() / 2);
   }
 
   private @Nullable Object generateValue(String letter) {

@@ -41,7 +41,7 @@ final class WarehouseCheckingStore extends ForwardingObjectStore {
 
   @Override
   public void put(String name, List<ByteBuffer> parts) throws IOException {
-    if (isRemote && ObjectNames.parse(name) != null) {
+    if (isRemote && (ObjectNames.parse(name) != null || name.startsWith(slotPrefix))) {
       super.put(name, parts);
       return;
     }

@@ -57,6 +57,10 @@ public final class CommitLog {
   private final List<Consumer<AppliedEntry>> listeners = new CopyOnWriteArrayList<>();
 
   private final ReentrantLock largeReplayLock = new ReentrantLock();
+
+  /** Keeps a push and a probe from decoding the same entry. Its holder makes no store request. */
+  private final ReentrantLock smallReplayLock = new ReentrantLock();
+
   private final AtomicBoolean isReadingGroups = new AtomicBoolean();
 
   @GuardedBy("this")
@@ -224,14 +228,16 @@ public final class CommitLog {
       return true;
     }
     Stored.Entry stored = slots.getNames().parseEntry(sequence, bytes);
-    if (!needsLargeObject(stored)) {
+    boolean isLarge = needsLargeObject(stored);
+    if (!isLarge && stored.getExpired()) {
       return replayIfNext(stored, bytes);
     }
-    largeReplayLock.lock();
+    ReentrantLock lock = isLarge ? largeReplayLock : smallReplayLock;
+    lock.lock();
     try {
       return replayIfNext(stored, bytes);
     } finally {
-      largeReplayLock.unlock();
+      lock.unlock();
     }
   }
 

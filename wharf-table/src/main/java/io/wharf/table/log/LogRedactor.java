@@ -129,6 +129,7 @@ public final class LogRedactor {
     RedactionProgress progress = readProgress(log.getEnvironment().store());
     LogRedactor redactor = new LogRedactor(log, summaries, vacuumedTableIds);
     redactor.expireEntries();
+    log.getLogStore().getSlots().deleteForeignSlots();
     redactor.redactObjects(
         progress != null && progress.getCoversAdoptions()
             ? progress
@@ -153,6 +154,7 @@ public final class LogRedactor {
       }
     }
     redactor.expireEntries();
+    log.getLogStore().getSlots().deleteForeignSlots();
     // A table that has been dropped since may have listed the locations too.
     redactor.redactEntries(
         summary -> summary.getAdoptionsList().stream().map(LogSummary.AddedFiles::getSequence));

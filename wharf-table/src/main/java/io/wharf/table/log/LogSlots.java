@@ -11,6 +11,7 @@ import io.wharf.table.format.ValueCodec;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * precede the first version of a restored warehouse are not stored.
  */
 public final class LogSlots {
+  /** The leading digits of a warehouse id, which precede its first hyphen. */
+  private static final int DISTINGUISHING_DIGITS = 8;
+
   private final Environment environment;
   private final ObjectStore store;
   private final long baseSequence;
@@ -98,6 +102,36 @@ public final class LogSlots {
   public boolean hasStubsAfter(long sequence) throws IOException {
     byte[] bytes = readSlot(sequence + 1);
     return bytes != null && names.parseEntry(sequence + 1, bytes).getExpired();
+  }
+
+  /**
+   * Deletes the entries that coordinators of a replaced warehouse have written since the restore of
+   * this one. They may hold its rows. It lists only the prefixes that exclude this warehouse's id.
+   */
+  void deleteForeignSlots() {
+    if (baseSequence == 0 || !store.isRemote()) {
+      return;
+    }
+    String ownId = names.warehouseId().toString();
+    List<String> prefixes = new ArrayList<>();
+    for (int length = 0; length < DISTINGUISHING_DIGITS; length++) {
+      for (int digit = 0; digit < 16; digit++) {
+        String start = ownId.substring(0, length) + Character.forDigit(digit, 16);
+        if (!ownId.startsWith(start)) {
+          prefixes.add(SlotNames.PREFIX + start);
+        }
+      }
+    }
+    environment.runInParallel(
+        prefixes,
+        prefix -> {
+          for (ObjectStore.ObjectInfo object : store.list(prefix)) {
+            SlotNames.ParsedName slot = SlotNames.parse(object.name());
+            if (slot != null && slot.warehouseId() != null) {
+              store.delete(object.name());
+            }
+          }
+        });
   }
 
   private void writeStubs(long firstSequence, long lastSequence) {

@@ -169,9 +169,8 @@ public final class LogStore {
 
   /** Deletes the checkpoints before {@code sequence}, whose entries must have expired. */
   public void deleteCheckpointsBefore(long sequence) throws IOException {
-    for (long checkpoint : listCheckpoints().headSet(sequence)) {
-      store.delete(getCheckpointName(checkpoint));
-    }
+    store.deleteAll(
+        listCheckpoints().headSet(sequence).stream().map(LogStore::getCheckpointName).toList());
   }
 
   /** Writes the checkpoint at {@code sequence} unless it exists. */

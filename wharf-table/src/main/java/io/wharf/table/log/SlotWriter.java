@@ -46,7 +46,8 @@ final class SlotWriter {
 
   /**
    * Returns whether the store may have held, for half a second, an entry that this node wrote but
-   * has not applied.
+   * has not applied. After a PUT with an unknown outcome, that lasts until any entry fills the
+   * slot.
    */
   boolean hasOverdueWrite() {
     Write write = lastWrite;

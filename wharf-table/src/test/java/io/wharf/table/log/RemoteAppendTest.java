@@ -10,6 +10,7 @@ import io.wharf.storage.ObjectStore;
 import io.wharf.table.Environment;
 import java.io.IOException;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -83,6 +84,28 @@ class RemoteAppendTest {
 
     assertThatThrownBy(() -> tryAppendEntry(leader)).hasMessageContaining("belongs to warehouse");
     assertThat(replacement.readToTail().getSequence()).isZero();
+  }
+
+  @Test
+  void redactionDeletesLateEntriesOfReplacedWarehouse() throws IOException {
+    byte[] lateEntry = store.getExisting(names.getName(1));
+    store.delete(names.getName(1));
+    Environment environment = Environment.createSystem(store, Runnable::run);
+    // This makes the log a restored one.
+    LogStore.createLog(environment, leader.getLatest());
+    CommitLog restored = openLog();
+    assertThat(tryAppendEntry(restored)).isTrue();
+    UUID id = names.warehouseId();
+    for (int bit : List.of(32, 47, 63)) {
+      UUID otherId = new UUID(id.getMostSignificantBits() ^ (1L << bit), 0);
+      store.putIfAbsent(new SlotNames(otherId, 0).getName(7), lateEntry);
+    }
+
+    LogRedactor.redact(restored, new LogSummaries(restored, LogSummaries.DEFAULT_SEGMENT_ENTRIES));
+
+    assertThat(store.list(SlotNames.PREFIX))
+        .extracting(ObjectStore.ObjectInfo::name)
+        .containsExactlyInAnyOrder(SlotNames.FIRST_NAME, names.getName(2));
   }
 
   @Test

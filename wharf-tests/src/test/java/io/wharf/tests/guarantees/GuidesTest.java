@@ -29,6 +29,7 @@ class GuidesTest extends InProcessClusterTest {
 
   @ParameterizedTest
   @CsvSource({
+    "change-data-capture.md, false",
     "nightly-merge.md, false",
     "nightly-merge.md, true",
     "erase-domains.md, false",

@@ -17,6 +17,7 @@ import io.wharf.coordinator.maintenance.Compactor;
 import io.wharf.coordinator.maintenance.DroppedTableEvictor;
 import io.wharf.coordinator.maintenance.Indexer;
 import io.wharf.coordinator.maintenance.MaintenanceLoop;
+import io.wharf.coordinator.maintenance.Reclusterer;
 import io.wharf.coordinator.monitoring.Monitoring;
 import io.wharf.coordinator.rollup.RollupCache;
 import io.wharf.coordinator.scheduler.FileFinder;
@@ -116,6 +117,7 @@ public final class Coordinator implements SessionService, AutoCloseable {
     this.rollups = RollupCache.start(commits, scheduler, node.rpc(), monitoring.metrics());
     this.purger = new Purger(commits, compactor, node, membership, monitoring);
     FileFinder fileFinder = new FileFinder(node.storeReader());
+    Reclusterer reclusterer = new Reclusterer(commits, scheduler, compactor);
     Indexer indexer = new Indexer(commits, scheduler, compactor, node.store(), fileFinder);
     node.caches().registerCache(commits.getHistory());
     node.caches().registerCache(monitoring.registry());
@@ -127,6 +129,7 @@ public final class Coordinator implements SessionService, AutoCloseable {
                 MaintenanceLoop.start(
                     commits,
                     compactor,
+                    reclusterer,
                     indexer,
                     new AdoptedFileVerifier(commits, scheduler, compactor)),
                 purger.startTasks(),
@@ -162,7 +165,7 @@ public final class Coordinator implements SessionService, AutoCloseable {
             modifications,
             new EraseRunner(executor, modifications),
             new DefinitionRunner(adoptions, ledgerUpgrade, keyConstraints),
-            new MaintenanceRunner(commits, compactor, purger),
+            new MaintenanceRunner(commits, compactor, reclusterer, purger),
             sessions);
     this.sessionFactory =
         new SessionFactory(

@@ -2,6 +2,7 @@ package io.wharf.rpc;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.wharf.schema.Bucketing;
 import io.wharf.vector.Hashing;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +18,7 @@ import java.util.List;
  * are ranked independently, so those of one worker are spread over many others.
  */
 public final class ShardAssignment {
-  public static final int SHARD_COUNT = 1 << 14;
+  public static final int SHARD_COUNT = Bucketing.MAX_BUCKET_COUNT;
 
   /** In a smaller cluster, second copies would halve the caches for little choice. */
   private static final int MIN_REPLICATED_WORKER_COUNT = 4;

@@ -1,5 +1,6 @@
 package io.wharf.schema;
 
+import io.wharf.tuning.FastPath;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.util.HashMap;
@@ -50,6 +51,12 @@ public record Bucketing(int fieldId, int bucketCount, Map<Integer, Integer> valu
       }
     }
     return new Bucketing(key.fieldId(), key.bucketCount(), Map.copyOf(valueIndexes));
+  }
+
+  /** Returns the fewest rows for which a writer or maintenance starts a file in a bucket. */
+  public static long getMinFileRowCount(TableDefinition table) {
+    return Math.min(
+        FastPath.BUCKETED_FILE.getThreshold(), table.getProperty(TableProperty.TARGET_FILE_ROWS));
   }
 
   /** Returns the bucket of {@code key}, which may be NULL. */

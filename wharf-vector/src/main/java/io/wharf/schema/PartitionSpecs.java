@@ -1,6 +1,7 @@
 package io.wharf.schema;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,36 @@ import org.jspecify.annotations.Nullable;
  */
 public record PartitionSpecs(List<List<PartitionField>> specs, int currentId) {
   public static final PartitionSpecs UNPARTITIONED = of(List.of());
+
+  /** Appends the current spec without its buckets, if that is missing. */
+  public PartitionSpecs {
+    List<PartitionField> unbucketed = removeBuckets(specs.get(currentId));
+    if (!specs.contains(unbucketed)) {
+      specs = Stream.concat(specs.stream(), Stream.of(unbucketed)).toList();
+    }
+  }
+
+  public static List<PartitionField> removeBuckets(List<PartitionField> spec) {
+    return spec.stream().filter(field -> !field.isBucket()).toList();
+  }
+
+  /** Returns the spec of new rows that are too few for the buckets of the current one. */
+  public int getUnbucketedId() {
+    List<PartitionField> current = getSpec(currentId);
+    List<PartitionField> unbucketed = removeBuckets(current);
+    return unbucketed.size() == current.size() ? currentId : specs.indexOf(unbucketed);
+  }
+
+  /**
+   * Returns those of {@code values}, one for each field of the current spec, that are no buckets.
+   */
+  public <T> List<T> removeBucketValues(List<T> values) {
+    List<PartitionField> current = getSpec(currentId);
+    return IntStream.range(0, values.size())
+        .filter(index -> !current.get(index).isBucket())
+        .mapToObj(values::get)
+        .toList();
+  }
 
   public static PartitionSpecs of(List<PartitionField> spec) {
     return new PartitionSpecs(List.of(spec), 0);

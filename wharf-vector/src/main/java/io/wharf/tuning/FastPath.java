@@ -43,6 +43,12 @@ public enum FastPath {
   SPLIT_DISTINCT_COUNT(Kind.OPTIONAL, (4 << 20) + 1),
   /** Finds the largest groups in two scans, from this many groups. */
   TOP_GROUPS(Kind.OPTIONAL, 50_000),
+  /** Divides a scan by its table's buckets instead of shuffling its rows, from this many keys. */
+  BUCKETED_SCAN(Kind.OPTIONAL, 100_000),
+  /**
+   * Aggregates the sorted files of a bucket by ranges of its key, from this many rows in a file.
+   */
+  KEY_RANGE_AGGREGATION(Kind.OPTIONAL, 2048),
   /** Generates a series on all workers, from this many rows. */
   PARTITIONED_SERIES(Kind.OPTIONAL, 100_000),
   /** Writes new rows in the tasks that compute them, from this many rows. */
@@ -85,6 +91,8 @@ public enum FastPath {
   PAGE_BREAK(Kind.REQUIRED, 8192),
   /** Starts another row group of a Parquet file, at this many rows. */
   ROW_GROUP_BREAK(Kind.REQUIRED, 1 << 20),
+  /** Writes a bucket's rows to a file of their own, from this many rows. */
+  BUCKETED_FILE(Kind.REQUIRED, 4096),
   /** Writes a key index beside a file, from this many rows. */
   KEY_INDEX(Kind.REQUIRED, 4096),
   /** Probes a file's key index, from this many of its rows for each key. */

@@ -20,7 +20,9 @@ import io.wharf.exec.scan.KeySet;
 import io.wharf.exec.scan.ScanService;
 import io.wharf.exec.scan.TableScan;
 import io.wharf.exec.spill.SpillFile;
+import io.wharf.exec.write.FileReclusterer;
 import io.wharf.exec.write.FileRewriter;
+import io.wharf.exec.write.RewriteResult;
 import io.wharf.exec.write.SpanningIndexBuilder;
 import io.wharf.exec.write.WriteContext;
 import io.wharf.memory.HeapGuard;
@@ -54,7 +56,6 @@ import io.wharf.rpc.Acknowledgement;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.RpcNode;
 import io.wharf.rpc.SystemClock;
-import io.wharf.schema.TableDefinition;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.ObjectStore;
@@ -187,19 +188,19 @@ public final class TaskService implements AutoCloseable {
     rpc.register(
         RewriteFiles.class,
         request ->
-            runRewriter(
+            runMaintenance(
                 request.statement(),
                 request.attemptNumber(),
-                request.table(),
-                rewriter -> rewriter.rewrite(request.inputs(), request.sorting()).join()));
+                context -> rewriteFiles(request, context)));
     rpc.register(
         CompactDeletionVectors.class,
         request ->
-            runRewriter(
+            runMaintenance(
                 request.statement(),
                 request.attemptNumber(),
-                request.table(),
-                rewriter -> rewriter.compactDeletionVectors(request.files())));
+                context ->
+                    new FileRewriter(scanService, request.table(), null, context)
+                        .compactDeletionVectors(request.files())));
     rpc.register(
         MergeKeyRuns.class,
         request ->
@@ -477,15 +478,18 @@ public final class TaskService implements AutoCloseable {
     return attempt;
   }
 
-  private <T> T runRewriter(
-      StatementContext statement,
-      int attemptNumber,
-      TableDefinition table,
-      Function<FileRewriter, T> action) {
-    return runMaintenance(
-        statement,
-        attemptNumber,
-        context -> action.apply(new FileRewriter(scanService, table, context)));
+  private RewriteResult rewriteFiles(RewriteFiles request, WriteContext context) {
+    FileRewriter rewriter =
+        new FileRewriter(scanService, request.table(), request.placement(), context);
+    if (request.target() == null) {
+      return rewriter.rewrite(request.inputs(), request.sorting()).join();
+    }
+    CpuAccount account = getCpuAccount(request.statement());
+    return new FileReclusterer(rewriter, request.target())
+        .recluster(
+            request.inputs(),
+            (compiler, sink) ->
+                executor.runPipeline(compiler, context.task(), () -> sink, account).join());
   }
 
   private <T> T runMaintenance(

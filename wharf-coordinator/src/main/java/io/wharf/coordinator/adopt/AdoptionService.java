@@ -282,7 +282,7 @@ public final class AdoptionService {
               sourceDeletes.putAll(result.positionDeletes());
               addedNames.putAll(result.addedNames());
             });
-    Map<Long, Long> newIds = ShardAllocator.allocateIds(files);
+    Map<Long, Long> newIds = ShardAllocator.allocateIds(files, scheduler.findPlacement(table));
     Map<Long, DeletionVector> positionDeletes = new HashMap<>();
     sourceDeletes.forEach(
         (fileId, deleted) -> positionDeletes.put(requireNonNull(newIds.get(fileId)), deleted));

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.wharf.coordinator.progress.StatementProgress;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.schema.Bucketing;
 import io.wharf.schema.EraseDomains;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
@@ -276,6 +277,16 @@ public final class SnapshotCatalog implements Catalog, Statistics {
   @Override
   public @Nullable ColumnStatistics findColumnStatistics(PlanNode.Scan scan, int fieldId) {
     return getTable(scan).findColumnStatistics(fieldId);
+  }
+
+  @Override
+  public @Nullable Bucketing findBucketing(PlanNode.Scan scan, Map<Integer, Domain> domains) {
+    TableState table = getTable(scan);
+    Bucketing bucketing = services.scheduler().findPlacement(table.getDefinition());
+    return bucketing != null
+            && 2 * table.countUnbucketedRows(domains, bucketing) < table.countLiveRows(domains)
+        ? bucketing
+        : null;
   }
 
   @Override

@@ -45,7 +45,7 @@ final class CompactionPolicy {
     int targetRows = table.getDefinition().getProperty(TableProperty.TARGET_FILE_ROWS);
     boolean merges = table.getDefinition().getProperty(TableProperty.AUTO_COMPACTION);
     List<List<FileVersion>> groups = new ArrayList<>();
-    for (List<FileVersion> partition : listPartitions(table)) {
+    for (List<FileVersion> partition : listPartitions(table.getFiles())) {
       List<FileVersion> tier = selectSmallestTier(partition, targetRows);
       boolean isIdle = tier.stream().allMatch(version -> version.dataSequence() <= idleSequence);
       int mergedCount =
@@ -73,31 +73,14 @@ final class CompactionPolicy {
   }
 
   /**
-   * Returns the rewrites that leave no deleted row, no adopted or inline file, and no two files of
-   * a partition that would fit in one.
+   * Returns the rewrites that leave among {@code files} no deleted row, no adopted or inline file,
+   * and no two files of a partition that would fit in one.
    */
-  static List<List<FileVersion>> chooseAllGroups(TableState table) {
+  static List<List<FileVersion>> chooseAllGroups(TableState table, List<FileVersion> files) {
     int targetRows = table.getDefinition().getProperty(TableProperty.TARGET_FILE_ROWS);
     List<List<FileVersion>> groups = new ArrayList<>();
-    for (List<FileVersion> partition : listPartitions(table)) {
-      List<FileVersion> group = new ArrayList<>();
-      long rowCount = 0;
-      long byteCount = 0;
-      for (FileVersion version : partition) {
-        if (!group.isEmpty()
-            && (rowCount + version.getLiveRowCount() > targetRows
-                || byteCount + estimateLiveBytes(version) > DataFile.TARGET_BYTES
-                || group.size() == MAX_FILES_PER_GROUP)) {
-          groups.add(group);
-          group = new ArrayList<>();
-          rowCount = 0;
-          byteCount = 0;
-        }
-        group.add(version);
-        rowCount += version.getLiveRowCount();
-        byteCount += estimateLiveBytes(version);
-      }
-      groups.add(group);
+    for (List<FileVersion> partition : listPartitions(files)) {
+      groups.addAll(packFiles(partition, targetRows));
     }
     groups.removeIf(
         group ->
@@ -108,9 +91,42 @@ final class CompactionPolicy {
     return groups;
   }
 
+  /** Returns the smallest tier of each partition of {@code files} that has many such files. */
+  static List<List<FileVersion>> chooseCrowdedTiers(TableState table, List<FileVersion> files) {
+    int targetRows = table.getDefinition().getProperty(TableProperty.TARGET_FILE_ROWS);
+    return listPartitions(files).stream()
+        .map(partition -> selectSmallestTier(partition, targetRows))
+        .filter(tier -> tier.size() >= MIN_FILES_IN_BUSY_PARTITION)
+        .toList();
+  }
+
+  /** Divides the files of a partition into groups, of at most {@code targetRows} if possible. */
+  static List<List<FileVersion>> packFiles(List<FileVersion> partition, int targetRows) {
+    List<List<FileVersion>> groups = new ArrayList<>();
+    List<FileVersion> group = new ArrayList<>();
+    long rowCount = 0;
+    long byteCount = 0;
+    for (FileVersion version : partition) {
+      if (!group.isEmpty()
+          && (rowCount + version.getLiveRowCount() > targetRows
+              || byteCount + estimateLiveBytes(version) > DataFile.TARGET_BYTES
+              || group.size() == MAX_FILES_PER_GROUP)) {
+        groups.add(group);
+        group = new ArrayList<>();
+        rowCount = 0;
+        byteCount = 0;
+      }
+      group.add(version);
+      rowCount += version.getLiveRowCount();
+      byteCount += estimateLiveBytes(version);
+    }
+    groups.add(group);
+    return groups;
+  }
+
   /** Returns each partition's files, smallest first. */
-  private static Collection<List<FileVersion>> listPartitions(TableState table) {
-    return table.getFiles().stream()
+  static Collection<List<FileVersion>> listPartitions(List<FileVersion> files) {
+    return files.stream()
         .sorted(Comparator.comparingInt(FileVersion::getLiveRowCount))
         .collect(Collectors.groupingBy(version -> version.file().getPartitionKey()))
         .values();

@@ -3,6 +3,8 @@ package io.wharf.coordinator.maintenance;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.coordinator.commit.CommitService;
+import io.wharf.coordinator.maintenance.ReclusteringPolicy.Group;
+import io.wharf.coordinator.maintenance.ReclusteringPolicy.Layout;
 import io.wharf.coordinator.progress.StageProgress;
 import io.wharf.coordinator.progress.StatementProgress;
 import io.wharf.coordinator.scheduler.Cancellation;
@@ -11,10 +13,13 @@ import io.wharf.coordinator.scheduler.Scheduler;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.morsel.Priority;
+import io.wharf.exec.write.FileReclusterer;
 import io.wharf.exec.write.RewriteResult;
 import io.wharf.protocol.maintenance.CompactDeletionVectors;
 import io.wharf.protocol.maintenance.RewriteFiles;
 import io.wharf.protocol.task.StatementContext;
+import io.wharf.schema.PartitionField;
+import io.wharf.schema.PartitionSpecs;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableProperty;
 import io.wharf.sql.plan.EvaluationContext;
@@ -39,8 +44,10 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -64,17 +71,21 @@ public final class Compactor {
   private static final int WORKERS_PER_FURTHER_REWRITE = 10;
 
   private static final int BASE_REWRITE_COUNT = 8;
+  private static final int MAX_RECLUSTERED_PARTITION_COUNT = 20_000;
 
   private static final EvaluationContext EVALUATION =
       new EvaluationContext(ZoneOffset.UTC, DateOrder.UNSPECIFIED, 0);
 
   private record Partition(long tableId, List<Value> values) {}
 
+  /** What backs off. A failing reclustering thus delays no compaction and no purge. */
+  private record Job(Partition partition, Layout layout) {}
+
   private final CommitService commits;
   private final Scheduler scheduler;
   private final TaskPermits automaticPermits;
   private final TaskPermits optimizePermits;
-  private final Backoff<Partition> partitionBackoff = new Backoff<>();
+  private final Backoff<Job> partitionBackoff = new Backoff<>();
 
   public Compactor(CommitService commits, Scheduler scheduler) {
     this.commits = commits;
@@ -96,11 +107,13 @@ public final class Compactor {
   }
 
   /**
-   * Compacts a whole table. Partitions that lose inputs to another rewrite are planned again.
+   * Compacts the files that {@code fileLister} selects. Partitions that lose inputs to another
+   * rewrite are planned again.
    *
    * @throws WharfException 40001 if that keeps happening
    */
-  public void optimizeTable(long tableId, Cancellation cancellation) {
+  public void optimizeTable(
+      long tableId, Function<TableState, List<FileVersion>> fileLister, Cancellation cancellation) {
     Set<Partition> supersededPartitions = ConcurrentHashMap.newKeySet();
     MaintenanceCommits.retryWhileSuperseded(
         "OPTIMIZE",
@@ -111,26 +124,66 @@ public final class Compactor {
             return true;
           }
           List<List<FileVersion>> groups =
-              CompactionPolicy.chooseAllGroups(table).stream()
+              CompactionPolicy.chooseAllGroups(table, fileLister.apply(table)).stream()
                   .filter(
                       group ->
                           supersededPartitions.isEmpty()
                               || supersededPartitions.contains(getPartition(tableId, group)))
                   .toList();
           supersededPartitions.clear();
+          ReclusteringPolicy policy = new ReclusteringPolicy(table.getDefinition(), null);
           return rewriteGroups(
               groups,
               OPTIMIZE_REWRITES_PER_WORKER,
               group -> {
                 boolean isCommitted =
                     optimizePermits.runTask(
-                        tableId, () -> rewriteGroup(tableId, group, cancellation, new LongAdder()));
+                        tableId,
+                        () ->
+                            rewriteGroup(
+                                tableId,
+                                new Group(group, policy.chooseLayout(group)),
+                                cancellation,
+                                new LongAdder()));
                 if (!isCommitted) {
                   supersededPartitions.add(getPartition(tableId, group));
                 }
                 return isCommitted;
               });
         });
+  }
+
+  /**
+   * Rewrites {@code groups} for a statement, and returns whether none was superseded. {@code
+   * progressListener} runs on the calling thread after each.
+   */
+  boolean optimizeGroups(
+      long tableId, List<Group> groups, Cancellation cancellation, Runnable progressListener) {
+    return runConcurrently(
+        groups,
+        OPTIMIZE_REWRITES_PER_WORKER,
+        group ->
+            optimizePermits.runTask(
+                tableId, () -> rewriteGroup(tableId, group, cancellation, new LongAdder())),
+        progressListener);
+  }
+
+  /** Merges the small files of crowded partitions, unless another rewrite does so first. */
+  void mergeSmallFiles(
+      long tableId, Function<TableState, List<FileVersion>> fileLister, Cancellation cancellation) {
+    TableState table = commits.getFreshSnapshot().findTable(tableId);
+    if (table != null) {
+      boolean _ =
+          optimizeGroups(
+              tableId,
+              keepLayout(CompactionPolicy.chooseCrowdedTiers(table, fileLister.apply(table))),
+              cancellation,
+              () -> {});
+    }
+  }
+
+  private static List<Group> keepLayout(List<List<FileVersion>> groups) {
+    return groups.stream().map(inputs -> new Group(inputs, Layout.KEPT)).toList();
   }
 
   /**
@@ -149,7 +202,10 @@ public final class Compactor {
             group -> {
               try {
                 return optimizePermits.runTask(
-                    tableId, () -> rewriteGroup(tableId, group, cancellation, writtenBytes));
+                    tableId,
+                    () ->
+                        rewriteGroup(
+                            tableId, new Group(group, Layout.KEPT), cancellation, writtenBytes));
               } catch (WharfException e) {
                 if (!FileFinder.indicatesCorruption(e)) {
                   throw e;
@@ -179,22 +235,39 @@ public final class Compactor {
             .stream()
             .map(version -> version.file().id())
             .collect(Collectors.toSet());
-    Map<Partition, Boolean> successByPartition = new ConcurrentHashMap<>();
-    rewriteGroups(
+    List<List<FileVersion>> groups =
         CompactionPolicy.chooseAutomaticGroups(
-                table,
-                idleSequence,
-                overdueFileIds,
-                InlineFiles.needsFlush(commits.getLastKnownSnapshot()))
-            .stream()
-            .filter(group -> !partitionBackoff.isDelayed(getPartition(tableId, group), nowMillis))
-            .toList(),
+            table,
+            idleSequence,
+            overdueFileIds,
+            InlineFiles.needsFlush(commits.getLastKnownSnapshot()));
+    compactGroups(
+        table.getDefinition(),
+        removeDelayedGroups(tableId, keepLayout(groups), nowMillis),
+        clockMillis);
+  }
+
+  /** Returns {@code groups} without those whose partition backs off. */
+  List<Group> removeDelayedGroups(long tableId, List<Group> groups, long nowMillis) {
+    return groups.stream()
+        .filter(group -> !partitionBackoff.isDelayed(getJob(tableId, group), nowMillis))
+        .toList();
+  }
+
+  private static Job getJob(long tableId, Group group) {
+    return new Job(getPartition(tableId, group.inputs()), group.layout());
+  }
+
+  /** Rewrites {@code groups} in the background, and records the failures for the backoff. */
+  void compactGroups(TableDefinition table, List<Group> groups, LongSupplier clockMillis) {
+    Map<Job, Boolean> successByPartition = new ConcurrentHashMap<>();
+    runConcurrently(
+        groups,
         AUTOMATIC_REWRITES_PER_WORKER,
         group ->
             successByPartition.merge(
-                getPartition(tableId, group),
-                tryCompactGroup(table.getDefinition(), group),
-                Boolean::logicalAnd));
+                getJob(table.id(), group), tryCompactGroup(table, group), Boolean::logicalAnd),
+        () -> {});
     successByPartition.forEach(
         (partition, hasSucceeded) -> {
           if (hasSucceeded) {
@@ -206,7 +279,7 @@ public final class Compactor {
   }
 
   /** Logs a failure and returns false. Being superseded is no failure. */
-  private boolean tryCompactGroup(TableDefinition table, List<FileVersion> group) {
+  private boolean tryCompactGroup(TableDefinition table, Group group) {
     try {
       automaticPermits.runTask(
           table.id(),
@@ -229,17 +302,29 @@ public final class Compactor {
   /** Applies {@code rewrite} to the groups concurrently, and returns whether it held for all. */
   private boolean rewriteGroups(
       List<List<FileVersion>> groups, int rewritesPerWorker, Predicate<List<FileVersion>> rewrite) {
-    int parallelism = getParallelism(rewritesPerWorker);
     UUID roundId = UUID.randomUUID();
+    AtomicInteger finishedCount = new AtomicInteger();
+    return runConcurrently(
+        groups,
+        rewritesPerWorker,
+        rewrite,
+        () ->
+            StatementProgress.publishStages(
+                roundId,
+                List.of(
+                    StageProgress.ofCounts(
+                        "rewrite files", groups.size(), finishedCount.incrementAndGet()))));
+  }
+
+  private <T> boolean runConcurrently(
+      List<T> groups, int rewritesPerWorker, Predicate<T> rewrite, Runnable progressListener) {
     List<Boolean> outcomes = new ArrayList<>();
     groups.stream()
-        .gather(Gatherers.mapConcurrent(parallelism, rewrite::test))
+        .gather(Gatherers.mapConcurrent(getParallelism(rewritesPerWorker), rewrite::test))
         .forEachOrdered(
             committed -> {
               outcomes.add(committed);
-              StatementProgress.publishStages(
-                  roundId,
-                  List.of(StageProgress.ofCounts("rewrite files", groups.size(), outcomes.size())));
+              progressListener.run();
             });
     return !outcomes.contains(false);
   }
@@ -286,14 +371,12 @@ public final class Compactor {
   }
 
   /**
-   * Rewrites the files of {@code plannedFiles} as they are now, so that few deletes remain to be
-   * carried over. Adds the size of the outputs to {@code writtenBytes}.
+   * Rewrites the files of {@code group} as they are now, so that few deletes remain to be carried
+   * over. Adds the size of the outputs to {@code writtenBytes}.
    */
   private boolean rewriteGroup(
-      long tableId,
-      List<FileVersion> plannedFiles,
-      Cancellation cancellation,
-      LongAdder writtenBytes) {
+      long tableId, Group group, Cancellation cancellation, LongAdder writtenBytes) {
+    List<FileVersion> plannedFiles = group.inputs();
     cancellation.throwIfRequested();
     Snapshot snapshot = commits.getLastKnownSnapshot();
     TableState table = snapshot.findTable(tableId);
@@ -307,13 +390,16 @@ public final class Compactor {
     if (table == null || inputs.size() < plannedFiles.size()) {
       return false;
     }
-    boolean sorting = inputs.size() > 1 && !table.getDefinition().sortFieldIds().isEmpty();
+    FileReclusterer.Target target = chooseTarget(snapshot, table.getDefinition(), group);
+    boolean sorting =
+        target == null && inputs.size() > 1 && !table.getDefinition().sortFieldIds().isEmpty();
     RewriteResult result =
         rewriteFiles(
             snapshot,
             limitOutputCount(snapshot, table.getDefinition(), inputs),
             inputs,
             sorting,
+            target,
             cancellation);
     result.outputs().forEach(file -> writtenBytes.add(file.byteSize()));
     List<FileVersion> outputs = result.outputs().stream().map(FileVersion::ofNewFile).toList();
@@ -331,6 +417,30 @@ public final class Compactor {
     }
     return MaintenanceCommits.tryCommit(
         commits, snapshot, "OPTIMIZE", changes.toArray(Change[]::new));
+  }
+
+  /**
+   * Returns null if the outputs keep the partition of the inputs. The bucket of an untrusted file
+   * may be wrong, which its copy's statistics would not show, so the copy gets none.
+   */
+  private static FileReclusterer.@Nullable Target chooseTarget(
+      Snapshot snapshot, TableDefinition table, Group group) {
+    PartitionSpecs specs = table.partitionSpecs();
+    if (group.layout() == Layout.KEPT
+        && group.inputs().stream()
+            .map(FileVersion::file)
+            .allMatch(
+                file ->
+                    file.hasTrustedStatistics()
+                        || specs.getSpec(file.partitionSpecId()).stream()
+                            .noneMatch(PartitionField::isBucket))) {
+      return null;
+    }
+    return new FileReclusterer.Target(
+        group.layout() == Layout.CURRENT ? specs.currentId() : specs.getUnbucketedId(),
+        Math.min(
+            MAX_RECLUSTERED_PARTITION_COUNT,
+            group.inputs().size() + FileMetadataLimit.countSpareFiles(snapshot, table)));
   }
 
   /**
@@ -357,13 +467,15 @@ public final class Compactor {
       TableDefinition table,
       List<FileVersion> inputs,
       boolean sorting,
+      FileReclusterer.@Nullable Target target,
       Cancellation cancellation) {
     StatementContext context = createContext(snapshot);
     try {
       return scheduler.callOwner(
           inputs.getLast().file().id(),
           context,
-          new RewriteFiles(context, 0, table, inputs, sorting),
+          new RewriteFiles(
+              context, 0, table, inputs, sorting, scheduler.findPlacement(table), target),
           cancellation);
     } catch (WharfException e) {
       if (!sorting || e.getSqlState() != SqlState.OUT_OF_MEMORY) {
@@ -374,7 +486,7 @@ public final class Compactor {
           inputs.size(),
           table.name(),
           e.getMessage());
-      return rewriteFiles(snapshot, table, inputs, false, cancellation);
+      return rewriteFiles(snapshot, table, inputs, false, null, cancellation);
     }
   }
 

@@ -59,7 +59,11 @@ public final class MaintenanceLoop {
    * rewrites.
    */
   public static List<PeriodicTask> start(
-      CommitService commits, Compactor compactor, Indexer indexer, AdoptedFileVerifier verifier) {
+      CommitService commits,
+      Compactor compactor,
+      Reclusterer reclusterer,
+      Indexer indexer,
+      AdoptedFileVerifier verifier) {
     return List.of(
         startLoop(
             "verification", commits, FILES_PER_ROUND, (_, table, _) -> verifier.verifyTable(table)),
@@ -77,8 +81,10 @@ public final class MaintenanceLoop {
             "compaction",
             commits,
             FILES_PER_ROUND,
-            (_, table, idleSequence) ->
-                compactor.compactTable(table, idleSequence, System::currentTimeMillis)));
+            (_, table, idleSequence) -> {
+              compactor.compactTable(table, idleSequence, System::currentTimeMillis);
+              reclusterer.reclusterSomeFiles(table.getDefinition().id(), System::currentTimeMillis);
+            }));
   }
 
   private static PeriodicTask startLoop(

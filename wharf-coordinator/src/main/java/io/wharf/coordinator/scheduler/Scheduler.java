@@ -13,6 +13,8 @@ import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.NodeUnreachableException;
 import io.wharf.rpc.Request;
 import io.wharf.rpc.Transport;
+import io.wharf.schema.Bucketing;
+import io.wharf.schema.TableDefinition;
 import io.wharf.sql.distribution.SkippableInput;
 import io.wharf.sql.plan.EvaluationContext;
 import io.wharf.sql.plan.Fragment;
@@ -259,6 +261,11 @@ public final class Scheduler implements AutoCloseable {
       Supplier<List<FileVersion>> files,
       Cancellation cancellation) {
     warmer.warmFiles(tableId, changedRowCount, files, cancellation);
+  }
+
+  /** Returns null unless the buckets of {@code table} decide the shards of its new files. */
+  public @Nullable Bucketing findPlacement(TableDefinition table) {
+    return Bucketing.tryCreate(table, getWorkerCount());
   }
 
   /**

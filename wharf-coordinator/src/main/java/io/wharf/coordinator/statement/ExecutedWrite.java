@@ -1,6 +1,8 @@
 package io.wharf.coordinator.statement;
 
 import io.wharf.coordinator.scheduler.Execution;
+import io.wharf.coordinator.scheduler.Scheduler;
+import io.wharf.coordinator.scheduler.ShardAllocator;
 import io.wharf.schema.TableDefinition;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.ScanRead;
@@ -21,7 +23,7 @@ record ExecutedWrite(
     List<ScanRead> reads,
     Change.@Nullable WriteRows rowChange) {
   static ExecutedWrite collect(
-      PlannedWrite write, Execution execution, StatementExecutor executor) {
+      PlannedWrite write, Execution execution, StatementExecutor executor, Scheduler scheduler) {
     StatementScope scope = write.scope();
     scope.session().objects().getStatementMemory().addBytes(WrittenRows.measureFiles(execution));
     WrittenRows rows = WrittenRows.collect(execution);
@@ -33,6 +35,7 @@ record ExecutedWrite(
                 : read);
     reads.addAll(write.implicitReads());
     TableDefinition table = write.modification().table();
+    var _ = ShardAllocator.allocateIds(rows.files(), scheduler.findPlacement(table));
     Change.WriteRows rowChange =
         rows.rowCount() == 0
             ? null

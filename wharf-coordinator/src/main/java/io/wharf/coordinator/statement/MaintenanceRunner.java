@@ -3,10 +3,16 @@ package io.wharf.coordinator.statement;
 import io.wharf.coordinator.commit.CommitService;
 import io.wharf.coordinator.erasure.Purger;
 import io.wharf.coordinator.maintenance.Compactor;
+import io.wharf.coordinator.maintenance.Reclusterer;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.binder.BoundStatement;
+import io.wharf.sql.optimizer.DomainExtractor;
+import io.wharf.sql.plan.DistributedPlan;
+import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.storage.ExternalFiles;
+import io.wharf.storage.file.FileVersion;
+import io.wharf.table.TableState;
 import io.wharf.table.commit.CommitRequest;
 import io.wharf.table.gc.CollectionReport;
 import io.wharf.table.gc.GarbageCollector;
@@ -17,14 +23,18 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.function.Function;
 
 /** Runs OPTIMIZE, VACUUM and ALTER SYSTEM. Thread-safe. */
 public final class MaintenanceRunner {
   private final CommitService commits;
   private final Compactor compactor;
+  private final Reclusterer reclusterer;
   private final Purger purger;
 
-  public MaintenanceRunner(CommitService commits, Compactor compactor, Purger purger) {
+  public MaintenanceRunner(
+      CommitService commits, Compactor compactor, Reclusterer reclusterer, Purger purger) {
+    this.reclusterer = reclusterer;
     this.commits = commits;
     this.compactor = compactor;
     this.purger = purger;
@@ -34,10 +44,24 @@ public final class MaintenanceRunner {
     prepareMaintenance(scope, "OPTIMIZE");
     if (optimize.purge()) {
       purger.purgeTable(optimize.table().id(), scope.cancellation());
+    } else if (optimize.reclusteredRows() != null) {
+      reclusterer.reclusterTable(
+          optimize.table().id(),
+          createFileLister(scope, optimize.reclusteredRows()),
+          scope.cancellation());
     } else {
-      compactor.optimizeTable(optimize.table().id(), scope.cancellation());
+      compactor.optimizeTable(optimize.table().id(), TableState::getFiles, scope.cancellation());
     }
     return Results.ofTag("OPTIMIZE");
+  }
+
+  /** Returns what lists the files that the only scan of {@code query} would read. */
+  private static Function<TableState, List<FileVersion>> createFileLister(
+      StatementScope scope, LogicalStatement.Query query) {
+    List<DistributedPlan.TableRead> reads = scope.plan(query).reads();
+    // The optimizer removes a scan whose condition is false.
+    return table ->
+        reads.isEmpty() ? List.of() : table.prune(DomainExtractor.extract(reads.getFirst().scan()));
   }
 
   Results runVacuum(StatementScope scope, BoundStatement.Vacuum vacuum) {

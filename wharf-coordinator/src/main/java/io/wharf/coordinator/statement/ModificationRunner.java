@@ -197,7 +197,7 @@ public final class ModificationRunner {
   /** Runs the phases that follow the execution. */
   private WrittenRows finishWrite(
       PlannedWrite planned, Execution execution, @Nullable RowCapture capture) {
-    ExecutedWrite write = ExecutedWrite.collect(planned, execution, executor);
+    ExecutedWrite write = ExecutedWrite.collect(planned, execution, executor, scheduler);
     RollupCache.Preparation preparation = caches.prepareCaches(write, capture);
     List<ScanRead> reads = new ArrayList<>(write.reads());
     reads.addAll(checkUniqueKey(write));

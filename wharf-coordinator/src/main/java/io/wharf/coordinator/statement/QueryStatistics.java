@@ -4,6 +4,7 @@ import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.coordinator.scheduler.ResultCursor;
 import io.wharf.error.WharfException;
 import io.wharf.exec.cache.DataCache;
+import io.wharf.schema.Bucketing;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
@@ -51,6 +52,11 @@ final class QueryStatistics implements Statistics {
   @Override
   public @Nullable ColumnStatistics findColumnStatistics(PlanNode.Scan scan, int fieldId) {
     return scope.catalog().findColumnStatistics(scan, fieldId);
+  }
+
+  @Override
+  public @Nullable Bucketing findBucketing(PlanNode.Scan scan, Map<Integer, Domain> domains) {
+    return scope.catalog().findBucketing(scan, domains);
   }
 
   @Override

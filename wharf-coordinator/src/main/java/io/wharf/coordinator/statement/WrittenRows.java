@@ -1,7 +1,6 @@
 package io.wharf.coordinator.statement;
 
 import io.wharf.coordinator.scheduler.Execution;
-import io.wharf.coordinator.scheduler.ShardAllocator;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.protocol.task.TaskOutput;
@@ -86,7 +85,6 @@ record WrittenRows(
           updatedRowCount,
           deletedRowCount);
     }
-    var _ = ShardAllocator.allocateIds(files);
     return new WrittenRows(
         files, positionDeletes, unchangedPositions, newRowCount + deletedRowCount);
   }

@@ -7,6 +7,7 @@ import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
 import io.wharf.schema.NameMapping;
 import io.wharf.schema.PartitionField;
+import io.wharf.schema.PartitionSpecs;
 import io.wharf.schema.TableDefinition;
 import io.wharf.statistics.ColumnStatistics;
 import io.wharf.storage.file.Adoption;
@@ -93,7 +94,7 @@ final class FooterChecker {
     List<Value> partitionValues =
         source.entry() != null
             ? source.entry().partitionValues()
-            : table.partitioning().stream()
+            : PartitionSpecs.removeBuckets(table.partitioning()).stream()
                 .map(
                     partition ->
                         derivePartitionValue(
@@ -152,7 +153,7 @@ final class FooterChecker {
   private int getPartitionSpecId() {
     return source.entry() != null
         ? source.entry().partitionSpecId()
-        : table.partitionSpecs().currentId();
+        : table.partitionSpecs().getUnbucketedId();
   }
 
   private ColumnStatistics checkField(Field field) {
@@ -238,8 +239,6 @@ final class FooterChecker {
     }
     Value value = partition.applyTransform(field.type(), statistics.minimum());
     if (statistics.nullCount() > 0
-        || (partition.transform() == PartitionField.Transform.BUCKET
-            && !statistics.minimum().equals(statistics.maximum()))
         || !value.equals(partition.applyTransform(field.type(), statistics.maximum()))) {
       throw WharfException.format(
           SqlState.INVALID_TABLE_DEFINITION,

@@ -3,6 +3,7 @@ package io.wharf.exec.compiler;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.aggregate.CompleteAggregation;
+import io.wharf.exec.aggregate.KeyRangeAggregation;
 import io.wharf.exec.aggregate.PartialAggregation;
 import io.wharf.exec.aggregate.TopKeysOperator;
 import io.wharf.exec.join.HashJoin;
@@ -84,11 +85,7 @@ final class PlanCompiler {
             case PARTIAL -> compilePartialAggregation(aggregate);
             case INTERMEDIATE ->
                 PartialAggregation.createMerger(runtime, aggregate, compile(aggregate.input()));
-            case SINGLE, DISJOINT, FINAL ->
-                new CompleteAggregation(
-                    runtime,
-                    aggregate,
-                    compileInput(aggregate.input(), ThresholdPushdown.findSelector(aggregate)));
+            case SINGLE, DISJOINT, FINAL -> compileCompleteAggregation(aggregate);
           };
       case PlanNode.TopKeys top ->
           new TopKeysOperator(
@@ -159,6 +156,14 @@ final class PlanCompiler {
   private Producer compileRowOperator(PlanNode node, Producer input) {
     UnaryOperator<BatchSink> operator = RowOperators.compile(node, evaluationContext);
     return sinks -> input.produce(() -> operator.apply(sinks.get()));
+  }
+
+  private Producer compileCompleteAggregation(PlanNode.Aggregate node) {
+    Producer byKeyRange = KeyRangeAggregation.tryCreate(runtime, node, this::compile);
+    return byKeyRange != null
+        ? byKeyRange
+        : new CompleteAggregation(
+            runtime, node, compileInput(node.input(), ThresholdPushdown.findSelector(node)));
   }
 
   private Producer compilePartialAggregation(PlanNode.Aggregate node) {

@@ -70,6 +70,15 @@ public final class PlanExecutor {
         });
   }
 
+  /** Like {@link #execute}, for operators that no plan describes. */
+  public CompletableFuture<Void> runPipeline(
+      Function<TaskRuntime, Producer> compiler,
+      TaskContext context,
+      Supplier<BatchSink> outputs,
+      CpuAccount account) {
+    return run(context, account, false, outputs, compiler);
+  }
+
   private CompletableFuture<Void> run(
       TaskContext context,
       CpuAccount account,

@@ -3,6 +3,8 @@ package io.wharf.exec.scan;
 import io.wharf.exec.cache.CachedFile;
 import io.wharf.exec.cache.FileBundle;
 import io.wharf.exec.cache.FileBundler;
+import io.wharf.exec.cache.PackedColumn;
+import io.wharf.exec.cache.PackedIntegers;
 import io.wharf.exec.cache.RowMask;
 import io.wharf.exec.cache.RowSelection;
 import io.wharf.exec.cache.TinyFile;
@@ -49,18 +51,27 @@ public final class MorselReader implements BatchSource.Reader {
   /** Returns false if {@code sink} needs no more input. */
   public boolean read(TableScan.Morsel morsel, BatchSink sink) {
     ScanWorkspace workspace = ScanWorkspace.acquire();
-    boolean needsInput = new MorselRead(morsel, false, workspace, sink).readFiles();
+    boolean needsInput = new MorselRead(morsel, null, workspace, sink).readFiles();
     workspace.release();
     return needsInput;
   }
 
-  /** Like {@link #read}, for exactly the positions {@code range} of a file that is no bundle. */
-  boolean readRange(FileVersion version, RowRange range, BatchSink sink) {
+  /**
+   * The positions of a read, and a hint that it needs only the rows whose LONG column at {@code
+   * columnIndex} is in [low, high].
+   */
+  record Slice(RowRange positions, int columnIndex, long low, long high) {
+    static final Slice ALL = new Slice(RowRange.ALL, 0, Long.MIN_VALUE, Long.MAX_VALUE);
+  }
+
+  /** Like {@link #read}, for a {@code slice} of a file that is no bundle. */
+  boolean readSlice(FileVersion version, Slice slice, BatchSink sink) {
+    RowRange range = slice.positions();
     scan.context.checkCanceled();
     TableScan.Morsel morsel =
         new TableScan.Morsel(List.of(version), range.start(), range.end(), null);
     ScanWorkspace workspace = ScanWorkspace.acquire();
-    boolean needsInput = new MorselRead(morsel, true, workspace, sink).readFile(version);
+    boolean needsInput = new MorselRead(morsel, slice, workspace, sink).readFile(version);
     workspace.release();
     return needsInput;
   }
@@ -71,12 +82,12 @@ public final class MorselReader implements BatchSource.Reader {
     private final ScanWorkspace workspace;
     private final BatchSink sink;
 
-    /** Whether the morsel's positions cut segments, instead of selecting them by their start. */
-    private final boolean cutsSegments;
+    /** Null if the morsel's positions select whole segments by their start. */
+    private final @Nullable Slice slice;
 
     MorselRead(
-        TableScan.Morsel morsel, boolean cutsSegments, ScanWorkspace workspace, BatchSink sink) {
-      this.cutsSegments = cutsSegments;
+        TableScan.Morsel morsel, @Nullable Slice slice, ScanWorkspace workspace, BatchSink sink) {
+      this.slice = slice;
       this.morsel = morsel;
       this.workspace = workspace;
       this.sink = sink;
@@ -181,7 +192,7 @@ public final class MorselReader implements BatchSource.Reader {
               : scan.cache.readFile(version.file(), input);
       for (CachedFile.Segment segment : file.segments()) {
         int firstPosition = segment.firstPosition();
-        if (firstPosition + (cutsSegments ? segment.rowCount() - 1 : 0) < morsel.startPosition()
+        if (firstPosition + (slice != null ? segment.rowCount() - 1 : 0) < morsel.startPosition()
             || firstPosition >= morsel.endPosition()) {
           continue;
         }
@@ -236,11 +247,11 @@ public final class MorselReader implements BatchSource.Reader {
       CachedFile.Segment segment = columns.segment;
       if (liveCandidates != null) {
         mask.selectPositions(liveCandidates, segment.firstPosition(), segment.rowCount());
-        cutSegment(segment);
+        cutSegment(columns);
         return true;
       }
       mask.selectAll(segment.rowCount());
-      cutSegment(segment);
+      cutSegment(columns);
       SegmentLookup.applyFilters(columns);
       if (mask.isKnownEmpty()) {
         return false;
@@ -257,11 +268,17 @@ public final class MorselReader implements BatchSource.Reader {
       return true;
     }
 
-    private void cutSegment(CachedFile.Segment segment) {
-      if (cutsSegments) {
-        workspace.mask.retainRange(
-            morsel.startPosition() - segment.firstPosition(),
-            (int) (morsel.endPosition() - segment.firstPosition()));
+    private void cutSegment(SegmentColumns columns) {
+      if (slice == null) {
+        return;
+      }
+      int firstPosition = columns.segment.firstPosition();
+      workspace.mask.retainRange(
+          slice.positions().start() - firstPosition, slice.positions().end() - firstPosition);
+      if (columns.getCursor(slice.columnIndex()) instanceof StoredColumn column
+          && column.findPacked() instanceof PackedColumn.Longs(PackedIntegers values)) {
+        values.retainRanges(
+            new long[] {slice.low(), slice.high()}, true, workspace.mask, workspace.matchWords);
       }
     }
 

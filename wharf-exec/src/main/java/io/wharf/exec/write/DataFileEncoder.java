@@ -148,6 +148,12 @@ final class DataFileEncoder implements AutoCloseable {
     }
   }
 
+  long getOpenFileBytes() {
+    return openFile == null
+        ? 0
+        : openFile.rows().getFileBytes() + openFile.rows().getRetainedBytes();
+  }
+
   /** Deletes the spilled bytes, after success or failure. */
   @Override
   public void close() {

@@ -2,7 +2,9 @@ package io.wharf.exec.write;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.schema.Bucketing;
 import io.wharf.schema.Field;
+import io.wharf.schema.PartitionSpecs;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableProperty;
 import io.wharf.sql.plan.Fragment;
@@ -10,6 +12,7 @@ import io.wharf.sql.plan.Variable;
 import io.wharf.storage.file.DataFile;
 import io.wharf.table.HeapSizes;
 import io.wharf.table.format.FileCodec;
+import io.wharf.tuning.FastPath;
 import io.wharf.type.Value;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSink;
@@ -29,6 +32,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,7 +93,7 @@ public final class DataFileWriter implements AutoCloseable {
   private final AtomicLong metadataBytes = new AtomicLong();
 
   /** Rows that have left their partition's buffer. */
-  private record PendingFile(List<Value> partitionValues, RowBuffer rows, long bytes) {}
+  private record PendingFile(DataFile.PartitionKey partition, RowBuffer rows, long bytes) {}
 
   /**
    * Creates a writer of batches whose columns are {@code inputs}.
@@ -145,6 +149,7 @@ public final class DataFileWriter implements AutoCloseable {
   public CompletableFuture<List<DataFile>> finish() {
     List<PendingFile> detached = new ArrayList<>();
     partitions.values().forEach(partition -> partition.detachRows(detached));
+    mergeSmallBuckets(detached);
     detached.sort(Comparator.comparingLong(PendingFile::bytes).reversed());
     Queue<PendingFile> remaining = new ConcurrentLinkedQueue<>(detached);
     int coresPerFile = Runtime.getRuntime().availableProcessors() / Math.max(1, detached.size());
@@ -187,7 +192,7 @@ public final class DataFileWriter implements AutoCloseable {
         new DataFileEncoder(
             table,
             fields,
-            new DataFile.PartitionKey(table.partitionSpecs().currentId(), file.partitionValues()),
+            file.partition(),
             table.sortFieldIds(),
             targetRowCount,
             this::tryReserveInlineBytes,
@@ -245,12 +250,56 @@ public final class DataFileWriter implements AutoCloseable {
             .filter(entry -> entry.getValue() > 0)
             .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
             .toList();
+    List<PendingFile> smallFiles = new ArrayList<>();
     for (var entry : rowCounts.subList(0, Math.ceilDiv(rowCounts.size(), MAX_CONCURRENT_FILES))) {
       List<PendingFile> detached = new ArrayList<>();
       entry.getKey().detachRows(detached);
-      detached.forEach(this::writeFile);
+      for (PendingFile file : detached) {
+        if (isSmallBucket(file)) {
+          smallFiles.add(file);
+        } else {
+          writeFile(file);
+        }
+      }
     }
+    mergeSmallBuckets(smallFiles);
+    smallFiles.forEach(this::writeFile);
     return !rowCounts.isEmpty();
+  }
+
+  private boolean isSmallBucket(PendingFile file) {
+    return table.partitionSpecs().findBucketField() != null
+        && !FastPath.BUCKETED_FILE.recordUseIf(
+            file.rows().getRowCount() >= Bucketing.getMinFileRowCount(table));
+  }
+
+  /**
+   * Replaces the small {@code files} that differ only in their buckets by one without buckets,
+   * which maintenance divides once it has enough rows.
+   */
+  private void mergeSmallBuckets(List<PendingFile> files) {
+    PartitionSpecs specs = table.partitionSpecs();
+    Map<List<Value>, List<PendingFile>> smallFiles =
+        files.stream()
+            .filter(this::isSmallBucket)
+            .collect(
+                Collectors.groupingBy(file -> specs.removeBucketValues(file.partition().values())));
+    files.removeIf(this::isSmallBucket);
+    RowBuffer.Producer producer = new RowBuffer.Producer(layout, Integer.MAX_VALUE);
+    smallFiles.forEach(
+        (values, buckets) -> {
+          if (buckets.size() == 1) {
+            files.add(buckets.getFirst());
+            return;
+          }
+          RowBuffer rows = new RowBuffer(layout);
+          buckets.forEach(bucket -> rows.appendBuffer(bucket.rows(), producer));
+          files.add(
+              new PendingFile(
+                  new DataFile.PartitionKey(specs.getUnbucketedId(), values),
+                  rows,
+                  buckets.stream().mapToLong(PendingFile::bytes).sum()));
+        });
   }
 
   private void requireFewPartitions() {
@@ -340,7 +389,11 @@ public final class DataFileWriter implements AutoCloseable {
 
     synchronized void detachRows(List<PendingFile> detached) {
       if (buffer != null) {
-        detached.add(new PendingFile(values, buffer, accountedBytes));
+        detached.add(
+            new PendingFile(
+                new DataFile.PartitionKey(table.partitionSpecs().currentId(), values),
+                buffer,
+                accountedBytes));
         buffer = null;
         accountedBytes = 0;
         rowCount = 0;

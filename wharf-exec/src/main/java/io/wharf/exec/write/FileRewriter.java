@@ -6,6 +6,7 @@ import io.wharf.exec.morsel.MorselScheduler;
 import io.wharf.exec.scan.ScanService;
 import io.wharf.memory.MemoryPool;
 import io.wharf.memory.MemoryReservation;
+import io.wharf.schema.Bucketing;
 import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableProperty;
@@ -16,11 +17,13 @@ import io.wharf.storage.file.FileVersion;
 import io.wharf.storage.file.PuffinFiles;
 import io.wharf.table.PositionMap;
 import io.wharf.vector.Batch;
+import io.wharf.vector.BatchSink;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -34,11 +37,18 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FileRewriter {
   private final ScanService scanService;
-  private final TableDefinition table;
-  private final WriteContext context;
-  private final List<Field> fields;
+  private final @Nullable Bucketing placement;
+  final TableDefinition table;
+  final WriteContext context;
+  final List<Field> fields;
 
-  public FileRewriter(ScanService scanService, TableDefinition table, WriteContext context) {
+  /** {@code placement} is null unless an output's bucket is its shard. */
+  public FileRewriter(
+      ScanService scanService,
+      TableDefinition table,
+      @Nullable Bucketing placement,
+      WriteContext context) {
+    this.placement = placement;
     this.scanService = scanService;
     this.table = table;
     this.context = context;
@@ -107,9 +117,28 @@ public final class FileRewriter {
               encoder.limitMemory(reservation, indexReservation);
             });
       }
-      List<DataFile> outputs = encoder.finish();
-      return new RewriteResult(outputs, storePositionMap(inputs, outputs, sourceRanks));
+      return storeResult(inputs, encoder.finish(), sourceRanks);
     }
+  }
+
+  /** Returns an encoder of rows that are in the table's order. */
+  DataFileEncoder createEncoder(DataFile.PartitionKey partition, int rowsPerFile) {
+    return new DataFileEncoder(
+        table, fields, partition, table.sortFieldIds(), rowsPerFile, _ -> false, context);
+  }
+
+  /** Gives {@code written} their final ids, and stores the position map. */
+  RewriteResult storeResult(
+      List<FileVersion> inputs, List<DataFile> written, int @Nullable [] sourceRanks) {
+    List<DataFile> outputs = written.stream().map(this::placeFile).toList();
+    return new RewriteResult(outputs, storePositionMap(inputs, outputs, sourceRanks));
+  }
+
+  private DataFile placeFile(DataFile file) {
+    int bucket = placement == null ? Bucketing.NO_BUCKET : file.findBucket(placement);
+    return bucket == Bucketing.NO_BUCKET
+        ? file
+        : file.withId(DataFile.replaceShard(file.id(), bucket));
   }
 
   /** Returns the input rank of each output row, or null if the order did not change. */
@@ -130,26 +159,39 @@ public final class FileRewriter {
 
   private void readRows(List<FileVersion> inputs, Consumer<Batch> consumer) {
     for (FileVersion input : inputs) {
-      AtomicInteger rowCount = new AtomicInteger();
-      ColumnGroupReader.readFile(
-          scanService,
-          input,
-          fields,
-          context.task(),
-          batch -> {
-            rowCount.addAndGet(batch.rowCount());
-            consumer.accept(batch);
-            return true;
-          });
-      if (rowCount.get() != input.getLiveRowCount()) {
-        throw WharfException.format(
-            SqlState.DATA_CORRUPTED,
-            "data file \"%s\" has %d live rows, but its table lists %d",
-            input.file().objectName(),
-            rowCount.get(),
-            input.getLiveRowCount());
-      }
+      boolean _ =
+          readRows(
+              input,
+              batch -> {
+                consumer.accept(batch);
+                return true;
+              });
     }
+  }
+
+  /** Passes the live rows to {@code sink} in order, and returns false if it needs no more input. */
+  boolean readRows(FileVersion input, BatchSink sink) {
+    AtomicInteger rowCount = new AtomicInteger();
+    AtomicBoolean needsInput = new AtomicBoolean(true);
+    ColumnGroupReader.readFile(
+        scanService,
+        input,
+        fields,
+        context.task(),
+        batch -> {
+          rowCount.addAndGet(batch.rowCount());
+          needsInput.set(sink.accept(batch));
+          return needsInput.get();
+        });
+    if (needsInput.get() && rowCount.get() != input.getLiveRowCount()) {
+      throw WharfException.format(
+          SqlState.DATA_CORRUPTED,
+          "data file \"%s\" has %d live rows, but its table lists %d",
+          input.file().objectName(),
+          rowCount.get(),
+          input.getLiveRowCount());
+    }
+    return needsInput.get();
   }
 
   /** Building the map verifies that the outputs have as many rows as the inputs. */

@@ -106,6 +106,12 @@ final class RowBuffer {
     addChunk(chunk);
   }
 
+  /** Takes the rows of {@code other}, which has the same layout and is then unusable. */
+  void appendBuffer(RowBuffer other, Producer producer) {
+    other.encodeStagedRows(producer);
+    other.chunks.forEach(this::addChunk);
+  }
+
   void appendSelected(Batch batch, int[] rows, int offset, int count, Producer producer) {
     stagedRows.appendSelected(batch, rows, offset, count);
     if (stagedRows.getRowCount() >= MIN_CHUNK_ROWS

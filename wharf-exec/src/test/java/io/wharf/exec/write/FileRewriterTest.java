@@ -66,6 +66,7 @@ final class FileRewriterTest {
       new FileRewriter(
           new ScanService(StoreReader.ofLocalStore(warehouse.store), 1 << 26),
           TABLE,
+          null,
           warehouse.getWriteContext());
 
   /** Writes a file in which the rows at odd positions store the row id {@code -position}. */
@@ -174,6 +175,7 @@ final class FileRewriterTest {
         new FileRewriter(
                 new ScanService(StoreReader.ofLocalStore(warehouse.store), 1 << 26),
                 TABLE,
+                null,
                 new WriteContext(warehouse.store, 1, Runnable::run, task))
             .rewrite(List.of(input), false)
             .join();

@@ -40,7 +40,8 @@ public sealed interface Command extends Statement {
   record Truncate(List<QualifiedName> tables) implements Command {}
 
   /** OPTIMIZE. */
-  record Optimize(QualifiedName table, boolean purge) implements Command {}
+  record Optimize(QualifiedName table, boolean purge, boolean full, @Nullable Expr condition)
+      implements Command {}
 
   /** ERASE. */
   record Erase(QualifiedName table, Expr condition) implements Command {}

@@ -319,8 +319,17 @@ public sealed interface BoundStatement {
     }
   }
 
-  /** OPTIMIZE. */
-  record Optimize(TableDefinition table, boolean purge) implements BoundStatement {}
+  /**
+   * OPTIMIZE.
+   *
+   * @param reclusteredRows null without FULL; otherwise a filtered scan, which is never run
+   */
+  record Optimize(
+      TableDefinition table,
+      boolean purge,
+      LogicalStatement.@Nullable Query reclusteredRows,
+      List<Type> parameterTypes)
+      implements BoundStatement {}
 
   /**
    * ERASE.

@@ -60,9 +60,7 @@ final class CommandBinder {
                   .map(state.getRelations()::resolveTable)
                   .distinct()
                   .toList());
-      case Command.Optimize optimize ->
-          new BoundStatement.Optimize(
-              state.getRelations().resolveTableOrStoredView(optimize.table()), optimize.purge());
+      case Command.Optimize optimize -> OptimizeBinder.bind(optimize, state);
       case Command.OnDomain onDomain -> DomainBinder.bind(onDomain, state);
       case Command.EraseLike erase -> EraseBinder.bind(erase, state);
       case Command.Erase erase -> EraseBinder.bind(erase, state);

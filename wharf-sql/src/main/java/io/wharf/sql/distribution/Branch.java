@@ -15,16 +15,22 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The operators of a fragment that is still being built.
  *
  * @param partitioning for each key of the hash exchanges that feed it, the columns that equal the
  *     key; empty if rows are not known to be partitioned
+ * @param buckets null unless table buckets divide the rows by that key, instead of a hash exchange
  */
-record Branch(PlanNode root, Distribution distribution, List<Set<Variable>> partitioning) {
+record Branch(
+    PlanNode root,
+    Distribution distribution,
+    List<Set<Variable>> partitioning,
+    BucketPlanner.@Nullable Buckets buckets) {
   static Branch ofUnpartitioned(PlanNode root, Distribution distribution) {
-    return new Branch(root, distribution, List.of());
+    return new Branch(root, distribution, List.of(), null);
   }
 
   boolean isSingle() {
@@ -42,7 +48,8 @@ record Branch(PlanNode root, Distribution distribution, List<Set<Variable>> part
         distribution,
         operator instanceof Project project
             ? mapAll(partitioning, columns -> addAliases(columns, project))
-            : partitioning);
+            : partitioning,
+        buckets);
   }
 
   /** Returns whether rows with equal {@code keys} are on one task. */

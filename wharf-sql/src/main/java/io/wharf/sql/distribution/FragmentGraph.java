@@ -78,7 +78,10 @@ final class FragmentGraph {
 
   Branch repartition(List<Branch> branches, List<Variable> keys) {
     return new Branch(
-        exchange(branches, Exchange.Kind.HASH, keys), Distribution.EXCHANGE, mapAll(keys, Set::of));
+        exchange(branches, Exchange.Kind.HASH, keys),
+        Distribution.EXCHANGE,
+        mapAll(keys, Set::of),
+        null);
   }
 
   /** Returns the rows of {@code branches} in one fragment, divided in any way. */

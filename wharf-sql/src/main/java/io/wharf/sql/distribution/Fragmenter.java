@@ -32,6 +32,7 @@ import io.wharf.sql.plan.PlanNode.Values;
 import io.wharf.sql.plan.PlanNode.Window;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.SortKey;
+import io.wharf.sql.plan.Statistics;
 import io.wharf.sql.plan.Variable;
 import io.wharf.tuning.FastPath;
 import java.util.ArrayList;
@@ -61,18 +62,23 @@ final class Fragmenter {
   private final FragmentGraph graph;
   private final DynamicFilterPlanner dynamicFilters;
   private final JoinDistributor joins;
+  private final BucketPlanner buckets;
   private final int workerCount;
   private final boolean hasTarget;
   private final Map<Integer, FragmentGraph.Producer> sharedProducers = new HashMap<>();
 
   Fragmenter(
-      OptimizerContext context, FragmentGraph graph, OptionalInt targetScanId, int workerCount) {
+      OptimizerContext context,
+      FragmentGraph graph,
+      OptionalInt targetScanId,
+      Statistics statistics) {
     this.context = context;
     this.graph = graph;
-    this.workerCount = workerCount;
+    this.workerCount = Math.max(1, statistics.getWorkerCount());
+    this.buckets = new BucketPlanner(context, statistics, graph);
     this.hasTarget = targetScanId.isPresent();
     this.dynamicFilters = new DynamicFilterPlanner(context, targetScanId);
-    this.joins = new JoinDistributor(this, graph, dynamicFilters, context, workerCount);
+    this.joins = new JoinDistributor(this, graph, buckets, dynamicFilters, context, workerCount);
   }
 
   /**
@@ -164,18 +170,19 @@ final class Fragmenter {
 
   private Branch distributeAggregate(Aggregate aggregate, List<Branch> inputs) {
     List<Variable> keys = aggregate.keys();
-    if (isGroupedBy(inputs, keys)
-        || hasIrreducibleStates(aggregate)
+    if (isGroupedBy(inputs, keys) || buckets.groupsByBucket(aggregate, inputs)) {
+      return groupRows(inputs, keys).append(aggregate);
+    }
+    BucketPlanner.DistinctCounts counts = buckets.tryCountDistinctKeys(aggregate, inputs);
+    if (counts != null) {
+      return groupRows(List.of(counts.states()), gathersStates(aggregate) ? List.of() : keys)
+          .append(counts.total());
+    }
+    if (hasIrreducibleStates(aggregate)
         || !aggregate.calls().stream().allMatch(call -> hasPartialStep(aggregate, call))) {
       return groupRows(inputs, keys).append(aggregate);
     }
-    boolean hasSketch = aggregate.calls().stream().anyMatch(call -> call.function().usesSketch());
-    boolean gathers =
-        keys.isEmpty()
-            || !FastPath.SHUFFLED_AGGREGATION.tryUse(
-                context.getEstimator().estimateRowCount(aggregate)
-                    * (hasSketch ? GROUPS_PER_SKETCH : 1)
-                    * Math.min(workerCount, MAX_GATHERED_OUTPUT_COUNT));
+    boolean gathers = gathersStates(aggregate);
     DistinctSplitter.Split split = DistinctSplitter.trySplit(aggregate, context, workerCount);
     if (split == null) {
       return aggregateInTwoSteps(aggregate, inputs, gathers);
@@ -183,6 +190,15 @@ final class Fragmenter {
     Branch ranges =
         aggregateInTwoSteps(split.byRange(), appendToAll(inputs, split.byRange().input()), false);
     return groupRows(List.of(ranges), gathers ? List.of() : keys).append(split.total());
+  }
+
+  private boolean gathersStates(Aggregate aggregate) {
+    boolean hasSketch = aggregate.calls().stream().anyMatch(call -> call.function().usesSketch());
+    return aggregate.keys().isEmpty()
+        || !FastPath.SHUFFLED_AGGREGATION.tryUse(
+            context.getEstimator().estimateRowCount(aggregate)
+                * (hasSketch ? GROUPS_PER_SKETCH : 1)
+                * Math.min(workerCount, MAX_GATHERED_OUTPUT_COUNT));
   }
 
   /**
@@ -277,7 +293,11 @@ final class Fragmenter {
     // The target of a modification must be scanned exactly once.
     TopGroupPlanner topGroups =
         hasTarget ? null : TopGroupPlanner.tryCreate(sort, rowCount, context, workerCount);
-    if (topGroups == null) {
+    if (topGroups == null
+        || buckets.groupsByBucket(
+            topGroups.getAggregate(),
+            List.of(
+                Branch.ofUnpartitioned(topGroups.getAggregate().input(), Distribution.SOURCE)))) {
       return distribute(sort.input());
     }
     Branch groups =
@@ -332,6 +352,10 @@ final class Fragmenter {
   private Branch groupRows(List<Branch> inputs, List<Variable> keys) {
     if (isGroupedBy(inputs, keys)) {
       return inputs.getFirst();
+    }
+    Branch divided = buckets.tryDivide(inputs, keys);
+    if (divided != null) {
+      return divided;
     }
     return keys.isEmpty() ? graph.gather(inputs) : graph.repartition(inputs, keys);
   }

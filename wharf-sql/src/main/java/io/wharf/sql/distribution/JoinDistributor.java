@@ -2,6 +2,7 @@ package io.wharf.sql.distribution;
 
 import static io.wharf.sql.collection.Lists.mapAll;
 import static io.wharf.sql.optimizer.Plans.MAX_REPLICATED_ROW_COUNT;
+import static java.util.Objects.requireNonNull;
 
 import io.wharf.sql.optimizer.CardinalityEstimator;
 import io.wharf.sql.optimizer.KeptJoinTables;
@@ -45,6 +46,7 @@ final class JoinDistributor {
 
   private final Fragmenter fragmenter;
   private final FragmentGraph graph;
+  private final BucketPlanner buckets;
   private final DynamicFilterPlanner dynamicFilters;
   private final CardinalityEstimator estimator;
   private final KeptJoinTables keptJoinTables;
@@ -53,11 +55,13 @@ final class JoinDistributor {
   JoinDistributor(
       Fragmenter fragmenter,
       FragmentGraph graph,
+      BucketPlanner buckets,
       DynamicFilterPlanner dynamicFilters,
       OptimizerContext context,
       int workerCount) {
     this.fragmenter = fragmenter;
     this.graph = graph;
+    this.buckets = buckets;
     this.dynamicFilters = dynamicFilters;
     this.estimator = context.getEstimator();
     this.keptJoinTables = context.getKeptJoinTables();
@@ -89,6 +93,13 @@ final class JoinDistributor {
       return attachBuild(join, probes.getFirst(), builds.getFirst().root(), List.of());
     }
     FastPath.EXCHANGED_BUILD_SIDE.recordUse();
+    Branch byBucket =
+        !allowsCopies || FastPath.SHUFFLED_JOIN.admits(estimator.estimateRowCount(join.right()))
+            ? tryJoinByBucket(join, probes, builds, dynamicFilterSources)
+            : null;
+    if (byBucket != null) {
+      return byBucket;
+    }
     if (join.keys().isEmpty()
         || (allowsCopies && prefersBroadcast(join, probes, singleProbe, dynamicFilterSources))) {
       Branch probe = allowsCopies ? graph.merge(probes) : graph.gather(probes);
@@ -156,6 +167,35 @@ final class JoinDistributor {
         && buildRowCount * workerCount <= probeRowCount;
   }
 
+  /**
+   * Returns null unless the probe side can stay in its buckets. So does a build side with the same
+   * buckets, unless it must finish first to yield key sets. Any other is sent to them.
+   */
+  private @Nullable Branch tryJoinByBucket(
+      Join join,
+      List<Branch> probes,
+      List<Branch> builds,
+      List<DynamicFilterSource> dynamicFilterSources) {
+    for (JoinKey key : join.keys()) {
+      BucketPlanner.Buckets probeBuckets = buckets.findBuckets(probes, List.of(key.left()));
+      if (probeBuckets == null || !probeBuckets.acceptsType(key.right().type())) {
+        continue;
+      }
+      List<Variable> buildKeys = List.of(key.right());
+      BucketPlanner.Buckets buildBuckets =
+          dynamicFilterSources.isEmpty() ? buckets.findBuckets(builds, buildKeys) : null;
+      Branch probe = requireNonNull(buckets.tryDivide(probes, List.of(key.left())));
+      PlanNode build =
+          buildBuckets != null
+                  && buildBuckets.count() == probeBuckets.count()
+                  && probeBuckets.acceptsType(buildBuckets.keyType())
+              ? requireNonNull(buckets.tryDivide(builds, buildKeys)).root()
+              : exchangeBuild(builds, Exchange.Kind.BUCKET, buildKeys, dynamicFilterSources);
+      return attachBuild(join, probe, build, List.of(Set.of(key.right())));
+    }
+    return null;
+  }
+
   private Branch partitionInputs(
       Join join,
       List<Branch> probes,
@@ -181,7 +221,9 @@ final class JoinDistributor {
   }
 
   private static List<Integer> findReusableKeys(List<Branch> branches, List<Variable> keys) {
-    return branches.size() == 1 ? branches.getFirst().findPartitionKeyIndexes(keys) : List.of();
+    return branches.size() == 1 && branches.getFirst().buckets() == null
+        ? branches.getFirst().findPartitionKeyIndexes(keys)
+        : List.of();
   }
 
   /** The key sets and the exchange come from one evaluation of the build side, so they agree. */
@@ -198,7 +240,7 @@ final class JoinDistributor {
     return producer.addExchange(kind, keys);
   }
 
-  private static Branch attachBuild(
+  static Branch attachBuild(
       Join join, Branch probe, PlanNode build, List<Set<Variable>> buildPartitioning) {
     List<Set<Variable>> partitioning =
         switch (join.kind()) {
@@ -207,7 +249,8 @@ final class JoinDistributor {
           case RIGHT, RIGHT_SEMI, RIGHT_ANTI -> buildPartitioning;
           case FULL -> List.of();
         };
-    return new Branch(join.withInputs(probe.root(), build), probe.distribution(), partitioning);
+    return new Branch(
+        join.withInputs(probe.root(), build), probe.distribution(), partitioning, probe.buckets());
   }
 
   private static Set<Variable> addEqualColumns(Set<Variable> columns, Join join) {

@@ -124,10 +124,13 @@ final class ModificationPlanner {
       consumers.add(Map.entry(input, createDestination(positionDeletes)));
     }
     if (newRows != null) {
-      Exchange.Kind kind =
-          newRows.partitionValues().isEmpty() ? Exchange.Kind.ARBITRARY : Exchange.Kind.HASH;
-      PlanNode input =
-          guard.addExchange(kind, writesRow, collectColumns(newRows), newRows.partitionValues());
+      // Changed rows are usually scattered, and one writer can merge a partition's small buckets.
+      List<Variable> keys =
+          positionDeletes == null
+              ? newRows.partitionValues()
+              : statement.table().partitionSpecs().removeBucketValues(newRows.partitionValues());
+      Exchange.Kind kind = keys.isEmpty() ? Exchange.Kind.ARBITRARY : Exchange.Kind.HASH;
+      PlanNode input = guard.addExchange(kind, writesRow, collectColumns(newRows), keys);
       consumers.add(Map.entry(input, new ToDataFiles(statement.table(), newRows)));
     }
     if (!statement.returning().isEmpty()) {
@@ -192,7 +195,7 @@ final class ModificationPlanner {
     for (PartitionField partitionField : specs.getSpec(specs.currentId())) {
       Field field = table.getField(partitionField.fieldId());
       Variable value = newRows.values().get(table.fields().indexOf(field));
-      if (specs.specs().size() > 1
+      if (specs.specs().size() > (specs.findBucketField() == null ? 1 : 2)
           || !(findDefinition(root, value) instanceof Variable source
               && target.columns().stream()
                   .anyMatch(

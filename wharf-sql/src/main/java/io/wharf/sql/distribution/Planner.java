@@ -44,9 +44,7 @@ public final class Planner {
     OptionalInt targetScanId = Optimizer.findTargetScanId(statement);
     FragmentGraph graph = new FragmentGraph();
     Branch result =
-        graph.merge(
-            new Fragmenter(context, graph, targetScanId, Math.max(1, statistics.getWorkerCount()))
-                .distribute(root));
+        graph.merge(new Fragmenter(context, graph, targetScanId, statistics).distribute(root));
     switch (statement) {
       case LogicalStatement.Query _, LogicalStatement.KeyLookup _ ->
           graph.emit(result, new ToClient());

@@ -122,7 +122,11 @@ public final class Parser {
       case "optimize" -> {
         tokens.next();
         tokens.accept("table");
-        yield new Command.Optimize(tokens.parseQualifiedName(), tokens.accept("purge"));
+        QualifiedName table = tokens.parseQualifiedName();
+        yield tokens.accept("full")
+            ? new Command.Optimize(
+                table, false, true, queries.getExpressionParser().parseClause("where"))
+            : new Command.Optimize(table, tokens.accept("purge"), false, null);
       }
 
       case "restore" -> parseRestore();

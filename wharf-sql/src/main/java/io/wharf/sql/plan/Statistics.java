@@ -1,5 +1,6 @@
 package io.wharf.sql.plan;
 
+import io.wharf.schema.Bucketing;
 import io.wharf.statistics.ColumnStatistics;
 import io.wharf.statistics.Domain;
 import io.wharf.type.Value;
@@ -14,6 +15,12 @@ public interface Statistics {
 
   /** Returns the bounds and NULL count of a column over the whole table, or null if unknown. */
   @Nullable ColumnStatistics findColumnStatistics(PlanNode.Scan scan, int fieldId);
+
+  /**
+   * Returns null unless the scanned table is placed by buckets, which most of the rows in {@code
+   * domains} are already in.
+   */
+  @Nullable Bucketing findBucketing(PlanNode.Scan scan, Map<Integer, Domain> domains);
 
   int getWorkerCount();
 

@@ -2,6 +2,7 @@ package io.wharf.sql.distribution;
 
 import static java.util.Objects.requireNonNull;
 
+import io.wharf.schema.Bucketing;
 import io.wharf.sql.plan.PlanNode.Scan;
 import io.wharf.sql.plan.Statistics;
 import io.wharf.statistics.ColumnStatistics;
@@ -42,6 +43,11 @@ record FakeStatistics(
                     null))
         .findFirst()
         .orElse(null);
+  }
+
+  @Override
+  public @Nullable Bucketing findBucketing(Scan scan, Map<Integer, Domain> domains) {
+    return null;
   }
 
   @Override

@@ -48,6 +48,8 @@ public record DataFile(
   /** Compaction merges files up to this size, and writers end a file soon after it. */
   public static final long TARGET_BYTES = 512L << 20;
 
+  private static final int SHARD_COUNT = Bucketing.MAX_BUCKET_COUNT;
+
   private static final SecureRandom ID_GENERATOR = new SecureRandom();
 
   /** Files with equal keys may be merged. */
@@ -182,6 +184,11 @@ public record DataFile(
     return inlineContent == null
         ? RangeReader.of(store, objectName, byteSize)
         : RangeReader.of(objectName, inlineContent.bytes());
+  }
+
+  /** Returns a positive id that differs from {@code id} in its shard, which is its low bits. */
+  public static long replaceShard(long id, int shard) {
+    return Math.max(id & -SHARD_COUNT, SHARD_COUNT) + (shard & (SHARD_COUNT - 1));
   }
 
   public static long createId() {

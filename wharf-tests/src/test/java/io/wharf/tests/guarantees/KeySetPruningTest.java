@@ -7,11 +7,13 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The keys of a join exclude no file that has a matching row. */
+@ExtendWith(BucketedSmallWrites.class)
 class KeySetPruningTest {
   private static final String CURRENT_VERSION = "SELECT max(sequence) FROM system.commits";
 

@@ -12,11 +12,13 @@ import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The coordinators' cache of partition states changes no answer. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@ExtendWith(BucketedSmallWrites.class)
 class RollupCacheTest extends RollupTestBase {
   /** It runs last, because its erasures cause purges in the background, which empty the caches. */
   @Order(Integer.MAX_VALUE)

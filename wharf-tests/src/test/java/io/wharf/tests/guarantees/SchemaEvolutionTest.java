@@ -13,10 +13,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes of columns and partitioning, which rewrite no file, and RESTORE of a dropped table. */
+@ExtendWith(BucketedSmallWrites.class)
 class SchemaEvolutionTest extends InProcessClusterTest {
   private static final List<String> QUERIES =
       List.of(
@@ -238,7 +240,7 @@ class SchemaEvolutionTest extends InProcessClusterTest {
   @Test
   void prunesFilesByBucket() {
     first.execute(
-        "CREATE TABLE t WITH (partitioning = 'bucket(16, id)') AS SELECT nullif(i, 1) AS id FROM generate_series(1, 1000) i",
+        "CREATE TABLE t WITH (partitioning = 'bucket(16, id)', auto_compaction = false) AS SELECT nullif(i, 1) AS id FROM generate_series(1, 1000) i",
         "OPTIMIZE t",
         "ALTER TABLE t SET (partitioning = '')");
     TableState table = cluster.getCommits().getFreshSnapshot().findTable(getSchemaName(), "t");

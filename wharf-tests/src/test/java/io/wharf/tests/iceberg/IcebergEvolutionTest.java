@@ -2,6 +2,7 @@ package io.wharf.tests.iceberg;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wharf.tests.guarantees.BucketedSmallWrites;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -22,11 +23,13 @@ import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Tables whose columns and partitioning have changed, with the Iceberg library as the oracle. */
+@ExtendWith(BucketedSmallWrites.class)
 class IcebergEvolutionTest {
   @TempDir static Path clusterDirectory;
   private static Warehouse warehouse;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wharf.schema.PartitionField.Transform;
+import io.wharf.tests.guarantees.BucketedSmallWrites;
 import io.wharf.text.TextCodec;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
@@ -27,11 +28,13 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The catalog publishes no metadata from which Spark or PyIceberg derives other rows than SQL. */
+@ExtendWith(BucketedSmallWrites.class)
 class PublishedMetadataTest {
   @TempDir static Path clusterDirectory;
   private static Warehouse warehouse;

@@ -46,6 +46,7 @@ final class ScriptGenerator {
         register(1, AUTOCOMMIT, new Rebuild()),
         register(1, AUTOCOMMIT, new TableSwap()),
         register(2, AUTOCOMMIT, new Compaction()),
+        register(3, AUTOCOMMIT, new BucketedStatements()),
         register(1, AUTOCOMMIT, new Purge()),
         register(1, AUTOCOMMIT, new Restart()),
         register(2, AUTOCOMMIT, new TimeZoneChange()));

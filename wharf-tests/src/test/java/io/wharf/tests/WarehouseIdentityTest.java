@@ -63,7 +63,9 @@ class WarehouseIdentityTest {
       Files.createDirectory(directory.resolve("store/log"));
 
       assertThatThrownBy(() -> execute(cluster, "INSERT INTO r SELECT generate_series(1, 200000)"))
-          .hasMessageContaining("no longer holds warehouse");
+          .message()
+          // The coordinator's periodic check of the tail can precede the worker's write.
+          .containsAnyOf("no longer holds warehouse", "is missing, but this node has read that entry");
     }
   }
 

@@ -46,17 +46,15 @@ unacknowledged commit. Closing this would end either the reads of the new coordi
 that counts by address, and for 43 s before they caught a witness that had not applied the join. Faults that start a process with a full store, or cut
 the others from the store as it starts, brought the whole test class from 155 s to 48 s, on a shared machine.
 
-## Not built: reads without a store request
+## What a second reading found
 
-This design is untested. Using the reports first, with the probe as a hedge, keeps P1. But it widens the limit above to a healthy store: a leader that is paused
-between its PUT and the entry's application suffices. These steps would make reports as strong as the probe:
+| Case | Fault | Rule |
+|---|---|---|
+| A start fails after its admission, on a busy port or at a signal | It had replaced the stopped witness and logged no stop, so the next host needed a declaration | A shutdown hook logs the stop from the beginning of the start |
+| A lock on NFS | The server can give it away while its holder runs | Shared file systems give no lock proof. A volume that is forced onto another host stays unsupported |
+| A restart under another host name | The node forwarded its join to itself forever | A target that declines without a newer entry is skipped |
 
-1. `CommitLog.append` records the slot before it sends the PUT, and `LogReport` carries it. A round replaces the probe only if the reader has
-   applied every such slot.
-2. A leader appends statements other than membership changes only if it is admitted in the entry's base snapshot. Today any coordinator can
-   append, and only the acknowledgement needs admission.
-3. `ReadBarrier` starts the probe when the round fails, or after a few milliseconds. On a directory the probe should stay first.
+## Not built at first: reads without a store request
 
-A read that overlaps a PUT would still wait for the store, so this should improve the median but not the tail under steady writes. Removing that wait
-too means accepting the wider limit, or refusing reads on a coordinator that reaches no witness. `readsLateEntryOfKilledCommitter` writes an entry
-behind a live sole coordinator, and would have to kill the writer instead.
+The first plan had each report carry the slot that its coordinator was writing, and used a round only if the reader had applied every such slot. That is as strong as the
+probe, but a read that overlaps a PUT would still wait for the store. [one-round-trip.md](one-round-trip.md) has what was built instead.

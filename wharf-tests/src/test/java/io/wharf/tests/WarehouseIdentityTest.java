@@ -65,7 +65,8 @@ class WarehouseIdentityTest {
       assertThatThrownBy(() -> execute(cluster, "INSERT INTO r SELECT generate_series(1, 200000)"))
           .message()
           // The coordinator's periodic check of the tail can precede the worker's write.
-          .containsAnyOf("no longer holds warehouse", "is missing, but this node has read that entry");
+          .containsAnyOf(
+              "no longer holds warehouse", "is missing, but this node has read that entry");
     }
   }
 

@@ -1,0 +1,50 @@
+# A read makes no store request, and an append makes one round trip
+
+## Problem
+
+With 20 ms reads and 50 ms writes, each query read the next log slot, and each append made three requests in sequence: the check of the previous slot, the conditional PUT,
+and a read of slot 0. The dashboard median was 34 ms against 7 ms on a directory, and 50 writers reached 155 commits/s. Each request had been added for a real fault, so each needed a replacement.
+
+## Reads
+
+The reports of [all logged incarnations](incarnations.md) miss no acknowledged commit, so on a remote store they come first, and the probe follows after 5 ms. A directory answers faster than a peer, and keeps the probe first.
+
+The probe also made reads monotonic for commits that nobody has acknowledged. Reports keep that, because a coordinator applies what it shows, with one exception: a coordinator that is not
+admitted and reaches no witness shows the last entry in the store, whose writer may still wait for its reply.
+
+| Option | Why not |
+|---|---|
+| A report names the slot in flight, and such a round does not count | At 5 commits/s a quarter of all reads would probe the store, so the p99 would not improve |
+| That coordinator refuses reads | After the loss of all coordinators nothing could be read until the declaration |
+| It waits until the entry is a second old, and a report does not count once its append is half a second old | Chosen. It needs the writer's clock to run, but only for this case. No acknowledged commit depends on it |
+
+## Appends
+
+| Removed request | What it protected | Replacement |
+|---|---|---|
+| The check of the previous slot, before the PUT | A stale committer filled no slot of a restored log | The name holds the warehouse id |
+| | Nothing was acknowledged after a rollback | The check runs beside the PUT, and the reply waits for both |
+| | Nothing was written after a gap | One entry can be. A reader that finds an entry in the store checks its predecessor, so no node builds on it |
+| The read of slot 0, after the PUT | Nothing was acknowledged into another warehouse's store | It runs beside the PUT too |
+
+Two first guesses were wrong:
+
+- **Slot 0 seemed unnecessary once names held the id.** `StoreLossScenario` refuted that at seed 81. A PUT that is in flight while the store is replaced creates the leader's tail in the new store.
+  Every later check of the tail then passes, and the old cluster commits forever beside the new warehouse.
+- **The writer should delete its entry after a failed check.** A writer that pauses before that deletion could remove an acknowledged entry after the operator has put the lost ones back. So the entry stays, and the error names it.
+
+A directory keeps the serial checks, which take microseconds. Several appends in flight were not tried, because an absent slot would no longer prove the tail.
+
+## The upgrade
+
+The first entry of a new build records the format version in the next flat slot, so a paused old committer collides with it. A new kind of change would not have stopped every old build: one that starts
+from a checkpoint at that entry parses it without decoding its changes. So entries and checkpoints have a new envelope version. The builds of a15acfd6 and c25ce429 were each paused, overtaken and resumed:
+both refused reads and writes, wrote no slot, and did not start again. The boundary between the two kinds of name is a part of the snapshot. An object beside the log would have needed rules for its own loss and for a crash before its write.
+
+## Group commit
+
+With one append in flight, clients in a loop form two groups, because each group returns just after the next append has begun. That limits 50 writers to 500 commits/s at 50 ms. After a batch of four or more,
+the leader now waits for up to three quarters of an append, until nine tenths of as many submissions have arrived.
+
+The first rule kept waiting whenever 60% of them came. In `BatchCollectorTest`, that raised the mean latency of 200 independent commits a second from 75 ms to 83 ms, since steady arrivals reach that share too.
+Now the arrivals must also be twice as frequent as during the append, or ever fewer batches wait. The cost is below 5% from 5 to 1,000 commits a second.

@@ -1,6 +1,7 @@
 package io.wharf.tests.sequences;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -12,7 +13,8 @@ import java.util.Set;
  * under the name n has the key. A rename extends that to the table's new name.
  *
  * <p>The names pass with the erasures: to the table that takes one of them, or else to those on
- * which the transaction that drops their table repeats them.
+ * which the transaction that drops their table repeats them. A live table that lost the name in an
+ * earlier transaction is not replaced, so it passes on only that name.
  */
 final class ErasedNames {
   /** No table under one of {@code names} may have {@code key}, which {@code table} has erased. */
@@ -22,6 +24,9 @@ final class ErasedNames {
 
   private final Set<Erasure> erasures = new LinkedHashSet<>();
   private final List<Repetition> uncommittedRepetitions = new ArrayList<>();
+
+  /** For each erased table, the names that it had lost by the last commit. */
+  private final Map<TableModel, Set<String>> lostNames = new HashMap<>();
 
   void recordErasure(long key, TableModel table, String name) {
     erasures.add(new Erasure(key, table, Set.of(name)));
@@ -49,7 +54,10 @@ final class ErasedNames {
             if (table.equals(erasure.table())) {
               return;
             }
-            if (names.contains(name)) {
+            if (!isDropped && lostNames.getOrDefault(erasure.table(), Set.of()).contains(name)) {
+              table.eraseKeys(Set.of(erasure.key()));
+              erasures.add(new Erasure(erasure.key(), table, Set.of(name)));
+            } else if (names.contains(name)) {
               successors.add(table);
             } else if (isDropped
                 && uncommittedRepetitions.contains(new Repetition(erasure.table(), table))) {
@@ -73,5 +81,11 @@ final class ErasedNames {
       }
     }
     uncommittedRepetitions.clear();
+    lostNames.clear();
+    for (Erasure erasure : erasures) {
+      erasure.names().stream()
+          .filter(name -> !tables.containsKey(name))
+          .forEach(lostNames.computeIfAbsent(erasure.table(), _ -> new HashSet<>())::add);
+    }
   }
 }

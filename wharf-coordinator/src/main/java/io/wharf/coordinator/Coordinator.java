@@ -14,10 +14,10 @@ import io.wharf.coordinator.commit.JoinOptions;
 import io.wharf.coordinator.erasure.Purger;
 import io.wharf.coordinator.maintenance.AdoptedFileVerifier;
 import io.wharf.coordinator.maintenance.Compactor;
-import io.wharf.coordinator.maintenance.DroppedTableEvictor;
 import io.wharf.coordinator.maintenance.Indexer;
 import io.wharf.coordinator.maintenance.MaintenanceLoop;
 import io.wharf.coordinator.maintenance.Reclusterer;
+import io.wharf.coordinator.maintenance.RemovedFileEvictor;
 import io.wharf.coordinator.monitoring.Monitoring;
 import io.wharf.coordinator.rollup.RollupCache;
 import io.wharf.coordinator.scheduler.FileFinder;
@@ -135,7 +135,7 @@ public final class Coordinator implements SessionService, AutoCloseable {
                 purger.startTasks(),
                 List.of(
                     ledgerUpgrade.startTask(),
-                    DroppedTableEvictor.start(commits, node.rpc(), membership),
+                    RemovedFileEvictor.start(commits, node.rpc(), membership),
                     PeriodicTask.start(
                         "worker discovery", WORKER_DISCOVERY_INTERVAL, this::discoverWorkers)))
             .flatMap(List::stream)

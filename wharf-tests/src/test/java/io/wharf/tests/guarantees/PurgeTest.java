@@ -539,6 +539,24 @@ class PurgeTest {
     assertThat(listCachedPrefixes()).containsAll(keptPrefixes);
   }
 
+  @Test
+  void rewrittenFilesLeaveCachesAndTheirSuccessorsStay() {
+    client.execute(
+        "CREATE TABLE large WITH (auto_compaction = false) AS SELECT md5(n::text) AS v FROM generate_series(1, 200000) n",
+        "DELETE FROM large WHERE v < '01'",
+        "SELECT max(v) FROM large");
+    List<String> inputPrefixes = listCachedPrefixes("large");
+    client.execute("OPTIMIZE large", "SELECT max(v) FROM large");
+    List<String> outputPrefixes = listCachedPrefixes("large");
+    assertThat(inputPrefixes).isNotEmpty();
+    assertThat(outputPrefixes).isNotEmpty();
+
+    Concurrency.waitUntil(
+        "the nodes have deleted the cache files with the prefixes " + inputPrefixes,
+        () -> Collections.disjoint(listCachedPrefixes(), inputPrefixes));
+    assertThat(listCachedPrefixes()).containsAll(outputPrefixes);
+  }
+
   private List<String> listCachedPrefixes(String table) {
     String objectNames =
         client.query(

@@ -77,6 +77,12 @@ public final class GarbageCollector {
    */
   public CollectionReport collect(OptionalLong tableId, Duration retention, boolean dryRun)
       throws IOException {
+    return collect(tableId, retention, dryRun, false);
+  }
+
+  private CollectionReport collect(
+      OptionalLong tableId, Duration retention, boolean dryRun, boolean skipsLiveTables)
+      throws IOException {
     Snapshot before = log.readToTail();
     Snapshot watermarked = raiseWatermark(before, tableId, retention, dryRun);
     Candidates candidates = new Candidates(watermarked);
@@ -105,11 +111,18 @@ public final class GarbageCollector {
     for (OptionalLong scope : scopes) {
       Publications.adjustGarbage(environment, scope, watermarked, garbage);
     }
+    if (skipsLiveTables) {
+      garbage.removeIf(
+          object -> {
+            ObjectNames.ParsedName name = ObjectNames.parse(object.name());
+            return name != null && watermarked.findTable(name.tableId()) != null;
+          });
+    }
     if (!dryRun) {
       long horizon = watermarked.getWarehouseWatermark().snapshotSequence();
       expireAndDelete(horizon, tableId.isEmpty(), garbage);
       environment.store().removeAbandonedWrites(MAX_STATEMENT_AGE);
-      if (tableId.isEmpty()) {
+      if (tableId.isEmpty() && !skipsLiveTables) {
         completeCollection(horizon, environment.clockMillis().getAsLong());
       }
     }
@@ -143,12 +156,16 @@ public final class GarbageCollector {
     return garbage.size();
   }
 
-  /** Completes a collection that has raised the warehouse's watermark, but may not have deleted. */
+  /**
+   * Expires the log and deletes the dropped tables for a collection that has raised the warehouse's
+   * watermark, but may not have deleted. It skips live tables, so that a purge does not wait for
+   * another table's undeletable object.
+   */
   public void resumeCollection() throws IOException {
     CollectionProgress progress = readProgress();
     if ((progress == null ? 0 : progress.getCollectedSequence())
         < log.getLatest().getWarehouseWatermark().snapshotSequence()) {
-      CollectionReport _ = collect(OptionalLong.empty(), DEFAULT_RETENTION, false);
+      CollectionReport _ = collect(OptionalLong.empty(), DEFAULT_RETENTION, false, true);
     }
   }
 

@@ -13,6 +13,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A purge that cannot complete is not reported, and still removes every copy that it can. */
 class ObstructedPurgeTest {
@@ -65,6 +67,29 @@ class ObstructedPurgeTest {
         .isEqualTo("0");
     cluster.removeInterceptor();
     assertNextVacuumCompletesPurge();
+  }
+
+  /** A dropped table may have copied the erased rows, and no purge reaches a live one. */
+  @ParameterizedTest
+  @CsvSource({"TRUNCATE other, purged", "DROP TABLE other, rewritten"})
+  void failedCollectionBlocksPurgeOnlyWithObjectOfDroppedTable(
+      String removal, String expectedState) {
+    client.execute("CREATE TABLE other AS SELECT generate_series(1, 100000) AS id");
+    String refusedName =
+        client.query("SELECT min(object_name) FROM system.files WHERE table_name = 'other'");
+    client.execute(removal);
+    cluster.setInterceptor(
+        call -> {
+          if (call.methodName().equals("delete") && call.objectName().equals(refusedName)) {
+            throw new IOException("access denied");
+          }
+          return call.action().call();
+        });
+    assertThat(client.tryExecute("VACUUM RETAIN '0 seconds'")).isEqualTo("58030");
+
+    String _ = client.tryExecute("VACUUM t");
+
+    assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo(expectedState);
   }
 
   @Test

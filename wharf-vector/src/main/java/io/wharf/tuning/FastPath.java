@@ -101,6 +101,14 @@ public enum FastPath {
   BLOCK_FILTER(Kind.OPTIONAL, 8192),
   /** Skips the rows that cannot be among the first ones, or improve a minimum or maximum. */
   SCAN_THRESHOLD(Kind.OPTIONAL, 0),
+  /** Reads the uncached columns of a top-N after its scan, from this many rows in its files. */
+  DEFERRED_TOP_ROWS(Kind.OPTIONAL, 1 << 18),
+  /** Stops testing most rows against a key set that removes few, from this many rows in a batch. */
+  SAMPLED_KEY_SET(Kind.OPTIONAL, 256),
+  /** Builds a join's table from its smaller input, from this many bytes of the planned one. */
+  SWAPPED_JOIN(Kind.OPTIONAL, 1 << 20),
+  /** Rounds inexact arithmetic from doubles where that is safe, from this many rows in a batch. */
+  ESTIMATED_ROUNDING(Kind.OPTIONAL, 16),
   /** Caches all columns of a tiny file together, decoded. */
   TINY_FILE(Kind.OPTIONAL, 0),
   /** Scans the small files of a partition as one, from this many files. */

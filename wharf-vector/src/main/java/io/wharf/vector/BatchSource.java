@@ -4,6 +4,11 @@ package io.wharf.vector;
 public interface BatchSource {
   int getMorselCount();
 
+  /** Returns about the size of the rows in an exchange, or {@code Long.MAX_VALUE} if unknown. */
+  default long estimateByteCount() {
+    return Long.MAX_VALUE;
+  }
+
   /** Returns a reader for one thread at a time. It reuses its buffers between morsels. */
   Reader openReader();
 

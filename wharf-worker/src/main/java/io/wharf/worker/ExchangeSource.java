@@ -146,6 +146,11 @@ final class ExchangeSource implements BatchSource {
   }
 
   @Override
+  public long estimateByteCount() {
+    return countBytes(input);
+  }
+
+  @Override
   public Reader openReader() {
     BatchCodec codec = new BatchCodec();
     return (morselIndex, sink) -> {

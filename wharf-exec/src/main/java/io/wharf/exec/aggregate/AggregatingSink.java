@@ -1,7 +1,6 @@
 package io.wharf.exec.aggregate;
 
 import io.wharf.exec.spill.MemoryBudget;
-import io.wharf.sql.plan.PlanNode;
 import io.wharf.vector.BatchSink;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -19,11 +18,11 @@ abstract class AggregatingSink implements BatchSink {
   private final AtomicReference<@Nullable AggregatingSink> mergeSlot;
 
   AggregatingSink(
-      PlanNode.Aggregate node,
+      GroupedAggregator aggregator,
       MemoryBudget budget,
       AtomicReference<@Nullable AggregatingSink> mergeSlot) {
     this.lease = budget.createLease();
-    this.aggregator = new GroupedAggregator(node);
+    this.aggregator = aggregator;
     this.mergeSlot = mergeSlot;
   }
 

@@ -6,6 +6,7 @@ import io.wharf.exec.pipeline.Producer;
 import io.wharf.exec.pipeline.TaskRuntime;
 import io.wharf.exec.spill.MemoryBudget;
 import io.wharf.exec.spill.Partitioning;
+import io.wharf.exec.spill.SpillFile;
 import io.wharf.exec.spill.SpilledPartitions;
 import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.plan.Expressions;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * The SINGLE and FINAL steps. Drivers aggregate separately, but defer input with many distinct keys
  * to the merge. If more than one result remains, or any was spilled, the results' states are merged
  * in parallel by hash partition; a partition that does not fit in memory is partitioned again. The
- * state of one group must fit.
+ * state of one group must fit, except for the values of percentiles.
  */
 public final class CompleteAggregation implements Producer {
   private static final int GROUPS_PER_MORSEL = 4 * Batch.MAX_ROWS;
@@ -54,6 +55,10 @@ public final class CompleteAggregation implements Producer {
   private final Producer input;
   private final MemoryBudget budget;
   private final SpilledPartitions spilled;
+
+  /** Takes the values of percentiles, to which states in this operator then refer. */
+  private final SpillFile valueFile;
+
   private final Queue<Resident> residents = new ConcurrentLinkedQueue<>();
   private volatile boolean hasSpilled;
 
@@ -69,6 +74,7 @@ public final class CompleteAggregation implements Producer {
     this.input = input;
     budget = runtime.createMemoryBudget("aggregation");
     spilled = new SpilledPartitions(runtime.createSpillFile());
+    valueFile = runtime.createSpillFile();
   }
 
   @Override
@@ -94,13 +100,16 @@ public final class CompleteAggregation implements Producer {
             () -> {
               budget.close();
               spilled.close();
+              valueFile.close();
             });
   }
 
   private CompletableFuture<Void> emitOnlyResult(
       List<Resident> results, Supplier<BatchSink> sinks) {
     GroupedAggregator aggregator =
-        results.isEmpty() ? new GroupedAggregator(node) : results.getFirst().aggregator();
+        results.isEmpty()
+            ? new GroupedAggregator(node, valueFile)
+            : results.getFirst().aggregator();
     if (node.keys().isEmpty()) {
       aggregator.addGlobalGroup();
     }
@@ -223,7 +232,7 @@ public final class CompleteAggregation implements Producer {
     for (int partition = 0;
         deferred != null && partition < PartitionedInput.PARTITION_COUNT;
         partition++) {
-      GroupedAggregator aggregator = new GroupedAggregator(node);
+      GroupedAggregator aggregator = new GroupedAggregator(node, valueFile);
       deferred.readPartitions(partition, partition + 1, createInputBuffer(), aggregator::addInput);
       spillGroups(aggregator, spilled, 0);
     }
@@ -250,6 +259,14 @@ public final class CompleteAggregation implements Producer {
     }
   }
 
+  /** Returns false if the groups must be spilled, even without the values of percentiles. */
+  private static boolean tryReserve(
+      MemoryBudget.Lease lease, GroupedAggregator aggregator, long otherBytes) {
+    return lease.tryResize(aggregator.getRetainedBytes() + otherBytes)
+        || (aggregator.trySpillValues()
+            && lease.tryResize(aggregator.getRetainedBytes() + otherBytes));
+  }
+
   private final class CollectingSink extends AggregatingSink {
     private long aggregatedRowCount;
 
@@ -257,7 +274,7 @@ public final class CompleteAggregation implements Producer {
     private @Nullable PartitionedInput deferred;
 
     CollectingSink(AtomicReference<@Nullable AggregatingSink> mergeSlot) {
-      super(node, budget, mergeSlot);
+      super(new GroupedAggregator(node, valueFile), budget, mergeSlot);
     }
 
     @Override
@@ -304,10 +321,10 @@ public final class CompleteAggregation implements Producer {
 
     private void spillIfRefused() {
       long deferredBytes = deferred == null ? 0 : deferred.getRetainedBytes();
-      if (!lease.tryResize(aggregator.getRetainedBytes() + deferredBytes)) {
+      if (!tryReserve(lease, aggregator, deferredBytes)) {
         hasSpilled = true;
         spillResident(takeResident());
-        aggregator = new GroupedAggregator(node);
+        aggregator = new GroupedAggregator(node, valueFile);
       }
     }
 
@@ -326,7 +343,7 @@ public final class CompleteAggregation implements Producer {
     private final MemoryBudget mergeBudget;
     private final MemoryBudget.Lease lease;
     private final int level;
-    private GroupedAggregator aggregator = new GroupedAggregator(node);
+    private GroupedAggregator aggregator = new GroupedAggregator(node, valueFile);
     private GroupedAggregator.Output output = aggregator.openResults();
 
     /** Null unless the partition has exceeded its memory. */
@@ -352,10 +369,9 @@ public final class CompleteAggregation implements Producer {
 
     private void spillIfRefused() {
       runtime.checkpoint();
-      long bytes = aggregator.getRetainedBytes();
-      if (!lease.tryResize(bytes)) {
+      if (!tryReserve(lease, aggregator, 0)) {
         if (aggregator.getGroupCount() == 1 || level > Partitioning.MAX_LEVEL) {
-          lease.resize(bytes);
+          lease.resize(aggregator.getRetainedBytes());
         } else {
           if (subpartitions == null) {
             subpartitions = new SpilledPartitions(runtime.createSpillFile());
@@ -393,13 +409,13 @@ public final class CompleteAggregation implements Producer {
 
     private void spillTo(SpilledPartitions target) {
       spillGroups(aggregator, target, level);
-      replaceAggregator(new GroupedAggregator(node));
+      replaceAggregator(new GroupedAggregator(node, valueFile));
     }
 
     /** A recycled aggregator keeps its size, which a small memory limit may refuse again. */
     private void clearAggregator() {
       boolean hasRoom = !hasSpilled && lease.tryResize(2 * aggregator.getRetainedBytes());
-      replaceAggregator(hasRoom ? aggregator.recycle() : new GroupedAggregator(node));
+      replaceAggregator(hasRoom ? aggregator.recycle() : new GroupedAggregator(node, valueFile));
     }
 
     private void replaceAggregator(GroupedAggregator empty) {

@@ -3,6 +3,7 @@ package io.wharf.exec.aggregate;
 import io.wharf.exec.pipeline.Batches;
 import io.wharf.exec.pipeline.Buffers;
 import io.wharf.exec.spill.Partitioning;
+import io.wharf.exec.spill.SpillFile;
 import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
@@ -16,6 +17,7 @@ import io.wharf.vector.Gatherer;
 import io.wharf.vector.Hashing;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The groups and accumulators of one Aggregate node, in memory.
@@ -37,7 +39,16 @@ public final class GroupedAggregator {
   /** For a FINAL step, the input column of each call's state; else empty. */
   private final int[] inputStateColumns;
 
+  /** Null unless percentiles may spill their values. */
+  private final @Nullable SpillFile valueFile;
+
   public GroupedAggregator(PlanNode.Aggregate node) {
+    this(node, null);
+  }
+
+  /** Creates an aggregator whose states only aggregators with the same {@code valueFile} read. */
+  GroupedAggregator(PlanNode.Aggregate node, @Nullable SpillFile valueFile) {
+    this.valueFile = node.step() == PlanNode.Step.DISJOINT ? null : valueFile;
     this.node = node;
     List<Variable> columns = node.input().outputs();
     List<AggregateCall> calls = node.calls();
@@ -48,9 +59,32 @@ public final class GroupedAggregator {
     inputs = new CallInput[calls.size()];
     Arrays.setAll(inputs, i -> new CallInput(calls.get(i), columns));
     accumulators = new Accumulator[calls.size()];
-    Arrays.setAll(accumulators, i -> Accumulators.create(calls.get(i)));
+    Arrays.setAll(accumulators, this::createAccumulator);
     inputStateColumns = new int[node.step() == PlanNode.Step.FINAL ? calls.size() : 0];
     Arrays.setAll(inputStateColumns, i -> columns.indexOf(calls.get(i).arguments().getFirst()));
+  }
+
+  /** The accumulators of the earlier calls must exist. */
+  private Accumulator createAccumulator(int callIndex) {
+    Accumulator accumulator = Accumulators.create(node.calls().get(callIndex));
+    if (accumulator instanceof PercentileAccumulator percentile) {
+      percentile.shareWords(node, callIndex, accumulators);
+      if (valueFile != null) {
+        percentile.setSpillFile(valueFile);
+      }
+    }
+    return accumulator;
+  }
+
+  /** Spills the values of large percentiles, and returns whether that freed half of the memory. */
+  boolean trySpillValues() {
+    long bytes = getRetainedBytes();
+    for (Accumulator accumulator : accumulators) {
+      if (accumulator instanceof PercentileAccumulator percentile) {
+        percentile.spillWords();
+      }
+    }
+    return getRetainedBytes() <= bytes / 2;
   }
 
   public int getGroupCount() {
@@ -83,12 +117,12 @@ public final class GroupedAggregator {
    */
   GroupedAggregator recycle() {
     if (getRetainedBytes() > MAX_RECYCLED_BYTES) {
-      return new GroupedAggregator(node);
+      return new GroupedAggregator(node, valueFile);
     }
     table.clear();
     for (int i = 0; i < accumulators.length; i++) {
       if (!accumulators[i].tryClear()) {
-        accumulators[i] = Accumulators.create(node.calls().get(i));
+        accumulators[i] = createAccumulator(i);
       }
     }
     return this;

@@ -102,13 +102,14 @@ final class OrderedAccumulator extends RowListAccumulator {
               PercentileAccumulator.interpolate(
                   readFraction(allRows, sorted[0]),
                   sorted.length,
-                  index -> ((DoubleColumn) values).values()[sorted[index]]));
+                  index -> ((DoubleColumn) values).values()[sorted[(int) index]]));
       case PERCENTILE_DISC ->
           output.appendRow(
               values,
               sorted[
-                  PercentileAccumulator.findDiscreteIndex(
-                      readFraction(allRows, sorted[0]), sorted.length)]);
+                  (int)
+                      PercentileAccumulator.findDiscreteIndex(
+                          readFraction(allRows, sorted[0]), sorted.length)]);
       default -> throw new IllegalArgumentException(function + " does not depend on order");
     }
   }

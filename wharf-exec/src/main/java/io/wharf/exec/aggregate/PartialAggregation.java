@@ -106,7 +106,7 @@ public final class PartialAggregation implements Producer {
         MemoryBudget budget,
         AtomicReference<@Nullable AggregatingSink> mergeSlot,
         BatchSink downstream) {
-      super(node, budget, mergeSlot);
+      super(new GroupedAggregator(node), budget, mergeSlot);
       this.downstream = downstream;
     }
 

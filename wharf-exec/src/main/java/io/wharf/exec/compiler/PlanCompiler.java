@@ -15,6 +15,7 @@ import io.wharf.exec.pipeline.OperatorProfiler;
 import io.wharf.exec.pipeline.Producer;
 import io.wharf.exec.pipeline.TaskRuntime;
 import io.wharf.exec.result.CachedAggregation;
+import io.wharf.exec.scan.DeferredRows;
 import io.wharf.exec.scan.TableScan;
 import io.wharf.exec.sort.ExternalSorter;
 import io.wharf.exec.sort.SortColumn;
@@ -30,6 +31,7 @@ import io.wharf.vector.BatchSink;
 import io.wharf.vector.BatchSource;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -129,8 +131,11 @@ final class PlanCompiler {
   private Producer compileScan(PlanNode.Scan node, ThresholdPushdown.RowSelector selector) {
     return sinks -> {
       BatchSource source = runtime.openScan(node);
-      return runtime.run(
-          source instanceof TableScan scan ? selector.selectRows(scan) : source, sinks);
+      BatchSource selected = source instanceof TableScan scan ? selector.selectRows(scan) : source;
+      CompletableFuture<Void> completion = runtime.run(selected, sinks);
+      return selected instanceof DeferredRows.Source(var _, DeferredRows deferred)
+          ? completion.thenCompose(_ -> runtime.run(deferred.openSurvivors(), sinks))
+          : completion;
     };
   }
 

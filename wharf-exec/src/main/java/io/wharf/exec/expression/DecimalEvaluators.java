@@ -121,7 +121,7 @@ final class DecimalEvaluators {
   }
 
   /** Returns whether {@code rounding} keeps exactly the fractional digits of its type. */
-  private static boolean keepsScale(Call rounding) {
+  static boolean keepsScale(Call rounding) {
     return rounding.arguments().size() == 1
         ? rounding.type().scale() == 0
         : rounding.arguments().getLast() instanceof Constant digits

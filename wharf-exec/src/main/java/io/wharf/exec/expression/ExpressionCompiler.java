@@ -105,6 +105,16 @@ public final class ExpressionCompiler {
   }
 
   private Evaluator compileRoot(Expression expression) {
+    Evaluator rounding =
+        EstimatedRounding.tryCompile(
+            expression,
+            this::compile,
+            (exact, operands) ->
+                new ExpressionCompiler(operands, context, 0).compileExactly(exact));
+    return rounding != null ? rounding : compileExactly(expression);
+  }
+
+  private Evaluator compileExactly(Expression expression) {
     return switch (Objects.requireNonNullElse(
         DecimalEvaluators.findFixedPointForm(expression), expression)) {
       case Variable variable -> {
@@ -208,6 +218,9 @@ public final class ExpressionCompiler {
     Evaluator substring = UnaryEvaluators.findSubstring(call, arguments);
     if (substring != null) {
       return substring;
+    }
+    if (call.function() == ScalarFunction.LOWER || call.function() == ScalarFunction.UPPER) {
+      return UnaryEvaluators.createCaseConversion(call, arguments[0], kernel);
     }
     Evaluator like = UnaryEvaluators.findLike(call, arguments);
     if (like != null) {

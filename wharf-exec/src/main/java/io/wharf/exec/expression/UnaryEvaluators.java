@@ -1,6 +1,8 @@
 package io.wharf.exec.expression;
 
+import io.wharf.exec.function.CaseConverter;
 import io.wharf.exec.function.LikePattern;
+import io.wharf.exec.function.RowKernel;
 import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.plan.Expression.Call;
 import io.wharf.sql.plan.Expression.Constant;
@@ -9,11 +11,12 @@ import io.wharf.type.Type;
 import io.wharf.type.Value;
 import io.wharf.vector.ByteRanges;
 import io.wharf.vector.BytesColumn;
+import io.wharf.vector.ColumnVector;
 import io.wharf.vector.FlatBytesColumn;
 import io.wharf.vector.LongColumn;
 import org.jspecify.annotations.Nullable;
 
-/** NOT and IS NULL. */
+/** NOT, IS NULL, and the string functions that have a loop over one column. */
 final class UnaryEvaluators {
   private UnaryEvaluators() {}
 
@@ -45,6 +48,16 @@ final class UnaryEvaluators {
         mask[row] = nulls[row] ? 1 : 0;
       }
       return Masks.toColumn(mask, null);
+    };
+  }
+
+  /** Evaluates {@code lower} or {@code upper}. {@code kernel} converts the other characters. */
+  static Evaluator createCaseConversion(Call call, Evaluator operand, RowKernel kernel) {
+    CaseConverter converter = new CaseConverter(call.function() == ScalarFunction.UPPER);
+    return batch -> {
+      BytesColumn column = (BytesColumn) operand.evaluate(batch);
+      ColumnVector result = converter.tryConvert(column, batch.rowCount());
+      return result != null ? result : kernel.apply(batch.rowCount(), column);
     };
   }
 

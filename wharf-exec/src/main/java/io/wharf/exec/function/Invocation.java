@@ -21,9 +21,12 @@ import io.wharf.vector.BytesColumn;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.DoubleColumn;
+import io.wharf.vector.FlatBytesColumn;
+import io.wharf.vector.Gatherer;
 import io.wharf.vector.Int128Column;
 import io.wharf.vector.LongColumn;
 import java.math.BigDecimal;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +55,10 @@ final class Invocation {
   /** Null until its first use. */
   private @Nullable TextCodec codec;
 
+  /** Null unless the function's results refer to its first argument. */
+  private int @Nullable [] rangeStarts;
+
+  private int[] rangeEnds = {};
   private ColumnVector[] arguments = {};
   private long batchNumber;
   private int row;
@@ -311,7 +318,27 @@ final class Invocation {
 
   /** Returns a byte range of the first argument's array. */
   void returnRange(int start, int end) {
-    output.appendBytes(getData(0), start, end);
+    if (rangeStarts == null) {
+      output.appendBytes(getData(0), start, end);
+    } else {
+      rangeStarts[row] = start;
+      rangeEnds[row] = end;
+    }
+  }
+
+  /**
+   * Makes {@link #returnRange} copy no bytes in this batch, and returns the column that it fills.
+   * The function must return nothing else.
+   */
+  ColumnVector startRanges(int rowCount, boolean @Nullable [] nulls) {
+    if (rangeStarts == null || rangeStarts.length < rowCount) {
+      rangeStarts = new int[Gatherer.roundCapacity(rowCount)];
+      rangeEnds = new int[rangeStarts.length];
+    } else if (nulls != null) {
+      Arrays.fill(rangeStarts, 0);
+      Arrays.fill(rangeEnds, 0);
+    }
+    return new FlatBytesColumn(getData(0), rangeStarts, rangeEnds, nulls);
   }
 
   void returnBytes(byte[] bytes) {

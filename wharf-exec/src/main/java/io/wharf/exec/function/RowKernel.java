@@ -24,9 +24,15 @@ public final class RowKernel {
 
   private final RowFunction function;
   private final boolean strict;
+
+  /** Whether each result is a part of the first argument, which then need not be copied. */
+  private final boolean returnsRanges;
+
   private final Invocation invocation;
 
-  private RowKernel(RowFunction function, boolean strict, Invocation invocation) {
+  private RowKernel(
+      RowFunction function, boolean strict, boolean returnsRanges, Invocation invocation) {
+    this.returnsRanges = returnsRanges;
     this.function = function;
     this.strict = strict;
     this.invocation = invocation;
@@ -38,6 +44,10 @@ public final class RowKernel {
             ? createTryCast(call, context)
             : RowFunctions.create(call),
         call.function().isStrict(),
+        switch (call.function()) {
+          case SUBSTRING, LEFT, RIGHT, BTRIM, LTRIM, RTRIM, SPLIT_PART -> true;
+          default -> false;
+        },
         new Invocation(call.arguments(), call.type(), context));
   }
 
@@ -45,6 +55,7 @@ public final class RowKernel {
     return new RowKernel(
         CastFunctions.create(cast, context),
         true,
+        false,
         new Invocation(List.of(cast.operand()), cast.type(), context));
   }
 
@@ -71,6 +82,7 @@ public final class RowKernel {
   public ColumnVector apply(int rowCount, ColumnVector... arguments) {
     boolean[] nulls = strict ? mergeNulls(rowCount, arguments) : null;
     invocation.startBatch(arguments);
+    ColumnVector ranges = returnsRanges ? invocation.startRanges(rowCount, nulls) : null;
     int checkpointInterval = Math.ceilDiv(rowCount, CHECKPOINTS_PER_BATCH);
     int checkpointRow = checkpointInterval;
     for (int row = 0; row < rowCount; row++) {
@@ -88,7 +100,7 @@ public final class RowKernel {
         function.apply(invocation);
       }
     }
-    return invocation.getOutput().getView();
+    return ranges != null ? ranges : invocation.getOutput().getView();
   }
 
   /** Flags the rows in which any argument is NULL, or returns null if there are none. */

@@ -63,24 +63,38 @@ final class StringFunctions {
     text.reset();
     text.append(source, start, end);
     byte[] data = text.reserve(Long.BYTES);
-    int length = text.getLength();
-    LONG_VIEW.set(data, length, 0L);
-    long firstLetter = upper ? 'a' : 'A';
-    long signs = 0;
-    for (int index = 0; index < length; index += Long.BYTES) {
-      // Each sum sets the high bit of the ASCII bytes that are at least its bound.
-      long word = (long) LONG_VIEW.get(data, index);
-      long letters =
-          (word + (0x80 - firstLetter) * LOW_BITS)
-              & ~(word + (0x80 - firstLetter - 26) * LOW_BITS)
-              & HIGH_BITS;
-      LONG_VIEW.set(data, index, word ^ (letters >>> 2));
-      signs |= word;
-    }
-    if ((signs & HIGH_BITS) != 0) {
+    LONG_VIEW.set(data, text.getLength(), 0L);
+    if (!tryConvertAscii(data, (text.getLength() + Long.BYTES - 1) & -Long.BYTES, upper)) {
       text.reset();
       text.append(mapCase(Utf8.decode(source, start, end), upper));
     }
+  }
+
+  /** Converts {@code data[0, length)}, or returns false and may corrupt it unless it is ASCII. */
+  static boolean tryConvertAscii(byte[] data, int length, boolean upper) {
+    long firstLetter = upper ? 'a' : 'A';
+    long signs = 0;
+    int index = 0;
+    for (; index <= length - Long.BYTES; index += Long.BYTES) {
+      long word = (long) LONG_VIEW.get(data, index);
+      LONG_VIEW.set(data, index, flipLetters(word, firstLetter));
+      signs |= word;
+    }
+    for (; index < length; index++) {
+      signs |= data[index];
+      data[index] = (byte) flipLetters(data[index], firstLetter);
+    }
+    return (signs & HIGH_BITS) == 0;
+  }
+
+  /** Changes the case of the 26 letters from {@code firstLetter} in a word of ASCII bytes. */
+  private static long flipLetters(long word, long firstLetter) {
+    // Each sum sets the high bit of the bytes that are at least its bound.
+    long letters =
+        (word + (0x80 - firstLetter) * LOW_BITS)
+            & ~(word + (0x80 - firstLetter - 26) * LOW_BITS)
+            & HIGH_BITS;
+    return word ^ (letters >>> 2);
   }
 
   static String mapCase(String text, boolean upper) {

@@ -13,6 +13,7 @@ import io.wharf.vector.DoubleColumn;
 import io.wharf.vector.Gatherer;
 import io.wharf.vector.Int128Column;
 import io.wharf.vector.LongColumn;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,12 @@ sealed interface BuildColumn {
     };
   }
 
+  private static void gatherWords(long[][] pages, int[] ids, int count, long[] result) {
+    for (int i = 0; i < count; i++) {
+      result[i] = pages[ids[i] >>> BuildPages.ROW_BITS][ids[i] & BuildPages.ROW_MASK];
+    }
+  }
+
   /** A small build side. */
   record OnePage(ColumnVector vector) implements BuildColumn {
     @Override
@@ -87,15 +94,17 @@ sealed interface BuildColumn {
   record Int128s(ColumnVector[] vectors) implements BuildColumn {
     @Override
     public Reader openReader() {
+      // A loop without type checks lets more of its cache misses overlap.
+      long[][] highPages = new long[vectors.length][];
+      long[][] lowPages = new long[vectors.length][];
+      Arrays.setAll(highPages, page -> ((Int128Column) vectors[page]).high());
+      Arrays.setAll(lowPages, page -> ((Int128Column) vectors[page]).low());
       long[] highs = new long[Batch.MAX_ROWS];
       long[] lows = new long[Batch.MAX_ROWS];
       PagedNulls nulls = new PagedNulls(vectors);
       return (ids, count) -> {
-        for (int i = 0; i < count; i++) {
-          Int128Column page = (Int128Column) vectors[ids[i] >>> BuildPages.ROW_BITS];
-          highs[i] = page.high()[ids[i] & BuildPages.ROW_MASK];
-          lows[i] = page.low()[ids[i] & BuildPages.ROW_MASK];
-        }
+        gatherWords(highPages, ids, count, highs);
+        gatherWords(lowPages, ids, count, lows);
         return new Int128Column(highs, lows, nulls.gather(ids, count));
       };
     }
@@ -181,9 +190,7 @@ sealed interface BuildColumn {
         @Override
         public ColumnVector gather(int[] ids, int count) {
           result = Buffers.reserve(result, count);
-          for (int i = 0; i < count; i++) {
-            result[i] = values[ids[i] >>> BuildPages.ROW_BITS][ids[i] & BuildPages.ROW_MASK];
-          }
+          gatherWords(values, ids, count, result);
           return new LongColumn(result, nulls.gather(ids, count), minimum, maximum);
         }
       };

@@ -66,6 +66,23 @@ public final class HashJoin implements Producer {
     if (isKnownEmpty(node)) {
       return TaskRuntime.complete();
     }
+    if (retainedTable != null) {
+      return joinAsPlanned(sinks);
+    }
+    return JoinSides.shouldSwap(runtime, node)
+        .thenCompose(
+            swaps ->
+                (swaps
+                        ? new HashJoin(
+                            runtime,
+                            JoinSides.swapInputs(node),
+                            /* left= */ right,
+                            /* right= */ left)
+                        : this)
+                    .joinAsPlanned(sinks));
+  }
+
+  private CompletableFuture<Void> joinAsPlanned(Supplier<BatchSink> sinks) {
     JoinTable earlierTable = retainedTable == null ? null : retainedTable.table;
     if (earlierTable != null) {
       return probeTable(left, earlierTable, null, sinks);

@@ -32,15 +32,35 @@ public final class MorselReader implements BatchSource.Reader {
   private static final int MIN_SPARSE_RATIO = 1024;
 
   private final TableScan scan;
-  private final SegmentFilter filter;
+
+  /** Null if the rows to read have passed it already. */
+  private final @Nullable SegmentFilter filter;
+
   private final ScanThresholds thresholds;
+  private boolean countsRows = true;
   private @Nullable TinyFileRows tinyRows;
   private @Nullable BatchBuilder pendingRows;
 
   MorselReader(TableScan scan, ScanThresholds thresholds) {
+    this(scan, thresholds, new SegmentFilter(scan));
+  }
+
+  private MorselReader(TableScan scan, ScanThresholds thresholds, @Nullable SegmentFilter filter) {
     this.thresholds = thresholds;
     this.scan = scan;
-    this.filter = new SegmentFilter(scan);
+    this.filter = filter;
+  }
+
+  /** Returns a reader whose rows the scan's statistics omit, because they are read again. */
+  static MorselReader createSampler(TableScan scan) {
+    MorselReader reader = new MorselReader(scan, ScanThresholds.NONE);
+    reader.countsRows = false;
+    return reader;
+  }
+
+  /** Returns a reader of morsels whose positions an earlier reader has selected. */
+  static MorselReader createUnfiltered(TableScan scan) {
+    return new MorselReader(scan, ScanThresholds.NONE, null);
   }
 
   @Override
@@ -285,9 +305,14 @@ public final class MorselReader implements BatchSource.Reader {
     private boolean emitMatches(ScanColumns columns) {
       MorselScheduler.yieldIfPreempted();
       thresholds.pruneRows(columns, workspace);
-      int scannedCount = workspace.mask.countRows();
-      int matchCount = filter.apply(columns, workspace, scannedCount);
-      scan.addRowCounts(scannedCount, matchCount);
+      int matchCount = workspace.mask.countRows();
+      if (filter != null) {
+        int scannedCount = matchCount;
+        matchCount = filter.apply(columns, workspace, scannedCount);
+        if (countsRows) {
+          scan.addRowCounts(scannedCount, matchCount);
+        }
+      }
       if (matchCount == 0) {
         return true;
       }
@@ -295,6 +320,9 @@ public final class MorselReader implements BatchSource.Reader {
         return emitNullRows(matchCount);
       }
       matchCount = thresholds.prepareRows(columns, scan.outputIndexes, workspace, matchCount);
+      if (matchCount == 0) {
+        return true;
+      }
       boolean coalescing = matchCount < MIN_DIRECT_ROW_COUNT && morsel.files().size() > 1;
       if (!coalescing && !flushPendingRows()) {
         return false;

@@ -127,6 +127,19 @@ final class RankThreshold {
     }
   }
 
+  /** Stores the index in the segment and the rank of each of the mask's rows. */
+  void listRows(ScanColumns columns, ScanWorkspace workspace, int[] rows, long[] ranks) {
+    RowSelection selection = workspace.selection;
+    int count = 0;
+    for (selection.start(workspace.mask); selection.advance(workspace.mask); ) {
+      int batchCount = selection.getCount();
+      storeRanks(columns.getCursor(columnIndex).read(selection), batchCount, workspace.hashes);
+      System.arraycopy(workspace.hashes, 0, ranks, count, batchCount);
+      System.arraycopy(selection.getRows(), 0, rows, count, batchCount);
+      count += batchCount;
+    }
+  }
+
   /** Records the ranks of rows that are certain to be output, and were not recorded before. */
   void addRanks(long[] ranks) {
     leastRanks.accumulateAndGet(ranks, this::mergeRanks);

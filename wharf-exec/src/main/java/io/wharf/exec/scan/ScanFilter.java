@@ -61,7 +61,8 @@ public final class ScanFilter {
       implements Conjunct {}
 
   /** A key set, which must be {@code exact} unless a join tests the output rows again. */
-  record KeyConjunct(int[] columnIndexes, KeySet keys, boolean exact) implements Conjunct {}
+  record KeyConjunct(int[] columnIndexes, KeySet keys, boolean exact, boolean allowsSampling)
+      implements Conjunct {}
 
   record ResidualConjunct(int[] columnIndexes, Expression predicate, boolean deterministic)
       implements Conjunct {}
@@ -132,7 +133,11 @@ public final class ScanFilter {
     for (PlanNode.DynamicFilter filter : scan.dynamicFilters()) {
       KeySet keys = keySets.get(filter.filterId());
       if (keys != null) {
-        addKeyConjunct(getColumnIndexes(filter.keys()), keys, scan.outputs().isEmpty());
+        addKeyConjunct(
+            getColumnIndexes(filter.keys()),
+            keys,
+            scan.outputs().isEmpty(),
+            filter.allowsSampling());
       }
     }
     conjuncts.addAll(residuals);
@@ -360,8 +365,9 @@ public final class ScanFilter {
     }
   }
 
-  private void addKeyConjunct(int[] columnIndexes, KeySet keys, boolean exact) {
-    conjuncts.add(new KeyConjunct(columnIndexes, keys, exact));
+  private void addKeyConjunct(
+      int[] columnIndexes, KeySet keys, boolean exact, boolean allowsSampling) {
+    conjuncts.add(new KeyConjunct(columnIndexes, keys, exact, allowsSampling && !exact));
     for (int i = 0; i < columnIndexes.length; i++) {
       if (isTableColumn(columnIndexes[i])) {
         restrictions.add(new KeyRestriction(columnIndexes[i], keys, i));

@@ -13,13 +13,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a scan skip the rows that cannot change the top-N, minima or maxima that consume its output.
  * A row is skipped only if every threshold excludes it. Thread-safe.
  */
 public final class ScanThresholds {
-  static final ScanThresholds NONE = new ScanThresholds(List.of(), false);
+  static final ScanThresholds NONE = new ScanThresholds(List.of(), false, null);
 
   /** Each segment merges this many ranks at most. */
   private static final int MAX_ROW_LIMIT = 16_384;
@@ -29,7 +30,12 @@ public final class ScanThresholds {
   /** Whether the consumer counts rows, so that a row of NULLs must replace each skipped one. */
   final boolean keepsRowCount;
 
-  private ScanThresholds(List<RankThreshold> thresholds, boolean keepsRowCount) {
+  /** Null unless the consumer is a top-N. */
+  private final @Nullable DeferredRows deferredRows;
+
+  private ScanThresholds(
+      List<RankThreshold> thresholds, boolean keepsRowCount, @Nullable DeferredRows deferredRows) {
+    this.deferredRows = deferredRows;
     this.thresholds = thresholds;
     this.keepsRowCount = keepsRowCount;
   }
@@ -45,12 +51,15 @@ public final class ScanThresholds {
       return scan;
     }
     RankThreshold threshold = new RankThreshold(scan.filter, key, (int) rowLimit, true);
-    ScanThresholds thresholds = new ScanThresholds(List.of(threshold), false);
+    DeferredRows deferredRows = new DeferredRows(scan, threshold);
+    ScanThresholds thresholds = new ScanThresholds(List.of(threshold), false, deferredRows);
     List<FileVersion> files = sortFiles(scan, threshold);
     // Every file of an unclustered table is read, and in the scan's order other tasks can help.
-    return files.size() > 1 && !threshold.precedes(files.getFirst().file(), files.getLast().file())
-        ? new MorselSource(scan.getMorselCount(), () -> new MorselReader(scan, thresholds))
-        : scan.selectMorsels(planMorsels(scan, files, key), thresholds);
+    BatchSource rows =
+        files.size() > 1 && !threshold.precedes(files.getFirst().file(), files.getLast().file())
+            ? new MorselSource(scan.getMorselCount(), () -> new MorselReader(scan, thresholds))
+            : scan.selectMorsels(planMorsels(scan, files, key), thresholds);
+    return new DeferredRows.Source(rows, deferredRows);
   }
 
   /**
@@ -80,7 +89,7 @@ public final class ScanThresholds {
         .forEach(version -> filesById.putIfAbsent(version.file().id(), version));
     return scan.selectMorsels(
         planMorsels(scan, List.copyOf(filesById.values()), keys.getFirst()),
-        new ScanThresholds(thresholds, keepsRowCount));
+        new ScanThresholds(thresholds, keepsRowCount, null));
   }
 
   private static boolean isTableColumn(TableScan scan, SortKey key) {
@@ -139,7 +148,7 @@ public final class ScanThresholds {
 
   /**
    * Narrows the mask's {@code matchCount} rows to the needed ones, prepares their {@code
-   * outputIndexes}, and returns their count.
+   * outputIndexes}, and returns their count. If that is 0, the mask is unspecified.
    */
   int prepareRows(
       ScanColumns columns, int[] outputIndexes, ScanWorkspace workspace, int matchCount) {
@@ -147,7 +156,11 @@ public final class ScanThresholds {
     Arrays.setAll(
         ranks, i -> thresholds.get(i).selectRows(columns, workspace, matchCount, removesRows()));
     int rowCount = removesRows() ? workspace.mask.countRows() : matchCount;
-    if (rowCount > 0) {
+    if (rowCount > 0
+        && deferredRows != null
+        && deferredRows.tryDefer(columns, workspace, rowCount)) {
+      rowCount = 0;
+    } else if (rowCount > 0) {
       columns.prepare(outputIndexes, rowCount);
     }
     // The rows of a bundle that fails to load are read again, and must not count twice.

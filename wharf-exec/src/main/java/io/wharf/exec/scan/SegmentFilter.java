@@ -11,6 +11,7 @@ import io.wharf.exec.pipeline.TaskRuntime;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Variable;
 import io.wharf.statistics.Domain;
+import io.wharf.tuning.FastPath;
 import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
@@ -32,6 +33,9 @@ final class SegmentFilter {
    * A predicate is evaluated on a dictionary that has at least this many selected rows per entry.
    */
   private static final int MIN_ROWS_PER_ENTRY = 2;
+
+  private static final double MAX_KEY_SET_PASS_RATE = 0.9;
+  private static final int MAX_SKIPPED_BATCH_COUNT = 31;
 
   private final TableScan scan;
   private final Step[] steps;
@@ -109,6 +113,11 @@ final class SegmentFilter {
     /** The result for the last dictionary, or null if there is none. */
     private @Nullable AcceptedCodes accepted;
 
+    private int skipLength;
+
+    /** The next batches that pass untested. */
+    private int skippedBatchCount;
+
     private long inputCount;
     private long outputCount;
 
@@ -130,10 +139,29 @@ final class SegmentFilter {
       columns.prepare(columnIndexes, rowCount);
       RowSelection selection = workspace.selection;
       for (selection.start(workspace.mask); selection.advance(workspace.mask); ) {
+        if (skippedBatchCount > 0) {
+          skippedBatchCount--;
+          continue;
+        }
         int count = selectRows(columns.read(columnIndexes, selection), workspace);
+        planSkippedBatches(count, selection.getCount());
         workspace.mask.retain(selection, workspace.selectedRows, count);
         TaskRuntime.checkpointCurrentTask();
       }
+    }
+
+    /**
+     * Tests ever fewer batches against a key set while it removes almost no row. Its join removes
+     * the others.
+     */
+    private void planSkippedBatches(int keptCount, int rowCount) {
+      boolean isUseless =
+          conjunct instanceof ScanFilter.KeyConjunct keys
+              && keys.allowsSampling()
+              && keptCount >= MAX_KEY_SET_PASS_RATE * rowCount
+              && FastPath.SAMPLED_KEY_SET.tryUse(rowCount);
+      skipLength = isUseless ? Math.min(2 * skipLength + 1, MAX_SKIPPED_BATCH_COUNT) : 0;
+      skippedBatchCount = skipLength;
     }
 
     private boolean tryApplyPacked(

@@ -16,6 +16,9 @@ import io.wharf.storage.file.DeletionVector;
 import io.wharf.storage.file.FileVersion;
 import io.wharf.type.Type;
 import io.wharf.vector.BatchSource;
+import io.wharf.vector.ByteRanges;
+import io.wharf.vector.BytesColumn;
+import io.wharf.vector.ColumnVector;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -246,6 +249,41 @@ public final class TableScan implements BatchSource {
   @Override
   public int getMorselCount() {
     return morsels.size();
+  }
+
+  /** Returns whether the scan may output fewer rows than its files have. */
+  public boolean hasFilter() {
+    return !filter.getConjuncts().isEmpty();
+  }
+
+  /** Reads one morsel for an estimate, without claiming it or counting its rows. */
+  public long measureOutputBytes(int morselIndex) {
+    long[] byteCount = {0};
+    boolean _ =
+        MorselReader.createSampler(this)
+            .read(
+                morsels.get(morselIndex),
+                batch -> {
+                  for (ColumnVector column : batch.columns()) {
+                    byteCount[0] +=
+                        column instanceof BytesColumn strings
+                            ? new ByteRanges(strings).sumLengths(batch.rowCount())
+                            : (long) Integer.BYTES * batch.rowCount();
+                  }
+                  byteCount[0] += batch.rowCount();
+                  return true;
+                });
+    return byteCount[0];
+  }
+
+  /** Assumes that every live row passes the filter. */
+  @Override
+  public long estimateByteCount() {
+    return readsDeletedRows()
+        ? Long.MAX_VALUE
+        : files.stream().mapToLong(FileVersion::getLiveRowCount).sum()
+            * Long.BYTES
+            * Math.max(1, outputIndexes.length);
   }
 
   @Override

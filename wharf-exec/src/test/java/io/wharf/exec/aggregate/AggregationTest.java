@@ -17,6 +17,8 @@ import io.wharf.exec.pipeline.RandomRows;
 import io.wharf.sql.collection.Lists;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.plan.AggregateCall;
+import io.wharf.sql.plan.Assignment;
+import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.Variable;
@@ -31,6 +33,7 @@ import io.wharf.vector.Hashing;
 import io.wharf.vector.LongColumn;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -45,6 +48,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AggregationTest extends OperatorTestBase {
   private static final List<Type> VALUE_TYPES =
@@ -251,6 +255,50 @@ class AggregationTest extends OperatorTestBase {
         .containsExactly(List.of(new Value.DoubleValue(expected)));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5000, Integer.MAX_VALUE})
+  void selectsSeveralPercentilesOfAGroupThatExceedsMemory(int cardinality) {
+    double[] values =
+        random.ints(600_000, 0, cardinality).mapToDouble(value -> (value - 1) / 7.0).toArray();
+    List<List<Value>> rows =
+        Arrays.stream(values)
+            .mapToObj(value -> List.<Value>of(new Value.DoubleValue(value)))
+            .toList();
+    Arrays.sort(values);
+    double[] fractions = {0.5, 0, 1, 0.333, 0.99999};
+    PlanNode source = fixture.createInput(List.of(Type.DOUBLE), rows, random);
+    Variable column = source.outputs().getFirst();
+    List<Assignment> assignments = new ArrayList<>(List.of(new Assignment(column, column)));
+    List<AggregateCall> calls = new ArrayList<>();
+    List<Value> expected = new ArrayList<>();
+    for (double fraction : fractions) {
+      Variable argument = fixture.allocate(Type.DOUBLE);
+      assignments.add(
+          new Assignment(
+              argument, new Expression.Constant(Type.DOUBLE, new Value.DoubleValue(fraction))));
+      calls.add(
+          ReferenceAggregates.createCall(
+              fixture,
+              AggregateFunction.PERCENTILE_CONT,
+              List.of(column, argument),
+              false,
+              null,
+              List.of(new SortKey(column, false, false))));
+      double position = fraction * (values.length - 1);
+      double lower = values[(int) position];
+      double upper = values[(int) Math.ceil(position)];
+      expected.add(new Value.DoubleValue(lower + (upper - lower) * (position % 1)));
+    }
+    PlanNode.Aggregate node = group(new PlanNode.Project(source, assignments), 0, calls);
+
+    for (PlanNode plan : List.of(node, split(node))) {
+      assertThat(fixture.execute(plan)).containsExactly(expected);
+      assertThat(fixture.getSpillFileCount()).isZero();
+      assertThat(fixture.execute(plan, 1 << 20)).containsExactly(expected);
+      assertThat(fixture.getSpillFileCount()).isPositive();
+    }
+  }
+
   @Test
   void averagesIntervals() {
     List<List<Value>> rows =
@@ -379,15 +427,7 @@ class AggregationTest extends OperatorTestBase {
               call.distinct(),
               call.filter(),
               call.ordering()));
-      finalCalls.add(
-          new AggregateCall(
-              call.output(),
-              call.function(),
-              List.of(state),
-              call.argumentTypes(),
-              call.distinct(),
-              null,
-              call.ordering()));
+      finalCalls.add(call.withState(state));
     }
     PlanNode partial =
         new PlanNode.Aggregate(node.input(), node.keys(), partialCalls, PlanNode.Step.PARTIAL);

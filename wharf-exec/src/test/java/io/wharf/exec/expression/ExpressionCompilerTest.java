@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wharf.error.WharfException;
 import io.wharf.exec.function.RowKernel;
+import io.wharf.exec.pipeline.Batches;
+import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.EvaluationContext;
 import io.wharf.sql.plan.Expression;
@@ -161,6 +163,72 @@ class ExpressionCompilerTest {
         }
       }
     }
+  }
+
+  @Test
+  void roundsInexactArithmeticAsItsExactEvaluationDoes() {
+    List<Variable> inputs =
+        List.of(
+            new Variable(0, "a", Type.decimal(18, 2)),
+            new Variable(1, "b", Type.decimal(12, 3)),
+            new Variable(2, "c", Type.BIGINT));
+    int comparedCount = 0;
+    for (int trial = 0; trial < 1500; trial++) {
+      int scale = random.nextInt(4);
+      Expression rounding =
+          new Expression.Call(
+              ScalarFunction.ROUND,
+              List.of(
+                  generateArithmetic(inputs, 2 + trial % 4),
+                  new Expression.Constant(Type.INTEGER, Value.of(scale))),
+              Type.decimal(trial % 2 == 0 ? 38 : 17, scale));
+      Evaluator evaluator = ExpressionCompiler.compile(rounding, inputs, CONTEXT);
+      ColumnVector[] columns = new ColumnVector[inputs.size()];
+      for (int i = 0; i < columns.length; i++) {
+        // Small multiples of 5 give ties, and large neighbors cancel.
+        long base = random.nextInt(4) == 0 ? 99_999_999_000L : 0;
+        boolean[] nulls = new boolean[200];
+        nulls[random.nextInt(nulls.length)] = true;
+        long[] values = random.longs(200, trial % 9 == 0 ? -3 : 1, 40).toArray();
+        Arrays.setAll(values, row -> base + 5 * values[row]);
+        columns[i] = LongColumn.ofUnbounded(values, nulls);
+      }
+      Batch batch = new Batch(200, columns);
+      List<Value> expected = new ArrayList<>();
+      try {
+        // A batch of one row is not estimated.
+        for (int row = 0; row < batch.rowCount(); row++) {
+          expected.add(evaluator.evaluate(Batches.slice(batch, row, row + 1)).getValue(0));
+        }
+      } catch (WharfException _) {
+        assertThatThrownBy(() -> evaluator.evaluate(batch)).isInstanceOf(WharfException.class);
+        continue;
+      }
+      assertThat(IntStream.range(0, 200).mapToObj(evaluator.evaluate(batch)::getValue).toList())
+          .as(rounding::toString)
+          .isEqualTo(expected);
+      comparedCount++;
+    }
+    assertThat(comparedCount).isGreaterThan(700);
+  }
+
+  private Expression generateArithmetic(List<Variable> inputs, int operandCount) {
+    if (operandCount == 1) {
+      return inputs.get(random.nextInt(inputs.size()));
+    }
+    List<ScalarFunction> functions =
+        List.of(
+            ScalarFunction.ADD,
+            ScalarFunction.SUBTRACT,
+            ScalarFunction.MULTIPLY,
+            ScalarFunction.DIVIDE);
+    int leftCount = 1 + random.nextInt(operandCount - 1);
+    return new Expression.Call(
+        functions.get(random.nextInt(functions.size())),
+        List.of(
+            generateArithmetic(inputs, leftCount),
+            generateArithmetic(inputs, operandCount - leftCount)),
+        Type.DECFLOAT);
   }
 
   @Test

@@ -13,20 +13,21 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LikePatternTest {
   private final Random random = new Random(1);
 
   /** The lower case of the Kelvin sign is an ASCII letter. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void matchesColumnsAsARegularExpressionDoes(boolean ignoresCase) {
+  @CsvSource({"false, 150", "true, 150", "false, 20", "true, 20"})
+  void matchesColumnsAsARegularExpressionDoes(boolean ignoresCase, int maxLength) {
     List<String> texts =
         Stream.generate(
                 () ->
                     generateText(
-                        "abkBéÉ\u212A".substring(0, random.nextInt(4, 8)) + "x".repeat(20), 150))
+                        "abkBéÉ\u212A".substring(0, random.nextInt(4, 8)) + "x".repeat(20),
+                        maxLength))
             .limit(300)
             .toList();
     ColumnBuilder column = new ColumnBuilder(Type.TEXT);

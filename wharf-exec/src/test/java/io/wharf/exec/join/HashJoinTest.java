@@ -14,6 +14,7 @@ import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.JoinKind;
 import io.wharf.sql.plan.Variable;
+import io.wharf.tuning.FastPath;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import io.wharf.vector.Batch;
@@ -43,6 +44,18 @@ class HashJoinTest extends OperatorTestBase {
   private static final List<Type> PAYLOAD_TYPES = List.of(Type.INTEGER, Type.TEXT, Type.DOUBLE);
 
   private final Random random = new Random(2);
+
+  @ParameterizedTest
+  @EnumSource
+  void matchesReferenceWhenTheProbeSideTurnsOutSmaller(JoinKind kind) {
+    long useCount = FastPath.SWAPPED_JOIN.getUseCount();
+    fixture.setBytesPerRow(1000);
+    for (int round = 0; round < 16; round++) {
+      checkRandomJoin(kind, 1 + round % 2, round * 20, 4500, PlanFixture.AMPLE_BYTES);
+    }
+    assertThat(FastPath.SWAPPED_JOIN.getUseCount() > useCount)
+        .isEqualTo(kind != JoinKind.SINGLE && kind != JoinKind.MARK);
+  }
 
   @ParameterizedTest
   @EnumSource

@@ -9,7 +9,6 @@ import io.wharf.error.WharfException;
 import io.wharf.exec.compiler.PlanExecutor;
 import io.wharf.exec.morsel.CpuAccount;
 import io.wharf.exec.morsel.MorselScheduler;
-import io.wharf.exec.morsel.MorselSource;
 import io.wharf.exec.morsel.Priority;
 import io.wharf.memory.MemoryPool;
 import io.wharf.sql.plan.EvaluationContext;
@@ -48,6 +47,7 @@ public final class PlanFixture implements TaskContext, AutoCloseable {
   private final AtomicInteger maxBatchRowCount = new AtomicInteger();
   private final AtomicLong checksBeforeCancellation = new AtomicLong(Long.MAX_VALUE);
   private MemoryPool pool = new MemoryPool("statement", AMPLE_BYTES);
+  private int bytesPerRow;
   private int taskIndex;
   private int taskCount = 1;
 
@@ -82,8 +82,30 @@ public final class PlanFixture implements TaskContext, AutoCloseable {
   /** Returns a leaf that yields {@code rows} in batches of random sizes and encodings. */
   public PlanNode createInput(List<Type> types, List<List<Value>> rows, Random random) {
     List<Batch> batches = RandomRows.toBatches(types, rows, random);
+    long byteCount = bytesPerRow == 0 ? Long.MAX_VALUE : (long) bytesPerRow * rows.size();
     return createInput(
-        types, new MorselSource(batches.size(), () -> (i, sink) -> sink.accept(batches.get(i))));
+        types,
+        new BatchSource() {
+          @Override
+          public int getMorselCount() {
+            return batches.size();
+          }
+
+          @Override
+          public long estimateByteCount() {
+            return byteCount;
+          }
+
+          @Override
+          public Reader openReader() {
+            return (index, sink) -> sink.accept(batches.get(index));
+          }
+        });
+  }
+
+  /** Makes later inputs report their size. */
+  public void setBytesPerRow(int byteCount) {
+    bytesPerRow = byteCount;
   }
 
   public void setTask(int index, int count) {

@@ -260,7 +260,7 @@ final class ScanPropertyTest {
           TestWarehouse.createScan(
               columns,
               filter,
-              List.of(new PlanNode.DynamicFilter(0, keyVariables)),
+              List.of(new PlanNode.DynamicFilter(0, keyVariables, /* allowsSampling= */ false)),
               selectElements(columns, outputIndexes));
       Map<Integer, KeySet> keySets =
           keyIndexes.length == 0

@@ -133,7 +133,11 @@ final class DynamicFilterPlanner {
                 keys -> new DynamicFilterSource(nextFilterId++, keys, tableId, !isExpected));
         filtersByScanId
             .computeIfAbsent(candidate.scan().scanId(), _ -> new ArrayList<>())
-            .add(new DynamicFilter(source.filterId(), mapAll(candidate.keys(), JoinKey::left)));
+            .add(
+                new DynamicFilter(
+                    source.filterId(),
+                    mapAll(candidate.keys(), JoinKey::left),
+                    feedsJoin && targetScanId.isEmpty()));
       }
     }
     return List.copyOf(sources.values());

@@ -57,7 +57,9 @@ final class EraseGuardPlanner {
               scan.version(),
               scan.columns(),
               scan.filter(),
-              List.of(new PlanNode.DynamicFilter(filterId, scan.outputs())),
+              List.of(
+                  new PlanNode.DynamicFilter(
+                      filterId, scan.outputs(), /* allowsSampling= */ false)),
               false,
               scan.outputs(),
               /* buckets= */ null);

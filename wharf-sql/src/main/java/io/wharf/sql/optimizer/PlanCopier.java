@@ -123,7 +123,9 @@ public final class PlanCopier {
               scan.filter(),
               mapAll(
                   scan.dynamicFilters(),
-                  filter -> new DynamicFilter(filter.filterId(), renameAll(filter.keys()))),
+                  filter ->
+                      new DynamicFilter(
+                          filter.filterId(), renameAll(filter.keys()), filter.allowsSampling())),
               scan.replicated(),
               renameAll(scan.outputs()),
               /* buckets= */ null);

@@ -19,8 +19,11 @@ public sealed interface PlanNode {
 
   /**
    * Lets a scan drop rows whose {@code keys} are NULL or are not in the key set {@code filterId}.
+   *
+   * @param allowsSampling whether the scan may drop only some rows of a key. That would change what
+   *     an aggregation or a window below the join computes.
    */
-  record DynamicFilter(int filterId, List<Variable> keys) {}
+  record DynamicFilter(int filterId, List<Variable> keys, boolean allowsSampling) {}
 
   /**
    * One of two scans that together read a table by the buckets of {@code key}. One reads the files

@@ -19,6 +19,9 @@ public interface RangeReader {
     return false;
   }
 
+  /** Copies a remote range to a local cache in one request, if there is one with free space. */
+  default void prefetch(long offset, int length) throws IOException {}
+
   /** Returns the offset beyond which a read at {@code offset} should not fetch unneeded bytes. */
   default long getReadAheadLimit(long offset) {
     return getSize();

@@ -12,6 +12,7 @@ import io.wharf.storage.LocalFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.NavigableSet;
@@ -36,14 +37,17 @@ public final class DiskCache {
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskCache.class);
   private static final int FILE_OVERHEAD_BYTES = 4096;
 
-  /** Bounds how long the rows of a purged file outlive it on this disk. */
+  /** Bounds how long a file's rows stay on this disk after their last read. */
   private static final Duration RETENTION = Duration.ofDays(1);
+
+  /** A file's modification time records its last use this precisely, for the next start. */
+  private static final Duration USE_RESOLUTION = Duration.ofHours(1);
 
   private final Path directory;
   private final String warehouseId;
   private final long maxBytes;
   private final LongSupplier freeBytes;
-  private final Cache<Extent, Instant> writeTimes;
+  private final Cache<Extent, Instant> useTimes;
 
   /** No extent contains another, except after a race, which can only cause a miss. */
   private final NavigableSet<Extent> extents = new ConcurrentSkipListSet<>();
@@ -62,7 +66,7 @@ public final class DiskCache {
     this.directory = LocalFiles.createPrivateDirectory(directory);
     this.warehouseId = warehouseId;
     this.maxBytes = maxBytes;
-    this.writeTimes =
+    this.useTimes =
         Caffeine.newBuilder()
             .maximumWeight(maxBytes)
             .executor(Runnable::run)
@@ -72,7 +76,7 @@ public final class DiskCache {
                     Math.clamp((long) extent.length() + FILE_OVERHEAD_BYTES, 0, Integer.MAX_VALUE))
             .expireAfter(
                 Expiry.<Extent, Instant>writing(
-                    (_, writeTime) -> Duration.between(Instant.now(), writeTime.plus(RETENTION))))
+                    (_, useTime) -> Duration.between(Instant.now(), useTime.plus(RETENTION))))
             .<Extent, Instant>evictionListener(
                 (extent, _, _) -> deleteExtent(requireNonNull(extent)))
             .build();
@@ -82,7 +86,7 @@ public final class DiskCache {
         Extent extent = Extent.parseFileName(fileName);
         if (extent != null) {
           extents.add(extent);
-          writeTimes.put(extent, Files.getLastModifiedTime(file).toInstant());
+          useTimes.put(extent, Files.getLastModifiedTime(file).toInstant());
         } else if (isCacheFile(fileName)) {
           // No purge would find a file of another format version.
           Files.delete(file);
@@ -119,11 +123,11 @@ public final class DiskCache {
   }
 
   private long getUsedBytes() {
-    return writeTimes.policy().eviction().orElseThrow().weightedSize().orElseThrow();
+    return useTimes.policy().eviction().orElseThrow().weightedSize().orElseThrow();
   }
 
   private long getLimitBytes() {
-    return writeTimes.policy().eviction().orElseThrow().getMaximum();
+    return useTimes.policy().eviction().orElseThrow().getMaximum();
   }
 
   /**
@@ -131,7 +135,7 @@ public final class DiskCache {
    */
   private void updateLimit() {
     long limit = Math.min(maxBytes, (getUsedBytes() + freeBytes.getAsLong()) / 2);
-    writeTimes.policy().eviction().orElseThrow().setMaximum(limit);
+    useTimes.policy().eviction().orElseThrow().setMaximum(limit);
   }
 
   boolean hasFreeSpace() {
@@ -191,13 +195,12 @@ public final class DiskCache {
         long partEnd = Math.min(endOffset, extent.getEndOffset());
         try {
           extent.readFile(directory, offset, partEnd, target, (int) (offset - startOffset));
+          recordUse(extent);
         } catch (IOException e) {
           LOGGER.debug("could not read cache file {}", extent.getFileName(), e);
           removeExtent(extent);
           return false;
         }
-        // Records the use for the eviction policy.
-        Instant _ = writeTimes.getIfPresent(extent);
         offset = partEnd;
       }
       return true;
@@ -207,7 +210,7 @@ public final class DiskCache {
     void write(long offset, int length, byte[] content) {
       Extent added = new Extent(objectHash, contentHash, offset, length);
       long endOffset = added.getEndOffset();
-      if (findGapStart(offset, endOffset) == endOffset) {
+      if (findGapStart(offset, endOffset) == endOffset || purgeCount.get() != initialPurgeCount) {
         return;
       }
       updateLimit();
@@ -223,7 +226,7 @@ public final class DiskCache {
         return;
       }
       extents.add(added);
-      writeTimes.put(added, Instant.now());
+      useTimes.put(added, Instant.now());
       if (purgeCount.get() != initialPurgeCount || fence.rejectsCurrentTask()) {
         removeExtent(added);
         return;
@@ -250,8 +253,18 @@ public final class DiskCache {
     }
   }
 
+  private void recordUse(Extent extent) throws IOException {
+    Instant useTime = useTimes.getIfPresent(extent);
+    Instant now = Instant.now();
+    if (useTime != null
+        && useTime.plus(USE_RESOLUTION).isBefore(now)
+        && useTimes.asMap().replace(extent, useTime, now)) {
+      Files.setLastModifiedTime(directory.resolve(extent.getFileName()), FileTime.from(now));
+    }
+  }
+
   private void removeExtent(Extent extent) {
-    writeTimes.invalidate(extent);
+    useTimes.invalidate(extent);
     deleteExtent(extent);
   }
 

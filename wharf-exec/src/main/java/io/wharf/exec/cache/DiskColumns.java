@@ -2,8 +2,14 @@ package io.wharf.exec.cache;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.storage.file.DataFile;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps packed columns in the disk cache once memory is full, so that a miss costs a read instead
@@ -13,16 +19,33 @@ import org.jspecify.annotations.Nullable;
  * more than that writes nothing.
  */
 public final class DiskColumns {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DiskColumns.class);
+
   /** Opening a file costs more than decoding a smaller column. */
   private static final int MIN_COLUMN_BYTES = 8 << 10;
 
   private static final int MAX_TRACKED_KEYS = 200_000;
 
+  /** Columns are not written while this much waits for the disk. */
+  private static final long MAX_QUEUED_BYTES = 32 << 20;
+
+  private record Write(DiskCache.Entry entry, PackedColumn column, long byteCount) {}
+
+  private final Executor executor;
+
+  /** The first write is running. */
+  @GuardedBy("this")
+  private final Queue<Write> writes = new ArrayDeque<>();
+
+  @GuardedBy("this")
+  private long queuedBytes;
+
   private final StoreReader store;
   private final DiskCache disk;
   private final Cache<DataCache.ColumnKey, Long> recentlyDecodedBytes;
 
-  DiskColumns(StoreReader store, DiskCache disk) {
+  DiskColumns(StoreReader store, DiskCache disk, Executor executor) {
+    this.executor = executor;
     this.store = store;
     this.disk = disk;
     long minWeight = disk.getMaxBytes() / MAX_TRACKED_KEYS;
@@ -65,7 +88,7 @@ public final class DiskColumns {
 
     /** Returns whether any column of {@code rowCount} rows would be written. */
     public boolean accepts(int rowCount) {
-      return rowCount >= MIN_COLUMN_BYTES && disk.hasFreeSpace();
+      return rowCount >= MIN_COLUMN_BYTES && disk.hasFreeSpace() && hasQueueSpace();
     }
 
     /** Returns null if the column is not on disk. */
@@ -77,13 +100,46 @@ public final class DiskColumns {
       return store.tryReadDisk(entry, 0, storedBytes, content) ? ColumnCodec.decode(content) : null;
     }
 
-    /** Writes a column that was just decoded, if the disk admits it. */
-    public void offer(PackedColumn column, ColumnCodec codec) {
+    /** Writes a column that was just decoded in the background, if the disk admits it. */
+    public void offer(PackedColumn column) {
       long byteCount = column.getRetainedBytes();
       if (byteCount >= MIN_COLUMN_BYTES
           && byteCount <= 2L * CachedFile.MAX_SEGMENT_STRING_BYTES
+          && hasQueueSpace()
+          && !disk.fence.rejectsCurrentTask()
           && (disk.hasFreeSpace() || recentlyDecodedBytes.asMap().put(key, byteCount) != null)) {
-        codec.encode(column, (content, length) -> entry.write(0, length, content));
+        addWrite(new Write(entry, column, byteCount));
+      }
+    }
+  }
+
+  private synchronized boolean hasQueueSpace() {
+    return queuedBytes < MAX_QUEUED_BYTES;
+  }
+
+  private synchronized void addWrite(Write write) {
+    queuedBytes += write.byteCount();
+    writes.add(write);
+    if (writes.size() == 1) {
+      executor.execute(() -> writeColumns(write));
+    }
+  }
+
+  /** Removes the finished write, and returns the next one, or null if the writer must end. */
+  private synchronized @Nullable Write advanceQueue() {
+    queuedBytes -= writes.remove().byteCount();
+    return writes.peek();
+  }
+
+  /** An entry rejects its write if a purge has come since the scan opened it. */
+  private void writeColumns(Write first) {
+    ColumnCodec codec = new ColumnCodec();
+    for (Write write = first; write != null; write = advanceQueue()) {
+      DiskCache.Entry entry = write.entry();
+      try {
+        codec.encode(write.column(), (content, length) -> entry.write(0, length, content));
+      } catch (RuntimeException | OutOfMemoryError e) {
+        LOGGER.debug("could not write a column to the disk cache", e);
       }
     }
   }

@@ -48,7 +48,7 @@ public final class StoreReader implements ManagedCache, AutoCloseable {
 
   private static final int COPY_REQUEST_BYTES = 8 << 20;
 
-  private record Disk(DiskCache cache, DiskCacheFiller filler) {}
+  private record Disk(DiskCache cache, DiskCacheFiller filler, Executor executor) {}
 
   private record Request(ObjectVersion object, long offset, int length) {}
 
@@ -67,7 +67,7 @@ public final class StoreReader implements ManagedCache, AutoCloseable {
    * Creates a reader of {@code store}, which also resolves the locations of adopted files.
    *
    * @param diskCache null if the node has none
-   * @param fillExecutor runs the blocking job that fills {@code diskCache} in the background
+   * @param fillExecutor runs the blocking jobs that fill {@code diskCache} in the background
    */
   public StoreReader(
       ObjectStore store,
@@ -85,7 +85,8 @@ public final class StoreReader implements ManagedCache, AutoCloseable {
                     store,
                     diskCache,
                     () -> !runningRequests.isEmpty() || store.isThrottled(),
-                    fillExecutor));
+                    fillExecutor),
+                fillExecutor);
   }
 
   public static StoreReader ofLocalStore(ObjectStore store) {
@@ -180,7 +181,7 @@ public final class StoreReader implements ManagedCache, AutoCloseable {
 
   /** Returns null if the node has no disk cache. */
   @Nullable DiskColumns createDiskColumns() {
-    return disk == null ? null : new DiskColumns(this, disk.cache());
+    return disk == null ? null : new DiskColumns(this, disk.cache(), disk.executor());
   }
 
   boolean tryReadDisk(DiskCache.Entry entry, long offset, int length, byte[] target) {
@@ -258,6 +259,61 @@ public final class StoreReader implements ManagedCache, AutoCloseable {
           readsWhole
               ? new Request(object, 0, (int) object.size())
               : new Request(object, offset, length);
+      return callAfterEqualRequest(
+          request,
+          () -> {
+            if (tryReadDisk(entry, offset, length, target)) {
+              return target;
+            }
+            if (readsWhole) {
+              byte[] content = fetchRange(0, request.length(), new byte[request.length()]);
+              entry.write(0, content.length, content);
+              System.arraycopy(content, (int) offset, target, 0, length);
+            } else {
+              if (fillsOnMiss) {
+                fillDiskCache(object);
+              }
+              byte[] _ = fetchRange(offset, length, target);
+              // A long scan would only replace content that short queries need.
+              if (!fillsOnMiss
+                  || requireNonNull(disk).cache().hasFreeSpace()
+                  || !StoreThrottle.isLongJob()) {
+                entry.write(offset, length, target);
+              }
+            }
+            return target;
+          });
+    }
+
+    @Override
+    public void prefetch(long offset, int length) throws IOException {
+      DiskCache.Entry entry = openEntry();
+      if (entry == null
+          || !requireNonNull(disk).cache().hasFreeSpace()
+          || (fillsOnMiss && object.size() <= MAX_WHOLE_OBJECT_BYTES)) {
+        return;
+      }
+      Supplier<Boolean> copy =
+          () -> {
+            if (needsNetwork(offset, offset + length)) {
+              entry.write(offset, length, fetchRange(offset, length, new byte[length]));
+            }
+            return true;
+          };
+      try {
+        boolean _ =
+            StoreThrottle.callRead(
+                () -> callAfterEqualRequest(new Request(object, offset, length), copy));
+      } catch (UncheckedIOException e) {
+        throw e.getCause();
+      }
+      if (fillsOnMiss) {
+        fillDiskCache(object);
+      }
+    }
+
+    /** Runs {@code read} after a running equal request, so that it finds that one's bytes. */
+    private <T> T callAfterEqualRequest(Request request, Supplier<T> read) {
       CompletableFuture<Boolean> completion = new CompletableFuture<>();
       CompletableFuture<Boolean> earlier = runningRequests.putIfAbsent(request, completion);
       try {
@@ -266,20 +322,7 @@ public final class StoreReader implements ManagedCache, AutoCloseable {
               MorselScheduler.callBlocking(
                   () -> Completions.await(earlier, CancellationScope::throwIfCanceled));
         }
-        if (tryReadDisk(entry, offset, length, target)) {
-          return target;
-        }
-        if (readsWhole) {
-          byte[] content = fetchRange(0, request.length(), new byte[request.length()]);
-          entry.write(0, content.length, content);
-          System.arraycopy(content, (int) offset, target, 0, length);
-        } else {
-          if (fillsOnMiss) {
-            fillDiskCache(object);
-          }
-          entry.write(offset, length, fetchRange(offset, length, target));
-        }
-        return target;
+        return read.get();
       } finally {
         runningRequests.remove(request, completion);
         completion.complete(true);

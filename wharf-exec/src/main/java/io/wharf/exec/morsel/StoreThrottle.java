@@ -57,6 +57,11 @@ public final class StoreThrottle {
     return throttle == null ? request.get() : throttle.call(throttle.writePermits, request);
   }
 
+  /** Returns whether the caller works for a long job. */
+  public static boolean isLongJob() {
+    return findCurrent() != null;
+  }
+
   /** Returns null unless the caller works for a long job. */
   private static @Nullable StoreThrottle findCurrent() {
     return INHERITED.isBound() ? INHERITED.get() : MorselScheduler.findStoreThrottle();

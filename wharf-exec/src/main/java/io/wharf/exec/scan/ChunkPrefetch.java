@@ -27,22 +27,50 @@ final class ChunkPrefetch implements RangeReader {
   /** Replaced by {@link #releaseBuffers}, since a reused column reader keeps its last input. */
   private volatile CompletableFuture<List<Part>> parts;
 
-  /** Starts to fetch what decoding rows [startRow, endRow) of the row group needs. */
-  ChunkPrefetch(RangeReader input, ColumnChunk chunk, int startRow, int endRow) {
+  /**
+   * Starts to fetch what decoding rows [startRow, endRow) of the row group needs.
+   *
+   * @param fetchesChunk whether the row group's other segments will probably need the rest of the
+   *     chunk, which then comes with the same request
+   */
+  ChunkPrefetch(
+      RangeReader input, ColumnChunk chunk, int startRow, int endRow, boolean fetchesChunk) {
     this.input = input;
+    CompletableFuture<?> chunkFetch =
+        fetchesChunk && chunk.getCompressedBytes() <= MAX_BYTES
+            ? CompletableFuture.allOf(
+                chunk.listRanges().stream()
+                    .map(range -> startPrefetch(input, range))
+                    .toArray(CompletableFuture<?>[]::new))
+            : CompletableFuture.completedFuture(true);
     this.parts =
         CompletableFuture.supplyAsync(
             () ->
                 chunk.locateRows(input, startRow, endRow).stream()
                     .filter(range -> range.getLength() <= MAX_BYTES)
-                    .map(range -> startFetch(input, range))
+                    .map(range -> startFetch(input, range, chunkFetch))
                     .toList(),
             StoreThrottle::startThread);
   }
 
-  private static Part startFetch(RangeReader input, ByteRange range) {
+  private static CompletableFuture<Void> startPrefetch(RangeReader input, ByteRange range) {
+    return CompletableFuture.runAsync(
+        () -> {
+          try {
+            input.prefetch(range.startOffset(), (int) range.getLength());
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        },
+        StoreThrottle::startThread);
+  }
+
+  private static Part startFetch(
+      RangeReader input, ByteRange range, CompletableFuture<?> chunkFetch) {
     Supplier<byte[]> fetch =
         () -> {
+          // If the chunk has not arrived, the read fetches the range itself.
+          boolean _ = chunkFetch.handle((_, _) -> true).join();
           byte[] content = new byte[(int) range.getLength()];
           try {
             input.read(range.startOffset(), content.length, content);

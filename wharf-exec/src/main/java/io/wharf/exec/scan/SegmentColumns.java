@@ -75,9 +75,9 @@ final class SegmentColumns implements ScanColumns, AutoCloseable {
 
   /**
    * Returns a reader of the file that is fetching rows [startRow, endRow) of the segment if they
-   * are remote.
+   * are remote. If {@code isDense}, the scan reads most of their pages.
    */
-  RangeReader openChunk(ColumnChunk chunk, int startRow, int endRow) {
+  RangeReader openChunk(ColumnChunk chunk, int startRow, int endRow, boolean isDense) {
     RangeReader content = openInput();
     long byteCount = chunk.estimateFetchedBytes(endRow - startRow);
     if (prefetches.size() == MAX_PREFETCH_COUNT
@@ -88,7 +88,11 @@ final class SegmentColumns implements ScanColumns, AutoCloseable {
     prefetchedBytes += byteCount;
     prefetches.add(
         new ChunkPrefetch(
-            content, chunk, segment.firstRow() + startRow, segment.firstRow() + endRow));
+            content,
+            chunk,
+            segment.firstRow() + startRow,
+            segment.firstRow() + endRow,
+            isDense && endRow - startRow > segment.rowCount() / 2));
     return prefetches.getLast();
   }
 

@@ -127,8 +127,8 @@ final class StoredColumn implements ColumnCursor {
     RowMask mask = owner.workspace.mask;
     input =
         isAdmitted
-            ? owner.openChunk(chunk, 0, owner.segment.rowCount())
-            : owner.openChunk(chunk, mask.getFirstRow(), mask.getEndRow());
+            ? owner.openChunk(chunk, 0, owner.segment.rowCount(), readsMostPages)
+            : owner.openChunk(chunk, mask.getFirstRow(), mask.getEndRow(), readsMostPages);
   }
 
   @Override
@@ -162,7 +162,7 @@ final class StoredColumn implements ColumnCursor {
     PackedColumn column =
         owner.workspace.getDecoders().decodeSegment(pages, owner.segment, chunk, field);
     if (diskSlot != null) {
-      diskSlot.offer(column, owner.workspace.getDecoders().codec);
+      diskSlot.offer(column);
     }
     return column;
   }

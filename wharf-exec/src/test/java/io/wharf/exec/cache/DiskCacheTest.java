@@ -10,6 +10,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -60,6 +63,18 @@ final class DiskCacheTest {
     try (Stream<Path> files = Files.list(directory)) {
       return files.toList();
     }
+  }
+
+  @Test
+  void readRestartsTheRetentionOfItsContent() throws IOException {
+    assertThat(readRange(openReader(), 0, 100)).isEqualTo(100);
+    Path file = listFiles().getFirst();
+    Instant earlier = Instant.now().minus(Duration.ofHours(23));
+    Files.setLastModifiedTime(file, FileTime.from(earlier));
+
+    assertThat(readRange(openReader(), 0, 100)).isZero();
+    assertThat(Files.getLastModifiedTime(file).toInstant())
+        .isAfter(earlier.plus(Duration.ofHours(22)));
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.exec.cache.DiskCache;
 import io.wharf.exec.cache.StoreReader;
+import io.wharf.memory.ManagedCache;
 import io.wharf.schema.Field;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
@@ -142,6 +143,48 @@ final class ScanCachingTest {
     assertThat(TestWarehouse.readRows(scan)).isEqualTo(rows);
     assertThat(scan.getStatistics().storeBytes())
         .isLessThan(file.file().byteSize() + ParquetFooter.SMALL_FILE_BYTES);
+  }
+
+  @Test
+  void fullScanFetchesEachChunkInOneRequest(@TempDir Path directory) throws IOException {
+    Queue<Long> endOffsets = new ConcurrentLinkedQueue<>();
+    ObjectStore store =
+        new ForwardingObjectStore(warehouse.store) {
+          @Override
+          public void readRange(String name, long offset, int length, byte[] target)
+              throws IOException {
+            if (length > ParquetFooter.SMALL_FILE_BYTES) {
+              endOffsets.add(offset + length);
+            }
+            super.readRange(name, offset, length, target);
+          }
+        };
+    TableScan scan =
+        openScan(
+            new ScanService(
+                new StoreReader(store, true, new DiskCache(directory, "a", 1 << 30), _ -> {}),
+                1 << 30),
+            Expression.TRUE);
+
+    assertThat(TestWarehouse.readRows(scan)).isEqualTo(rows);
+    assertThat(endOffsets).as("the three large chunks, each of two segments").hasSize(3);
+    assertThat(scan.getStatistics().storeBytes())
+        .isLessThan(file.file().byteSize() + ParquetFooter.SMALL_FILE_BYTES);
+  }
+
+  @Test
+  void purgeDiscardsColumnsThatWaitForTheDisk(@TempDir Path directory) throws IOException {
+    Queue<Runnable> jobs = new ConcurrentLinkedQueue<>();
+    StoreReader reader =
+        new StoreReader(warehouse.store, false, new DiskCache(directory, "a", 1 << 30), jobs::add);
+    assertThat(TestWarehouse.readRows(openScan(new ScanService(reader, 0), Expression.TRUE)))
+        .isEqualTo(rows);
+    assertThat(jobs).hasSize(1);
+
+    reader.invalidate(new ManagedCache.Purge(1, _ -> false, _ -> false, _ -> false));
+    jobs.forEach(Runnable::run);
+
+    assertThat(directory).isEmptyDirectory();
   }
 
   @Test

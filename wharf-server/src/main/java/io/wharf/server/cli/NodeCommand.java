@@ -98,7 +98,10 @@ abstract class NodeCommand implements Callable<Integer> {
         options.getContendedThreadCount(1),
         heapBytes / 100 * cachePercent,
         heapBytes / 100 * options.queryMemoryPercent,
-        options.diskCacheSize.bytes());
+        options
+            .diskCacheSize
+            .map(ByteSize::bytes)
+            .orElse(localDirectory.toFile().getTotalSpace() / 2));
   }
 
   final Duration getDrainTimeout() {

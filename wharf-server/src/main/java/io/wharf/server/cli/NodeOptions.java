@@ -47,8 +47,8 @@ final class NodeOptions {
       names = "--disk-cache",
       paramLabel = "SIZE",
       description =
-          "Local disk for remote files, and for columns that exceed the memory cache. Default: 16g.")
-  ByteSize diskCacheSize = ByteSize.parse("16g");
+          "Local disk for remote files, and for columns that exceed the memory cache. Default: half of the disk.")
+  Optional<ByteSize> diskCacheSize = Optional.empty();
 
   @Option(
       names = "--warm-up",

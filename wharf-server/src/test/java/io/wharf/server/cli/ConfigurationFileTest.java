@@ -35,7 +35,7 @@ class ConfigurationFileTest {
 
     assertThat(worker.options.threadCount).contains(3);
     assertThat(worker.options.warmUpSeconds).isEqualTo(1);
-    assertThat(worker.options.diskCacheSize.bytes()).isEqualTo(1L << 30);
+    assertThat(worker.options.diskCacheSize.orElseThrow().bytes()).isEqualTo(1L << 30);
     assertThat(worker.options.s3Options.usesPathStyle).isTrue();
     assertThat(worker.coordinators).hasToString("[a:1, b:2]");
     assertThat(worker.localDirectory).isEqualTo(directory.resolve("cache"));

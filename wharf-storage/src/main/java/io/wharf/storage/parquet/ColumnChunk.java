@@ -18,6 +18,9 @@ public sealed interface ColumnChunk permits LeafChunk, NestedChunk {
   /** Reads the page index at the first call. A chunk that has none is described as one page. */
   PageIndex getPageIndex(RangeReader input);
 
+  /** Returns the bytes of each leaf. */
+  List<ByteRange> listRanges();
+
   /** Returns whether some of the chunk's bytes would come from a remote store. */
   boolean needsNetwork(RangeReader input);
 

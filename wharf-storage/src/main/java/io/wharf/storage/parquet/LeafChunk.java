@@ -188,6 +188,11 @@ final class LeafChunk implements ColumnChunk {
   }
 
   @Override
+  public List<ByteRange> listRanges() {
+    return List.of(new ByteRange(startOffset, getEndOffset()));
+  }
+
+  @Override
   public boolean needsNetwork(RangeReader input) {
     return input.needsNetwork(startOffset, getEndOffset());
   }
@@ -201,7 +206,7 @@ final class LeafChunk implements ColumnChunk {
       throw e.toCorruptionError(describe(input));
     }
     if (pages == null || isFetchedWhole()) {
-      return List.of(new ByteRange(startOffset, getEndOffset()));
+      return listRanges();
     }
     long dictionaryEnd = pages.offsets()[0];
     long start = pages.offsets()[pages.findPage(startRow)];

@@ -49,6 +49,11 @@ record NestedChunk(ParquetColumn column, List<LeafChunk> leaves) implements Colu
   }
 
   @Override
+  public List<ByteRange> listRanges() {
+    return leaves.stream().flatMap(leaf -> leaf.listRanges().stream()).toList();
+  }
+
+  @Override
   public boolean needsNetwork(RangeReader input) {
     return leaves.stream().anyMatch(leaf -> leaf.needsNetwork(input));
   }

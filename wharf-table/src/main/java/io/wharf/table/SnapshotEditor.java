@@ -382,7 +382,9 @@ public final class SnapshotEditor {
         ? List.of()
         : Stream.concat(
                 TableKind.TOMBSTONE_KINDS.stream().map(kind -> kind.describeTable(owner.id())),
-                TableKeys.listTombstoneSets(owner).stream().map(TombstoneSet::describeTable))
+                EraseDomains.isDomainOrMember(owner)
+                    ? TableKeys.listTombstoneSets(owner).stream().map(TombstoneSet::describeTable)
+                    : Stream.empty())
             .toList();
   }
 

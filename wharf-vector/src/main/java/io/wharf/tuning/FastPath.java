@@ -87,6 +87,8 @@ public enum FastPath {
   BITMAP_KEY_SET(Kind.OPTIONAL, 4096),
   /** Stores deletion vectors instead of logging them, from this many bytes. */
   STORED_DELETION_VECTOR(Kind.REQUIRED, (32 << 10) + 1),
+  /** Logs the files of a small write instead of storing them. */
+  INLINE_FILE(Kind.OPTIONAL, 0),
   /** Starts another page of a Parquet file, at this many rows. */
   PAGE_BREAK(Kind.REQUIRED, 8192),
   /** Starts another row group of a Parquet file, at this many rows. */

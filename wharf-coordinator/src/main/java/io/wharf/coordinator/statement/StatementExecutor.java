@@ -1,5 +1,8 @@
 package io.wharf.coordinator.statement;
 
+import io.wharf.table.commit.Transaction;
+import io.wharf.tuning.FastPath;
+import io.wharf.table.InlineFiles;
 import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.coordinator.scheduler.FileFinder;
 import io.wharf.coordinator.scheduler.PlanInputs;
@@ -81,8 +84,22 @@ public final class StatementExecutor {
                 Setting.parseSizeLimit(
                     scope.transactions().getSettings().get(Setting.TEMP_FILE_LIMIT)));
     return fragments.stream().anyMatch(Fragment::writesTable)
-        ? context.withModification(0)
+        ? context.withModification(computeInlineAllowance(scope, fragments))
         : context;
+  }
+
+  private static long computeInlineAllowance(StatementScope scope, List<Fragment> fragments) {
+    Transaction transaction = scope.transactions().getTransaction();
+    for (Fragment fragment : fragments) {
+      Fragment.Destination destination =
+          fragment.destination() instanceof Fragment.ToUpdates(_, var files)
+              ? files
+              : fragment.destination();
+      if (destination instanceof Fragment.ToDataFiles files && FastPath.INLINE_FILE.isEnabled()) {
+        return InlineFiles.computeAllowance(transaction.getBase(), transaction.listChanges(), files.table());
+      }
+    }
+    return 0;
   }
 
   /** Returns the inputs of a plan that reads only tables and system tables. */

@@ -151,7 +151,7 @@ public final class SystemTables {
             Column.ofText(
                 "object_name",
                 row ->
-                    row.showsLocation() && row.version().file().inlineContent() == null
+                    row.showsLocation()
                         ? row.version().file().objectName()
                         : null),
             Column.ofBigint("row_count", row -> row.version().file().rowCount()),

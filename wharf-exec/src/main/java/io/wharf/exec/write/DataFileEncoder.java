@@ -1,5 +1,6 @@
 package io.wharf.exec.write;
 
+import io.wharf.tuning.FastPath;
 import io.wharf.error.Completions;
 import io.wharf.exec.morsel.MorselScheduler;
 import io.wharf.exec.spill.SpillFile;
@@ -31,6 +32,8 @@ final class DataFileEncoder implements AutoCloseable {
 
   /** {@link #limitMemory} keeps one in this many bytes of the task's memory. */
   private static final int MEMORY_SHARE_RATIO = 16;
+
+  private static final int MAX_INLINE_ROW_COUNT = 4096;
 
   private final TableDefinition table;
   private final List<Field> fields;
@@ -199,9 +202,10 @@ final class DataFileEncoder implements AutoCloseable {
     ParquetWriter.WrittenFile written = file.rows().finish();
     List<ByteBuffer> indexParts = file.index().finish();
     InlineContent inlineContent = null;
-    if (indexParts.isEmpty()
+    if (written.rowCount() <= MAX_INLINE_ROW_COUNT && indexParts.isEmpty()
         && spilledPrefix == null
         && inlineReservation.test(written.byteSize())) {
+      FastPath.INLINE_FILE.recordUse();
       inlineContent = new InlineContent(Ranges.concatenate(written.parts()));
     } else {
       putFile(name, written.parts());

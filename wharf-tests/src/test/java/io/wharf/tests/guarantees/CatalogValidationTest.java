@@ -21,7 +21,7 @@ class CatalogValidationTest extends InProcessClusterTest {
     createTable(10_000);
     first.execute(
         "CREATE TABLE blue AS SELECT id FROM t",
-        "CREATE TABLE green (id integer) WITH (auto_compaction = false)",
+        "CREATE TABLE green (id integer)",
         "CREATE VIEW feed AS SELECT id FROM blue",
         "BEGIN",
         "CREATE OR REPLACE VIEW feed AS SELECT id FROM green",

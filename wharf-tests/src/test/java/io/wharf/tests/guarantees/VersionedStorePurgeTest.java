@@ -45,7 +45,7 @@ class VersionedStorePurgeTest {
     cluster = new InProcessCluster(directory, store);
     client = cluster.connect(0);
     client.execute(
-        "CREATE TABLE t WITH (erase_key = 'id', auto_compaction = false) AS SELECT n::bigint * n * 1000003 AS id FROM generate_series(1, 20000) n");
+        "CREATE TABLE t WITH (erase_key = 'id') AS SELECT n::bigint * n * 1000003 AS id FROM generate_series(1, 20000) n");
   }
 
   @AfterEach
@@ -86,7 +86,7 @@ class VersionedStorePurgeTest {
 
   @Test
   void collectionWithoutRetentionDeletesVersionsOfTableDroppedAfterPurge() throws IOException {
-    client.execute("CREATE TABLE staging WITH (auto_compaction = false) AS TABLE t");
+    client.execute("CREATE TABLE staging AS TABLE t");
     List<String> originalNames =
         cluster.store.list(ObjectNames.DATA_PREFIX).stream()
             .map(ObjectStore.ObjectInfo::name)

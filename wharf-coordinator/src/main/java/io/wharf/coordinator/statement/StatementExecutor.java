@@ -1,8 +1,5 @@
 package io.wharf.coordinator.statement;
 
-import io.wharf.table.commit.Transaction;
-import io.wharf.tuning.FastPath;
-import io.wharf.table.InlineFiles;
 import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.coordinator.scheduler.FileFinder;
 import io.wharf.coordinator.scheduler.PlanInputs;
@@ -18,7 +15,10 @@ import io.wharf.sql.plan.DistributedPlan;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.storage.file.FileVersion;
+import io.wharf.table.InlineFiles;
+import io.wharf.table.commit.Transaction;
 import io.wharf.table.model.ScanRead;
+import io.wharf.tuning.FastPath;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -96,7 +96,8 @@ public final class StatementExecutor {
               ? files
               : fragment.destination();
       if (destination instanceof Fragment.ToDataFiles files && FastPath.INLINE_FILE.isEnabled()) {
-        return InlineFiles.computeAllowance(transaction.getBase(), transaction.listChanges(), files.table());
+        return InlineFiles.computeAllowance(
+            transaction.getBase(), transaction.listChanges(), files.table());
       }
     }
     return 0;

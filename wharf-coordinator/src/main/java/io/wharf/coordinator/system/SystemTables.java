@@ -150,10 +150,7 @@ public final class SystemTables {
             Column.ofBigint("file_id", row -> row.version().file().id()),
             Column.ofText(
                 "object_name",
-                row ->
-                    row.showsLocation()
-                        ? row.version().file().objectName()
-                        : null),
+                row -> row.showsLocation() ? row.version().file().objectName() : null),
             Column.ofBigint("row_count", row -> row.version().file().rowCount()),
             Column.ofBigint("deleted_row_count", row -> row.version().deleted().cardinality()),
             Column.ofBigint(

@@ -1,6 +1,5 @@
 package io.wharf.exec.write;
 
-import io.wharf.tuning.FastPath;
 import io.wharf.error.Completions;
 import io.wharf.exec.morsel.MorselScheduler;
 import io.wharf.exec.spill.SpillFile;
@@ -13,6 +12,7 @@ import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.InlineContent;
 import io.wharf.storage.index.KeyIndexWriter;
 import io.wharf.storage.parquet.ParquetWriter;
+import io.wharf.tuning.FastPath;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSplitter;
 import java.lang.foreign.Arena;
@@ -202,7 +202,8 @@ final class DataFileEncoder implements AutoCloseable {
     ParquetWriter.WrittenFile written = file.rows().finish();
     List<ByteBuffer> indexParts = file.index().finish();
     InlineContent inlineContent = null;
-    if (written.rowCount() <= MAX_INLINE_ROW_COUNT && indexParts.isEmpty()
+    if (written.rowCount() <= MAX_INLINE_ROW_COUNT
+        && indexParts.isEmpty()
         && spilledPrefix == null
         && inlineReservation.test(written.byteSize())) {
       FastPath.INLINE_FILE.recordUse();

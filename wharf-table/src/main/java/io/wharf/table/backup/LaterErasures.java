@@ -96,6 +96,33 @@ final class LaterErasures {
       unprovenCauses.add(
           "every table may lack erasures, because the log of --erasures-from ends at version %d and has lost \"%s\""
               .formatted(newer.getSequence(), lostTail.objectName()));
+    } else if (sourceLog != null) {
+      addUnloggedErasures();
+    }
+  }
+
+  /**
+   * Small writes leave no object that reveals a lost end of the log. So the tombstone of an ERASE
+   * that began at the log's last version counts as evidence, although it may never have committed.
+   */
+  private void addUnloggedErasures() throws IOException {
+    long tailSequence = newer.getSequence();
+    for (TableState table : newer.getTables()) {
+      if (TableKind.of(table.getDefinition()) != TableKind.KEY_TOMBSTONES) {
+        continue;
+      }
+      for (ObjectStore.ObjectInfo object :
+          source.list(ObjectNames.getTablePrefix(table.getDefinition().id()))) {
+        ObjectNames.ParsedName name = ObjectNames.parse(object.name());
+        if (name != null
+            && name.startSequence() == tailSequence
+            && source.get(SlotNames.of(newer).getName(tailSequence + 1)) == null) {
+          unprovenCauses.add(
+              "the log of --erasures-from ends at version %d, and has lost the ERASE that wrote \"%s\", unless that is still running or has failed"
+                  .formatted(tailSequence, object.name()));
+          return;
+        }
+      }
     }
   }
 

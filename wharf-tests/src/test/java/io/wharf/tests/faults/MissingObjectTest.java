@@ -27,7 +27,8 @@ final class MissingObjectTest {
       writer.execute("VACUUM RETAIN '0 seconds'");
       assertScanFails(reader, "72000");
 
-      reader.execute("ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO t VALUES (0)");
+      reader.execute(
+          "ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO t SELECT generate_series(1, 5000)");
       writer.execute("VACUUM RETAIN '0 seconds'");
       assertScanFails(reader, "72000");
 

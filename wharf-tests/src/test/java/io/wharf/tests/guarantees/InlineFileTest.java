@@ -39,7 +39,8 @@ class InlineFileTest extends InProcessClusterTest {
     cluster.setInterceptor(
         call -> {
           // The audit of an earlier purge lists objects.
-          if (call.objectName().startsWith(ObjectNames.DATA_PREFIX) && !call.methodName().equals("list")) {
+          if (call.objectName().startsWith(ObjectNames.DATA_PREFIX)
+              && !call.methodName().equals("list")) {
             calls.add(call.methodName() + " " + call.objectName());
           }
           return call.action().call();
@@ -85,7 +86,8 @@ class InlineFileTest extends InProcessClusterTest {
   void storesFilesBeyondTheLimitsOfStatementAndTransaction() {
     String insert =
         "INSERT INTO t SELECT %d, md5(n::text) || md5((-n)::text) || md5(n || 'a') FROM generate_series(1, %d) n";
-    first.execute(insert.formatted(0, 4000), "INSERT INTO t SELECT -1, '' FROM generate_series(1, 5000)");
+    first.execute(
+        insert.formatted(0, 4000), "INSERT INTO t SELECT -1, '' FROM generate_series(1, 5000)");
     assertThat(queryFiles("bool_or(is_inline)")).isEqualTo("f");
     first.execute("BEGIN");
     for (int id = 1; id <= 20; id++) {

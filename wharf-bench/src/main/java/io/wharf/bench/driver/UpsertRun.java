@@ -137,6 +137,10 @@ public final class UpsertRun {
 
     void run(BooleanSupplier shouldContinue, Latencies latencies, LongAdder rowCount) {
       try (Session session = new Session(endpoints, index)) {
+        if (session.dialect == Dialect.WHARF) {
+          // No connector asks for a notice for each statement.
+          session.bind("SET wharf.report_versions = off", List.of()).execute();
+        }
         session.getConnection().setAutoCommit(false);
         while (shouldContinue.getAsBoolean()) {
           long startNanos = System.nanoTime();

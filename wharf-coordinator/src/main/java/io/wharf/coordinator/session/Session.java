@@ -1,5 +1,6 @@
 package io.wharf.coordinator.session;
 
+import java.util.Collections;
 import io.wharf.coordinator.client.ClientSession;
 import io.wharf.coordinator.client.StatementResult;
 import io.wharf.coordinator.monitoring.Query;
@@ -39,6 +40,7 @@ final class Session implements ClientSession, SessionDirectory.Member {
   private final TransactionController transactions;
   private final StatementLifecycle statements;
   private final SessionCommandRunner commands;
+  private final DeferredUpserts deferred;
   private final SessionActivity activity;
   private final SessionDirectory directory;
   private final SessionMessages.Key key;
@@ -53,6 +55,7 @@ final class Session implements ClientSession, SessionDirectory.Member {
     this.transactions = context.transactions();
     this.statements = statements;
     this.commands = new SessionCommandRunner(transactions, context.channel(), context.objects());
+    this.deferred = new DeferredUpserts(context.channel());
     this.activity = activity;
     this.directory = directory;
     this.key = key;
@@ -113,7 +116,7 @@ final class Session implements ClientSession, SessionDirectory.Member {
   public StatementResult execute(Prepared prepared, List<Expression.Constant> parameters) {
     transactions.countPreparedStatement();
     return execute(
-        new SourceStatement(prepared.statement(), prepared.text(), prepared.conventions()),
+        toSource(prepared),
         prepared.text(),
         parameters,
         prepared.resultColumns());
@@ -126,19 +129,74 @@ final class Session implements ClientSession, SessionDirectory.Member {
 
   @Override
   public List<String> executeBatch(Prepared prepared, List<List<Expression.Constant>> executions) {
-    List<String> commandTags = new ArrayList<>();
-    if (FastPath.STATEMENT_BATCH.admits(executions.size())) {
-      requireUsableTransaction(prepared.statement());
-      SourceStatement source =
-          new SourceStatement(prepared.statement(), prepared.text(), prepared.conventions());
-      activity
-          .runStatement(
-              prepared.statement(),
-              prepared.text(),
-              () -> statements.runBatch(source, executions, commandTags))
-          .close();
+    if (!FastPath.STATEMENT_BATCH.admits(executions.size())) {
+      return List.of();
     }
+    requireUsableTransaction(prepared.statement());
+    if (!deferred.canAppend(prepared, executions.size())) {
+      deferred.runAll(this::runUpserts);
+    }
+    if (transactions.isExplicit()
+        && transactions.findKeyedTransaction() == null
+        && DeferredUpserts.isCandidate(prepared)
+        && areUnconditionalUpserts(prepared, executions)
+        && deferred.tryAppend(prepared, executions)) {
+      return Collections.nCopies(executions.size(), DeferredUpserts.COMMAND_TAG);
+    }
+    deferred.runAll(this::runUpserts);
+    return runBatch(prepared, executions);
+  }
+
+  private boolean areUnconditionalUpserts(Prepared prepared, List<List<Expression.Constant>> executions) {
+    try {
+      return activity.runActive(() -> statements.areUnconditionalUpserts(toSource(prepared), executions));
+    } catch (WharfException e) {
+      activity.recordFailure(prepared.statement(), prepared.text(), e);
+      throw e;
+    }
+  }
+
+  private List<String> runBatch(Prepared prepared, List<List<Expression.Constant>> executions) {
+    List<String> commandTags = new ArrayList<>();
+    activity.runStatement(prepared.statement(), prepared.text(), () -> statements.runBatch(toSource(prepared), executions, commandTags)).close();
     return commandTags;
+  }
+
+  /** Throws 40001 unless each upsert has the row count that the client was told. */
+  private void runUpserts(DeferredUpserts.Work work) {
+    List<List<Expression.Constant>> remaining = work.executions();
+    while (!remaining.isEmpty()) {
+      List<String> commandTags = runBatch(work.statement(), remaining);
+      if (commandTags.isEmpty()) {
+        try (StatementResult result = execute(work.statement(), remaining.getFirst())) {
+          commandTags = List.of(result.getCommandTag());
+        }
+      }
+      if (!commandTags.stream().allMatch(DeferredUpserts.COMMAND_TAG::equals)) {
+        throw new WharfException(SqlState.SERIALIZATION_FAILURE, "could not serialize access: a concurrent statement has erased a key that an earlier upsert of this transaction sets");
+      }
+      remaining = remaining.subList(commandTags.size(), remaining.size());
+    }
+  }
+
+  /** Runs the deferred upserts ahead of {@code next}, unless that undoes them. */
+  private void settleDeferredUpserts(Statement next) {
+    if (next instanceof SessionCommand.Rollback || next instanceof SessionCommand.RollbackToSavepoint) {
+      deferred.discardAll();
+      return;
+    }
+    try {
+      deferred.runAll(this::runUpserts);
+    } catch (RuntimeException e) {
+      if (next instanceof SessionCommand.Commit) {
+        transactions.rollBack();
+      }
+      throw e;
+    }
+  }
+
+  private static SourceStatement toSource(Prepared prepared) {
+    return new SourceStatement(prepared.statement(), prepared.text(), prepared.conventions());
   }
 
   @Override
@@ -152,6 +210,7 @@ final class Session implements ClientSession, SessionDirectory.Member {
       List<Expression.Constant> parameters,
       @Nullable List<ResultColumn> expectedColumns) {
     requireUsableTransaction(source.statement());
+    settleDeferredUpserts(source.statement());
     if (source.statement() instanceof SessionCommand.DeclareCursor declaration) {
       if (!declaration.withHold()) {
         transactions.requireExplicit("DECLARE CURSOR");
@@ -214,6 +273,7 @@ final class Session implements ClientSession, SessionDirectory.Member {
 
   @Override
   public void abortStatement() {
+    deferred.discardAll();
     activity.finishUncommitted();
     transactions.abortStatement();
   }
@@ -321,6 +381,7 @@ final class Session implements ClientSession, SessionDirectory.Member {
   public void close() {
     directory.unregister(key);
     activity.finishUncommitted();
+    deferred.discardAll();
     transactions.close();
     activity.endSession();
     context.objects().close();

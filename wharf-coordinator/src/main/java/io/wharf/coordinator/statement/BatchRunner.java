@@ -36,6 +36,26 @@ final class BatchRunner {
     this.scope = scope;
   }
 
+  /**
+   * Returns whether each of the {@code executions} is an upsert that writes one valid row, whatever
+   * rows the table has. It runs none of them.
+   */
+  boolean areUnconditionalUpserts(List<List<Constant>> executions) {
+    try {
+      BoundBatch batch = bindBatch(executions);
+      return batch != null
+          && batch.statement().kind() == BoundStatement.ModifyKind.UPSERT
+          && batch.precedence() == BoundBatch.Precedence.LAST
+          && inspectExecutions(batch, executions.size()).areAllSubjectToPrecedence()
+          && !runner.maySetErasedKey(scope, batch.statement().modification());
+    } catch (WharfException e) {
+      if (!mayDependOnParameters(e.getSqlState())) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
   /** Returns the result of each execution of the prefix that has run. */
   List<WriteResult> runPrefix(List<List<Constant>> executions) {
     List<WriteResult> results = new ArrayList<>();
@@ -86,12 +106,16 @@ final class BatchRunner {
     return BatchBinder.bind(scope.binding().source().statement(), executions, scope.binding());
   }
 
-  private List<WriteResult> runAll(BoundBatch batch, List<List<Constant>> executions) {
-    BatchSchedule schedule = new BatchSchedule(batch, executions.size());
-    try (Results rows =
-        runner.run(scope, new BoundStatement.Select(batch.inspection(), List.of(), false))) {
+  private BatchSchedule inspectExecutions(BoundBatch batch, int executionCount) {
+    BatchSchedule schedule = new BatchSchedule(batch, executionCount);
+    try (Results rows = runner.run(scope, new BoundStatement.Select(batch.inspection(), List.of(), false))) {
       rows.drain(schedule::addInspections);
     }
+    return schedule;
+  }
+
+  private List<WriteResult> runAll(BoundBatch batch, List<List<Constant>> executions) {
+    BatchSchedule schedule = inspectExecutions(batch, executions.size());
     long[] rowCounts = new long[executions.size()];
     List<List<Integer>> rounds = schedule.planRounds();
     for (int number = 0; number < rounds.size(); number++) {

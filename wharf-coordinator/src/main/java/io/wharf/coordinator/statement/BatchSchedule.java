@@ -1,5 +1,6 @@
 package io.wharf.coordinator.statement;
 
+import java.util.Arrays;
 import io.wharf.sql.binder.BoundBatch;
 import io.wharf.sql.binder.BoundBatch.Precedence;
 import io.wharf.type.Value;
@@ -57,6 +58,10 @@ final class BatchSchedule {
               values.subList(2, keyEnd),
               values.subList(keyEnd, values.size()));
     }
+  }
+
+  boolean areAllSubjectToPrecedence() {
+    return Arrays.stream(inspections).allMatch(Inspection::isSubjectToPrecedence);
   }
 
   /** Returns the indexes of each round's executions. */

@@ -116,6 +116,23 @@ public final class KeyConstraints {
     return reads;
   }
 
+  /** Returns false only if a statement with {@code guard} sets no key that is erased in {@code scope}. */
+  boolean maySetErasedKey(StatementScope scope, LogicalStatement.EraseGuard guard) {
+    for (LogicalStatement.TombstoneLookup lookup : guard.lookups()) {
+      if (lookup.candidates() == null) {
+        return true;
+      }
+      if (scope.catalog().getTable(lookup.tombstones()).getLiveRowCount() > 0) {
+        try (Execution execution = executor.executeQuery(scope, scope.plan(lookup.candidates()))) {
+          if (execution.openCursor().nextBatch() != null) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+
   /** Returns the tombstones that a statement with {@code guard} may read, without running it. */
   List<ScanRead> predictTombstoneReads(StatementScope scope, LogicalStatement.EraseGuard guard) {
     return guard.lookups().stream()

@@ -65,6 +65,11 @@ public final class ModificationRunner {
         ModificationKind.of(statement, scope.session(), externalFiles).modification());
   }
 
+  boolean maySetErasedKey(StatementScope scope, LogicalStatement.Modification modification) {
+    LogicalStatement.EraseGuard guard = modification.eraseGuard();
+    return guard != null && keyConstraints.maySetErasedKey(scope, guard);
+  }
+
   Results run(StatementScope scope, BoundStatement statement) {
     return run(scope, statement, (_, _) -> {});
   }

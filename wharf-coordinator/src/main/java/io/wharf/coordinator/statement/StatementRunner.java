@@ -1,5 +1,6 @@
 package io.wharf.coordinator.statement;
 
+import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.coordinator.access.PrivilegeCommands;
 import io.wharf.coordinator.access.StatementPrivileges;
 import io.wharf.coordinator.transaction.WriteResult;
@@ -78,6 +79,10 @@ public final class StatementRunner {
         AdoptionTransfers.planRebuilds(transaction.getBase(), transaction.listChanges()));
     ErasureTransfer.prepareCommit(transaction, erasures, scopeFactory);
     DomainEnrollment.prepareCommit(transaction, domains, scopeFactory);
+  }
+
+  boolean maySetErasedKey(StatementScope scope, LogicalStatement.Modification modification) {
+    return modifications.maySetErasedKey(scope, modification);
   }
 
   private Results dispatch(StatementScope scope, BoundStatement statement) {

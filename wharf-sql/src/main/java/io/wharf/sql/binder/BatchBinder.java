@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import io.wharf.schema.PartitionField;
 import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
@@ -55,6 +56,7 @@ public final class BatchBinder {
   /** Every expression of the statement that may use a parameter. */
   private final List<Expression> expressions = new ArrayList<>();
 
+  private final List<Expression> partitionValues = new ArrayList<>();
   private final List<Expression> key = new ArrayList<>();
   private final List<Expression> comparedValues = new ArrayList<>();
 
@@ -276,6 +278,9 @@ public final class BatchBinder {
    * does.
    */
   private void requireValidRow(List<Expression> row, List<Expression> oldRow) {
+    for (PartitionField partition : table.partitioning()) {
+      partitionValues.add(PartitionTransforms.applyTransform(partition, row.get(table.fields().indexOf(table.getField(partition.fieldId())))));
+    }
     Field eraseKey = TableKeys.findEraseKey(table);
     for (int index = 0; index < row.size(); index++) {
       Field field = table.fields().get(index);
@@ -345,6 +350,7 @@ public final class BatchBinder {
     values.addAll(comparedValues);
     Set<Expression> checks = new LinkedHashSet<>();
     expressions.forEach(expression -> collectChecks(expression, checks));
+    partitionValues.forEach(expression -> collectChecks(expression, checks));
     values.addAll(checks);
     Projection projection = new Projection(source, state);
     List<String> names = Lists.mapAll(values, value -> projection.append("value", value).name());

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 class UpsertTest extends InProcessClusterTest {
   private static final String INCREMENT =
       "INSERT INTO t VALUES (%s, 1) ON CONFLICT (id) DO UPDATE SET v = t.v + 1";
+  private static final String OVERWRITE = "INSERT INTO t VALUES (?, 3) ON CONFLICT (id) DO UPDATE SET v = excluded.v";
   private static final String CONTENT = "SELECT * FROM t ORDER BY id";
 
   @BeforeEach
@@ -151,13 +152,58 @@ class UpsertTest extends InProcessClusterTest {
 
     assertThat(
             executeBatch(
-                first,
-                "INSERT INTO t VALUES (?, 3) ON CONFLICT (id) DO UPDATE SET v = excluded.v",
+                first, OVERWRITE,
                 ids))
         .hasSize(200)
         .containsOnly(1);
 
     assertThat(queryFiles("count(*), sum(row_count)")).isEqualTo("1 150");
+  }
+
+  @Test
+  void upsertsOfTransactionBlockShareOneFile() {
+    first.execute("ALTER TABLE t SET (auto_compaction = false)", "BEGIN");
+    assertThat(executeBatch(first, OVERWRITE, IntStream.range(0, 2000).boxed().toList())).hasSize(2000).containsOnly(1);
+    first.execute("COMMIT");
+
+    assertThat(queryFiles("count(*), sum(row_count)")).isEqualTo("1 2000");
+  }
+
+  @Test
+  void deferredUpsertsKeepTheirPositionInTransaction() {
+    first.execute("BEGIN");
+    overwriteRows(1, 2);
+    assertThat(executeBatch(first, "DELETE FROM t WHERE id = ?", List.of(2, 3))).containsExactly(1, 0);
+    overwriteRows(3, 4);
+    assertThat(first.query(CONTENT)).isEqualTo("1 3, 3 3, 4 3");
+    overwriteRows(5, 6);
+    first.execute("SAVEPOINT s");
+    overwriteRows(7, 8);
+    first.execute("ROLLBACK TO s");
+    overwriteRows(9, 10);
+    assertThat(first.tryExecute("syntax error")).isEqualTo("42601");
+    first.execute("ROLLBACK TO s", "COMMIT", "BEGIN");
+    overwriteRows(11, 12);
+    first.execute("ROLLBACK");
+
+    assertDurableResult(CONTENT, "1 3, 3 3, 4 3, 5 3, 6 3");
+  }
+
+  @Test
+  void deferredUpsertsFailAsWholeAfterConcurrentChange() {
+    first.execute("ALTER TABLE t SET (erase_key = 'id')");
+    for (String change : List.of("ERASE FROM t WHERE id = 2", "ALTER TABLE t RENAME v TO w")) {
+      first.execute("BEGIN");
+      overwriteRows(1, change.startsWith("ERASE") ? 2 : 3);
+      second.execute(change);
+
+      assertThat(first.tryExecute("COMMIT")).as(change).isEqualTo(change.startsWith("ERASE") ? "40001" : "42703");
+      assertThat(first.query(CONTENT)).isEmpty();
+    }
+  }
+
+  private void overwriteRows(Integer... ids) {
+    assertThat(executeBatch(first, OVERWRITE, List.of(ids))).containsOnly(1);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.wharf.tests.guarantees;
 
+import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -174,7 +175,8 @@ class HotRollupTest extends RollupTestBase {
     createHotRollup();
     double scannedCount = sumMetric("wharf_rollup_prepared_files_total");
 
-    commitWhenPrepared("INSERT INTO events (id, day, site) VALUES (1, 1, 3);".repeat(30));
+    // Statements with one text would run as one set.
+    commitWhenPrepared(IntStream.rangeClosed(1, 30).mapToObj("INSERT INTO events (id, day, site) VALUES (%d, 1, 3);"::formatted).collect(Collectors.joining()));
 
     assertThat(sumMetric("wharf_rollup_prepared_files_total")).isEqualTo(scannedCount + 16);
     assertSameAnswer(cluster.connect(1), QUERY.formatted(3));

@@ -1,16 +1,16 @@
 package io.wharf.coordinator.session;
 
-import java.util.ArrayList;
 import io.wharf.coordinator.client.ClientChannel;
-import java.util.function.Consumer;
-import io.wharf.sql.ast.DataChange;
-import java.util.List;
-import io.wharf.coordinator.client.MemoryAccount;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.wharf.error.WharfException;
 import io.wharf.coordinator.client.ClientSession.Prepared;
+import io.wharf.coordinator.client.MemoryAccount;
+import io.wharf.error.WharfException;
+import io.wharf.sql.ast.DataChange;
 import io.wharf.sql.plan.Expression.Constant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Upserts of a transaction block whose row count of 1 the client has been told, but that have not
@@ -18,7 +18,8 @@ import io.wharf.sql.plan.Expression.Constant;
  * file for each partition that often. Confined to the session's thread.
  *
  * <p>Invariant: they run before the session's next statement, or the part of the transaction that
- * holds them is rolled back. Only a concurrent change or a lack of resources can then make them fail.
+ * holds them is rolled back. Only a concurrent change or a lack of resources can then make them
+ * fail.
  */
 final class DeferredUpserts {
   static final String COMMAND_TAG = "INSERT 0 1";
@@ -43,11 +44,15 @@ final class DeferredUpserts {
 
   /** Returns false if the syntax of {@code prepared} shows that it cannot be deferred. */
   static boolean isCandidate(Prepared prepared) {
-    DataChange.OnConflict clause = prepared.statement() instanceof DataChange.Insert insert ? insert.onConflict() : null;
+    DataChange.OnConflict clause =
+        prepared.statement() instanceof DataChange.Insert insert ? insert.onConflict() : null;
     return clause != null && clause.updatesRow() && clause.where() == null;
   }
 
-  /** Returns whether {@code executionCount} executions of {@code prepared} can join the earlier ones. */
+  /**
+   * Returns whether {@code executionCount} executions of {@code prepared} can join the earlier
+   * ones.
+   */
   boolean canAppend(Prepared prepared, int executionCount) {
     return work == null
         || (work.statement().text().equals(prepared.text())
@@ -58,7 +63,11 @@ final class DeferredUpserts {
 
   /** Returns false, and appends nothing, if the session cannot get the memory. */
   boolean tryAppend(Prepared prepared, List<List<Constant>> executions) {
-    long addedBytes = executions.stream().flatMap(List::stream).mapToLong(parameter -> MemoryAccount.estimateBytes(parameter.value())).sum();
+    long addedBytes =
+        executions.stream()
+            .flatMap(List::stream)
+            .mapToLong(parameter -> MemoryAccount.estimateBytes(parameter.value()))
+            .sum();
     try {
       memory.addBytes(addedBytes);
     } catch (WharfException _) {

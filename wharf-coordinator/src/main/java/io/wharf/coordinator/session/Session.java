@@ -1,6 +1,5 @@
 package io.wharf.coordinator.session;
 
-import java.util.Collections;
 import io.wharf.coordinator.client.ClientSession;
 import io.wharf.coordinator.client.StatementResult;
 import io.wharf.coordinator.monitoring.Query;
@@ -27,6 +26,7 @@ import io.wharf.type.Type;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -115,11 +115,7 @@ final class Session implements ClientSession, SessionDirectory.Member {
   @Override
   public StatementResult execute(Prepared prepared, List<Expression.Constant> parameters) {
     transactions.countPreparedStatement();
-    return execute(
-        toSource(prepared),
-        prepared.text(),
-        parameters,
-        prepared.resultColumns());
+    return execute(toSource(prepared), prepared.text(), parameters, prepared.resultColumns());
   }
 
   @Override
@@ -147,9 +143,11 @@ final class Session implements ClientSession, SessionDirectory.Member {
     return runBatch(prepared, executions);
   }
 
-  private boolean areUnconditionalUpserts(Prepared prepared, List<List<Expression.Constant>> executions) {
+  private boolean areUnconditionalUpserts(
+      Prepared prepared, List<List<Expression.Constant>> executions) {
     try {
-      return activity.runActive(() -> statements.areUnconditionalUpserts(toSource(prepared), executions));
+      return activity.runActive(
+          () -> statements.areUnconditionalUpserts(toSource(prepared), executions));
     } catch (WharfException e) {
       activity.recordFailure(prepared.statement(), prepared.text(), e);
       throw e;
@@ -158,12 +156,33 @@ final class Session implements ClientSession, SessionDirectory.Member {
 
   private List<String> runBatch(Prepared prepared, List<List<Expression.Constant>> executions) {
     List<String> commandTags = new ArrayList<>();
-    activity.runStatement(prepared.statement(), prepared.text(), () -> statements.runBatch(toSource(prepared), executions, commandTags)).close();
+    activity
+        .runStatement(
+            prepared.statement(),
+            prepared.text(),
+            () -> statements.runBatch(toSource(prepared), executions, commandTags))
+        .close();
     return commandTags;
   }
 
-  /** Throws 40001 unless each upsert has the row count that the client was told. */
+  /** The rows were valid when the client got its replies, so a violation is a conflict. */
   private void runUpserts(DeferredUpserts.Work work) {
+    try {
+      runAndCompareCounts(work);
+    } catch (WharfException e) {
+      if (!e.getSqlState().isDataException() && !e.getSqlState().getCode().startsWith("23")) {
+        throw e;
+      }
+      throw new WharfException(
+          SqlState.SERIALIZATION_FAILURE,
+          "could not serialize access: a concurrent change has invalidated an earlier upsert of this transaction: "
+              + e.getMessage(),
+          e);
+    }
+  }
+
+  /** Throws 40001 unless each upsert has the row count that the client was told. */
+  private void runAndCompareCounts(DeferredUpserts.Work work) {
     List<List<Expression.Constant>> remaining = work.executions();
     while (!remaining.isEmpty()) {
       List<String> commandTags = runBatch(work.statement(), remaining);
@@ -173,7 +192,9 @@ final class Session implements ClientSession, SessionDirectory.Member {
         }
       }
       if (!commandTags.stream().allMatch(DeferredUpserts.COMMAND_TAG::equals)) {
-        throw new WharfException(SqlState.SERIALIZATION_FAILURE, "could not serialize access: a concurrent statement has erased a key that an earlier upsert of this transaction sets");
+        throw new WharfException(
+            SqlState.SERIALIZATION_FAILURE,
+            "could not serialize access: a concurrent statement has erased a key that an earlier upsert of this transaction sets");
       }
       remaining = remaining.subList(commandTags.size(), remaining.size());
     }
@@ -181,7 +202,8 @@ final class Session implements ClientSession, SessionDirectory.Member {
 
   /** Runs the deferred upserts ahead of {@code next}, unless that undoes them. */
   private void settleDeferredUpserts(Statement next) {
-    if (next instanceof SessionCommand.Rollback || next instanceof SessionCommand.RollbackToSavepoint) {
+    if (next instanceof SessionCommand.Rollback
+        || next instanceof SessionCommand.RollbackToSavepoint) {
       deferred.discardAll();
       return;
     }

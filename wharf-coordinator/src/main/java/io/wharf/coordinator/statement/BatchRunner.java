@@ -108,7 +108,8 @@ final class BatchRunner {
 
   private BatchSchedule inspectExecutions(BoundBatch batch, int executionCount) {
     BatchSchedule schedule = new BatchSchedule(batch, executionCount);
-    try (Results rows = runner.run(scope, new BoundStatement.Select(batch.inspection(), List.of(), false))) {
+    try (Results rows =
+        runner.run(scope, new BoundStatement.Select(batch.inspection(), List.of(), false))) {
       rows.drain(schedule::addInspections);
     }
     return schedule;

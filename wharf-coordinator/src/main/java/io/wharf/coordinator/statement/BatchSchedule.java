@@ -1,11 +1,11 @@
 package io.wharf.coordinator.statement;
 
-import java.util.Arrays;
 import io.wharf.sql.binder.BoundBatch;
 import io.wharf.sql.binder.BoundBatch.Precedence;
 import io.wharf.type.Value;
 import io.wharf.vector.Batch;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

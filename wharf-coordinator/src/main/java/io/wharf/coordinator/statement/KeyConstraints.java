@@ -116,7 +116,10 @@ public final class KeyConstraints {
     return reads;
   }
 
-  /** Returns false only if a statement with {@code guard} sets no key that is erased in {@code scope}. */
+  /**
+   * Returns false only if a statement with {@code guard} sets no key that is erased in {@code
+   * scope}.
+   */
   boolean maySetErasedKey(StatementScope scope, LogicalStatement.EraseGuard guard) {
     for (LogicalStatement.TombstoneLookup lookup : guard.lookups()) {
       if (lookup.candidates() == null) {

@@ -242,16 +242,24 @@ public final class StatementLifecycle {
     }
   }
 
-  /** See {@link BatchRunner#areUnconditionalUpserts}. Throws the errors of binding {@code source}. */
-  public boolean areUnconditionalUpserts(SourceStatement source, List<List<Expression.Constant>> executions) {
+  /**
+   * See {@link BatchRunner#areUnconditionalUpserts}. Throws the errors of binding {@code source}.
+   */
+  public boolean areUnconditionalUpserts(
+      SourceStatement source, List<List<Expression.Constant>> executions) {
     cancellation = createCancellation();
     long startMicroseconds = getStartMicroseconds();
     session.transactions().getTransaction().setCancellationCheck(cancellation::throwIfRequested);
     Supplier<Boolean> attempt =
         () -> {
-          StatementBinder.Bound bound = bindForExecution(source, executions.getFirst(), null, startMicroseconds);
+          StatementBinder.Bound bound =
+              bindForExecution(source, executions.getFirst(), null, startMicroseconds);
           session.transactions().requireWritable("INSERT");
-          return callValidated(bound, List.of(), true, scope -> new BatchRunner(runner, scope).areUnconditionalUpserts(executions));
+          return callValidated(
+              bound,
+              List.of(),
+              true,
+              scope -> new BatchRunner(runner, scope).areUnconditionalUpserts(executions));
         };
     try (MemoryAccount _ = session.objects().getStatementMemory()) {
       return session.transactions().callWithRedo(() -> callWithViewMemory(attempt));

@@ -1,6 +1,5 @@
 package io.wharf.coordinator.statement;
 
-import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.coordinator.access.PrivilegeCommands;
 import io.wharf.coordinator.access.StatementPrivileges;
 import io.wharf.coordinator.transaction.WriteResult;
@@ -11,6 +10,7 @@ import io.wharf.schema.EraseDomains;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.explain.PlanPrinter;
 import io.wharf.sql.plan.DistributedPlan;
+import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.table.AdoptionTransfers;
 import io.wharf.table.commit.Transaction;
 import io.wharf.table.model.Change;

@@ -1,7 +1,7 @@
 package io.wharf.sql.binder;
 
-import io.wharf.schema.PartitionField;
 import io.wharf.schema.Field;
+import io.wharf.schema.PartitionField;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
 import io.wharf.sql.ast.DataChange;
@@ -279,7 +279,9 @@ public final class BatchBinder {
    */
   private void requireValidRow(List<Expression> row, List<Expression> oldRow) {
     for (PartitionField partition : table.partitioning()) {
-      partitionValues.add(PartitionTransforms.applyTransform(partition, row.get(table.fields().indexOf(table.getField(partition.fieldId())))));
+      partitionValues.add(
+          PartitionTransforms.applyTransform(
+              partition, row.get(table.fields().indexOf(table.getField(partition.fieldId())))));
     }
     Field eraseKey = TableKeys.findEraseKey(table);
     for (int index = 0; index < row.size(); index++) {

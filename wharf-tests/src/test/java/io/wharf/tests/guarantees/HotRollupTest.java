@@ -1,11 +1,11 @@
 package io.wharf.tests.guarantees;
 
-import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.MethodOrderer;
@@ -176,7 +176,10 @@ class HotRollupTest extends RollupTestBase {
     double scannedCount = sumMetric("wharf_rollup_prepared_files_total");
 
     // Statements with one text would run as one set.
-    commitWhenPrepared(IntStream.rangeClosed(1, 30).mapToObj("INSERT INTO events (id, day, site) VALUES (%d, 1, 3);"::formatted).collect(Collectors.joining()));
+    commitWhenPrepared(
+        IntStream.rangeClosed(1, 30)
+            .mapToObj("INSERT INTO events (id, day, site) VALUES (%d, 1, 3);"::formatted)
+            .collect(Collectors.joining()));
 
     assertThat(sumMetric("wharf_rollup_prepared_files_total")).isEqualTo(scannedCount + 16);
     assertSameAnswer(cluster.connect(1), QUERY.formatted(3));

@@ -19,7 +19,8 @@ import org.junit.jupiter.api.Test;
 class UpsertTest extends InProcessClusterTest {
   private static final String INCREMENT =
       "INSERT INTO t VALUES (%s, 1) ON CONFLICT (id) DO UPDATE SET v = t.v + 1";
-  private static final String OVERWRITE = "INSERT INTO t VALUES (?, 3) ON CONFLICT (id) DO UPDATE SET v = excluded.v";
+  private static final String OVERWRITE =
+      "INSERT INTO t VALUES (?, 3) ON CONFLICT (id) DO UPDATE SET v = excluded.v";
   private static final String CONTENT = "SELECT * FROM t ORDER BY id";
 
   @BeforeEach
@@ -150,12 +151,7 @@ class UpsertTest extends InProcessClusterTest {
     first.execute("ALTER TABLE t SET (auto_compaction = false)");
     List<Integer> ids = IntStream.range(0, 200).map(index -> index % 150).boxed().toList();
 
-    assertThat(
-            executeBatch(
-                first, OVERWRITE,
-                ids))
-        .hasSize(200)
-        .containsOnly(1);
+    assertThat(executeBatch(first, OVERWRITE, ids)).hasSize(200).containsOnly(1);
 
     assertThat(queryFiles("count(*), sum(row_count)")).isEqualTo("1 150");
   }
@@ -163,7 +159,9 @@ class UpsertTest extends InProcessClusterTest {
   @Test
   void upsertsOfTransactionBlockShareOneFile() {
     first.execute("ALTER TABLE t SET (auto_compaction = false)", "BEGIN");
-    assertThat(executeBatch(first, OVERWRITE, IntStream.range(0, 2000).boxed().toList())).hasSize(2000).containsOnly(1);
+    assertThat(executeBatch(first, OVERWRITE, IntStream.range(0, 2000).boxed().toList()))
+        .hasSize(2000)
+        .containsOnly(1);
     first.execute("COMMIT");
 
     assertThat(queryFiles("count(*), sum(row_count)")).isEqualTo("1 2000");
@@ -173,7 +171,8 @@ class UpsertTest extends InProcessClusterTest {
   void deferredUpsertsKeepTheirPositionInTransaction() {
     first.execute("BEGIN");
     overwriteRows(1, 2);
-    assertThat(executeBatch(first, "DELETE FROM t WHERE id = ?", List.of(2, 3))).containsExactly(1, 0);
+    assertThat(executeBatch(first, "DELETE FROM t WHERE id = ?", List.of(2, 3)))
+        .containsExactly(1, 0);
     overwriteRows(3, 4);
     assertThat(first.query(CONTENT)).isEqualTo("1 3, 3 3, 4 3");
     overwriteRows(5, 6);
@@ -197,9 +196,24 @@ class UpsertTest extends InProcessClusterTest {
       overwriteRows(1, change.startsWith("ERASE") ? 2 : 3);
       second.execute(change);
 
-      assertThat(first.tryExecute("COMMIT")).as(change).isEqualTo(change.startsWith("ERASE") ? "40001" : "42703");
+      assertThat(first.tryExecute("COMMIT"))
+          .as(change)
+          .isEqualTo(change.startsWith("ERASE") ? "40001" : "42703");
       assertThat(first.query(CONTENT)).isEmpty();
     }
+  }
+
+  @Test
+  void deferredUpdateToConcurrentlyErasedKeyIsConflict() {
+    first.execute("ALTER TABLE t SET (erase_key = 'v')", "INSERT INTO t VALUES (1, 0)", "BEGIN");
+    overwriteRows(1, 2);
+    second.execute("ERASE FROM t WHERE v = 3");
+
+    assertThat(first.tryExecute("COMMIT")).isEqualTo("40001");
+    first.execute("BEGIN");
+    assertThatThrownBy(() -> overwriteRows(1, 2)).hasMessageStartingWith("23514 Batch entry 0 ");
+    first.execute("ROLLBACK");
+    assertDurableResult(CONTENT, "1 0");
   }
 
   private void overwriteRows(Integer... ids) {

@@ -18,6 +18,7 @@ import io.wharf.exec.write.RewriteResult;
 import io.wharf.protocol.maintenance.CompactDeletionVectors;
 import io.wharf.protocol.maintenance.RewriteFiles;
 import io.wharf.protocol.task.StatementContext;
+import io.wharf.rpc.NodeAddress;
 import io.wharf.schema.PartitionField;
 import io.wharf.schema.PartitionSpecs;
 import io.wharf.schema.TableDefinition;
@@ -47,9 +48,13 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -86,6 +91,9 @@ public final class Compactor {
   private final TaskPermits automaticPermits;
   private final TaskPermits optimizePermits;
   private final Backoff<Job> partitionBackoff = new Backoff<>();
+
+  /** By the worker that owns a reclustering's last input. */
+  private final Map<Set<NodeAddress>, ReadWriteLock> reclusteringLocks = new ConcurrentHashMap<>();
 
   public Compactor(CommitService commits, Scheduler scheduler) {
     this.commits = commits;
@@ -393,14 +401,17 @@ public final class Compactor {
     FileReclusterer.Target target = chooseTarget(snapshot, table.getDefinition(), group);
     boolean sorting =
         target == null && inputs.size() > 1 && !table.getDefinition().sortFieldIds().isEmpty();
+    Supplier<RewriteResult> rewrite =
+        () ->
+            rewriteFiles(
+                snapshot,
+                limitOutputCount(snapshot, table.getDefinition(), inputs),
+                inputs,
+                sorting,
+                target,
+                cancellation);
     RewriteResult result =
-        rewriteFiles(
-            snapshot,
-            limitOutputCount(snapshot, table.getDefinition(), inputs),
-            inputs,
-            sorting,
-            target,
-            cancellation);
+        target == null ? rewrite.get() : runReclustering(inputs.getLast(), rewrite);
     result.outputs().forEach(file -> writtenBytes.add(file.byteSize()));
     List<FileVersion> outputs = result.outputs().stream().map(FileVersion::ofNewFile).toList();
     long rowCount = outputs.stream().mapToLong(FileVersion::getLiveRowCount).sum();
@@ -459,6 +470,34 @@ public final class Compactor {
     Map<String, String> properties = new HashMap<>(table.properties());
     properties.put(TableProperty.TARGET_FILE_ROWS.name(), Long.toString(minRowsPerFile));
     return table.withProperties(properties);
+  }
+
+  /**
+   * Concurrent sorts can fill a worker's memory, and then the writer of one cannot reserve its key
+   * index. That reclustering runs again, without this coordinator's others on the same worker.
+   */
+  private RewriteResult runReclustering(FileVersion lastInput, Supplier<RewriteResult> rewrite) {
+    ReadWriteLock lock =
+        reclusteringLocks.computeIfAbsent(
+            scheduler.groupByOwner(List.of(lastInput)).keySet(), _ -> new ReentrantReadWriteLock());
+    try {
+      return callLocked(lock.readLock(), rewrite);
+    } catch (WharfException e) {
+      if (e.getSqlState() != SqlState.OUT_OF_MEMORY) {
+        throw e;
+      }
+      LOGGER.info("repeating a reclustering alone on its worker: {}", e.getMessage());
+      return callLocked(lock.writeLock(), rewrite);
+    }
+  }
+
+  private static RewriteResult callLocked(Lock lock, Supplier<RewriteResult> rewrite) {
+    lock.lock();
+    try {
+      return rewrite.get();
+    } finally {
+      lock.unlock();
+    }
   }
 
   /** Keeps the order of the rows if they cannot be sorted in the worker's memory. */

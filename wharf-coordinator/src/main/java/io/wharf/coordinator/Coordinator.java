@@ -19,10 +19,10 @@ import io.wharf.coordinator.maintenance.MaintenanceLoop;
 import io.wharf.coordinator.maintenance.Reclusterer;
 import io.wharf.coordinator.maintenance.RemovedFileEvictor;
 import io.wharf.coordinator.monitoring.Monitoring;
-import io.wharf.coordinator.rollup.RollupCache;
 import io.wharf.coordinator.scheduler.FileFinder;
 import io.wharf.coordinator.scheduler.Scheduler;
 import io.wharf.coordinator.session.SessionFactory;
+import io.wharf.coordinator.statement.DeclaredViewPlanner;
 import io.wharf.coordinator.statement.DefinitionRunner;
 import io.wharf.coordinator.statement.EraseRunner;
 import io.wharf.coordinator.statement.KeyConstraints;
@@ -33,6 +33,7 @@ import io.wharf.coordinator.statement.StatementExecutor;
 import io.wharf.coordinator.statement.StatementRunner;
 import io.wharf.coordinator.system.SystemTables;
 import io.wharf.coordinator.validation.ReadPredicates;
+import io.wharf.coordinator.view.MaterializedViews;
 import io.wharf.coordinator.workload.AdmissionLimits;
 import io.wharf.coordinator.workload.AdmissionQueue;
 import io.wharf.coordinator.workload.SessionDirectory;
@@ -74,7 +75,7 @@ public final class Coordinator implements SessionService, AutoCloseable {
   private final List<PeriodicTask> maintenance;
   private final PeriodicTask temporaryTableSweep;
   private final Monitoring monitoring;
-  private final RollupCache rollups;
+  private final MaterializedViews views;
   private final Compactor compactor;
   private final Purger purger;
   private final SessionDirectory sessions;
@@ -114,14 +115,15 @@ public final class Coordinator implements SessionService, AutoCloseable {
     recordLogPositions(commits, new LogPositionFile(configuration.localDirectory()));
     this.compactor = new Compactor(commits, scheduler);
     this.monitoring = Monitoring.create(node, membership, commits);
-    this.rollups = RollupCache.start(commits, scheduler, node.rpc(), monitoring.metrics());
+    this.views =
+        new MaterializedViews(commits, scheduler, node.rpc(), node.store(), monitoring.metrics());
     this.purger = new Purger(commits, compactor, node, membership, monitoring);
     FileFinder fileFinder = new FileFinder(node.storeReader());
     Reclusterer reclusterer = new Reclusterer(commits, scheduler, compactor);
     Indexer indexer = new Indexer(commits, scheduler, compactor, node.store(), fileFinder);
     node.caches().registerCache(commits.getHistory());
     node.caches().registerCache(monitoring.registry());
-    node.caches().registerCache(rollups);
+    node.caches().registerCache(views);
     node.caches().serveRequests(node.rpc());
     LedgerUpgrade ledgerUpgrade = new LedgerUpgrade(commits, node.externalFiles());
     this.maintenance =
@@ -141,14 +143,16 @@ public final class Coordinator implements SessionService, AutoCloseable {
             .flatMap(List::stream)
             .toList();
     this.sessions = new SessionDirectory(node.rpc(), commits::listCoordinators);
-    SystemTables systemTables = new SystemTables(commits, monitoring, sessions);
+    SystemTables systemTables = new SystemTables(commits, monitoring, sessions, views);
+    CatalogSources catalogSources = new CatalogSources(commits, systemTables, scheduler);
+    views.start(new DeclaredViewPlanner(catalogSources));
     TemporarySchemas temporarySchemas = new TemporarySchemas(commits, node.rpc().getAddress());
     this.temporaryTableSweep = temporarySchemas.startSweeping();
     StatementExecutor executor =
         new StatementExecutor(scheduler, fileFinder, readPredicates, systemTables);
     KeyConstraints keyConstraints = new KeyConstraints(executor);
     ModificationRunner modifications =
-        new ModificationRunner(executor, keyConstraints, scheduler, rollups, node.externalFiles());
+        new ModificationRunner(executor, keyConstraints, scheduler, views, node.externalFiles());
     AdoptionService adoptions =
         new AdoptionService(
             scheduler,
@@ -159,7 +163,7 @@ public final class Coordinator implements SessionService, AutoCloseable {
         new StatementRunner(
             new QueryRunner(
                 executor,
-                rollups,
+                views,
                 new ExportFiles(node.externalFiles(), configuration.storeUri()),
                 node.tasks().getMemoryPool()),
             modifications,
@@ -170,7 +174,7 @@ public final class Coordinator implements SessionService, AutoCloseable {
     this.sessionFactory =
         new SessionFactory(
             commits,
-            new CatalogSources(commits, systemTables, scheduler),
+            catalogSources,
             temporarySchemas,
             runner,
             new AdmissionQueue(admissionLimits, commits::countRunnableCommits, System::nanoTime),
@@ -269,11 +273,16 @@ public final class Coordinator implements SessionService, AutoCloseable {
   /** Stops reporting readiness, and hands over the committer role. Sessions are still served. */
   public void startDraining() {
     node.reporter().markDraining();
+    views.flushViews();
     commits.startDraining();
   }
 
   public Compactor getCompactor() {
     return compactor;
+  }
+
+  public MaterializedViews getViews() {
+    return views;
   }
 
   public Purger getPurger() {
@@ -284,7 +293,7 @@ public final class Coordinator implements SessionService, AutoCloseable {
   public void close() {
     temporaryTableSweep.close();
     maintenance.forEach(PeriodicTask::close);
-    rollups.close();
+    views.close();
     commits.close();
     scheduler.close();
     membership.close();

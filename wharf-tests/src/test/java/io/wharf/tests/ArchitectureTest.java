@@ -53,9 +53,8 @@ class ArchitectureTest {
           "DiskCache",
           "EntryDecoder",
           "FileBundler",
-          "HotRollups",
-          "PreparedChanges",
-          "RollupStore");
+          "DeltaService",
+          "ViewAdvisor");
 
   /**
    * They end with a task or a cached column, expire on a timer within seconds, or follow the purges

@@ -98,7 +98,7 @@ class ResultCacheTest {
         execute(write.replace("events", "bundled"));
       }
       for (String query : QUERIES.subList(0, 4)) {
-        assertThat(queryWithoutRollups(query.formatted("bundled WHERE day >= 1")))
+        assertThat(queryWithoutViews(query.formatted("bundled WHERE day >= 1")))
             .as(query)
             .isEqualTo(queryRows(query.formatted("plain WHERE day >= 1")));
       }
@@ -131,7 +131,7 @@ class ResultCacheTest {
       statement.execute("DELETE FROM older WHERE id = 1");
       statement.execute("BEGIN; CREATE TABLE discarded (id int); " + query + "; ROLLBACK");
 
-      assertThat(queryWithoutRollups(query)).containsExactly(ROW_COUNT + "|" + ROW_COUNT / 2);
+      assertThat(queryWithoutViews(query)).containsExactly(ROW_COUNT + "|" + ROW_COUNT / 2);
       assertThat(explain(query)).contains("hits: 3 files");
     } finally {
       connection.rollback();
@@ -245,7 +245,7 @@ class ResultCacheTest {
           queryRows(query.formatted(rows, "(SELECT * FROM sites WHERE random() < 2) s"));
       execute("SET wharf.result_cache = on");
       String cachedQuery = query.formatted(rows, "sites");
-      assertThat(queryWithoutRollups(cachedQuery)).as(cachedQuery).isEqualTo(expected);
+      assertThat(queryWithoutViews(cachedQuery)).as(cachedQuery).isEqualTo(expected);
     }
   }
 
@@ -257,11 +257,11 @@ class ResultCacheTest {
   }
 
   private static String explain(String query) throws SQLException {
-    return String.join("\n", queryWithoutRollups("EXPLAIN ANALYZE " + query));
+    return String.join("\n", queryWithoutViews("EXPLAIN ANALYZE " + query));
   }
 
-  /** An uncommitted change keeps the coordinator's rollup cache from answering instead. */
-  private static List<String> queryWithoutRollups(String query) throws SQLException {
+  /** An uncommitted change keeps automatic views from answering instead. */
+  private static List<String> queryWithoutViews(String query) throws SQLException {
     boolean autoCommit = connection.getAutoCommit();
     connection.setAutoCommit(false);
     execute("SAVEPOINT unchanged; CREATE TABLE uncommitted (id int)");

@@ -6,21 +6,22 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.text.ArrayText;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.TreeSet;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The properties of a stored materialized view, which is a table that only REFRESH writes.
  *
- * <p>Invariant: no table among the sources of a live stored view has an erase key, because an ERASE
- * would not reach the view's rows.
+ * <p>Invariant: no table with the id or the name of a live stored view's source has an erase key,
+ * because an ERASE would not reach the view's rows.
  */
 public final class StoredViews {
   private static final String QUERY = "materialized_view_query";
@@ -29,8 +30,14 @@ public final class StoredViews {
   /** With the offset of a FROM entry, the array of the column names that it had at creation. */
   private static final String COLUMNS_PREFIX = "materialized_view_columns_";
 
-  /** The tables from which the rows derive. It is absent after WITH NO DATA. */
+  /** Present after WITH NO DATA. */
+  private static final String UNPOPULATED = "materialized_view_unpopulated";
+
+  /** The live tables from which any version of the view derives. */
   private static final String SOURCE_IDS = "materialized_view_source_ids";
+
+  /** The array of the qualified names that its sources have had, which a rebuilt table takes. */
+  private static final String SOURCE_NAMES = "materialized_view_source_names";
 
   private StoredViews() {}
 
@@ -40,10 +47,10 @@ public final class StoredViews {
 
   /** Returns false only for a stored view whose last CREATE or REFRESH had WITH NO DATA. */
   public static boolean isPopulated(TableDefinition table) {
-    return !isStoredView(table) || table.properties().containsKey(SOURCE_IDS);
+    return !table.properties().containsKey(UNPOPULATED);
   }
 
-  /** Returns the properties of a view that is not populated. */
+  /** Returns the properties of a view that has no sources yet. */
   public static Map<String, String> encodeQuery(ViewDefinition view) {
     Map<String, String> properties = new HashMap<>();
     properties.put(QUERY, view.queryText());
@@ -66,12 +73,12 @@ public final class StoredViews {
     table
         .properties()
         .forEach(
-            (name, value) -> {
+            (name, _) -> {
               if (name.startsWith(COLUMNS_PREFIX)) {
                 sources.add(
                     new ViewDefinition.Source(
                         Integer.parseInt(name.substring(COLUMNS_PREFIX.length())),
-                        ArrayText.parse(value).stream().map(Objects::requireNonNull).toList(),
+                        parseList(table.properties(), name),
                         List.of(),
                         0,
                         List.of()));
@@ -87,25 +94,46 @@ public final class StoredViews {
         null);
   }
 
-  public static List<Long> listSourceIds(TableDefinition table) {
-    String ids = table.properties().getOrDefault(SOURCE_IDS, "");
-    return ids.isEmpty() ? List.of() : Arrays.stream(ids.split(",")).map(Long::valueOf).toList();
+  /**
+   * Returns the {@code properties} of a view after a CREATE or REFRESH. Earlier sources remain,
+   * because time travel reads the earlier rows.
+   *
+   * @param sources the tables that the query reads; null for WITH NO DATA
+   * @param isLive accepts the ids of the tables that exist
+   */
+  public static Map<String, String> recordSources(
+      Map<String, String> properties,
+      @Nullable Collection<TableDefinition> sources,
+      LongPredicate isLive) {
+    Map<String, String> next = new HashMap<>(properties);
+    if (sources == null) {
+      next.put(UNPOPULATED, "true");
+      return Map.copyOf(next);
+    }
+    Set<String> ids = new TreeSet<>(parseList(properties, SOURCE_IDS));
+    Set<String> names = new TreeSet<>(parseList(properties, SOURCE_NAMES));
+    for (TableDefinition source : sources) {
+      ids.add(Long.toString(source.id()));
+      ids.addAll(parseList(source.properties(), SOURCE_IDS));
+      names.add(formatName(source));
+      names.addAll(parseList(source.properties(), SOURCE_NAMES));
+    }
+    ids.removeIf(id -> !isLive.test(Long.parseLong(id)));
+    next.remove(UNPOPULATED);
+    next.put(SOURCE_IDS, ArrayText.format(new ArrayList<@Nullable String>(ids)));
+    next.put(SOURCE_NAMES, ArrayText.format(new ArrayList<@Nullable String>(names)));
+    return Map.copyOf(next);
   }
 
-  /** Returns {@code properties} with {@code sourceIds}, which are null if there is no data. */
-  public static Map<String, String> setSourceIds(
-      Map<String, String> properties, @Nullable Set<Long> sourceIds) {
-    Map<String, String> next = new HashMap<>(properties);
-    next.compute(
-        SOURCE_IDS,
-        (_, _) ->
-            sourceIds == null
-                ? null
-                : sourceIds.stream()
-                    .sorted()
-                    .map(String::valueOf)
-                    .collect(Collectors.joining(",")));
-    return Map.copyOf(next);
+  private static List<String> parseList(Map<String, String> properties, String name) {
+    return ArrayText.parse(properties.getOrDefault(name, "{}")).stream()
+        .map(Objects::requireNonNull)
+        .toList();
+  }
+
+  private static String formatName(TableDefinition table) {
+    return ArrayText.format(
+        new ArrayList<@Nullable String>(List.of(table.schemaName(), table.name())));
   }
 
   /**
@@ -124,7 +152,10 @@ public final class StoredViews {
 
   /** Throws 0A000 if {@code view} is a stored view of {@code source}, which has an erase key. */
   public static void checkSource(TableDefinition view, TableDefinition source) {
-    if (listSourceIds(view).contains(source.id()) && TableKeys.findEraseKey(source) != null) {
+    if (isStoredView(view)
+        && TableKeys.findEraseKey(source) != null
+        && (parseList(view.properties(), SOURCE_IDS).contains(Long.toString(source.id()))
+            || parseList(view.properties(), SOURCE_NAMES).contains(formatName(source)))) {
       throw WharfException.format(
           SqlState.FEATURE_NOT_SUPPORTED,
           "materialized view \"%s\" cannot store rows of table \"%s\" while that has an erase_key, because an ERASE would not reach them: use an incremental materialized view, a view, or a table with its own erase_key",

@@ -65,10 +65,12 @@ public enum FastPath {
   TASK_RELAY(Kind.OPTIONAL, 33),
   /** Probes an index that spans files, from this many files for each key. */
   SPANNING_INDEX(Kind.OPTIONAL, 4),
-  /** Caches the aggregates of partitions on the coordinator, from this many rows in the table. */
-  ROLLUP_CACHE(Kind.OPTIONAL, 10_000),
-  /** Keeps a rollup current in the background, from this many reads of one partition. */
-  HOT_ROLLUP(Kind.OPTIONAL, 16),
+  /** Answers an aggregation from an incremental materialized view. */
+  MATERIALIZED_VIEW(Kind.OPTIONAL, 0),
+  /** Counts the aggregations of a table for automatic views, from this many rows in it. */
+  AUTOMATIC_VIEW_TABLE(Kind.OPTIONAL, 10_000),
+  /** Makes an automatic view of an aggregation, from this many reads of one partition. */
+  AUTOMATIC_VIEW(Kind.OPTIONAL, 16),
   /** Loads a change's files into the caches before its commit, from this many changed rows. */
   CACHE_WARMING(Kind.OPTIONAL, 10_000),
   /** Proves a snapshot to be the newest by the coordinators' reports, not by a remote store. */

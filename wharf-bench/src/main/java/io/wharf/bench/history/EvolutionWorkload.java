@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
  * must have each row once and the initial totals, and no NULL in a NOT NULL column.
  */
 final class EvolutionWorkload implements Workload {
-  /** Enough for the rollup cache to serve the audit. */
+  /** Enough for an automatic view to serve the audit. */
   private static final int ROW_COUNT = 12_000;
 
   private static final int ACTIVE_ROW_COUNT = 40;

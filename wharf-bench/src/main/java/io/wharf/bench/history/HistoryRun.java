@@ -71,6 +71,7 @@ public final class HistoryRun implements AutoCloseable {
             new TransferWorkload(recorder),
             new KeysWorkload(recorder),
             new EvolutionWorkload(recorder),
+            new ViewWorkload(recorder),
             new BatchWorkload(recorder),
             new LongUpdateWorkload(recorder),
             mixedWorkload,

@@ -1,6 +1,7 @@
 package io.wharf.coordinator.erasure;
 
 import io.wharf.coordinator.commit.CommitService;
+import io.wharf.coordinator.view.SegmentStore;
 import io.wharf.error.DeferredFailure;
 import io.wharf.error.WharfException;
 import io.wharf.storage.ObjectNames;
@@ -69,6 +70,7 @@ final class PurgeAuditor {
     keySets.values().forEach(name -> sweptIds.add(name.tableId()));
     DeferredFailure failure = new DeferredFailure();
     failure.runStep(() -> sweepTables(sweptIds, false));
+    failure.runStep(() -> deleteViewChains(snapshot, tableIds));
     failure.runStep(() -> UntrackedCopies.deleteAll(store, snapshot, tableIds));
     failure.throwIfFailed();
   }
@@ -111,7 +113,8 @@ final class PurgeAuditor {
     sweeper.retainTables(auditedIds);
     boolean hasChanged = true;
     try {
-      hasChanged = sweepTables(dueIds, true);
+      boolean hasDeletedChains = deleteViewChains(snapshot, Set.of());
+      hasChanged = sweepTables(dueIds, true) || hasDeletedChains;
     } finally {
       if (hasChanged) {
         changedTableIds.addAll(dueIds);
@@ -120,6 +123,14 @@ final class PurgeAuditor {
     if (!changedTableIds.isEmpty()) {
       UntrackedCopies.deleteAll(store, snapshot, changedTableIds);
       changedTableIds.clear();
+    }
+  }
+
+  private boolean deleteViewChains(Snapshot snapshot, Set<Long> purgedTableIds) {
+    try {
+      return SegmentStore.deletePurgedChains(store, snapshot, purgedTableIds);
+    } catch (IOException e) {
+      throw WharfException.from(e);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.wharf.coordinator.erasure;
 
+import io.wharf.coordinator.view.SegmentStore;
 import io.wharf.error.DeferredFailure;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
@@ -83,6 +84,7 @@ final class UntrackedCopies {
       }
       store.deleteNoncurrentVersions(SlotNames.PREFIX);
       store.deleteNoncurrentVersions(LogStore.CHECKPOINT_PREFIX);
+      store.deleteNoncurrentVersions(SegmentStore.PREFIX);
     } catch (IOException e) {
       throw createError(e);
     }

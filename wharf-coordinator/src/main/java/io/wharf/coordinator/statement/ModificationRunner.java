@@ -1,11 +1,12 @@
 package io.wharf.coordinator.statement;
 
-import io.wharf.coordinator.rollup.RollupCache;
-import io.wharf.coordinator.rollup.RowCapture;
+import io.wharf.coordinator.scheduler.Cancellation;
 import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.coordinator.scheduler.PlanInputs;
 import io.wharf.coordinator.scheduler.Scheduler;
 import io.wharf.coordinator.transaction.WriteResult;
+import io.wharf.coordinator.view.MaterializedViews;
+import io.wharf.coordinator.view.RowCapture;
 import io.wharf.error.WharfException;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.collection.Lists;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>Plan, which gives a {@link PlannedWrite}.
  *   <li>Reserve the read set of a long statement or a retry: {@link Reservations}.
  *   <li>Execute the plan and check its row counts, which gives an {@link ExecutedWrite}.
- *   <li>Prepare the caches: {@link WriteCaches}. The rollups are computed during the next phase.
+ *   <li>Prepare the caches: {@link WriteCaches}. The views' deltas are computed meanwhile.
  *   <li>Check the constraints: {@link KeyConstraints} and {@link EraseGuards}.
  *   <li>Record the reads and changes in the transaction.
  * </ol>
@@ -51,11 +53,11 @@ public final class ModificationRunner {
       StatementExecutor executor,
       KeyConstraints keyConstraints,
       Scheduler scheduler,
-      RollupCache rollups,
+      MaterializedViews views,
       ExternalFiles externalFiles) {
     this.executor = executor;
     this.keyConstraints = keyConstraints;
-    this.caches = new WriteCaches(scheduler, rollups);
+    this.caches = new WriteCaches(scheduler, views);
     this.scheduler = scheduler;
     this.externalFiles = externalFiles;
   }
@@ -203,11 +205,11 @@ public final class ModificationRunner {
   private WrittenRows finishWrite(
       PlannedWrite planned, Execution execution, @Nullable RowCapture capture) {
     ExecutedWrite write = ExecutedWrite.collect(planned, execution, executor, scheduler);
-    RollupCache.Preparation preparation = caches.prepareCaches(write, capture);
+    Consumer<Cancellation> preparation = caches.prepareCaches(write, capture);
     List<ScanRead> reads = new ArrayList<>(write.reads());
     reads.addAll(checkUniqueKey(write));
     EraseGuards.applyCounts(write);
-    preparation.awaitEnd(write.scope().cancellation());
+    preparation.accept(write.scope().cancellation());
     recordWrite(write, reads);
     return write.rows();
   }

@@ -1,11 +1,12 @@
 package io.wharf.coordinator.statement;
 
-import io.wharf.coordinator.rollup.CachedQuery;
-import io.wharf.coordinator.rollup.PlanRunner;
-import io.wharf.coordinator.rollup.RollupCache;
-import io.wharf.coordinator.rollup.RollupStatement;
 import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.coordinator.settings.Setting;
+import io.wharf.coordinator.view.CanonicalStatistics;
+import io.wharf.coordinator.view.MaterializedViews;
+import io.wharf.coordinator.view.PlanRunner;
+import io.wharf.coordinator.view.RewrittenQuery;
+import io.wharf.coordinator.view.ViewStatement;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.copy.CopyOptions;
@@ -14,11 +15,14 @@ import io.wharf.memory.MemoryPool;
 import io.wharf.memory.MemoryReservation;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.binder.ResultColumn;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.explain.PlanPrinter;
 import io.wharf.sql.plan.DistributedPlan;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Fragment;
+import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
 import io.wharf.storage.ExportFiles;
 import io.wharf.table.commit.Transaction;
 import io.wharf.type.Value;
@@ -30,64 +34,144 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the statements that only read: SELECT, COPY TO and calls of set_config. Thread-safe. */
 public final class QueryRunner {
   /** A running query, and the figures of its fragments for EXPLAIN ANALYZE. */
   record StartedQuery(
-      Execution execution, Function<Fragment, PlanPrinter.RuntimeStatistics> figures) {}
+      DistributedPlan plan,
+      Execution execution,
+      Function<Fragment, PlanPrinter.RuntimeStatistics> figures) {}
+
+  private record MatchedPlan(DistributedPlan plan, RewrittenQuery query) {}
 
   private final StatementExecutor executor;
-  private final RollupCache rollups;
+  private final MaterializedViews views;
   private final ExportFiles exportFiles;
   private final MemoryPool memory;
   private final JoinHistory joinHistory = new JoinHistory();
 
   public QueryRunner(
-      StatementExecutor executor, RollupCache rollups, ExportFiles exportFiles, MemoryPool memory) {
+      StatementExecutor executor,
+      MaterializedViews views,
+      ExportFiles exportFiles,
+      MemoryPool memory) {
     this.executor = executor;
-    this.rollups = rollups;
+    this.views = views;
     this.exportFiles = exportFiles;
     this.memory = memory;
   }
 
   /** Returns a plan that is valid only on the snapshot of {@code scope}. */
-  DistributedPlan planQuery(StatementScope scope, BoundStatement.Select select) {
+  private DistributedPlan planQuery(StatementScope scope, BoundStatement.Select select) {
     return scope.plan(select.query(), new QueryStatistics(scope, executor, joinHistory));
   }
 
   Results runSelect(StatementScope scope, BoundStatement.Select select) {
     return Results.ofExecution(
         select.resultColumns(),
-        startQuery(scope, planQuery(scope, select)).execution(),
+        startQuery(scope, select).execution(),
         rowCount -> "SELECT " + rowCount);
   }
 
+  StartedQuery startQuery(StatementScope scope, BoundStatement.Select select) {
+    return startQuery(scope, select.query(), planQuery(scope, select));
+  }
+
   /** A transaction that pins its snapshot has its queries validated too, if it goes on to write. */
-  StartedQuery startQuery(StatementScope scope, DistributedPlan plan) {
+  private StartedQuery startQuery(
+      StatementScope scope, LogicalStatement.Query query, DistributedPlan plan) {
     Transaction transaction = scope.transactions().getTransaction();
     if (transaction.pinsSnapshot()) {
       transaction.record(executor.describeReads(scope, plan, null), List.of());
     }
-    if (transaction.hasChanges()
-        || !scope.transactions().getSettings().isOn(Setting.RESULT_CACHE)) {
+    if (!mayUseViews(scope)) {
       Execution execution = executor.executeQuery(scope, plan);
-      return new StartedQuery(execution, execution::describeRun);
+      return new StartedQuery(plan, execution, execution::describeRun);
     }
-    CachedQuery query =
-        rollups.prepareQuery(
+    MatchedPlan own = matchViews(scope, plan);
+    MatchedPlan canonical = own.query().usesView() ? null : tryCanonicalPlan(scope, query);
+    boolean isCanonical =
+        canonical != null && canonical.query().usesOnlyViews() && canonical.query().readViews();
+    MatchedPlan chosen = canonical != null && isCanonical ? canonical : own;
+    if (!isCanonical) {
+      boolean _ = own.query().readViews();
+    }
+    Execution execution =
+        chosen.query().execute((fragments, inputs) -> executor.execute(scope, fragments, inputs));
+    return new StartedQuery(
+        chosen.plan(), execution, fragment -> chosen.query().describeRun(execution, fragment));
+  }
+
+  /** Returns the lines of EXPLAIN, without reading a view. */
+  List<String> explainQuery(StatementScope scope, BoundStatement.Select select) {
+    LogicalStatement.Query query = select.query();
+    DistributedPlan plan = planQuery(scope, select);
+    if (!mayUseViews(scope)) {
+      return PlanPrinter.print(plan);
+    }
+    MatchedPlan own = matchViews(scope, plan);
+    MatchedPlan canonical = own.query().usesView() ? null : tryCanonicalPlan(scope, query);
+    MatchedPlan chosen = canonical != null && canonical.query().usesOnlyViews() ? canonical : own;
+    return Lists.concatenate(PlanPrinter.print(chosen.plan()), chosen.query().describePlan());
+  }
+
+  /** An incremental view is always current, so a REFRESH only waits until it needs no scan. */
+  Results runRefresh(StatementScope scope, BoundStatement.RefreshView refresh) {
+    String commandTag = "REFRESH MATERIALIZED VIEW";
+    String failure = views.awaitCoverage(refresh.view(), scope.cancellation());
+    if (failure != null) {
+      scope
+          .binding()
+          .sendNotice(
+              "materialized view \"%s\" is computed from its tables where it is not stored: %s"
+                  .formatted(refresh.view().name(), failure));
+    }
+    scope.transactions().completeNoOperation(commandTag);
+    return Results.ofTag(commandTag);
+  }
+
+  private static boolean mayUseViews(StatementScope scope) {
+    return !scope.transactions().getTransaction().hasChanges()
+        && scope.transactions().getSettings().isOn(Setting.RESULT_CACHE);
+  }
+
+  private MatchedPlan matchViews(StatementScope scope, DistributedPlan plan) {
+    return new MatchedPlan(
+        plan,
+        views.matchQuery(
             plan.fragments(),
-            new RollupStatement(
+            new ViewStatement(
                 scope.catalog().getSnapshot(),
-                scope.transactions().getEvaluationContext().getConventions(),
+                scope.transactions().getEvaluationContext(),
                 executor.createInputs(scope),
                 PlanRunner.of(
                     (fragments, inputs) ->
                         executor.execute(scope.withoutProfiling(), fragments, inputs)),
-                scope.cancellation()));
-    Execution execution =
-        query.execute((fragments, inputs) -> executor.execute(scope, fragments, inputs));
-    return new StartedQuery(execution, fragment -> query.describeRun(execution, fragment));
+                scope.cancellation())));
+  }
+
+  /**
+   * The optimizer may divide an aggregation in ways that no view matches. So if its table has a
+   * declared view, this plans it again as the view was planned.
+   */
+  private @Nullable MatchedPlan tryCanonicalPlan(
+      StatementScope scope, LogicalStatement.Query query) {
+    if (!PlanNodes.containsMatch(
+        query.root(),
+        node ->
+            node instanceof PlanNode.Aggregate
+                && PlanNodes.containsMatch(
+                    node,
+                    leaf ->
+                        leaf instanceof PlanNode.Scan scan
+                            && views.hasDeclaredView(scan.tableId())))) {
+      return null;
+    }
+    CanonicalStatistics statistics =
+        CanonicalStatistics.tryCreate(query.root(), scope.catalog().getSnapshot());
+    return statistics == null ? null : matchViews(scope, scope.plan(query, statistics));
   }
 
   Results runCopyTo(StatementScope scope, BoundStatement.CopyTo copy) {
@@ -152,7 +236,7 @@ public final class QueryRunner {
       return Results.ofRows(arguments.resultColumns(), List.of(row), "");
     }
     return Results.ofExecution(
-        arguments.resultColumns(), startQuery(scope, plan).execution(), _ -> "");
+        arguments.resultColumns(), startQuery(scope, arguments.query(), plan).execution(), _ -> "");
   }
 
   Results runSetConfig(StatementScope scope, BoundStatement.SetConfig set) {

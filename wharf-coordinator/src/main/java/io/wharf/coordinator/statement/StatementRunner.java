@@ -9,7 +9,6 @@ import io.wharf.error.WharfException;
 import io.wharf.schema.EraseDomains;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.explain.PlanPrinter;
-import io.wharf.sql.plan.DistributedPlan;
 import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.table.AdoptionTransfers;
 import io.wharf.table.commit.Transaction;
@@ -176,10 +175,7 @@ public final class StatementRunner {
               rename.commandTag(),
               List.of(new Change.ReplaceView(rename.previous().name(), rename.view())));
       case BoundStatement.StoreView store -> runStoreView(scope, store);
-      case BoundStatement.RefreshView _ -> {
-        scope.transactions().completeNoOperation("REFRESH MATERIALIZED VIEW");
-        yield Results.ofTag("REFRESH MATERIALIZED VIEW");
-      }
+      case BoundStatement.RefreshView refresh -> queries.runRefresh(scope, refresh);
       case BoundStatement.DropMaterializedViews drop ->
           definitions.define(
               scope,
@@ -216,20 +212,18 @@ public final class StatementRunner {
     if (!explain.analyze()) {
       return toResults(
           explain,
-          PlanPrinter.print(
-              statement instanceof BoundStatement.Select select
-                  ? queries.planQuery(scope, select)
-                  : modifications.plan(scope, statement)));
+          statement instanceof BoundStatement.Select select
+              ? queries.explainQuery(scope, select)
+              : PlanPrinter.print(modifications.plan(scope, statement)));
     }
     long startNanos = System.nanoTime();
     List<String> lines = new ArrayList<>();
     WriteResult write = null;
     if (statement instanceof BoundStatement.Select select) {
-      DistributedPlan plan = queries.planQuery(scope, select);
-      QueryRunner.StartedQuery query = queries.startQuery(scope, plan);
+      QueryRunner.StartedQuery query = queries.startQuery(scope, select);
       try (Results rows = Results.ofExecution(select.resultColumns(), query.execution(), _ -> "")) {
         rows.drain(_ -> {});
-        lines.addAll(PlanPrinter.print(plan, query.figures()));
+        lines.addAll(PlanPrinter.print(query.plan(), query.figures()));
       }
     } else {
       try (Results results =

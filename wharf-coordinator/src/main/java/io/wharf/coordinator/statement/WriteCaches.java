@@ -2,59 +2,63 @@ package io.wharf.coordinator.statement;
 
 import static java.util.Objects.requireNonNull;
 
-import io.wharf.coordinator.rollup.RollupCache;
-import io.wharf.coordinator.rollup.RowCapture;
+import io.wharf.coordinator.scheduler.Cancellation;
 import io.wharf.coordinator.scheduler.Scheduler;
+import io.wharf.coordinator.view.MaterializedViews;
+import io.wharf.coordinator.view.RowCapture;
 import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.FileVersion;
 import io.wharf.table.TableState;
 import io.wharf.table.model.Change;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Prepares the rollup cache and the workers' caches for a write, so that the first query after its
- * commit is fast. No result depends on it. Thread-safe.
+ * Prepares the materialized views and the workers' caches for a write, so that the first query
+ * after its commit is fast. No result depends on it. Thread-safe.
  */
 final class WriteCaches {
-  /**
-   * Of a longer batch of small writes, the rollup cache reads the rows together after the commit.
-   */
+  /** Of a longer batch of small writes, the views read the rows together after the commit. */
   private static final int MAX_PREPARED_BATCH_SIZE = 16;
 
   private static final int MAX_BATCHED_ROW_COUNT = 100;
 
-  private final Scheduler scheduler;
-  private final RollupCache rollups;
+  /**
+   * A smaller write does not wait for its deltas. Queries would wait too long for a larger one's.
+   */
+  private static final int MIN_WAITING_ROW_COUNT = 4096;
 
-  WriteCaches(Scheduler scheduler, RollupCache rollups) {
+  private final Scheduler scheduler;
+  private final MaterializedViews views;
+
+  WriteCaches(Scheduler scheduler, MaterializedViews views) {
     this.scheduler = scheduler;
-    this.rollups = rollups;
+    this.views = views;
   }
 
   /** Returns null if the execution need not return the changed rows. */
   @Nullable RowCapture planCapture(PlannedWrite write) {
     return write.scope().profilesOperators()
         ? null
-        : rollups.planCapture(write.modification().table(), write.plan().fragments());
+        : views.planCapture(write.modification().table(), write.plan().fragments());
   }
 
-  /** Warms the workers' caches, and returns the running preparation of the rollups. */
-  RollupCache.Preparation prepareCaches(ExecutedWrite write, @Nullable RowCapture capture) {
-    RollupCache.Preparation preparation = prepareRollups(write, capture);
+  /** Warms the workers' caches, and returns what waits for the deltas of a large write. */
+  Consumer<Cancellation> prepareCaches(ExecutedWrite write, @Nullable RowCapture capture) {
+    Consumer<Cancellation> preparation = prepareViews(write, capture);
     scheduler.prefetchFiles(write.table().id(), write.rows().rowCount(), write.rows().files());
     scheduler.warmFiles(
         write.table().id(),
         write.rows().rowCount(),
         () -> listChangedFiles(write),
         write.scope().cancellation());
-    return preparation;
+    return write.rows().rowCount() >= MIN_WAITING_ROW_COUNT ? preparation : _ -> {};
   }
 
-  private RollupCache.Preparation prepareRollups(
-      ExecutedWrite write, @Nullable RowCapture capture) {
+  private Consumer<Cancellation> prepareViews(ExecutedWrite write, @Nullable RowCapture capture) {
     var capturedRows = capture == null ? null : capture.readRows(write.execution());
     StatementScope scope = write.scope();
     Change.WriteRows change = write.rowChange();
@@ -64,7 +68,7 @@ final class WriteCaches {
             && scope.transactions().getTransaction().getChangeCount() >= MAX_PREPARED_BATCH_SIZE;
     return change == null || base == null || continuesBatch
         ? _ -> {}
-        : rollups.prepareWrite(base, change, capturedRows);
+        : views.prepareWrite(base, change, capturedRows);
   }
 
   private static List<FileVersion> listChangedFiles(ExecutedWrite write) {

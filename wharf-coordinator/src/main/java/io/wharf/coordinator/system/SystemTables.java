@@ -3,6 +3,7 @@ package io.wharf.coordinator.system;
 import io.wharf.coordinator.commit.CommitService;
 import io.wharf.coordinator.monitoring.Monitoring;
 import io.wharf.coordinator.system.SystemTable.Column;
+import io.wharf.coordinator.view.MaterializedViews;
 import io.wharf.coordinator.workload.SessionDirectory;
 import io.wharf.exec.copy.RejectedRow;
 import io.wharf.schema.TableDefinition;
@@ -34,7 +35,11 @@ public final class SystemTables {
   private final CatalogTables catalogTables;
   private final Map<String, SystemTable<?>> tablesByName;
 
-  public SystemTables(CommitService commits, Monitoring monitoring, SessionDirectory sessions) {
+  public SystemTables(
+      CommitService commits,
+      Monitoring monitoring,
+      SessionDirectory sessions,
+      MaterializedViews views) {
     catalogTables =
         new CatalogTables(
             List.of(
@@ -50,6 +55,7 @@ public final class SystemTables {
                 createCommits(commits),
                 createFiles(),
                 SpanningIndexesTable.create(),
+                MaterializedViewsTable.create(views),
                 ErasuresTable.create(),
                 ErasuresTable.createResidualCopies(),
                 DomainTables.createDomains(),

@@ -189,10 +189,15 @@ public final class GroupedAggregator {
         && keyTypes.stream().noneMatch(Type::hasUnequalEquivalents);
   }
 
-  /** Makes the rows that were added so far cancel the same rows in states that are merged later. */
+  /**
+   * Makes the rows that were added so far cancel the same rows in states that are merged later. The
+   * states of calls that are not invertible keep those rows.
+   */
   public void negateStates() {
     for (Accumulator accumulator : accumulators) {
-      ((InvertibleAccumulator) accumulator).negateStates();
+      if (accumulator instanceof InvertibleAccumulator invertible) {
+        invertible.negateStates();
+      }
     }
   }
 

@@ -21,6 +21,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Binds CREATE and REFRESH MATERIALIZED VIEW. An incremental view is a view whose aggregates the
@@ -88,9 +90,7 @@ final class MaterializedViewBinder {
     options.forEach(table::setOption);
     table.markCreatedFromQuery();
     table.putProperties(StoredViews.encodeQuery(view));
-    table.putProperties(
-        StoredViews.setSourceIds(
-            Map.of(), create.withData() ? collectSourceIds(query.plan()) : null));
+    table.putProperties(recordSources(Map.of(), create.withData() ? query : null));
     TableDefinition stored = table.build();
     checkKeys(stored);
     return new BoundStatement.StoreView(
@@ -118,9 +118,7 @@ final class MaterializedViewBinder {
                 .getAccess()
                 .bindInView(
                     view, () -> RelationBinder.bindView(view, refresh.name().position(), state));
-    Map<String, String> properties =
-        StoredViews.setSourceIds(
-            previous.properties(), query == null ? null : collectSourceIds(query.plan()));
+    Map<String, String> properties = recordSources(previous.properties(), query);
     TableDefinition table =
         properties.equals(previous.properties()) ? previous : previous.withProperties(properties);
     return new BoundStatement.StoreView(
@@ -161,12 +159,7 @@ final class MaterializedViewBinder {
   }
 
   private LogicalStatement.Modification bindRows(TableDefinition table, BoundQuery query) {
-    for (long sourceId : StoredViews.listSourceIds(table)) {
-      TableDefinition source = context.getCatalog().findDefinition(sourceId);
-      if (source != null) {
-        StoredViews.checkSource(table, source);
-      }
-    }
+    collectSources(query.plan()).forEach(source -> StoredViews.checkSource(table, source));
     List<Expression> row =
         new TargetColumns(table, state)
             .completeRow(table.fields(), NamedValue.getValues(query.columns()));
@@ -174,26 +167,34 @@ final class MaterializedViewBinder {
         .build(null, List.of());
   }
 
-  /** Includes the sources of the stored views that {@code root} reads. */
-  private Set<Long> collectSourceIds(PlanNode root) {
-    Set<Long> ids = new HashSet<>();
+  /** {@code query} is null for WITH NO DATA. */
+  private Map<String, String> recordSources(
+      Map<String, String> properties, @Nullable BoundQuery query) {
+    return StoredViews.recordSources(
+        properties,
+        query == null ? null : collectSources(query.plan()),
+        id -> context.getCatalog().findDefinition(id) != null);
+  }
+
+  private Set<TableDefinition> collectSources(PlanNode root) {
+    Set<TableDefinition> sources = new HashSet<>();
     PlanNodes.visitAll(
         root,
         node -> {
-          if (node instanceof PlanNode.Scan scan && ids.add(scan.tableId())) {
-            TableDefinition source = context.getCatalog().findDefinition(scan.tableId());
-            ids.addAll(source == null ? List.of() : StoredViews.listSourceIds(source));
+          if (node instanceof PlanNode.Scan scan) {
+            Stream.ofNullable(context.getCatalog().findDefinition(scan.tableId()))
+                .forEach(sources::add);
           }
           PlanNodes.getExpressions(node)
-              .forEach(expression -> addSubquerySourceIds(expression, ids));
+              .forEach(expression -> addSubquerySources(expression, sources));
         });
-    return ids;
+    return sources;
   }
 
-  private void addSubquerySourceIds(Expression expression, Set<Long> ids) {
+  private void addSubquerySources(Expression expression, Set<TableDefinition> sources) {
     if (expression instanceof Expression.Subquery subquery) {
-      ids.addAll(collectSourceIds(subquery.plan()));
+      sources.addAll(collectSources(subquery.plan()));
     }
-    Expressions.getChildren(expression).forEach(child -> addSubquerySourceIds(child, ids));
+    Expressions.getChildren(expression).forEach(child -> addSubquerySources(child, sources));
   }
 }

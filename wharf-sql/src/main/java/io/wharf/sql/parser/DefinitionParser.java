@@ -59,7 +59,6 @@ final class DefinitionParser {
     if (orReplace || temporary) {
       throw createObjectError("CREATE");
     }
-    tokens.refuse("materialized", "CREATE MATERIALIZED VIEW");
     if (tokens.accept("materialized", "view")) {
       return parseCreateMaterializedView();
     }

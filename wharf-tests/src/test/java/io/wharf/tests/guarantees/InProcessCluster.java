@@ -44,6 +44,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Real nodes and sockets in the test's process, on a store in memory. A test fixes an interleaving
@@ -187,6 +188,11 @@ public final class InProcessCluster implements AutoCloseable {
 
   Purger getPurger() {
     return coordinators[0].getPurger();
+  }
+
+  /** Stores the views now, if a coordinator is the leader. */
+  void storeViews() {
+    Stream.of(coordinators).forEach(coordinator -> coordinator.getViews().storeViews());
   }
 
   Compactor getCompactor() {

@@ -128,11 +128,11 @@ class PurgeDerivedDataTest {
     String query = "SELECT id, count(*) FROM other GROUP BY 1";
     Concurrency.waitUntil(
         "the aggregates are cached",
-        () -> client.query("EXPLAIN ANALYZE " + query).contains("hits: 1 partitions"));
+        () -> client.query("EXPLAIN ANALYZE " + query).contains("scanned: 0"));
 
     client.execute("ERASE FROM t WHERE id = 1", "OPTIMIZE t PURGE", "VACUUM t");
 
-    assertThat(client.query("EXPLAIN ANALYZE " + query)).contains("hits: 1 partitions");
+    assertThat(client.query("EXPLAIN ANALYZE " + query)).contains("scanned: 0");
   }
 
   /** Three attempts at intervals of 500 ms end before the restart. */

@@ -104,7 +104,7 @@ final class SkippedJoinInputTest {
         .isEqualTo("00000");
   }
 
-  /** The rollup cache must not take the skipped aggregation for a small one, and compute it. */
+  /** No view may take the skipped aggregation for a small one, and compute it. */
   @Test
   void skipsInputOfRepeatedQuery() {
     client.execute(
@@ -117,12 +117,13 @@ final class SkippedJoinInputTest {
     }
   }
 
-  /** The first run admits the empty aggregation to the rollup cache. */
   @Test
-  void skipsInputBesideEmptyRollup() {
+  void skipsInputBesideEmptyView() {
     client.execute(
         "CREATE TABLE skewed_pairs AS SELECT id, CASE WHEN id % 3 = 0 THEN id ELSE 0 END AS k FROM generate_series(1, 900000) id",
-        "CREATE TABLE notes AS SELECT id % 10 AS g, md5(id::text) AS note FROM generate_series(1, 1100000) id");
+        "CREATE TABLE notes AS SELECT id % 10 AS g, md5(id::text) AS note FROM generate_series(1, 1100000) id",
+        "CREATE MATERIALIZED VIEW absent_notes AS SELECT g, count(*) FROM notes WHERE note LIKE '%absent%' GROUP BY g",
+        "REFRESH MATERIALIZED VIEW absent_notes");
     for (int run = 0; run < 3; run++) {
       assertThat(
               client.query(
@@ -134,11 +135,13 @@ final class SkippedJoinInputTest {
   }
 
   @Test
-  void skipsInputBesideEmptyRollupWithJoinedTable() {
+  void skipsInputBesideEmptyViewWithJoinedTable() {
     client.execute(
         "CREATE TABLE skewed_keys AS SELECT id, CASE WHEN id % 3 = 0 THEN id ELSE 0 END AS k FROM generate_series(1, 900000) id",
         "CREATE TABLE depot_notes AS SELECT id % 10 AS g, md5(id::text) AS note FROM generate_series(1, 1100000) id",
-        "CREATE TABLE depots AS SELECT g, g % 3 AS region FROM generate_series(0, 9) g");
+        "CREATE TABLE depots AS SELECT g, g % 3 AS region FROM generate_series(0, 9) g",
+        "CREATE MATERIALIZED VIEW absent_regions AS SELECT region, count(*) FROM depot_notes JOIN depots USING (g) WHERE note LIKE '%absent%' GROUP BY region",
+        "REFRESH MATERIALIZED VIEW absent_regions");
     for (int run = 0; run < 3; run++) {
       assertThat(
               client.query(

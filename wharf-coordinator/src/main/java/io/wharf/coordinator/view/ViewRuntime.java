@@ -1,0 +1,79 @@
+package io.wharf.coordinator.view;
+
+import io.wharf.coordinator.commit.CommitService;
+import io.wharf.coordinator.scheduler.Cancellation;
+import io.wharf.coordinator.scheduler.Scheduler;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.exec.morsel.Priority;
+import io.wharf.rpc.Clock;
+import io.wharf.rpc.NodeAddress;
+import io.wharf.rpc.Transport;
+import io.wharf.sql.plan.EvaluationContext;
+import io.wharf.sql.plan.Fragment;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.storage.ObjectStore;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+
+/** The log, network, store and workers that this package uses. */
+record ViewRuntime(
+    CommitService commits,
+    Scheduler scheduler,
+    Transport transport,
+    ObjectStore store,
+    Clock clock) {
+  private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** Returns the other coordinators that respond. */
+  List<NodeAddress> listPeers() {
+    return commits.listResponsiveCoordinators().stream()
+        .filter(node -> !node.equals(transport.getAddress()))
+        .toList();
+  }
+
+  /** Returns a runner of plans that belong to no user. */
+  PlanRunner createRunner(EvaluationContext evaluation, Priority priority, Duration timeout) {
+    Cancellation cancellation = new Cancellation(timeout);
+    return PlanRunner.of(
+        (fragments, inputs) ->
+            scheduler.execute(
+                fragments,
+                inputs,
+                scheduler.createContext(evaluation, 0, priority, hasJoin(fragments)),
+                cancellation));
+  }
+
+  /** Waits until {@code future} is done, or until {@code deadlineNanos}. */
+  void awaitCompletion(Future<?> future, long deadlineNanos, Cancellation cancellation) {
+    while (!future.isDone() && deadlineNanos - clock.getNanos() > 0) {
+      cancellation.throwIfRequested();
+      clock.awaitCompletion(future, Math.min(POLL_NANOS, deadlineNanos - clock.getNanos()));
+    }
+  }
+
+  /** Logs a failure, and returns its description. That of a data exception quotes no row. */
+  static String logFailure(Logger logger, String action, View view, RuntimeException exception) {
+    WharfException failure = WharfException.from(exception);
+    String description =
+        failure.getSqlState().isDataException()
+            ? "an expression failed with SQLSTATE " + failure.getSqlState().getCode()
+            : String.valueOf(failure.getMessage());
+    logger.info(
+        "could not {} of materialized view {}: {}",
+        action,
+        view.getName(),
+        description,
+        failure.getSqlState() == SqlState.INTERNAL_ERROR ? failure : null);
+    return description;
+  }
+
+  /** These plans read each file once, so they use the result cache only for its join tables. */
+  private static boolean hasJoin(List<Fragment> fragments) {
+    return PlanNodes.containsMatch(fragments.getFirst().root(), PlanNode.Join.class::isInstance);
+  }
+}

@@ -19,6 +19,7 @@ import io.wharf.table.format.PackedStatistics;
 import io.wharf.tuning.FastPath;
 import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
 import io.wharf.vector.Ordering;
 import java.util.ArrayList;
@@ -33,6 +34,12 @@ import org.jspecify.annotations.Nullable;
 public final class ScanFilter {
 
   private static final int MAX_INDEX_KEYS = 4096;
+
+  /**
+   * Random uuids, such as tombstones, have no useful bounds and do not pack. An index probe
+   * therefore pays with this many times as many keys as for other types.
+   */
+  private static final int UUID_SCAN_COST = 8;
 
   /** Describes a set of rows. */
   public interface StatisticsSource {
@@ -220,10 +227,15 @@ public final class ScanFilter {
     return predicates;
   }
 
+  private static int estimateScanCost(Field field) {
+    return field.type().kind() == TypeKind.UUID ? UUID_SCAN_COST : 1;
+  }
+
   /** Returns null if scanning {@code file} is cheaper than any probe of its key index. */
   @Nullable IndexProbe findIndexProbe(DataFile file) {
     for (IndexProbe probe : indexProbes) {
-      if (FastPath.KEY_INDEX_PROBE.admits((double) file.rowCount() / probe.keys().length)
+      if (FastPath.KEY_INDEX_PROBE.admits(
+              (double) file.rowCount() * estimateScanCost(probe.field()) / probe.keys().length)
           && file.indexedFieldIds().contains(probe.fieldId())) {
         FastPath.KEY_INDEX_PROBE.recordUse();
         return probe;
@@ -373,7 +385,10 @@ public final class ScanFilter {
         restrictions.add(new KeyRestriction(columnIndexes[i], keys, i));
       }
     }
-    if (columnIndexes.length == 1 && keys.getSize() <= MAX_INDEX_KEYS) {
+    if (columnIndexes.length == 1
+        && keys.getSize()
+            <= (long) MAX_INDEX_KEYS
+                * (keys.isStored() ? 1 : estimateScanCost(fields.get(columnIndexes[0])))) {
       indexProbes.add(IndexProbe.of(fields.get(columnIndexes[0]), keys.getIndexKeys()));
     }
   }

@@ -20,8 +20,8 @@ import java.util.stream.Stream;
 
 /**
  * Keeps rows with erased keys from the consumers of a modification. The hashes of its new keys
- * filter a scan of the tombstones, and the few that match are broadcast. So the cost does not grow
- * with the number of tombstones, and the scan's read set covers exactly the new keys.
+ * filter a scan of the tombstones, and the few that match are broadcast. So the scan can probe each
+ * file's index instead of reading it, and its read set covers exactly the new keys.
  */
 final class EraseGuardPlanner {
   /** The ids of the filters descend from this, and {@link DynamicFilterPlanner} counts from 0. */

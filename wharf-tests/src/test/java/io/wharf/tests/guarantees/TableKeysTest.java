@@ -4,6 +4,7 @@ import static io.wharf.tests.guarantees.SqlClient.SUCCESS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.tests.guarantees.InProcessCluster.Pause;
+import io.wharf.tuning.FastPath;
 import java.io.IOException;
 import java.io.StringReader;
 import java.sql.PreparedStatement;
@@ -338,5 +339,18 @@ class TableKeysTest extends InProcessClusterTest {
     return second.query(
         "SELECT id, v, _change_type FROM table_changes('t', %d, %d) ORDER BY 1, 2"
             .formatted(from, to));
+  }
+
+  @Test
+  void insertOfManyKeysProbesIndexOfTombstones() {
+    first.execute(
+        "CREATE TABLE bulk (customer integer) WITH (erase_key = 'customer')",
+        "ERASE FROM bulk WHERE customer IN (SELECT generate_series(1, 100000))");
+    long probeCount = FastPath.KEY_INDEX_PROBE.getUseCount();
+
+    assertThat(second.execute("INSERT INTO bulk SELECT generate_series(99901, 100600)"))
+        .isEqualTo(600);
+
+    assertThat(FastPath.KEY_INDEX_PROBE.getUseCount()).isGreaterThan(probeCount);
   }
 }

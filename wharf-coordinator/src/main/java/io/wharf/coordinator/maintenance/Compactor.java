@@ -92,8 +92,8 @@ public final class Compactor {
   private final TaskPermits optimizePermits;
   private final Backoff<Job> partitionBackoff = new Backoff<>();
 
-  /** By the worker that owns a reclustering's last input. */
-  private final Map<Set<NodeAddress>, ReadWriteLock> reclusteringLocks = new ConcurrentHashMap<>();
+  /** By the worker that owns a rewrite's last input. */
+  private final Map<Set<NodeAddress>, ReadWriteLock> rewriteLocks = new ConcurrentHashMap<>();
 
   public Compactor(CommitService commits, Scheduler scheduler) {
     this.commits = commits;
@@ -401,17 +401,17 @@ public final class Compactor {
     FileReclusterer.Target target = chooseTarget(snapshot, table.getDefinition(), group);
     boolean sorting =
         target == null && inputs.size() > 1 && !table.getDefinition().sortFieldIds().isEmpty();
-    Supplier<RewriteResult> rewrite =
-        () ->
-            rewriteFiles(
-                snapshot,
-                limitOutputCount(snapshot, table.getDefinition(), inputs),
-                inputs,
-                sorting,
-                target,
-                cancellation);
     RewriteResult result =
-        target == null ? rewrite.get() : runReclustering(inputs.getLast(), rewrite);
+        runRewrite(
+            inputs.getLast(),
+            () ->
+                rewriteFiles(
+                    snapshot,
+                    limitOutputCount(snapshot, table.getDefinition(), inputs),
+                    inputs,
+                    sorting,
+                    target,
+                    cancellation));
     result.outputs().forEach(file -> writtenBytes.add(file.byteSize()));
     List<FileVersion> outputs = result.outputs().stream().map(FileVersion::ofNewFile).toList();
     long rowCount = outputs.stream().mapToLong(FileVersion::getLiveRowCount).sum();
@@ -474,11 +474,11 @@ public final class Compactor {
 
   /**
    * Concurrent sorts can fill a worker's memory, and then the writer of one cannot reserve its key
-   * index. That reclustering runs again, without this coordinator's others on the same worker.
+   * index. That rewrite runs again, without this coordinator's others on the same worker.
    */
-  private RewriteResult runReclustering(FileVersion lastInput, Supplier<RewriteResult> rewrite) {
+  private RewriteResult runRewrite(FileVersion lastInput, Supplier<RewriteResult> rewrite) {
     ReadWriteLock lock =
-        reclusteringLocks.computeIfAbsent(
+        rewriteLocks.computeIfAbsent(
             scheduler.groupByOwner(List.of(lastInput)).keySet(), _ -> new ReentrantReadWriteLock());
     try {
       return callLocked(lock.readLock(), rewrite);
@@ -486,7 +486,7 @@ public final class Compactor {
       if (e.getSqlState() != SqlState.OUT_OF_MEMORY) {
         throw e;
       }
-      LOGGER.info("repeating a reclustering alone on its worker: {}", e.getMessage());
+      LOGGER.info("repeating a rewrite alone on its worker: {}", e.getMessage());
       return callLocked(lock.writeLock(), rewrite);
     }
   }

@@ -109,11 +109,14 @@ abstract sealed class IntegerArray {
     }
   }
 
-  /** Returns the rows of {@code word} whose code has a 1 in {@code acceptedCodes}. */
-  long matchCodes(byte[] acceptedCodes, int word) {
+  /**
+   * Returns the rows of {@code word} whose value v has a 1 at {@code flags[v - firstValue]}. The
+   * values are codes, or span at most 16 bits.
+   */
+  long matchFlags(byte[] flags, long firstValue, int word) {
     long bits = 0;
     for (int i = 0; i < Long.SIZE; i++) {
-      bits |= (long) acceptedCodes[(int) get((word << 6) + i)] << i;
+      bits |= (long) flags[(int) (get((word << 6) + i) - firstValue)] << i;
     }
     return bits;
   }
@@ -202,6 +205,20 @@ abstract sealed class IntegerArray {
     @Override
     long getRetainedBytes() {
       return offsets.length;
+    }
+
+    @Override
+    long matchFlags(byte[] flags, long firstValue, int word) {
+      int bias = (int) (base - firstValue);
+      long bits = 0;
+      for (int row = word << 6, end = row + Long.SIZE; row < end; row += Byte.SIZE) {
+        int octet = 0;
+        for (int i = 0; i < Byte.SIZE; i++) {
+          octet |= flags[bias + offsets[row + i]] << i;
+        }
+        bits |= (long) octet << row;
+      }
+      return bits;
     }
 
     @Override
@@ -299,6 +316,20 @@ abstract sealed class IntegerArray {
     @Override
     long getRetainedBytes() {
       return (long) Short.BYTES * offsets.length;
+    }
+
+    @Override
+    long matchFlags(byte[] flags, long firstValue, int word) {
+      int bias = (int) (base - firstValue);
+      long bits = 0;
+      for (int row = word << 6, end = row + Long.SIZE; row < end; row += Byte.SIZE) {
+        int octet = 0;
+        for (int i = 0; i < Byte.SIZE; i++) {
+          octet |= flags[bias + offsets[row + i]] << i;
+        }
+        bits |= (long) octet << row;
+      }
+      return bits;
     }
 
     @Override

@@ -21,6 +21,8 @@ public final class PackedIntegers {
   public static final int MAX_RANGE_COUNT = 6;
 
   /** The headers and fields of all objects, which are a quarter of the column of a small file. */
+  private static final int MAX_FLAGS_PER_WORD = 16 * Long.SIZE;
+
   private static final int OBJECT_BYTES = 200;
 
   private static final int BLOCK_WORDS = 32;
@@ -125,14 +127,42 @@ public final class PackedIntegers {
         ranges[edgeCount++] = code;
         ranges[edgeCount++] = code;
       } else {
-        for (int word = mask.startWord; word < mask.endWord; word++) {
-          matches[word] = mask.words[word] == 0 ? 0 : array.matchCodes(acceptedCodes, word);
-        }
-        retainMatches(matches, nullAllowed, mask);
+        retainFlagged(acceptedCodes, 0, nullAllowed, mask, matches);
         return;
       }
     }
     retainRanges(Arrays.copyOf(ranges, edgeCount), nullAllowed, mask, matches);
+  }
+
+  /**
+   * Has the effect of {@link #retainRanges} for any number of ranges, by one lookup for each row.
+   * Returns false, and has no effect, if the values span more than 16 bits, or too much for so few
+   * rows.
+   */
+  public boolean tryRetainManyRanges(
+      long[] ranges, boolean nullAllowed, RowMask mask, long[] matches) {
+    if ((maximum - minimum) >>> Short.SIZE != 0
+        || maximum - minimum > (long) MAX_FLAGS_PER_WORD * (mask.endWord - mask.startWord)) {
+      return false;
+    }
+    byte[] flags = new byte[(int) (maximum - minimum) + 1];
+    for (int i = 0; i < ranges.length; i += 2) {
+      long low = Math.max(ranges[i], minimum);
+      long high = Math.min(ranges[i + 1], maximum);
+      if (low <= high) {
+        Arrays.fill(flags, (int) (low - minimum), (int) (high - minimum) + 1, (byte) 1);
+      }
+    }
+    retainFlagged(flags, minimum, nullAllowed, mask, matches);
+    return true;
+  }
+
+  private void retainFlagged(
+      byte[] flags, long firstValue, boolean nullAllowed, RowMask mask, long[] matches) {
+    for (int word = mask.startWord; word < mask.endWord; word++) {
+      matches[word] = mask.words[word] == 0 ? 0 : array.matchFlags(flags, firstValue, word);
+    }
+    retainMatches(matches, nullAllowed, mask);
   }
 
   /** Removes from {@code mask} the blocks whose statistics fail {@code mayMatch}. */

@@ -1,5 +1,6 @@
 package io.wharf.exec.expression;
 
+import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import io.wharf.vector.Batch;
@@ -7,10 +8,14 @@ import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.Hashing;
 import io.wharf.vector.Ordering;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Looks values up in an open-addressing hash table of constants. */
 final class InListEvaluator implements Evaluator {
+  private static final int MAX_BRANCHLESS_PROBE_COUNT = 8;
+
   private final Type type;
   private final Evaluator operand;
   private final boolean containsNull;
@@ -19,6 +24,14 @@ final class InListEvaluator implements Evaluator {
 
   /** An element's index plus one, or 0 for an empty slot. */
   private final int[] slots;
+
+  private int maxProbeCount;
+
+  /**
+   * Null unless the values have 64 bits, so that equal hashes prove equal values. An empty slot
+   * repeats an element.
+   */
+  private long @Nullable [] hashesBySlot;
 
   private final ResultBuffers buffers = new ResultBuffers();
 
@@ -38,6 +51,14 @@ final class InListEvaluator implements Evaluator {
         slot = (slot + 1) & (slots.length - 1);
       }
       slots[slot] = i + 1;
+      maxProbeCount =
+          Math.max(maxProbeCount, ((slot - (int) elementHashes[i]) & (slots.length - 1)) + 1);
+    }
+    if (type.getPhysicalType() == PhysicalType.LONG
+        && maxProbeCount <= MAX_BRANCHLESS_PROBE_COUNT
+        && elementHashes.length > 0) {
+      hashesBySlot = new long[slots.length];
+      Arrays.setAll(hashesBySlot, slot -> elementHashes[Math.max(0, slots[slot] - 1)]);
     }
   }
 
@@ -48,8 +69,12 @@ final class InListEvaluator implements Evaluator {
     // Each hash is replaced by its row's result.
     long[] mask = buffers.getLongs(rowCount);
     Hashing.hashRows(List.of(type), new Batch(rowCount, column), mask);
-    for (int row = 0; row < rowCount; row++) {
-      mask[row] = containsValue(column, row, mask[row]) ? 1 : 0;
+    if (hashesBySlot != null) {
+      matchHashes(hashesBySlot, mask, rowCount);
+    } else {
+      for (int row = 0; row < rowCount; row++) {
+        mask[row] = containsValue(column, row, mask[row]) ? 1 : 0;
+      }
     }
     if (!containsNull) {
       return Masks.toColumn(mask, column.nulls());
@@ -59,6 +84,20 @@ final class InListEvaluator implements Evaluator {
       nulls[row] = mask[row] == 0 || column.isNull(row);
     }
     return Masks.toColumn(mask, nulls);
+  }
+
+  /** Tests every slot that a value could be in, since a branch on the result is unpredictable. */
+  private void matchHashes(long[] table, long[] mask, int rowCount) {
+    int slotMask = table.length - 1;
+    for (int row = 0; row < rowCount; row++) {
+      long hash = mask[row];
+      long equalitySigns = 0;
+      for (int probe = 0; probe < maxProbeCount; probe++) {
+        long difference = table[((int) hash + probe) & slotMask] ^ hash;
+        equalitySigns |= (difference - 1) & ~difference;
+      }
+      mask[row] = equalitySigns >>> 63;
+    }
   }
 
   private boolean containsValue(ColumnVector column, int row, long hash) {

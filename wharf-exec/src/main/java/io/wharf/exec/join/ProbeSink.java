@@ -5,6 +5,7 @@ import io.wharf.error.WharfException;
 import io.wharf.exec.expression.ExpressionCompiler;
 import io.wharf.exec.expression.RowFilter;
 import io.wharf.exec.pipeline.Buffers;
+import io.wharf.exec.pipeline.Selections;
 import io.wharf.exec.pipeline.StreamingSink;
 import io.wharf.exec.pipeline.TaskRuntime;
 import io.wharf.sql.plan.PlanNode;
@@ -124,14 +125,7 @@ final class ProbeSink extends StreamingSink {
       }
       return rowCount;
     }
-    int count = 0;
-    for (int row = 0; row < rowCount; row++) {
-      int id = ids[row];
-      ids[count] = id;
-      rows[count] = row;
-      count += ~id >>> 31;
-    }
-    return count;
+    return Selections.removeNegative(ids, rowCount, rows);
   }
 
   private boolean walkChains(Batch probe, int chainCount) {

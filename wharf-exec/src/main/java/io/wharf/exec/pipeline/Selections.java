@@ -2,6 +2,7 @@ package io.wharf.exec.pipeline;
 
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 
 /** Lists the rows of a batch that have a given small value, without a branch for each row. */
@@ -32,6 +33,37 @@ public final class Selections {
       selectedCount += isEqual;
     }
     return selectedCount;
+  }
+
+  /**
+   * Removes the negative ones from {@code values[0, count)}, lists the former indexes of the others
+   * in {@code rows}, and returns their number.
+   */
+  public static int removeNegative(int[] values, int count, int[] rows) {
+    int row = USES_VECTORS ? INTS.loopBound(count) : 0;
+    int keptCount = row == 0 ? 0 : compressNonNegative(values, row, rows);
+    for (; row < count; row++) {
+      int value = values[row];
+      values[keptCount] = value;
+      rows[keptCount] = row;
+      keptCount += ~value >>> 31;
+    }
+    return keptCount;
+  }
+
+  private static int compressNonNegative(int[] values, int count, int[] rows) {
+    int keptCount = 0;
+    for (int row = 0; row < count; row += INTS.length()) {
+      IntVector vector = IntVector.fromArray(INTS, values, row);
+      VectorMask<Integer> isKept = vector.compare(VectorOperators.GE, 0);
+      vector.compress(isKept).intoArray(values, keptCount);
+      IntVector.fromArray(INTS, LANE_INDEXES, 0)
+          .add(row)
+          .compress(isKept)
+          .intoArray(rows, keptCount);
+      keptCount += isKept.trueCount();
+    }
+    return keptCount;
   }
 
   private static int compressRows(int[] values, int count, int expected, int[] rows) {

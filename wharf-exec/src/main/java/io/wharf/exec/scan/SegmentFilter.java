@@ -2,6 +2,7 @@ package io.wharf.exec.scan;
 
 import io.wharf.error.WharfException;
 import io.wharf.exec.cache.EqualityKernels;
+import io.wharf.exec.cache.OrderedKeys;
 import io.wharf.exec.cache.PackedColumn;
 import io.wharf.exec.cache.PackedIntegers;
 import io.wharf.exec.cache.RowSelection;
@@ -34,6 +35,7 @@ final class SegmentFilter {
    */
   private static final int MIN_ROWS_PER_ENTRY = 2;
 
+  private static final int MAX_ROWS_PER_LOOKED_UP_ROW = 6;
   private static final double MAX_KEY_SET_PASS_RATE = 0.9;
   private static final int MAX_SKIPPED_BATCH_COUNT = 31;
 
@@ -113,6 +115,9 @@ final class SegmentFilter {
     /** The result for the last dictionary, or null if there is none. */
     private @Nullable AcceptedCodes accepted;
 
+    /** Null until a domain without a range kernel is looked up. */
+    private long @Nullable [] manyRanges;
+
     private int skipLength;
 
     /** The next batches that pass untested. */
@@ -190,6 +195,17 @@ final class SegmentFilter {
         keys.retainRanges(
             exact.ranges(), exact.domain().nullAllowed(), workspace.mask, workspace.matchWords);
         return true;
+      }
+      // A long list is worth a lookup table unless few of the mask's rows are left.
+      if (column instanceof PackedColumn.Longs(PackedIntegers values)
+          && conjunct instanceof ScanFilter.DomainConjunct exact
+          && rowCount >= exact.domain().ranges().size()
+          && rowCount
+              >= (workspace.mask.getEndRow() - workspace.mask.getFirstRow())
+                  / MAX_ROWS_PER_LOOKED_UP_ROW) {
+        manyRanges = manyRanges == null ? OrderedKeys.toRanges(exact.domain()) : manyRanges;
+        return values.tryRetainManyRanges(
+            manyRanges, exact.domain().nullAllowed(), workspace.mask, workspace.matchWords);
       }
       return false;
     }

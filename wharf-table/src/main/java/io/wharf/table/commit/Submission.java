@@ -167,6 +167,12 @@ public final class Submission {
         (tableId, startSequence) -> {
           long watermark = snapshot.getWatermark(tableId).statementSequence();
           if (startSequence < watermark) {
+            // The drop of a member raises its watermark, but is an ordinary conflict for its
+            // domain.
+            CatalogRead.requireAll(
+                catalogReads.stream().filter(CatalogRead.EraseDomain.class::isInstance).toList(),
+                List.of(),
+                snapshot);
             throw WharfException.format(
                 SqlState.SNAPSHOT_TOO_OLD,
                 "snapshot too old: statement %s started at version %d, and garbage collection has passed version %d",

@@ -405,6 +405,7 @@ class EraseDomainTest extends InProcessClusterTest {
       value = {
         ERASE + " # CREATE TABLE c " + MEMBER + " AS TABLE raw",
         ERASE + " # INSERT INTO u VALUES (42, 3)",
+        ERASE + " # ERASE FROM DOMAIN $d WHERE VALUE = 41; DROP TABLE u",
         "INSERT INTO u VALUES (42, 3) # " + ERASE,
         "ALTER TABLE e SET (erase_domain = '$d') # ERASE FROM e WHERE id = 42",
         "INSERT INTO u VALUES (43, 3) # ALTER ERASE DOMAIN $d ADD ERASURES FROM o",

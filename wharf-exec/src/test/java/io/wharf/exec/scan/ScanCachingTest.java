@@ -14,11 +14,13 @@ import io.wharf.storage.ForwardingObjectStore;
 import io.wharf.storage.ObjectStore;
 import io.wharf.storage.file.FileVersion;
 import io.wharf.storage.parquet.ParquetFooter;
+import io.wharf.tuning.FastPath;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import io.wharf.vector.Hashing;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -217,6 +219,28 @@ final class ScanCachingTest {
     assertThat(scan.getStatistics().storeBytes())
         .as("bytes of footers")
         .isLessThan(ParquetFooter.SMALL_FILE_BYTES);
+  }
+
+  @Test
+  void readsUncachedColumnsOnlyForTheRowsThatSurviveTheWholeScan() {
+    ScanService service = new ScanService(StoreReader.ofLocalStore(warehouse.store), 1 << 30);
+    SortKey key = new SortKey(warehouse.variables.get(1), false, false);
+    FastPath.DEFERRED_TOP_ROWS.setThreshold(1);
+    try {
+      DeferredRows.Source source =
+          (DeferredRows.Source)
+              ScanThresholds.selectFirstRows(openScan(service, Expression.TRUE), key, 3);
+
+      assertThat(TestWarehouse.readRows(source)).isEmpty();
+      assertThat(TestWarehouse.readRows(source.deferredRows().openSurvivors()))
+          .containsExactlyInAnyOrderElementsOf(
+              rows.stream()
+                  .sorted(Comparator.comparingLong(row -> ((Value.LongValue) row.get(1)).value()))
+                  .limit(3)
+                  .toList());
+    } finally {
+      FastPath.DEFERRED_TOP_ROWS.setThreshold(FastPath.DEFERRED_TOP_ROWS.getDefaultThreshold());
+    }
   }
 
   @Test

@@ -117,10 +117,10 @@ public final class Coordinator implements SessionService, AutoCloseable {
     this.monitoring = Monitoring.create(node, membership, commits);
     this.views =
         new MaterializedViews(commits, scheduler, node.rpc(), node.store(), monitoring.metrics());
-    this.purger = new Purger(commits, compactor, node, membership, monitoring);
     FileFinder fileFinder = new FileFinder(node.storeReader());
     Reclusterer reclusterer = new Reclusterer(commits, scheduler, compactor);
     Indexer indexer = new Indexer(commits, scheduler, compactor, node.store(), fileFinder);
+    this.purger = new Purger(commits, compactor, indexer, node, membership, monitoring);
     node.caches().registerCache(commits.getHistory());
     node.caches().registerCache(monitoring.registry());
     node.caches().registerCache(views);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.wharf.coordinator.commit.CommitService;
 import io.wharf.coordinator.erasure.ResidualCopyTracker.PurgeRange;
 import io.wharf.coordinator.maintenance.Compactor;
+import io.wharf.coordinator.maintenance.Indexer;
 import io.wharf.coordinator.maintenance.MaintenanceCommits;
 import io.wharf.coordinator.maintenance.TableJobs;
 import io.wharf.coordinator.monitoring.Monitoring;
@@ -71,6 +72,7 @@ public final class Purger {
 
   private final CommitService commits;
   private final Compactor compactor;
+  private final Indexer indexer;
   private final PurgeAuditor auditor;
   private final CacheEvictor evictor;
   private final ResidualCopyTracker residualCopies;
@@ -83,11 +85,13 @@ public final class Purger {
   public Purger(
       CommitService commits,
       Compactor compactor,
+      Indexer indexer,
       Node node,
       Membership membership,
       Monitoring monitoring) {
     this.commits = commits;
     this.compactor = compactor;
+    this.indexer = indexer;
     auditor = new PurgeAuditor(commits, node.store());
     evictor = new CacheEvictor(commits, node.rpc(), membership);
     residualCopies = new ResidualCopyTracker(node.store(), node.externalFiles(), evictor);
@@ -585,6 +589,7 @@ public final class Purger {
                     tableId, listFiles(tableId, coveredSequence), cancellation, writtenBytes)
                 && listFiles(tableId, coveredSequence).isEmpty());
     if (hasErasures) {
+      indexer.replacePurgedIndexes(tableId, coveredSequence, cancellation);
       commit(
           new Change.AdvancePurge(
               tableId, State.REWRITTEN, coveredSequence, expiryMillis, writtenBytes.sum()));

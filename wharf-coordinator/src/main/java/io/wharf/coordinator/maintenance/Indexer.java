@@ -47,6 +47,9 @@ public final class Indexer {
   /** A job has up to 32 runs, so this many jobs keep the workers' task slots busy. */
   private static final int TASKS_PER_JOB = 8;
 
+  /** A purge plans its replacements again if other commits supersede one. */
+  private static final int MAX_PURGE_ATTEMPT_COUNT = 3;
+
   private final CommitService commits;
   private final Scheduler scheduler;
   private final Compactor compactor;
@@ -77,7 +80,35 @@ public final class Indexer {
           table != null
               && !(table.getDefinition().indexFieldIds().isEmpty()
                   && table.getSpanningIndexes().isEmpty())
-              && new Round(snapshot, table).run();
+              && new Round(snapshot, table, 0).run();
+    }
+  }
+
+  /**
+   * Replaces the indexes that the REWRITTEN step of {@code purgeSequence} would drop, so that
+   * lookups stay indexed. That step still drops an index whose replacement fails.
+   */
+  public void replacePurgedIndexes(long tableId, long purgeSequence, Cancellation cancellation) {
+    for (int attempt = 0; attempt < MAX_PURGE_ATTEMPT_COUNT; attempt++) {
+      Snapshot snapshot = commits.getFreshSnapshot();
+      TableState table = snapshot.findTable(tableId);
+      if (table == null
+          || table.getSpanningIndexes().isEmpty()
+          || !table.listFilesWithErasedRows(purgeSequence).isEmpty()) {
+        return;
+      }
+      try {
+        if (new Round(snapshot, table, purgeSequence).runPurgeJobs(cancellation)) {
+          return;
+        }
+      } catch (WharfException e) {
+        cancellation.throwIfRequested();
+        LOGGER.warn(
+            "the purge of table {} drops spanning indexes that it could not replace: {}",
+            table.getDefinition().name(),
+            e.getMessage());
+        return;
+      }
     }
   }
 
@@ -92,7 +123,11 @@ public final class Indexer {
     private final TableDefinition definition;
     private final int taskLimit = getTaskLimit();
 
-    Round(Snapshot snapshot, TableState table) {
+    /** No live file holds a row that was deleted by this sequence. */
+    private final long purgedSequence;
+
+    Round(Snapshot snapshot, TableState table, long purgedSequence) {
+      this.purgedSequence = purgedSequence;
       this.snapshot = snapshot;
       this.table = table;
       definition = table.getDefinition();
@@ -118,6 +153,17 @@ public final class Indexer {
                   .limit(1 + taskLimit / TASKS_PER_JOB),
               this::runJob);
       return !outcomes.isEmpty() && !outcomes.contains(false);
+    }
+
+    /** Returns whether all jobs committed. */
+    boolean runPurgeJobs(Cancellation cancellation) {
+      return !mapConcurrently(
+              new IndexingPolicy(table).choosePurgeJobs(purgedSequence).stream(),
+              job -> {
+                cancellation.throwIfRequested();
+                return runJob(job);
+              })
+          .contains(false);
     }
 
     private boolean runJob(IndexingPolicy.Job job) {
@@ -170,7 +216,9 @@ public final class Indexer {
               inputs.stream()
                   .flatMapToLong(input -> Arrays.stream(input.fileIds()))
                   .filter(fileId -> table.findFile(fileId) != null),
-              inputs.stream().mapToLong(SpanningIndex::readSequence).min().orElseThrow(),
+              Math.max(
+                  purgedSequence,
+                  inputs.stream().mapToLong(SpanningIndex::readSequence).min().orElseThrow()),
               inputs.stream().mapToLong(SpanningIndex::getEntryCount).sum(),
               PART_ENTRY_COUNT);
       return index.withParts(

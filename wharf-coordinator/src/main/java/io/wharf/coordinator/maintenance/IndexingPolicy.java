@@ -88,10 +88,32 @@ final class IndexingPolicy {
       }
     }
     tiers.values().forEach(tier -> addMerges(tier, jobs));
+    addRuns(jobs);
+    return jobs;
+  }
+
+  /**
+   * Returns jobs that replace the indexes that the purge of {@code purgeSequence} would drop, and
+   * that cover the purge's outputs.
+   */
+  List<Job> choosePurgeJobs(long purgeSequence) {
+    List<Job> jobs = new ArrayList<>();
+    for (SpanningIndex index : table.getSpanningIndexes()) {
+      if (index.readSequence() < purgeSequence
+          && index.fieldIds().equals(definition.indexFieldIds())
+          && getLiveFileCount(index) > 0
+          && getLiveFileCount(index) < index.fileIds().length) {
+        jobs.add(new Job(List.of(index), List.of()));
+      }
+    }
+    addRuns(jobs);
+    return jobs;
+  }
+
+  private void addRuns(List<Job> jobs) {
     listRuns().stream()
         .gather(Gatherers.windowFixed(MAX_INPUT_COUNT))
         .forEach(runs -> jobs.add(new Job(List.of(), runs)));
-    return jobs;
   }
 
   private boolean shouldDropRemovedFiles(SpanningIndex index, long nowMillis) {

@@ -186,6 +186,30 @@ class PurgeTest {
     assertThat(findTraces()).isEmpty();
   }
 
+  /** The version of the REWRITTEN step is the first without the old index. */
+  @Test
+  void purgeReplacesSpanningIndexBeforeItDropsIt() throws IOException {
+    client.execute(
+        "ALTER TABLE t SET (spanning_index_min_files = 4)",
+        "INSERT INTO t SELECT n, CASE WHEN n < 6 THEN %d ELSE n END, '', n %% 8 FROM generate_series(1, 80) n"
+            .formatted(CUSTOMER));
+    SpanningIndexTest.waitUntilCovered(client);
+    client.execute("ERASE FROM t WHERE customer = " + CUSTOMER, "OPTIMIZE t PURGE");
+    long purgeSequence =
+        client.queryLong("SELECT max(sequence) FROM system.commits WHERE command = 'PURGE'");
+
+    TableState table =
+        requireNonNull(
+            StoreAudit.openLog(cluster.store).loadSnapshot(purgeSequence).findTable("public", "t"));
+    assertThat(table.getFiles()).hasSizeGreaterThan(7);
+    assertThat(table.listUncoveredFiles()).isEmpty();
+    assertThat(client.query("SELECT count(*) FROM t WHERE customer IN (9, 11)"))
+        .isEqualTo(client.query("SELECT count(*) FROM t WHERE customer + 0 IN (9, 11)"));
+    client.execute("VACUUM t");
+    assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("purged");
+    assertThat(findTraces()).isEmpty();
+  }
+
   @Test
   void queryThatReadFileBeforePurgeLeavesNothingInMemory() throws IOException {
     client.execute(

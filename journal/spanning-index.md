@@ -22,7 +22,8 @@ per-file index and this design were built; the other options were rejected on pa
 - **Coverage is a mask in each chunk of the file index,** so a lookup reads 6,250 masks and no descriptor of an excluded file.
 - **The hash width is fixed,** so a merge needs no data file. Sorted differences then cost the same at any index size.
 - **A purge drops indexes instead of filtering them.** The rule is part of applying the `REWRITTEN` step, so no crash can skip
-  it, and an index build that began earlier is refused. The price is a rebuild, even after a purge of one key. Indexes that
+  it, and an index build that began earlier is refused. Before that step, the purge merges each affected index down to its live files and covers its
+  own outputs, so the step normally finds nothing to drop. The price is a copy of the index, even after a purge of one key. Indexes that
   were read after the last ERASE survive, so a long purge does not lose those of its own outputs.
 
 ## Measurements

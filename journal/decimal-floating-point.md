@@ -41,3 +41,13 @@ The versions alternated, with three runs each after two for warm-up.
 `round(a / b, 2)` was slow because a small quotient ran an underflow check in BigDecimal that its type did not need. `a / 100` is exact,
 and keeps its kernel. Long division for divisors of up to nine digits gained only about 15 ns. Single-row states helped the grouped sum.
 The plans of the dashboard queries are unchanged.
+
+**Rounding from an estimate.** A result with few digits seldom needs all 34. `EstimatedRounding` computes it in doubles with a bound of the error, and
+recomputes only the rows within that bound of a tie. In CPU-ms for 4 million rows, by the method of [many-groups.md](many-groups.md),
+`sum(round(a / (b + 1) * c, 2))` fell from 687-703 to 46-50, and `sum(round(a / (b + 1), 2))` from 181-199 to 29-46. Rewriting the first as
+`a * c / b` was rejected, because it decides exact ties differently from the unrounded expression.
+
+**A second reading** compared about 730 statements with PostgreSQL, where inexact values are keys, are sorted, spilled, exchanged, cached and stored.
+It found only differences in last digits. PostgreSQL's own scale depends on the operands, so it finds fewer equal quotients than Wharf.
+`SELECT DISTINCT a / b * b` can return two values that print alike. Grouping by the printed value was rejected, because it would merge
+`1 / 3e10` with its true neighbors.

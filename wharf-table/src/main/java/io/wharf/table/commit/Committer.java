@@ -41,6 +41,9 @@ public final class Committer {
   private static final int MAX_TOTAL_DEFERRALS = 6;
   private static final long EVALUATION_TIMEOUT_MILLIS = 200;
 
+  /** Enough for a check of cached rows, and less than a request to a remote store. */
+  private static final long MINORITY_TIMEOUT_MILLIS = 10;
+
   /** After twice this time without an entry, another coordinator takes over. */
   private static final long LONG_EVALUATION_TIMEOUT_MILLIS = 1000;
 
@@ -188,6 +191,7 @@ public final class Committer {
                       : LONG_EVALUATION_TIMEOUT_MILLIS,
                   TimeUnit.MILLISECONDS));
     }
+    deferSlowMinority(candidates, matches);
     List<Submission> cleared = new ArrayList<>();
     for (int i = 0; i < candidates.size(); i++) {
       Submission submission = candidates.get(i).submission();
@@ -204,6 +208,26 @@ public final class Committer {
     }
     hasEnded.set(true);
     return cleared;
+  }
+
+  /**
+   * Times out the slow checks of first attempts, if most of the entry waits for them. Otherwise the
+   * entry waits, because statements that all check each other would be deferred again and again.
+   */
+  private static void deferSlowMinority(
+      List<Candidate> candidates, List<CompletableFuture<Boolean>> matches) {
+    boolean _ =
+        CompletableFuture.allOf(matches.toArray(CompletableFuture<?>[]::new))
+            .handle((_, _) -> true)
+            .completeOnTimeout(false, MINORITY_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+            .join();
+    if (2 * matches.stream().filter(match -> !match.isDone()).count() <= matches.size()) {
+      for (int i = 0; i < matches.size(); i++) {
+        if (candidates.get(i).submission().deferralCount == 0) {
+          matches.get(i).completeExceptionally(new TimeoutException());
+        }
+      }
+    }
   }
 
   private void append(AppliedEntry entry, List<Candidate> candidates) {

@@ -74,6 +74,13 @@ record RowCheck(ScanRead read, UUID otherId, List<FileRows> rows) {
     return cost;
   }
 
+  /** Returns whether one of {@code checks} may have to wait for the store or for a worker. */
+  static boolean readsStoredFile(List<RowCheck> checks) {
+    return checks.stream()
+        .flatMap(check -> check.rows.stream())
+        .anyMatch(rows -> rows.file().inlineContent() == null);
+  }
+
   /** Returns false only if the statistics of {@code file} exclude all of its rows. */
   private static boolean mayMatch(ScanRead read, DataFile file) {
     for (Map.Entry<Integer, Domain> entry : read.domains().entrySet()) {

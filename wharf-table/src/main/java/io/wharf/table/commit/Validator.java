@@ -108,8 +108,9 @@ public final class Validator {
         return;
       }
       try {
-        // A cheap check waits for the critical section, which would need an evaluator call anyway.
+        // A cheap check of inline files waits for the critical section, which may need one anyway.
         if (submission.deferred
+            || RowCheck.readsStoredFile(submission.rebase.getOpenChecks())
             || RowCheck.estimateCost(submission.rebase.getOpenChecks())
                 > MAX_CRITICAL_SECTION_COST / 2) {
           resolveOpenChecks(submission);

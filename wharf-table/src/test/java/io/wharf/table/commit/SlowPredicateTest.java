@@ -60,6 +60,21 @@ class SlowPredicateTest {
   }
 
   @Test
+  void checksStoredFilesOfEarlierCommitsBeforeTheCriticalSection() throws IOException {
+    AtomicLong evaluationCount = new AtomicLong();
+    Validator validator =
+        new Validator(log, (_, _) -> evaluationCount.incrementAndGet() < 0, _ -> {});
+    insertOtherRows();
+
+    validator.prepare(delete);
+    assertThat(evaluationCount).hasValue(1);
+    new Committer(validator, "node").commit(List.of(delete));
+
+    assertThat(delete.getOutcome()).isInstanceOf(CommitOutcome.Committed.class);
+    assertThat(evaluationCount).hasValue(1);
+  }
+
+  @Test
   void cancellationEndsWaitForPredicate() throws IOException {
     CommitOutcome.Aborted cause =
         CommitOutcome.Aborted.from(new WharfException(SqlState.QUERY_CANCELED, "canceled"));

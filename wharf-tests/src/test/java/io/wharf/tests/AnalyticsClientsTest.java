@@ -67,8 +67,12 @@ final class AnalyticsClientsTest {
     buildDbtProject();
     assertThat(
             ClientPrograms.runPsql(
-                cluster, "SELECT id FROM dbt_parcels.parcels WHERE id IN (1, 3)"))
-        .containsExactly("1");
+                cluster,
+                "SELECT id FROM dbt_parcels.parcels WHERE id IN (1, 3)",
+                "SELECT sum(parcel_count) = (SELECT count(*) FROM dbt_parcels.parcels) FROM dbt_parcels.lane_counts",
+                "SELECT count(*) = (SELECT count(*) FROM dbt_parcels.lanes) FROM dbt_parcels.lane_names",
+                "SELECT name, kind FROM system.materialized_views WHERE schema_name = 'dbt_parcels' ORDER BY 1"))
+        .containsExactly("1", "t", "t", "lane_counts|incremental", "lane_names|stored");
   }
 
   private static void buildDbtProject() throws Exception {

@@ -63,6 +63,9 @@ public final class MaterializedViews implements ManagedCache, AutoCloseable {
   /** The leader folds only stored changes, unless a partition has more than this many. */
   private static final int MAX_UNSTORED_CHANGE_COUNT = 64;
 
+  /** A REFRESH stops waiting once all segments were removed more often than this. */
+  private static final int MAX_AWAITED_RESET_COUNT = 2;
+
   /**
    * One row of {@code system.materialized_views}.
    *
@@ -245,11 +248,16 @@ public final class MaterializedViews implements ManagedCache, AutoCloseable {
     boolean _ = registry.awaitSequence(runtime.commits().getLastKnownSnapshot().getSequence());
     declarations.resolveViews(planner.join(), true);
     Set<List<Value>> missing = null;
+    int firstEpoch = -1;
     while (true) {
       DeclaredViews.Resolution resolution = declarations.findResolution(definition);
       View view = resolution == null ? null : resolution.view();
       if (view == null || view.isClosed) {
         return resolution == null ? null : resolution.failure();
+      }
+      firstEpoch = firstEpoch < 0 ? view.epoch : firstEpoch;
+      if (view.epoch - firstEpoch > MAX_AWAITED_RESET_COUNT) {
+        return "changes of its joined tables keep invalidating it";
       }
       // A partition need only have been covered once, because writers may invalidate it again.
       missing = missing != null ? missing : new HashSet<>(listPartitions(view));

@@ -165,11 +165,7 @@ public final class RewrittenQuery {
         used != null
             ? used
             : readers.stream()
-                .filter(
-                    reader ->
-                        reader.matchedPartitions.size()
-                                * ViewReader.MAX_PARTITIONS_PER_COVERED_PARTITION
-                            >= aggregation.countPartitions())
+                .filter(reader -> reader.suitsQuery(runtime.scheduler().getWorkerCount()))
                 .findFirst()
                 .orElse(null);
     if (matched == null) {

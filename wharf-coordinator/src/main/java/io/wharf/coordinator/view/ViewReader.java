@@ -52,7 +52,7 @@ final class ViewReader {
   private static final int MIN_ROWS_PER_GROUP_AND_WORKER = 16;
 
   /** A view is used if it covers one in this many of the query's partitions. */
-  static final int MAX_PARTITIONS_PER_COVERED_PARTITION = 4;
+  private static final int MAX_PARTITIONS_PER_COVERED_PARTITION = 4;
 
   final View view;
   private final Aggregation aggregation;
@@ -104,12 +104,22 @@ final class ViewReader {
       return "it covers only %d of %d partitions"
           .formatted(coveredCount, aggregation.countPartitions());
     }
-    return groupCount
-            > Math.max(
-                FEW_GROUP_COUNT,
-                rowCount / MIN_ROWS_PER_GROUP_AND_WORKER / Math.max(1, workerCount))
+    return isTooLarge(workerCount)
         ? "a scan is cheaper than merging its %d groups".formatted(groupCount)
         : null;
+  }
+
+  /** Returns whether the view would be worth reading if it covered its partitions. */
+  boolean suitsQuery(int workerCount) {
+    return matchedPartitions.size() * MAX_PARTITIONS_PER_COVERED_PARTITION
+            >= aggregation.countPartitions()
+        && !(view.isDeclared() && isTooLarge(workerCount));
+  }
+
+  private boolean isTooLarge(int workerCount) {
+    return groupCount
+        > Math.max(
+            FEW_GROUP_COUNT, rowCount / MIN_ROWS_PER_GROUP_AND_WORKER / Math.max(1, workerCount));
   }
 
   String describePlan() {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.MethodOrderer;
@@ -130,16 +131,24 @@ class AutomaticViewTest extends ViewTestBase {
   @Test
   void aSmallWriteDoesNotWaitForItsDeltas() {
     createAutomaticView();
-    InProcessCluster.Pause read =
-        cluster.pauseNextCall(
-            call -> call.objectName().endsWith(".parquet") && !call.writes(".parquet"));
+    CompletableFuture<Void> release = new CompletableFuture<>();
+    cluster.setInterceptor(
+        call -> {
+          if (call.nodeName().startsWith("coordinator")
+              && call.objectName().endsWith(".parquet")
+              && !call.writes(".parquet")) {
+            release.join();
+          }
+          return call.action().call();
+        });
+    try {
+      client.execute(insertEvents(ROW_COUNT + 1, 2000));
 
-    client.execute(insertEvents(ROW_COUNT + 1, 2000));
-
-    InProcessCluster.StoreCall _ = read.awaitCall();
-    assertThat(readMetric("wharf_view_pending_writes")).isPositive();
-    assertSameAnswer(client, QUERY.formatted(3));
-    read.resume();
+      assertThat(readMetric("wharf_view_pending_writes")).isPositive();
+      assertSameAnswer(client, QUERY.formatted(3));
+    } finally {
+      release.complete(null);
+    }
   }
 
   @Test

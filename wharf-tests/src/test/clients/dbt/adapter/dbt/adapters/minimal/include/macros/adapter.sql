@@ -1,6 +1,8 @@
 {% macro minimal__list_relations_without_caching(schema) %}
   {{ return(run_query("SELECT table_catalog, table_name, table_schema, lower(replace(table_type, 'BASE ', ''))
-    FROM information_schema.tables WHERE table_schema = '" ~ schema.schema ~ "'")) }}
+    FROM information_schema.tables WHERE table_schema = '" ~ schema.schema ~ "'
+    UNION ALL SELECT current_database(), matviewname, schemaname, 'materialized_view'
+    FROM pg_matviews WHERE schemaname = '" ~ schema.schema ~ "'")) }}
 {% endmacro %}
 
 {% macro minimal__get_columns_in_relation(relation) %}
@@ -26,7 +28,7 @@
 {% endmacro %}
 
 {% macro minimal__alter_relation_comment(relation, text) %}
-  COMMENT ON {{ relation.type }} {{ relation }} IS $text${{ text }}$text$
+  COMMENT ON {{ relation.type | replace('_', ' ') }} {{ relation }} IS $text${{ text }}$text$
 {% endmacro %}
 
 {% macro minimal__alter_column_comment(relation, columns) %}
@@ -41,4 +43,16 @@
     {{ get_assert_columns_equivalent(query) }}
     {{ get_table_columns_and_constraints() }}; INSERT INTO {{ relation }}
   {% else %} AS {% endif %} {{ query }};
+{% endmacro %}
+
+{% macro minimal__get_create_materialized_view_as_sql(relation, query) %}
+  CREATE MATERIALIZED VIEW IF NOT EXISTS {{ relation }} AS {{ query }};
+{% endmacro %}
+
+{% macro minimal__get_materialized_view_configuration_changes(relation, config) %}
+  {{ return(none) }}
+{% endmacro %}
+
+{% macro minimal__refresh_materialized_view(relation) %}
+  REFRESH MATERIALIZED VIEW {{ relation }}
 {% endmacro %}

@@ -2,7 +2,7 @@
 
 ## Problem
 
-`count(DISTINCT customer_id)` cost 30 times more with ids from a range of 10 billion than with compact ones. Each thread filled a hash table for each group,
+`count(DISTINCT customer_id)` cost over 40 times more with ids from a range of 10 billion than with compact ones. Each thread filled a hash table for each group,
 although 93% of the values were distinct, and one node merged the tables. A count of 16 million such values failed with 53200 on a 1 GiB coordinator.
 Other aggregations of many groups hashed, copied and compared strings that had arrived as dictionary codes.
 

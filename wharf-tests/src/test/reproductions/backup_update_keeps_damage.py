@@ -7,7 +7,7 @@ from harness import IS_CONTROL, Cluster, expect_equal, run_case
 def check_update() -> None:
     with Cluster(coordinators=1, workers=1, heap="512m") as cluster, cluster.connect() as connection:
         store, backup, restored = (cluster.directory / name for name in ("store", "backup", "restored"))
-        connection.execute("CREATE TABLE shipments AS SELECT id FROM generate_series(1, 1000) id")
+        connection.execute("CREATE TABLE shipments WITH (auto_compaction = false) AS SELECT id FROM generate_series(1, 1000) id")
         cluster.run_command("backup", "--store", str(store), "--to", str(backup))
         if not IS_CONTROL:
             os.truncate(next(backup.rglob("*.parquet")), 0)

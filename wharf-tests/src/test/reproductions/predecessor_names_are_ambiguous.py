@@ -21,9 +21,9 @@ CASES = {
 ERASE = "ERASE FROM %s WHERE id = '{key}'"
 PURGE = ["OPTIMIZE t PURGE", "VACUUM t", "VACUUM DROPPED"]
 REPLACE = ["DROP TABLE t", "ALTER TABLE s RENAME TO t"]
-# The statements after the creation of t, after which no file of the store may hold its key.
+# The statements after the creation of t, after which no Parquet object may hold its key. Without compaction, no file is inline.
 FILE_CASES = {
-    "replaced_late": ["CREATE TABLE s WITH (erase_key = 'id') AS TABLE t", *([*REPLACE, ERASE % "t"] if IS_CONTROL else [ERASE % "s", *REPLACE]), *PURGE],
+    "replaced_late": ["CREATE TABLE s WITH (erase_key = 'id', auto_compaction = false) AS TABLE t", *([*REPLACE, ERASE % "t"] if IS_CONTROL else [ERASE % "s", *REPLACE]), *PURGE],
     "dropped_late": ["ALTER TABLE t RENAME TO old", "CREATE TABLE t (LIKE old INCLUDING ALL)", "INSERT INTO t TABLE old", ERASE % "t",
                      *(["DROP TABLE old", *PURGE] if IS_CONTROL else [*PURGE, "DROP TABLE old"]), "VACUUM t"],
 }
@@ -71,7 +71,7 @@ def check_history() -> None:
         for name, statements in FILE_CASES.items():
             key = f"key_of_{name}"
             connection.execute(f"CREATE SCHEMA {name}; SET search_path = {name}")
-            connection.execute(f"CREATE TABLE t WITH (erase_key = 'id') AS SELECT '{key}' AS id")
+            connection.execute(f"CREATE TABLE t WITH (erase_key = 'id', auto_compaction = false) AS SELECT '{key}' AS id")
             for statement in statements:
                 connection.execute(statement.format(key=key))
             if any(path.endswith(".parquet") for path in find_files_with(directory / "store", key)):

@@ -24,6 +24,9 @@ public final class InlineFiles {
   private static final long MAX_WAREHOUSE_BYTES =
       Math.min(Runtime.getRuntime().maxMemory() / 64, 64 << 20);
 
+  /** Every checkpoint repeats the live inline files, and there is one for each 1,000 entries. */
+  private static final long MAX_AGE_ENTRIES = 5000;
+
   private InlineFiles() {}
 
   /**
@@ -50,9 +53,13 @@ public final class InlineFiles {
         MAX_STATEMENT_BYTES);
   }
 
-  /** Returns whether compaction should also rewrite inline files that are not worth a merge. */
-  public static boolean needsFlush(Snapshot snapshot) {
-    return measureSnapshot(snapshot) > MAX_WAREHOUSE_BYTES / 2;
+  /**
+   * Returns the sequence up to which compaction also rewrites the inline files that are not worth a
+   * merge.
+   */
+  public static long computeFlushSequence(Snapshot snapshot) {
+    return snapshot.getSequence()
+        - (measureSnapshot(snapshot) > MAX_WAREHOUSE_BYTES / 2 ? 0 : MAX_AGE_ENTRIES);
   }
 
   public static long measureChange(Change change) {

@@ -86,6 +86,7 @@ public final class LogMaintenance {
 
   /** Also removes from the log the rows of the expired history of {@code tableId}. */
   public void redactTable(long tableId) {
+    membership.requireAdmission();
     StoreCalls.run(() -> LogRedactor.redactTables(log, summaries, Set.of(tableId)));
   }
 

@@ -38,10 +38,10 @@ final class CompactionPolicy {
    * @param idleSequence a partition with no newer file is no longer being written, and merges even
    *     two files
    * @param overdueFiles files that must be rewritten to purge their deleted rows
-   * @param flushesInlineFiles whether to rewrite every inline file
+   * @param flushSequence every inline file that was added by then is rewritten
    */
   static List<List<FileVersion>> chooseAutomaticGroups(
-      TableState table, long idleSequence, Set<Long> overdueFiles, boolean flushesInlineFiles) {
+      TableState table, long idleSequence, Set<Long> overdueFiles, long flushSequence) {
     int targetRows = table.getDefinition().getProperty(TableProperty.TARGET_FILE_ROWS);
     boolean merges = table.getDefinition().getProperty(TableProperty.AUTO_COMPACTION);
     List<List<FileVersion>> groups = new ArrayList<>();
@@ -55,7 +55,7 @@ final class CompactionPolicy {
       }
       List<FileVersion> flushedFiles = new ArrayList<>();
       for (FileVersion version : partition.subList(mergedCount, partition.size())) {
-        if (flushesInlineFiles
+        if (version.dataSequence() <= flushSequence
             && version.file().inlineContent() != null
             && flushedFiles.size() < MAX_FILES_PER_GROUP) {
           flushedFiles.add(version);

@@ -109,7 +109,7 @@ public final class Compactor {
 
   /** Returns how many files automatic compaction would rewrite now, if every partition is busy. */
   public static int countFilesToCompact(TableState table) {
-    return CompactionPolicy.chooseAutomaticGroups(table, 0, Set.of(), false).stream()
+    return CompactionPolicy.chooseAutomaticGroups(table, 0, Set.of(), 0).stream()
         .mapToInt(List::size)
         .sum();
   }
@@ -248,7 +248,7 @@ public final class Compactor {
             table,
             idleSequence,
             overdueFileIds,
-            InlineFiles.needsFlush(commits.getLastKnownSnapshot()));
+            InlineFiles.computeFlushSequence(commits.getLastKnownSnapshot()));
     compactGroups(
         table.getDefinition(),
         removeDelayedGroups(tableId, keepLayout(groups), nowMillis),

@@ -120,6 +120,17 @@ class InlineFileTest extends InProcessClusterTest {
         "SELECT count(*), count(DISTINCT md5(payload)) FROM t", statementCount + " 1");
   }
 
+  @Test
+  void compactionFlushesOldInlineFile() {
+    first.execute("INSERT INTO t VALUES (1, 'a')");
+    assertThat(queryFiles("bool_and(is_inline)")).isEqualTo("t");
+    for (int entryCount = 0; entryCount < 5000; entryCount++) {
+      first.execute("COMMENT ON TABLE t IS '%d'".formatted(entryCount));
+    }
+    Concurrency.waitUntil("the file is stored", () -> queryFiles("bool_or(is_inline)").equals("f"));
+    assertDurableResult(ROWS, "1 a");
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

@@ -10,7 +10,7 @@ def check_proof() -> None:
         nodes.start_node("coordinator", 0, directory / "store")
         connection = nodes.connect()
         connection.execute("CREATE TABLE shipments (shipment_id bigint, customer_id bigint, recipient_name text)"
-                           " WITH (erase_key = 'customer_id', index_columns = 'customer_id', purge_deadline_days = 30)")
+                           " WITH (erase_key = 'customer_id', index_columns = 'customer_id', purge_deadline_days = 30, auto_compaction = false)")
         connection.execute("INSERT INTO shipments VALUES (1, 42, 'Recipient A'), (2, 43, 'Recipient B'), (3, 42, 'Recipient A')")
         if not IS_CONTROL:
             connection.execute("CREATE TABLE rebuilt (LIKE shipments INCLUDING ALL)")

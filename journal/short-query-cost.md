@@ -24,7 +24,7 @@ cache would also have to parameterize them, and the optimizer needs their values
 ## One process for a short query
 
 A prototype ran scans in the coordinator's own fragment, with no task on a worker. The table gives the mean of the templates' medians in
-milliseconds, as the range of three alternations. "Heavy" is the slowest instances of the same templates.
+milliseconds, as the range of three alternations. "Heavy" is their instances with the longest time range.
 
 | Scans on the coordinator | 2 workers | 2 workers, heavy | 12 workers | 12 workers, heavy |
 |---|---|---|---|---|

@@ -167,7 +167,7 @@ public final class Coercions {
 
   /** Returns whether {@code type} is a date, a time or a timestamp, or has one within it. */
   public static boolean isDateTime(Type type) {
-    return TypeCategory.of(type.kind()) == TypeCategory.DATETIME
+    return TypeCategory.DATETIME.contains(type.kind())
         || type.getChildren().stream().anyMatch(child -> isDateTime(child.type()));
   }
 

@@ -54,6 +54,11 @@ enum TypeCategory {
     return of(kind).kinds.getLast() == kind;
   }
 
+  /** Unlike {@link #of}, this accepts the kinds that occur only in optimized plans. */
+  boolean contains(TypeKind kind) {
+    return kinds.contains(kind);
+  }
+
   int getRank(TypeKind kind) {
     return kinds.indexOf(kind);
   }

@@ -95,6 +95,20 @@ class AutomaticViewTest extends ViewTestBase {
         .isEqualTo(filledCount + PARTITION_COUNT);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "floor(extract(epoch FROM moment AT TIME ZONE 'UTC') / 60) * 60",
+        "round(site / 7.0 * day, 2)",
+        "site / 7.0"
+      })
+  void groupsByInexactArithmetic(String key) {
+    createEvents("day");
+    String query =
+        "SELECT " + key + ", count(*), sum(amount / 3) FROM events WHERE kind = 'k1' GROUP BY 1";
+    IntStream.range(0, 2 * USE_COUNT).forEach(_ -> assertSameAnswer(client, query));
+  }
+
   @Test
   void rejectsAColumnWithManyValues() {
     createEvents("");

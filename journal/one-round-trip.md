@@ -48,3 +48,19 @@ the leader now waits for up to three quarters of an append, until nine tenths of
 
 The first rule kept waiting whenever 60% of them came. In `BatchCollectorTest`, that raised the mean latency of 200 independent commits a second from 75 ms to 83 ms, since steady arrivals reach that share too.
 Now the arrivals must also be twice as frequent as during the append, or ever fewer batches wait. The cost is below 5% from 5 to 1,000 commits a second.
+
+## What each change gains
+
+`pgbench` ran point statements on a table of 50,000 rows, with 2 coordinators, 1 worker and the simulated store (20 ms reads, 50 ms writes). Clusters with one path switched off by `--disabled-fast-paths`
+alternated with one that had all. The figures are those of the last three rounds, and the deleted rows matched the acknowledged statements in each.
+The machine had four to nine runnable threads for each core, so only the differences in round trips are reliable.
+
+| Path | Measure | Off | On |
+|---|---|--:|--:|
+| `REPORT_BARRIER` | One client's SELECT, mean in ms | 33, 32, 32 | 3.9, 3.0, 1.7 |
+| `CONCURRENT_TAIL_CHECK` | One client's DELETE, mean in ms | 122, 97, 101 | 89, 74, 72 |
+| `COMMIT_DELAY` | DELETEs a second from 50 clients | 201, 238, 244 | 166, 230, 259 |
+| `COMMIT_DELAY` | The same from 16 clients on two cores | 114, 116, 110 | 102, 120, 126 |
+
+So these runs show no gain from the delay. Under that load the clients probably returned later than the leader waits. Its gain is shown only in simulated time, where the latency of 50 clients in a loop falls from
+over 1.7 appends to under 1.3. Under the same load, a quarter to two fifths of the read barriers waited 5 ms for a report, and so probed the store too.

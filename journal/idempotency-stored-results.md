@@ -62,3 +62,9 @@ the store holds about the second size above, not the first.
 
 `bench mixed --keys` at small scale, with 8 times the writes for 40 s, had no wrong answer. Its commit p50 was 37 ms with 216 refusals, and that of
 c25ce429 28 ms with 117. These single runs differ in other commits, in their stores and in the machine's load, so the cost of this change is not known.
+
+## A rerun that overlaps its first run
+
+At first every such rerun failed with 40001. But a client that loses its connection usually reruns while the first commit is still being written. A write that has not
+executed now becomes a retry, and a commit succeeds if its client has received exactly the stored results. The first version forgot that this commit is a repeated batch,
+and applied a keyless write behind it twice. An existing protocol test caught that.

@@ -399,7 +399,24 @@ final class LaterErasures {
       addUnprovenCause(table, "was dropped, with its tombstones");
     } else if (ErasureRetention.mayOmitDroppedTables(newer)) {
       addUnprovenCause(table, "was dropped, and its erasures are no longer known");
+    } else if (hasDomainWithFirstErasure()) {
+      addUnprovenCause(
+          table, "was dropped, and may have joined an erase domain before its first erasure");
     }
+  }
+
+  /**
+   * A table that joins a domain without tombstones gets no batch, so its drop leaves no record of
+   * that.
+   */
+  private boolean hasDomainWithFirstErasure() {
+    DomainIndex later = new DomainIndex(newer);
+    return later.listDomains().stream()
+        .anyMatch(
+            domain ->
+                later.countTombstones(TableKeys.listTombstoneSets(domain)) > 0
+                    && new DomainIndex(saved).countTombstones(List.of(TableKeys.getOwnSet(domain)))
+                        == 0);
   }
 
   /**

@@ -104,6 +104,10 @@ class LaterErasuresTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "SELECT 1|" + JOIN_DOMAIN + "DROP TABLE t;" + ERASE_DOMAIN,
+        CREATE_DOMAIN
+            + "ERASE FROM DOMAIN d WHERE VALUE = 1|ALTER TABLE t SET (erase_domain = 'd'); DROP TABLE t;"
+            + ERASE_DOMAIN,
         CREATE_DOMAIN
             + "|CREATE TABLE u (LIKE t) WITH (erase_key = 'customer', erase_domain = 'd'); DROP TABLE t; ALTER TABLE u RENAME TO t;"
             + ERASE_DOMAIN,

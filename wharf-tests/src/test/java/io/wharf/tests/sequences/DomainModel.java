@@ -62,6 +62,14 @@ final class DomainModel {
     }
   }
 
+  /**
+   * A member whose name passes to another table becomes a copy, even if its transaction declared
+   * it.
+   */
+  void recordReplacement(TableModel table) {
+    uncommittedDeclarations.values().removeIf(table::equals);
+  }
+
   boolean isFormerName(String name) {
     return formerNames.contains(name);
   }

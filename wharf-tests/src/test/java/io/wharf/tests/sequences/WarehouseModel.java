@@ -54,6 +54,10 @@ final class WarehouseModel {
       }
     }
     holders.forEach(holder -> domain.recordName(holder.name(), holder.table()));
+    holders.stream()
+        .filter(
+            holder -> !holder.table().equals(tables.getOrDefault(holder.name(), holder.table())))
+        .forEach(holder -> domain.recordReplacement(holder.table()));
     domain.applyCommit(tables);
     erasedNames.applyCommit(tables);
     holders.forEach(this::applyReplacement);

@@ -72,7 +72,7 @@ final class BatchRunner {
         length = Math.min(length, executions.size() - results.size());
       }
       if (length > 1) {
-        scope = scope.includeRecordedChanges();
+        scope = scope.keepSnapshot();
       }
     }
     return results;
@@ -122,7 +122,7 @@ final class BatchRunner {
     for (int number = 0; number < rounds.size(); number++) {
       List<Integer> indexes = rounds.get(number);
       if (number > 0) {
-        scope = scope.includeRecordedChanges();
+        scope = scope.keepSnapshot();
       }
       BoundBatch round =
           indexes.size() == executions.size()

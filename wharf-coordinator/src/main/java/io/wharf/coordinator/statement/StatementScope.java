@@ -54,13 +54,8 @@ record StatementScope(
     return withCatalog(catalog().withSnapshot(transactions().beginStatement(true)));
   }
 
-  /** Returns this scope with the changes that its statement has recorded in the transaction. */
-  StatementScope includeRecordedChanges() {
-    return withCatalog(catalog().withSnapshot(transactions().beginStatement(false)));
-  }
-
   /**
-   * Like {@link #includeRecordedChanges}, without a move to a newer snapshot and its validation.
+   * Returns this scope with its statement's recorded changes, without a move to a newer snapshot.
    */
   StatementScope keepSnapshot() {
     Transaction transaction = transactions().getTransaction();

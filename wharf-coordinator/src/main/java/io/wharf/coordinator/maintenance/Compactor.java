@@ -479,7 +479,8 @@ public final class Compactor {
   private RewriteResult runRewrite(FileVersion lastInput, Supplier<RewriteResult> rewrite) {
     ReadWriteLock lock =
         rewriteLocks.computeIfAbsent(
-            scheduler.groupByOwner(List.of(lastInput)).keySet(), _ -> new ReentrantReadWriteLock());
+            Set.copyOf(scheduler.groupByOwner(List.of(lastInput)).keySet()),
+            _ -> new ReentrantReadWriteLock());
     try {
       return callLocked(lock.readLock(), rewrite);
     } catch (WharfException e) {

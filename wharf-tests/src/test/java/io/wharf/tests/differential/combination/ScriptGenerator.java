@@ -32,7 +32,6 @@ final class ScriptGenerator {
         register(3, TRANSACTION, new SchemaChange()),
         register(1, TRANSACTION, new LayoutChange()),
         register(1, TRANSACTION, new PrunedJoin()),
-        register(2, TRANSACTION, new UncachedTopRows()),
         register(3, TRANSACTION, new Erasure()),
         register(2, TRANSACTION, new Restoration()),
         register(3, TRANSACTION, new TimeTravel()),
@@ -80,6 +79,10 @@ final class ScriptGenerator {
       for (int count = 0; count < 3; count++) {
         BulkInsert.addInsert(script, table);
       }
+      // Only the first read finds no column in the caches. Tied rows are equal.
+      script.add(
+          "SELECT id, u, w, p, l FROM %s ORDER BY 1 DESC, 2, 3, 4, 5 LIMIT 5 OFFSET 2"
+              .formatted(table.name));
     }
     for (int count = 0; count < OPERATION_COUNT; count++) {
       if (count % OPERATIONS_PER_MARK == 0) {

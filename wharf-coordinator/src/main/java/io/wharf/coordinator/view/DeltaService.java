@@ -13,7 +13,6 @@ import io.wharf.protocol.view.ViewMessages;
 import io.wharf.rpc.Acknowledgement;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.schema.Field;
-import io.wharf.sql.collection.Lists;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.ScanVersion;
 import io.wharf.storage.file.FileVersion;
@@ -369,27 +368,39 @@ final class DeltaService implements ViewRegistry.DeltaSource {
             listFields(deltasByView.keySet()),
             changes,
             jobs.stream().map(Job::captured).filter(Objects::nonNull).toList());
+    // Queries wait for these deltas as soon as the write has committed, so the views run
+    // concurrently.
+    List<CompletableFuture<Void>> computations = new ArrayList<>();
     deltasByView.forEach(
-        (view, deltas) -> {
-          try {
-            List<ChangeKey> keys = List.copyOf(deltas.keySet());
-            // A write or a query waits for these, so the priority is not BACKGROUND.
-            Iterator<StateDelta> results =
-                createRunner(view, first, Priority.INTERACTIVE, ChangeScanner.TIMEOUT)
-                    .aggregateChanges(
-                        Lists.mapAll(keys, key -> requireNonNull(rows.get(key))), maxBytes)
-                    .iterator();
-            deltas
-                .values()
-                .forEach(
-                    futures -> {
-                      Optional<StateDelta> result = Optional.of(results.next());
-                      futures.forEach(future -> future.complete(result));
-                    });
-          } catch (RuntimeException e) {
-            ViewRuntime.logFailure(LOGGER, "compute a delta", view, e);
-          }
-        });
+        (view, deltas) ->
+            computations.add(
+                CompletableFuture.runAsync(
+                    () -> aggregateRows(view, first, rows, deltas), Thread::startVirtualThread)));
+    computations.forEach(runtime.clock()::join);
+  }
+
+  private void aggregateRows(
+      View view,
+      Job job,
+      Map<ChangeKey, ChangeScanner.Rows> rows,
+      Map<ChangeKey, List<CompletableFuture<Optional<StateDelta>>>> deltas) {
+    try {
+      Iterator<StateDelta> results =
+          createRunner(view, job, Priority.INTERACTIVE, ChangeScanner.TIMEOUT)
+              .aggregateChanges(
+                  deltas.keySet().stream().map(key -> requireNonNull(rows.get(key))).toList(),
+                  maxBytes)
+              .iterator();
+      deltas
+          .values()
+          .forEach(
+              futures -> {
+                Optional<StateDelta> result = Optional.of(results.next());
+                futures.forEach(future -> future.complete(result));
+              });
+    } catch (RuntimeException e) {
+      ViewRuntime.logFailure(LOGGER, "compute a delta", view, e);
+    }
   }
 
   /** Returns the fields that {@code views} read of their aggregated table, ordered by id. */

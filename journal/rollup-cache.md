@@ -1,5 +1,7 @@
 # The rollup cache
 
+This cache has been replaced by [materialized views](materialized-views.md).
+
 ## Problem
 
 With the [per-file cache](result-cache.md), a repeated query costs workers little, but still sends a task to each

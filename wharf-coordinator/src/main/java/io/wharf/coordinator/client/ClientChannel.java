@@ -47,9 +47,18 @@ public interface ClientChannel {
 
   /**
    * Returns a test of whether the message that is being processed, when the test is called, had
-   * already arrived at this call.
+   * already been decoded at this call. It never holds for a message that was sent later.
    */
   default BooleanSupplier markReceivedMessages() {
+    return () -> false;
+  }
+
+  /**
+   * Like {@link #markReceivedMessages}, but the test holds for every message that has begun to
+   * arrive, decoded or not. While the connection's queue is full, it can hold for later ones too.
+   * Waits for a read of the socket.
+   */
+  default BooleanSupplier markArrivedMessages() {
     return () -> false;
   }
 

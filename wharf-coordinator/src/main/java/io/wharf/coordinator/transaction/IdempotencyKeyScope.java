@@ -95,7 +95,7 @@ public final class IdempotencyKeyScope {
    * resent.
    */
   void beginRepeatedBatch() {
-    continuesRepeatedBatch = channel.markReceivedMessages();
+    continuesRepeatedBatch = channel.markArrivedMessages();
     hasJustBegunBatch = true;
   }
 

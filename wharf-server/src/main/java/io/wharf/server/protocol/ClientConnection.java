@@ -139,7 +139,8 @@ final class ClientConnection {
   }
 
   private void runSession(String user, Map<String, String> parameters) {
-    SessionChannel sessionChannel = new SessionChannel(queue, memory, writer);
+    SessionChannel sessionChannel =
+        new SessionChannel(queue, memory, writer, () -> decoder.markArrivedMessages(channel));
     try (ClientSession session = sessions.openSession(user, parameters, sessionChannel);
         QueryProcessor processor = new QueryProcessor(session, sessionChannel, writer)) {
       writer.setCancellationCheck(session::throwIfCanceled);

@@ -2,8 +2,10 @@ package io.wharf.server.protocol;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.nio.AbstractNioChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
@@ -15,6 +17,9 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +36,11 @@ final class FrameDecoder extends ByteToMessageDecoder {
   private static final int SSL_REQUEST_CODE = 80877103;
   private static final int GSS_REQUEST_CODE = 80877104;
   private static final int MAX_UNAUTHENTICATED_MESSAGE_BYTES = 10_000;
+  private static final int HEADER_BYTES = 5;
+
+  /** Exceeds any receive buffer, so that later bytes had not arrived when a read began. */
+  private static final int MAX_ARRIVED_BYTES = 64 << 20;
+
   private static final String MESSAGE_TYPES = "BCDEFHPQSXcdfp";
   private static final Logger LOG = LoggerFactory.getLogger(FrameDecoder.class);
 
@@ -46,6 +56,10 @@ final class FrameDecoder extends ByteToMessageDecoder {
   private int receivedLength;
   private MemoryCharge charge = MemoryCharge.NONE;
   private int bytesToDiscard;
+  private long inputByteCount;
+
+  /** Null unless a mark awaits the number of arrived messages, which a full queue hides. */
+  private @Nullable AtomicLong pendingArrivedCount;
 
   FrameDecoder(
       InboundQueue queue,
@@ -67,12 +81,63 @@ final class FrameDecoder extends ByteToMessageDecoder {
     queue.setResumeAction(() -> context.executor().execute(() -> resumeReading(context)));
   }
 
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+    inputByteCount += ((ByteBuf) message).readableBytes();
+    super.channelRead(context, message);
+  }
+
+  /**
+   * Returns a test of whether any byte of the last taken message had reached the socket of {@code
+   * channel} at this call. If the queue is full, the test also holds for the messages that arrive
+   * until the socket is next empty. Blocks, so it must not be called on the event loop.
+   */
+  BooleanSupplier markArrivedMessages(Channel channel) {
+    AtomicLong arrivedCount = new AtomicLong(Long.MAX_VALUE);
+    Runnable count =
+        () -> {
+          pendingArrivedCount = arrivedCount;
+          countArrivedMessages(channel);
+        };
+    try {
+      channel.eventLoop().submit(count).awaitUninterruptibly();
+    } catch (RejectedExecutionException e) {
+      LOG.debug("the event loop has stopped, so no further message arrives", e);
+    }
+    return () -> queue.getTakenCount() <= arrivedCount.get();
+  }
+
+  /** Reads the socket until it is empty, and sets the pending count unless the queue fills. */
+  private void countArrivedMessages(Channel channel) {
+    AtomicLong arrivedCount = pendingArrivedCount;
+    if (arrivedCount == null) {
+      return;
+    }
+    long maxByteCount = inputByteCount + MAX_ARRIVED_BYTES;
+    long previousByteCount;
+    do {
+      if (queue.isFull() || !channel.isActive()) {
+        return;
+      }
+      previousByteCount = inputByteCount;
+      // Channel.read() would only register an interest with the selector.
+      ((AbstractNioChannel) channel).unsafe().read();
+    } while (inputByteCount > previousByteCount && inputByteCount < maxByteCount);
+    // A whole header stays undecoded only if the queue was full, and resumeReading then follows.
+    if (actualReadableBytes() < HEADER_BYTES) {
+      boolean hasPartialMessage = body != null || actualReadableBytes() > 0;
+      arrivedCount.set(queue.getAddedCount() + (hasPartialMessage ? 1 : 0));
+      pendingArrivedCount = null;
+    }
+  }
+
   /** The bytes that were left undecoded come first, and may fill the queue again. */
   private void resumeReading(ChannelHandlerContext context) {
     try {
       channelRead(context, Unpooled.EMPTY_BUFFER);
       discardSomeReadBytes();
       context.channel().config().setAutoRead(!queue.isFull());
+      countArrivedMessages(context.channel());
     } catch (Exception e) {
       exceptionCaught(context, e);
     }
@@ -94,7 +159,7 @@ final class FrameDecoder extends ByteToMessageDecoder {
         bytesToDiscard -= byteCount;
       } else if (body != null) {
         readBody(context, input, body);
-      } else if (input.readableBytes() >= (startupReceived ? 5 : 4)) {
+      } else if (input.readableBytes() >= (startupReceived ? HEADER_BYTES : 4)) {
         readHeader(input);
         if (tryReserveBody()) {
           readBody(context, input, new byte[Math.min(bodyLength, input.readableBytes())]);

@@ -25,6 +25,7 @@ final class SessionChannel implements ClientChannel {
   private final InboundQueue queue;
   private final ClientMemory memory;
   private final MessageWriter writer;
+  private final Supplier<BooleanSupplier> arrivalMarker;
   private final Map<String, ParsedStatement> statements = new ConcurrentHashMap<>();
   private final Map<String, Portal> portals = new HashMap<>();
   private long portalCount;
@@ -32,7 +33,12 @@ final class SessionChannel implements ClientChannel {
   private volatile @Nullable CopyInStream copyIn; // Null outside COPY FROM STDIN.
   private volatile @Nullable WharfException terminationCause; // Null unless terminated.
 
-  SessionChannel(InboundQueue queue, ClientMemory memory, MessageWriter writer) {
+  SessionChannel(
+      InboundQueue queue,
+      ClientMemory memory,
+      MessageWriter writer,
+      Supplier<BooleanSupplier> arrivalMarker) {
+    this.arrivalMarker = arrivalMarker;
     this.memory = memory;
     this.queue = queue;
     this.writer = writer;
@@ -101,6 +107,11 @@ final class SessionChannel implements ClientChannel {
   public BooleanSupplier markReceivedMessages() {
     long receivedCount = queue.getAddedCount();
     return () -> queue.getTakenCount() <= receivedCount;
+  }
+
+  @Override
+  public BooleanSupplier markArrivedMessages() {
+    return arrivalMarker.get();
   }
 
   @Override

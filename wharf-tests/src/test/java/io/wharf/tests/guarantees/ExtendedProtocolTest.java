@@ -196,6 +196,32 @@ class ExtendedProtocolTest extends InProcessClusterTest {
     assertDurableResult("SELECT count(*), sum(v) FROM t", "4 0");
   }
 
+  /** The padding fills the session's queue, so the remainder is not decoded before the result. */
+  @ParameterizedTest
+  @CsvSource({"'INSERT INTO t VALUES (4, 0)', 'SET, INSERT 0 1'", "DELETE FROM t, 55000"})
+  void refusesRemainderThatHasArrivedButIsNotDecoded(String write, String result)
+      throws IOException {
+    String setKey = "SET LOCAL wharf.idempotency_key = '%s'; ".formatted(getSchemaName());
+    InProcessCluster.Pause pause = cluster.pauseNextCall(InProcessCluster.StoreCall::appendsToLog);
+    CompletableFuture<String> firstRun =
+        first.startExecution(setKey + "INSERT INTO t VALUES (4, 0)");
+    pause.awaitCall();
+    writeMessage('Q', setKey + write);
+    writeMessage('Q', "RESET TimeZone" + " ".repeat(1 << 20));
+    writeMessage('Q', INCREMENT);
+    output.flush();
+    Concurrency.waitUntil(
+        "both runs are committing",
+        () ->
+            second.queryLong("SELECT count(*) FROM system.queries WHERE phase = 'committing'")
+                == 2);
+    pause.resume();
+    assertThat(firstRun.join()).isEqualTo(SqlClient.SUCCESS);
+    assertThat(readUntil('Z')).endsWith(result);
+    assertThat(readUntil('Z') + "; " + readUntil('Z')).isEqualTo("RESET; 55000");
+    assertDurableResult("SELECT count(*), sum(v) FROM t", "4 0");
+  }
+
   /** The client would resend the whole batch. */
   @Test
   void refusesRemainderOfBatchWhoseKeyedTransactionFailed() throws IOException {

@@ -49,4 +49,17 @@ To give each transaction a change, the runner created a view just before COMMIT,
 | ERASE and then RESTORE of a dropped table, in one transaction | The restored table had the key |
 | A replaced table is moved to one of its own reserved names | That name became free when the table was dropped |
 
-One report was the model's fault. `CREATE TABLE ... LIKE` is deliberately serialized before an overlapping ERASE, and the model had assumed the order of the commits.
+Three kinds of report were the model's fault. `CREATE TABLE ... LIKE` is deliberately serialized before an overlapping ERASE, and the model had assumed the order of the commits. The model also moved all names of a live table to one that took a name which it had lost earlier,
+and it expected a replaced member of an erase domain to protect its new name.
+
+## The long run
+
+It ran 102,500 sequences, on five successive builds, because the fixes and the generator changed meanwhile. No single build has run 100,000.
+
+| Sequences | Build | Reports |
+|--:|---|---|
+| 60,000 | Before the last two fixes | The findings above, and faults of the model. None was a doubled file |
+| 30,000 | With all fixes and erase domains | 4, all of the model's fault about a replaced member |
+| 12,500 | 5404cf0d, with the corrected model | None |
+
+The 25 shrunk scripts that we kept all pass at 5404cf0d.

@@ -41,3 +41,14 @@ About 10% less CPU costs 5% more storage, so pages stay. The update was not prof
 
 182 million rows on two cores has production's density, but lookups, writes and JIT compilation do not shrink with the table. From a cold start at 40 queries/s, on a machine that other work
 saturated, that cluster refused most statements for five minutes. Use the full `dense` scale.
+
+## The dense scale
+
+Single runs of the `dense` command in [benchmarks.md](../docs/benchmarks.md#comparing-engines), at 57597e45, before materialized views and inline files. Its warm-up is 20 s, so the caches are cold at the start.
+
+| | Dashboard p50; p99, ms | p99 of the first and the last two 10 s windows | D7 p50 | MERGE, s | Refused reads | Wrong answers |
+|---|--:|--:|--:|--:|--:|--:|
+| Plain | 14; 12,648 | 26,132; 500, 223 | 326 | 46 | 104 | 0 of 5,357 |
+| Clustered | 15; 6,664 | 23,724; 446, 431 | 284 | 72 | 148 | 0 of 6,561 |
+
+The host delayed the plain run. c25ce429 was stopped after 165 s with its MERGE still running, at a p50 of 56 ms and a p99 of 13,181 ms, unchecked. None of these runs was profiled.

@@ -1,4 +1,5 @@
 """A copy that is dropped after the purge keeps its files. No other dropped table does, whatever its names."""
+import itertools
 import shutil
 
 from _clock import restart_coordinator
@@ -21,9 +22,9 @@ CASES = {
 ERASE = "ERASE FROM %s WHERE id = '{key}'"
 PURGE = ["OPTIMIZE t PURGE", "VACUUM t", "VACUUM DROPPED"]
 REPLACE = ["DROP TABLE t", "ALTER TABLE s RENAME TO t"]
-# The statements after the creation of t, after which no Parquet object may hold its key. Without compaction, no file is inline.
+# The statements after the creation of t, after which no object may hold its key. With auto_compaction, the files are in the log.
 FILE_CASES = {
-    "replaced_late": ["CREATE TABLE s WITH (erase_key = 'id', auto_compaction = false) AS TABLE t", *([*REPLACE, ERASE % "t"] if IS_CONTROL else [ERASE % "s", *REPLACE]), *PURGE],
+    "replaced_late": ["CREATE TABLE s WITH ({options}) AS TABLE t", *([*REPLACE, ERASE % "t"] if IS_CONTROL else [ERASE % "s", *REPLACE]), *PURGE],
     "dropped_late": ["ALTER TABLE t RENAME TO old", "CREATE TABLE t (LIKE old INCLUDING ALL)", "INSERT INTO t TABLE old", ERASE % "t",
                      *(["DROP TABLE old", *PURGE] if IS_CONTROL else [*PURGE, "DROP TABLE old"]), "VACUUM t"],
 }
@@ -68,13 +69,14 @@ def check_history() -> None:
             connection.execute("RESET wharf.ignore_erasures")
             if not is_hidden or (is_readable and not is_retained):
                 failed_names.append(name)
-        for name, statements in FILE_CASES.items():
-            key = f"key_of_{name}"
+        for (case, statements), is_inline in itertools.product(FILE_CASES.items(), (False, True)):
+            name = ("inline_" if is_inline else "") + case
+            key, options = f"key_of_{name}", f"erase_key = 'id', auto_compaction = {str(is_inline).lower()}"
             connection.execute(f"CREATE SCHEMA {name}; SET search_path = {name}")
-            connection.execute(f"CREATE TABLE t WITH (erase_key = 'id', auto_compaction = false) AS SELECT '{key}' AS id")
+            connection.execute(f"CREATE TABLE t WITH ({options}) AS SELECT '{key}' AS id")
             for statement in statements:
-                connection.execute(statement.format(key=key))
-            if any(path.endswith(".parquet") for path in find_files_with(directory / "store", key)):
+                connection.execute(statement.format(key=key, options=options))
+            if find_files_with(directory / "store", key):
                 failed_names.append(name)
         if is_key_logged_beside_damaged_file(nodes):
             failed_names.append("damaged")

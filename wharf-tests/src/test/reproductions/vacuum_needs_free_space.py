@@ -43,8 +43,9 @@ def check_vacuum() -> None:
     with create_directory() as directory, Nodes(directory) as nodes:
         store, quota_file = directory / "store", directory / "quota"
         connection = start_preloaded_coordinator(nodes, LIBRARY_SOURCE, STORE=str(store), QUOTA_FILE=str(quota_file))
-        connection.execute("CREATE TABLE t WITH (partitioning = 'id') AS SELECT generate_series(1, 30) AS id")
+        connection.execute("CREATE TABLE t WITH (partitioning = 'id', auto_compaction = false) AS SELECT generate_series(1, 30) AS id")
         connection.execute("DROP TABLE t")
+        expect_equal(len(list(store.rglob("*.parquet"))), 30, "files before the VACUUM")
         file_count = sum(path.is_file() for path in store.rglob("*"))
         quota_file.write_bytes(bytes(file_count + (100 if IS_CONTROL else 0)))
         expect_equal(get_sqlstate(connection, "VACUUM RETAIN '0 seconds'"), None, "SQLSTATE of VACUUM on a full store")

@@ -66,6 +66,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -81,6 +82,7 @@ class PurgeTest {
   private static final long CUSTOMER = 0x7123456789abcdefL;
 
   private static final String NAME = "zzPrivateName";
+  private static final Pattern INLINE_FILE = Pattern.compile("PAR1.*?PAR1", Pattern.DOTALL);
 
   private @TempDir Path directory;
   private InProcessCluster cluster;
@@ -183,6 +185,29 @@ class PurgeTest {
     client.execute("VACUUM t");
 
     assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("purged");
+    assertThat(findTraces()).isEmpty();
+  }
+
+  /** The erased key is no bound, and its encoding hides it from a search for bytes. */
+  @Test
+  void purgeLeavesNoTraceOfInlineFile() throws IOException {
+    client.execute(
+        "DROP TABLE t",
+        "VACUUM DROPPED",
+        "CREATE TABLE t (customer bigint) WITH (erase_key = 'customer')",
+        "INSERT INTO t SELECT %d + n FROM generate_series(-500, 500) n".formatted(CUSTOMER));
+    CommitLog log = StoreAudit.openLog(cluster.store);
+    log.getLogStore().writeCheckpoint(log.getLatest());
+    String slotName = StoreAudit.getSlotName(cluster.store, log.getLatest().getSequence());
+    assertThat(containsValue(cluster.store.getExisting(slotName))).isFalse();
+    assertThat(findTraces())
+        .contains(
+            slotName, LogStore.CHECKPOINT_PREFIX + LogStore.pad(log.getLatest().getSequence()));
+
+    client.execute("ERASE FROM t WHERE customer = " + CUSTOMER, "OPTIMIZE t PURGE", "VACUUM t");
+
+    assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("purged");
+    assertThat(client.queryLong("SELECT count(*) FROM t")).isEqualTo(1000);
     assertThat(findTraces()).isEmpty();
   }
 
@@ -629,7 +654,9 @@ class PurgeTest {
     for (String name : names) {
       byte[] content = requireNonNull(cluster.store.get(name));
       if (containsValue(content)
-          || (name.endsWith(".parquet") && containsDecodedValue(name, content))
+          || (name.endsWith(".parquet")
+              ? containsDecodedValue(name, content)
+              : containsInlineValue(name, content))
           || (name.endsWith(".span") && mayIndexValue(name))
           || (name.endsWith(".index") && !names.contains(name.replace(".index", ".parquet")))) {
         traces.add(name);
@@ -679,6 +706,14 @@ class PurgeTest {
       }
     }
     return true;
+  }
+
+  /** Decodes the Parquet files that an entry, a manifest or a checkpoint holds. */
+  private static boolean containsInlineValue(String name, byte[] content) {
+    return INLINE_FILE
+        .matcher(new String(content, ISO_8859_1))
+        .results()
+        .anyMatch(file -> containsDecodedValue(name, file.group().getBytes(ISO_8859_1)));
   }
 
   private static boolean containsDecodedValue(String name, byte[] content) {

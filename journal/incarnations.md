@@ -34,11 +34,12 @@ proof, and the mode can be changed by rolling restarts under the same argument.
 Formats 1 to 3 list no incarnation. An upgrade is a full stop, so their address lists are ignored and the first coordinator is admitted at once,
 as in a new or restored warehouse.
 
-## The remaining limit
+## The limit that remained at first
 
 A coordinator that awaits its first admission and reaches no witness reads from the store. It cannot tell whether the last entry was acknowledged, so
 it must show it. If that entry's writer never learned the result, and all old coordinators have lost the store, their later reads miss this
 unacknowledged commit. Closing this would end either the reads of the new coordinator, or all reads in an outage that begins during a write.
+[The former was chosen later](bug-unwitnessed-read.md).
 
 ## Simulation
 

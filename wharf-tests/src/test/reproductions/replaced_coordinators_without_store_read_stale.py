@@ -1,10 +1,11 @@
 """Coordinators that reach each other but not the store must miss no commit of a second process at one of their addresses.
 
 They lose the store with a symbolic link, and another node secret cuts the replacement off from them.
-The replacement may refuse a commit while they run, and must accept it once they have exited.
+The replacement must refuse a read and a commit while they run, and accept both once they have exited.
 Control: they keep the store.
 """
-from _store_tools import Nodes, create_directory, fetch_rows, fetch_rows_or_error, try_execute
+from _store_tools import Nodes, create_directory, fetch_rows, fetch_rows_or_error
+from _wire import get_sqlstate
 from harness import IS_CONTROL, expect_equal, run_case
 
 
@@ -29,11 +30,11 @@ def check_replacement() -> None:
             replacement.start_node("coordinator", 0, store, "--bind=127.0.0.2", f"--port={nodes.port + 2}", f"--secret-file={other / 'secret'}")
             replacement.port += 2
             with replacement.connect(0) as new:
-                expected = [(0,)] if try_execute(new, "DROP TABLE t") else [(1,)]
+                expect_equal(get_sqlstate(new, "DROP TABLE t"), "57P03", "SQLSTATE of a commit on the replacement")
+                expect_equal(get_sqlstate(new, query), "57P03", "SQLSTATE of a read on the replacement")
                 rows = fetch_rows_or_error(old, query)
                 if not isinstance(rows, str):
-                    expect_equal(rows, expected, "tables on the replaced coordinator")
-                expect_equal(fetch_rows(new, query), expected, "tables on the replacement")
+                    expect_equal(rows, [(1,)], "tables on the replaced coordinator")
                 nodes.kill_all()
                 new.execute("DROP TABLE IF EXISTS t")
                 expect_equal(fetch_rows(new, query), [(0,)], "tables after the exit of the replaced coordinators")

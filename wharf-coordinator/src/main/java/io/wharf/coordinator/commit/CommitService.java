@@ -151,7 +151,7 @@ public final class CommitService implements AutoCloseable {
     try {
       service.requireAdmission();
     } catch (WharfException e) {
-      LOGGER.warn("serving only reads until this coordinator is admitted: {}", e.getMessage());
+      LOGGER.warn("this coordinator is not admitted yet: {}", e.getMessage());
     }
     service.startTask("admission", HOUSEKEEPING_INTERVAL, service.membership::tryAdmission);
     return service;

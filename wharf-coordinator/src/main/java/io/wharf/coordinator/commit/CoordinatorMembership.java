@@ -74,6 +74,11 @@ final class CoordinatorMembership {
         && (!hasJoined || snapshot.getCoordinators().hasState(self.id(), State.JOINING));
   }
 
+  /** Returns whether {@link JoinOptions#arePreviousStopped} is set and still applies. */
+  boolean arePreviousDeclaredStopped() {
+    return arePreviousStopped && !hasBeenAdmitted;
+  }
+
   /** Tries to have this incarnation admitted, and throws 25006 or the store's error otherwise. */
   void requireAdmission() {
     tryAdmission();
@@ -87,10 +92,16 @@ final class CoordinatorMembership {
           "node %s cannot commit: it was removed from the coordinator list, replaced by another process at its address, or declared stopped",
           self.address());
     }
-    throw WharfException.format(
-        SqlState.READ_ONLY_SQL_TRANSACTION,
-        "coordinator %s cannot commit: none of the previous coordinators answers or has provably exited (%s). Make sure that one of these processes no longer runs, and then run \"wharf declare-stopped --store <store> <incarnation>\"",
+    throw createNoWitnessError(SqlState.READ_ONLY_SQL_TRANSACTION, "commit", known);
+  }
+
+  /** Returns the error of an {@code operation} that needs a witness of {@code known}. */
+  WharfException createNoWitnessError(SqlState sqlState, String operation, Snapshot known) {
+    return WharfException.format(
+        sqlState,
+        "coordinator %s cannot %s: none of the previous coordinators answers or has provably exited (%s). Make sure that one of these processes no longer runs, and then run \"wharf declare-stopped --store <store> <incarnation>\"",
         self.address(),
+        operation,
         known.getCoordinators().listWitnesses().stream()
             .map(witness -> "incarnation %s at %s".formatted(witness.id(), witness.address()))
             .collect(Collectors.joining(", ")));
@@ -106,7 +117,7 @@ final class CoordinatorMembership {
         return;
       }
       if (needsNoLiveWitness(view)
-          || (isJoining && (hasLiveWitness(known) || (arePreviousStopped && !hasBeenAdmitted)))) {
+          || (isJoining && (hasLiveWitness(known) || arePreviousDeclaredStopped()))) {
         logView(
             known, view.admitJoiner(self, hasBeenAdmitted ? view.active() : configuredAddresses));
       } else if (!isJoining) {
@@ -163,14 +174,15 @@ final class CoordinatorMembership {
             .allMatch(other -> other.state() == State.STOPPED);
   }
 
-  private boolean needsNoLiveWitness(Coordinators view) {
+  /** Returns whether no round of reports can complete, with {@code view} or an earlier one. */
+  boolean needsNoLiveWitness(Coordinators view) {
     return !view.allowsReports()
         || view.listWitnesses().stream()
             .anyMatch(witness -> runtime.exitDetector().hasExited(witness.process()));
   }
 
   private boolean hasLiveWitness(Snapshot known) {
-    return awaitSuccess(follower.replicateToWitness(known, _ -> true));
+    return awaitSuccess(follower.replicateToWitness(known));
   }
 
   private boolean awaitSuccess(CompletableFuture<Void> future) {

@@ -26,7 +26,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.Predicate;
 
 /** Exchanges log entries with the other coordinators, and tracks which of them respond. */
 final class LogFollower {
@@ -53,7 +52,6 @@ final class LogFollower {
   private final AtomicBoolean isCatchingUp = new AtomicBoolean();
 
   private volatile CompletableFuture<Void> nextEntry = new CompletableFuture<>();
-  private volatile long lastEntryNanos;
   private volatile boolean hasStoppedReporting;
 
   LogFollower(CommitLog log, CommitRuntime runtime, boolean isProbeOnly) {
@@ -61,7 +59,6 @@ final class LogFollower {
     this.log = log;
     this.transport = runtime.transport();
     this.clock = runtime.clock();
-    lastEntryNanos = clock.getNanos();
     address = transport.getAddress().toString();
     incarnationId = log.getEnvironment().createId();
     storeProbes =
@@ -94,11 +91,6 @@ final class LogFollower {
 
   boolean hasStoppedReporting() {
     return hasStoppedReporting;
-  }
-
-  /** Returns the time since this node applied its newest entry. */
-  long getEntryAgeNanos() {
-    return clock.getNanos() - lastEntryNanos;
   }
 
   /** Returns the other active coordinators. */
@@ -140,7 +132,7 @@ final class LogFollower {
    * Completes once the local log has everything that {@code member} had after this call, and fails
    * if another incarnation replies. The future may complete on a network thread.
    */
-  CompletableFuture<Void> catchUpWith(Incarnation member, boolean acceptsOverdueAppend) {
+  CompletableFuture<Void> catchUpWith(Incarnation member) {
     CompletableFuture<LogReport> reply =
         member.address().equals(address)
             ? CompletableFuture.supplyAsync(this::createReport, Runnable::run)
@@ -148,13 +140,6 @@ final class LogFollower {
     return reply.thenCompose(
         report -> {
           requireIncarnation(member, report.incarnationId());
-          if (report.hasOverdueAppend() && !acceptsOverdueAppend) {
-            throw WharfException.format(
-                SqlState.CANNOT_CONNECT_NOW,
-                "coordinator %s awaits the outcome of log entry %d",
-                member.address(),
-                report.sequence() + 1);
-          }
           // A second process at the address may answer the fetch, with a shorter log.
           return report.sequence() <= log.getLatest().getSequence()
               ? CompletableFuture.completedFuture(null)
@@ -163,16 +148,13 @@ final class LogFollower {
         });
   }
 
-  /**
-   * Completes once a witness of {@code snapshot}, at an address that {@code addressFilter} accepts,
-   * has applied it. Every later read then includes it.
-   */
-  CompletableFuture<Void> replicateToWitness(Snapshot snapshot, Predicate<String> addressFilter) {
+  /** Completes once a witness has applied {@code snapshot}. Every later read then includes it. */
+  CompletableFuture<Void> replicateToWitness(Snapshot snapshot) {
     return Futures.anySuccess(
         snapshot.getCoordinators().listWitnesses().stream()
             .filter(
                 witness ->
-                    !witness.address().equals(address) && addressFilter.test(witness.address()))
+                    !witness.address().equals(address))
             .map(witness -> replicateTo(witness, snapshot.getSequence()))
             .toList());
   }
@@ -212,8 +194,7 @@ final class LogFollower {
           address,
           isProbeOnly ? "runs with --probe-only" : "has stopped");
     }
-    boolean hasOverdueAppend = log.hasOverdueAppend();
-    return new LogReport(incarnationId, log.getLatest().getSequence(), hasOverdueAppend);
+    return new LogReport(incarnationId, log.getLatest().getSequence());
   }
 
   /** Completes once the local log has everything that {@code peer} had after this call. */
@@ -270,7 +251,6 @@ final class LogFollower {
   }
 
   private void announceEntry(AppliedEntry entry) {
-    lastEntryNanos = clock.getNanos();
     CompletableFuture<Void> applied = nextEntry;
     nextEntry = new CompletableFuture<>();
     applied.complete(null);

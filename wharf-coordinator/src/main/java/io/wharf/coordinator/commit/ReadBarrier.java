@@ -16,7 +16,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -28,12 +27,12 @@ import java.util.stream.Collectors;
  * <p>A remote store is slower than the peers, so there the reports come first. A directory is
  * faster, so its reports count only while it answers no coordinator (P7). Each later confirmation
  * is a hedge for the earlier ones.
+ *
+ * <p>Invariant: every later barrier, on any coordinator, includes a snapshot that this one has
+ * returned, even if its last commit was never acknowledged.
  */
 final class ReadBarrier {
   private static final long REPORT_HEDGE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
-
-  /** Twice the time after which the writer of an entry reports its append as overdue. */
-  private static final long MIN_UNWITNESSED_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final long STORE_HEDGE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int MAX_UNANSWERED_TICKS = 5;
@@ -49,8 +48,7 @@ final class ReadBarrier {
   private final CoordinatorMembership membership;
   private final Clock clock;
   private final PhaseTimers timers;
-  private final RequestCoalescer primaryReports = new RequestCoalescer(() -> collectReports(false));
-  private final RequestCoalescer fallbackReports = new RequestCoalescer(() -> collectReports(true));
+  private final RequestCoalescer peerReports = new RequestCoalescer(this::collectReports);
   private final RequestCoalescer peerProbes = new RequestCoalescer(this::probeThroughPeers);
 
   /** The ticks since the first probe after the last one that succeeded, here or on a peer. */
@@ -77,32 +75,36 @@ final class ReadBarrier {
       RoundTripCounter.getCurrent().addRoundTrips(1);
     }
     Snapshot snapshot = log.getLatest();
-    if (membership.isAdmitted(snapshot) || !snapshot.getCoordinators().allowsReports()) {
-      return snapshot;
-    }
-    // Other readers may not ask this incarnation. Unless a witness also has this snapshot, a later
-    // read could miss an unacknowledged commit that this one returns. Before the first admission,
-    // all witnesses may be lost for good, and the read proceeds without one.
-    boolean isWitnessOptional = membership.awaitsFirstAdmission(snapshot);
-    Predicate<String> isAsked = peer -> !isWitnessOptional || follower.isResponsive(peer);
-    boolean isReplicated =
-        awaitSuccess(
-            follower.replicateToWitness(snapshot, isAsked),
-            BARRIER_TIMEOUT_NANOS,
-            () -> follower.getPeers(snapshot).stream().anyMatch(isAsked));
-    if (!isReplicated && !isWitnessOptional) {
-      throw WharfException.format(
-          SqlState.CANNOT_CONNECT_NOW,
-          "node %s was removed from the coordinator list, and none of coordinators %s confirms version %d",
-          follower.getAddress(),
-          follower.getPeers(snapshot),
-          snapshot.getSequence());
-    }
-    if (!isReplicated) {
-      // By then the writer of the last entry has applied it, or sends readers to the store.
-      clock.sleep(Math.max(0, MIN_UNWITNESSED_AGE_NANOS - follower.getEntryAgeNanos()));
+    if (!membership.isAdmitted(snapshot)
+        && !membership.needsNoLiveWitness(snapshot.getCoordinators())) {
+      requireWitness(snapshot);
     }
     return snapshot;
+  }
+
+  /**
+   * Other readers may not ask this incarnation, and the writer of the last entry may not know that
+   * the store has it. So their reports include {@code snapshot} only once a witness has applied it.
+   */
+  private void requireWitness(Snapshot snapshot) {
+    List<String> peers = follower.getPeers(snapshot);
+    if (awaitSuccess(
+            follower.replicateToWitness(snapshot),
+            BARRIER_TIMEOUT_NANOS,
+            () -> peers.stream().anyMatch(follower::isResponsive))
+        || membership.arePreviousDeclaredStopped()) {
+      return;
+    }
+    if (membership.awaitsFirstAdmission(snapshot)) {
+      throw membership.createNoWitnessError(
+          SqlState.CANNOT_CONNECT_NOW, "confirm version " + snapshot.getSequence(), snapshot);
+    }
+    throw WharfException.format(
+        SqlState.CANNOT_CONNECT_NOW,
+        "node %s was removed from the coordinator list, and none of coordinators %s confirms version %d",
+        follower.getAddress(),
+        peers,
+        snapshot.getSequence());
   }
 
   /** Probes the store from this node. A success also ends the use of the peers' reports. */
@@ -152,13 +154,13 @@ final class ReadBarrier {
     if (prefersReports
         && arePeersResponsive
         && known.getCoordinators().allowsReports()
-        && awaitConfirmation(confirmations, primaryReports.requestRound(), REPORT_HEDGE_NANOS)) {
+        && awaitConfirmation(confirmations, peerReports.requestRound(), REPORT_HEDGE_NANOS)) {
       FastPath.REPORT_BARRIER.recordUse();
       return Phase.BARRIER_REPORTS;
     }
     // The reports are requested at once, so that they are at hand if the probes fail.
     CompletableFuture<Void> reports =
-        !peers.isEmpty() && arePeersResponsive ? fallbackReports.requestRound() : null;
+        !peers.isEmpty() && arePeersResponsive ? peerReports.requestRound() : null;
     long hedgeNanos = isStoreResponsive() || peers.isEmpty() ? STORE_HEDGE_NANOS : 0;
     if (awaitConfirmation(confirmations, probeStore(), hedgeNanos)
         || (peers.isEmpty() && awaitProbes(confirmations, MAX_UNANSWERED_TICKS_WITHOUT_PEERS))) {
@@ -175,7 +177,7 @@ final class ReadBarrier {
     }
     if ((prefersReports || !peers.isEmpty())
         && awaitConfirmation(
-            confirmations, fallbackReports.requestRound(), BARRIER_TIMEOUT_NANOS)) {
+            confirmations, peerReports.requestRound(), BARRIER_TIMEOUT_NANOS)) {
       return Phase.BARRIER_REPORTS;
     }
     throw WharfException.format(
@@ -215,7 +217,7 @@ final class ReadBarrier {
   }
 
   /** The reports prove freshness only if the membership view is the same after catching up. */
-  private CompletableFuture<Void> collectReports(boolean acceptsOverdueAppend) {
+  private CompletableFuture<Void> collectReports() {
     Coordinators view = log.getLatest().getCoordinators();
     if (!view.allowsReports()) {
       return CompletableFuture.failedFuture(
@@ -224,7 +226,7 @@ final class ReadBarrier {
     }
     return CompletableFuture.allOf(
             view.incarnations().stream()
-                .map(member -> follower.catchUpWith(member, acceptsOverdueAppend))
+                .map(follower::catchUpWith)
                 .toArray(CompletableFuture<?>[]::new))
         .thenRun(
             () -> {

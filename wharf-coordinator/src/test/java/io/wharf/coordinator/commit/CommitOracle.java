@@ -58,10 +58,7 @@ final class CommitOracle {
     return rows.stream().filter(row -> row % KEY_COUNT == key).collect(Collectors.toSet());
   }
 
-  /**
-   * Checks that a read includes every commit that any client had observed before it began. A read
-   * before its coordinator's first admission is checked too, but does not count as an observation.
-   */
+  /** Checks that a read includes every commit that any client had observed before it began. */
   Snapshot readFreshSnapshot(CommitService service) {
     boolean isJoining = service.isListed() && !service.isAdmitted();
     long minSequence = observedSequence;
@@ -71,9 +68,8 @@ final class CommitOracle {
         sequence >= minSequence, "stale read: version %d after %d", sequence, minSequence);
     if (isJoining) {
       loop.countEvent("ReadBeforeAdmission");
-    } else {
-      observedSequence = Math.max(observedSequence, sequence);
     }
+    observedSequence = Math.max(observedSequence, sequence);
     Set<Long> rows = listRows(snapshot);
     loop.checkInvariant(
         readRowsBySequence.computeIfAbsent(sequence, _ -> rows).equals(rows),

@@ -244,15 +244,15 @@ class CommitServiceTest {
 
   @Test
   void freePortsDoNotProveThatCoordinatorsHaveExited() throws IOException {
-    cluster.write(first, -1, 1);
+    CommitRequest insert = cluster.prepare(first, first.service.begin(false), -1, 1);
     first.kill();
     second.kill();
 
     Node third = cluster.createNode();
     third.start(List.of(third));
 
-    assertThrows(SqlState.READ_ONLY_SQL_TRANSACTION, () -> cluster.write(third, -1, 2));
-    assertThat(cluster.countRows(third)).isOne();
+    assertThrows(SqlState.READ_ONLY_SQL_TRANSACTION, () -> third.service.commit(insert, Duration.ZERO));
+    assertThrows(SqlState.CANNOT_CONNECT_NOW, () -> cluster.countRows(third));
   }
 
   private static ReservationLease reserve(Node node, Transaction transaction, long key) {

@@ -32,6 +32,8 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Fixes the interleavings that seeds seldom reach. */
 class ReadBarrierTest {
@@ -45,6 +47,7 @@ class ReadBarrierTest {
   private final SimulatedNetwork network = new SimulatedNetwork(loop);
   private ObjectStore store = new MemoryObjectStore();
   private boolean isStoreSilent;
+  private boolean detectsExits;
 
   /** Applies to the next write only. */
   private long writeReplyDelayNanos;
@@ -150,7 +153,7 @@ class ReadBarrierTest {
   }
 
   @Test
-  void replacementsWithoutProofReadButCommitOnlyAfterDeclaration() {
+  void replacementsWithoutProofReadAndCommitOnlyAfterDeclaration() {
     loop.runScenario(
         () -> {
           List<NodeAddress> list = List.of(FIRST, SECOND);
@@ -161,7 +164,7 @@ class ReadBarrierTest {
           lost.process.crash();
           SimulatedCoordinator first = startNode(FIRST, list);
           SimulatedCoordinator second = startNode(SECOND, list);
-          assertThat(readSnapshot(first)).isCompleted();
+          assertReadIsRefused(first, "wharf declare-stopped");
           assertCommitIsRefused(first, "wharf declare-stopped");
           assertCommitIsRefused(second, lostId.toString());
 
@@ -372,13 +375,14 @@ class ReadBarrierTest {
         });
   }
 
+  /** The leader cannot know that the store has its entry, and continues to serve reads. */
   @Test
-  void reportsMissNoEntryThatUnwitnessedCoordinatorHasShown() {
+  void coordinatorWithoutWitnessShowsNoEntryThatReportsMiss() {
     store = new MemoryObjectStore(true);
     loop.runScenario(
         () -> {
           SimulatedCoordinator leader = startNode(FIRST, List.of(FIRST));
-          SimulatedCoordinator stranger =
+          SimulatedCoordinator joiner =
               startNode(new SimulatedNetwork(loop), SECOND, List.of(FIRST, SECOND), Long.MAX_VALUE);
           loop.runFor(4 * STEP_NANOS);
           Snapshot before = leader.service.getLastKnownSnapshot();
@@ -386,14 +390,33 @@ class ReadBarrierTest {
           CompletableFuture<?> commit = startTableCreation(leader);
           String slotName = SlotNames.of(before).getName(before.getSequence() + 1);
           assertThat(loop.runUntil(() -> hasObject(slotName), STEP_NANOS)).isTrue();
-          // This keeps the leader's periodic probe from finding the entry.
           leader.store.outageEndNanos = Long.MAX_VALUE;
 
-          assertThat(readSnapshot(stranger).join().findTable(TestCluster.TABLE_ID)).isNotNull();
-          leader.store.outageEndNanos = 0;
+          CompletableFuture<Snapshot> joinerRead = readSnapshot(joiner);
 
-          assertThat(readSnapshot(leader).join().findTable(TestCluster.TABLE_ID)).isNotNull();
+          assertThat(readSnapshot(leader).join().findTable(TestCluster.TABLE_ID)).isNull();
           assertThat(commit).isNotDone();
+          assertThatThrownBy(() -> Completions.join(joinerRead))
+              .hasFieldOrPropertyWithValue("sqlState", SqlState.CANNOT_CONNECT_NOW)
+              .hasMessageContaining("none of the previous coordinators answers");
+        });
+  }
+
+  @ParameterizedTest(name = "declared: {0}")
+  @ValueSource(booleans = {false, true})
+  void successorOfExitedCoordinatorReadsFromFullStore(boolean isDeclared) {
+    loop.runScenario(
+        () -> {
+          startNode(FIRST, List.of(FIRST)).process.crash();
+          options = new JoinOptions(isDeclared, false);
+          detectsExits = !isDeclared;
+
+          SimulatedCoordinator successor =
+              startNode(network, FIRST, List.of(FIRST), Long.MAX_VALUE);
+          loop.runFor(4 * STEP_NANOS);
+
+          assertThat(successor.service.isAdmitted()).isFalse();
+          assertThat(readSnapshot(successor)).isCompleted();
         });
   }
 
@@ -474,7 +497,7 @@ class ReadBarrierTest {
         new SimulatedCoordinator(
             loop, process, nodeStore, new CommitOracle(loop), CommitBug.NONE, () -> 0);
     node.store.diskFullEndNanos = diskFullEndNanos;
-    node.process.execute(() -> node.start(list, options, new SimulatedExitDetector(0, _ -> false)));
+    node.process.execute(() -> node.start(list, options, new SimulatedExitDetector(0, _ -> detectsExits)));
     loop.runFor(STEP_NANOS);
     return node;
   }

@@ -253,8 +253,7 @@ final class ReplacementScenario {
                   report ->
                       new LogReport(
                           findListedId(node, target),
-                          report.sequence(),
-                          report.hasOverdueAppend()));
+                          report.sequence()));
       case FetchLogTail _ when bug == ReplacementBug.WITNESS_BY_ADDRESS && node.service != null ->
           sender
               .apply(request)

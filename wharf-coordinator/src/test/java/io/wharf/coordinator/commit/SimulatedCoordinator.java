@@ -172,7 +172,7 @@ final class SimulatedCoordinator {
               .apply(request)
               .thenApply(LogReport.class::cast)
               .thenApply(
-                  report -> new LogReport(report.incarnationId(), report.sequence() - 1, false));
+                  report -> new LogReport(report.incarnationId(), report.sequence() - 1));
       case CommitMessages.SubmitCommit submit when bug == CommitBug.UNMARKED_RESUBMISSION ->
           sender.apply(replaceRequest(submit, submit.request(), false));
       case CommitMessages.SubmitCommit submit

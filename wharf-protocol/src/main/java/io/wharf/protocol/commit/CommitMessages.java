@@ -21,12 +21,8 @@ public final class CommitMessages {
   /** Asks for the peer's highest sequence. */
   public record GetLogSequence() implements Request<LogReport> {}
 
-  /**
-   * An incarnation's highest sequence. A stopped or probe-only incarnation gives no report.
-   *
-   * @param hasOverdueAppend whether the store may long have held a later entry that it wrote
-   */
-  public record LogReport(UUID incarnationId, long sequence, boolean hasOverdueAppend) {}
+  /** An incarnation's highest sequence. A stopped or probe-only incarnation gives no report. */
+  public record LogReport(UUID incarnationId, long sequence) {}
 
   /**
    * Asks for the peer's highest sequence, and for its entries.

@@ -150,11 +150,6 @@ public final class CommitLog {
     return tailFailure != null;
   }
 
-  /** See {@link SlotWriter#hasOverdueWrite}. */
-  public boolean hasOverdueAppend() {
-    return writer.hasOverdueWrite();
-  }
-
   /** Repeats the XX001 of the last {@link #verifyTail}, without a request to the store. */
   public void requireVerifiedTail() {
     WharfException failure = tailFailure;

@@ -20,11 +20,8 @@ import org.jspecify.annotations.Nullable;
 final class SlotWriter {
   private static final int LOCAL_ATTEMPT_COUNT = 3;
   private static final long LISTING_RETENTION_MILLIS = 2000;
-  private static final long OVERDUE_MILLIS = 500;
 
   private record Listing(long highestSequence, long startMillis) {}
-
-  private record Write(long sequence, long startMillis) {}
 
   private final CommitLog log;
   private final Environment environment;
@@ -34,25 +31,11 @@ final class SlotWriter {
   /** Null until this node has tried to become the leader. */
   private volatile @Nullable Listing lastListing;
 
-  /** The first PUT to the last slot that this node may have filled. */
-  private volatile Write lastWrite = new Write(-1, 0);
-
   SlotWriter(CommitLog log, Environment environment, LogSlots slots) {
     this.log = log;
     this.environment = environment;
     this.store = environment.store();
     this.slots = slots;
-  }
-
-  /**
-   * Returns whether the store may have held, for half a second, an entry that this node wrote but
-   * has not applied. After a PUT with an unknown outcome, that lasts until any entry fills the
-   * slot.
-   */
-  boolean hasOverdueWrite() {
-    Write write = lastWrite;
-    return write.sequence() > log.getLatest().getSequence()
-        && environment.monotonicMillis().getAsLong() - write.startMillis() >= OVERDUE_MILLIS;
   }
 
   /** Returns the content of the entry's slot after the write. See {@link CommitLog#append}. */
@@ -121,19 +104,8 @@ final class SlotWriter {
   }
 
   private boolean putEntry(AppliedEntry entry) throws IOException {
-    long sequence = entry.snapshot().getSequence();
-    Write previous = lastWrite;
-    if (previous.sequence() != sequence) {
-      lastWrite = new Write(sequence, environment.monotonicMillis().getAsLong());
-    }
-    try {
-      return store.putIfAbsent(slots.getNames().getName(sequence), entry.bytes());
-    } catch (WharfException e) {
-      if (e.getSqlState() == SqlState.DISK_FULL) {
-        lastWrite = previous;
-      }
-      throw e;
-    }
+    return store.putIfAbsent(
+        slots.getNames().getName(entry.snapshot().getSequence()), entry.bytes());
   }
 
   /** A recent listing is reused, or a busy committer would win every race for a slot. */

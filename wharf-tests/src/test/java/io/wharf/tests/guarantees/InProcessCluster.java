@@ -286,6 +286,8 @@ public final class InProcessCluster implements AutoCloseable {
     }
     for (int index = 0; index < COORDINATOR_COUNT; index++) {
       SqlClient client = connect(index);
+      // A coordinator that awaits its admission refuses fresh reads.
+      client.execute("SET wharf.read_mode = 'last_known'");
       Concurrency.waitUntil(
           "all workers are reachable",
           () ->

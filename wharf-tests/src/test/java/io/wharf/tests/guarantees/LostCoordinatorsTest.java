@@ -33,7 +33,7 @@ class LostCoordinatorsTest {
 
   /** The PID proves nothing, because the coordinators share this process. */
   @Test
-  void commitsNeedTheCommandThatTheErrorNames() throws IOException {
+  void freshReadsAndCommitsNeedTheCommandThatTheErrorNames() throws IOException {
     try (InProcessCluster cluster =
         new InProcessCluster(directory, new DirectoryObjectStore(directory.resolve("store")))) {
       SqlClient client = cluster.connect(0);
@@ -46,12 +46,16 @@ class LostCoordinatorsTest {
       cluster.restartNodes();
 
       client = cluster.connect(1);
-      assertThat(client.tryExecute("INSERT INTO t VALUES (2)")).isEqualTo("25006");
+      assertThat(client.tryExecute("INSERT INTO t VALUES (2)")).isEqualTo("57P03");
+      assertThat(client.tryExecute("SELECT count(*) FROM t")).isEqualTo("57P03");
+      client.execute("SET wharf.read_mode = 'last_known'");
       assertThat(client.queryLong("SELECT count(*) FROM t")).isOne();
-      assertThat(cluster.connect(0).tryExecute(KEYED_INSERT)).isEqualTo("25006");
+      assertThat(client.tryExecute("INSERT INTO t VALUES (2)")).isEqualTo("25006");
+      assertThat(client.tryExecute(KEYED_INSERT)).isEqualTo("25006");
+      client.execute("RESET wharf.read_mode");
       WharfException error =
-          catchThrowableOfType(WharfException.class, cluster.getCommits()::requireAdmission);
-      assertThat(error.getSqlState()).isEqualTo(SqlState.READ_ONLY_SQL_TRANSACTION);
+          catchThrowableOfType(WharfException.class, cluster.getCommits()::getFreshSnapshot);
+      assertThat(error.getSqlState()).isEqualTo(SqlState.CANNOT_CONNECT_NOW);
       Matcher matcher =
           Pattern.compile("incarnation (\\S+) at .*\"wharf (\\S+) ").matcher(error.getMessage());
       assertThat(matcher.find()).isTrue();

@@ -152,9 +152,7 @@ final class LogFollower {
   CompletableFuture<Void> replicateToWitness(Snapshot snapshot) {
     return Futures.anySuccess(
         snapshot.getCoordinators().listWitnesses().stream()
-            .filter(
-                witness ->
-                    !witness.address().equals(address))
+            .filter(witness -> !witness.address().equals(address))
             .map(witness -> replicateTo(witness, snapshot.getSequence()))
             .toList());
   }

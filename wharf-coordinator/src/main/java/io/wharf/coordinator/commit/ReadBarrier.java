@@ -176,8 +176,7 @@ final class ReadBarrier {
       confirmations.add(reports);
     }
     if ((prefersReports || !peers.isEmpty())
-        && awaitConfirmation(
-            confirmations, peerReports.requestRound(), BARRIER_TIMEOUT_NANOS)) {
+        && awaitConfirmation(confirmations, peerReports.requestRound(), BARRIER_TIMEOUT_NANOS)) {
       return Phase.BARRIER_REPORTS;
     }
     throw WharfException.format(

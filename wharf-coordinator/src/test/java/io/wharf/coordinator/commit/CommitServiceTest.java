@@ -251,7 +251,8 @@ class CommitServiceTest {
     Node third = cluster.createNode();
     third.start(List.of(third));
 
-    assertThrows(SqlState.READ_ONLY_SQL_TRANSACTION, () -> third.service.commit(insert, Duration.ZERO));
+    assertThrows(
+        SqlState.READ_ONLY_SQL_TRANSACTION, () -> third.service.commit(insert, Duration.ZERO));
     assertThrows(SqlState.CANNOT_CONNECT_NOW, () -> cluster.countRows(third));
   }
 

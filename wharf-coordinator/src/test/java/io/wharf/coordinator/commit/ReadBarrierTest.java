@@ -497,7 +497,8 @@ class ReadBarrierTest {
         new SimulatedCoordinator(
             loop, process, nodeStore, new CommitOracle(loop), CommitBug.NONE, () -> 0);
     node.store.diskFullEndNanos = diskFullEndNanos;
-    node.process.execute(() -> node.start(list, options, new SimulatedExitDetector(0, _ -> detectsExits)));
+    node.process.execute(
+        () -> node.start(list, options, new SimulatedExitDetector(0, _ -> detectsExits)));
     loop.runFor(STEP_NANOS);
     return node;
   }

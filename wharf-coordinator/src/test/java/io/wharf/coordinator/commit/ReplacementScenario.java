@@ -249,11 +249,7 @@ final class ReplacementScenario {
           sender
               .apply(request)
               .thenApply(LogReport.class::cast)
-              .thenApply(
-                  report ->
-                      new LogReport(
-                          findListedId(node, target),
-                          report.sequence()));
+              .thenApply(report -> new LogReport(findListedId(node, target), report.sequence()));
       case FetchLogTail _ when bug == ReplacementBug.WITNESS_BY_ADDRESS && node.service != null ->
           sender
               .apply(request)

@@ -171,8 +171,7 @@ final class SimulatedCoordinator {
           sender
               .apply(request)
               .thenApply(LogReport.class::cast)
-              .thenApply(
-                  report -> new LogReport(report.incarnationId(), report.sequence() - 1));
+              .thenApply(report -> new LogReport(report.incarnationId(), report.sequence() - 1));
       case CommitMessages.SubmitCommit submit when bug == CommitBug.UNMARKED_RESUBMISSION ->
           sender.apply(replaceRequest(submit, submit.request(), false));
       case CommitMessages.SubmitCommit submit

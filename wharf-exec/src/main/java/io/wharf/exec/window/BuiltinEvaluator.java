@@ -20,14 +20,14 @@ import java.util.stream.IntStream;
 final class BuiltinEvaluator {
   private final WindowChunk chunk;
   private final WindowChunk.Runs partitions;
-  private final WindowChunk.Runs peers;
+  
   private final List<ColumnVector> arguments;
   private final ColumnBuilder output;
 
   private BuiltinEvaluator(WindowChunk chunk, WindowCall.Builtin call) {
     this.chunk = chunk;
     partitions = chunk.partitions;
-    peers = chunk.peers;
+    
     arguments = call.arguments().stream().map(chunk::getColumn).toList();
     output = new ColumnBuilder(call.output().type());
   }
@@ -60,17 +60,17 @@ final class BuiltinEvaluator {
   private IntConsumer createAppender(WindowCall.Builtin call) {
     return switch (call.function()) {
       case ROW_NUMBER -> row -> output.appendLong(chunk.countRowsBefore(row, row) + 1);
-      case RANK -> row -> output.appendLong(countPrecedingRows(row) + 1);
+      case RANK -> row -> output.appendLong(chunk.countRowsBeforePeers(row) + 1);
       case DENSE_RANK -> row -> output.appendLong(chunk.countPeerGroupsBefore(row) + 1);
       case PERCENT_RANK ->
           row ->
               output.appendDouble(
-                  (double) countPrecedingRows(row)
+                  (double) chunk.countRowsBeforePeers(row)
                       / Math.max(1, chunk.countPartitionRows(row) - 1));
       case CUME_DIST ->
           row ->
               output.appendDouble(
-                  (double) chunk.countRowsBefore(row, peers.getEnd(row))
+                  (double) chunk.countRowsThroughPeers(row)
                       / chunk.countPartitionRows(row));
       case NTILE -> {
         WindowChunk.Exterior exterior = chunk.getExterior();
@@ -106,9 +106,7 @@ final class BuiltinEvaluator {
                     * Math.clamp(offsets.values()[row], Integer.MIN_VALUE, Integer.MAX_VALUE);
   }
 
-  private long countPrecedingRows(int row) {
-    return chunk.countRowsBefore(row, peers.getStart(row));
-  }
+  
 
   private void appendTile(int row, ColumnVector tileCounts) {
     int firstRow = partitions.getStart(row);

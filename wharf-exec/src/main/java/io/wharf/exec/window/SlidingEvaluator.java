@@ -1,4 +1,8 @@
 package io.wharf.exec.window;
+import io.wharf.sql.function.WindowFunction;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 import io.wharf.exec.aggregate.Accumulators;
 import io.wharf.exec.spill.MemoryBudget;
@@ -20,7 +24,8 @@ import java.util.stream.Stream;
 /**
  * Evaluates a spilled partition a few blocks at a time. Each chunk has a margin of blocks on both
  * sides, which doubles until it holds every row that the calls read. An aggregate over an unbounded
- * frame needs no margin, because it merges the states of the blocks outside the chunk.
+ * frame needs no margin, because it merges the states of the blocks outside the chunk. Neither does
+ * a rank, or a frame that ends with a peer group, which use {@link OuterPeers}.
  */
 final class SlidingEvaluator {
   /** The result of {@link #evaluate} if the sink needs no more input. */
@@ -34,12 +39,23 @@ final class SlidingEvaluator {
   private final Batch firstBlock;
   private final Map<AggregateCall, ColumnBuilder> prefixStates = new HashMap<>();
   private final Map<AggregateCall, ColumnBuilder> suffixStates = new HashMap<>();
+  private final MemoryBudget.Lease stateLease;
+
+  /** The aggregates whose frames start, and those whose frames end, with the row's peer group. */
+  private final Set<AggregateCall> peerStartCalls = new HashSet<>();
+
+  private final Set<AggregateCall> peerEndCalls = new HashSet<>();
+  private final boolean readsWholePeerGroups;
+
+  /** By whether they summarize the partition's end. Computed when a chunk first needs them. */
+  private final Map<Boolean, OuterPeers> outerPeers = new HashMap<>();
 
   /** {@code stateLease} covers the states of the blocks. */
   SlidingEvaluator(
       PlanNode.Window node, SpilledPartition partition, MemoryBudget.Lease stateLease) {
     this.node = node;
     this.partition = partition;
+this.stateLease = stateLease;
 
     firstBlock = partition.readBlock(0);
     for (WindowCall call : node.calls()) {
@@ -47,18 +63,39 @@ final class SlidingEvaluator {
           && FrameAggregator.mergesStates(aggregate)) {
         if (reachesEnd(frame, frame.start(), WindowCall.BoundKind.UNBOUNDED_PRECEDING)) {
           prefixStates.put(aggregate, partition.accumulateStates(aggregate, false));
-        }
+} else if (isPeerBound(frame, frame.start())) { peerStartCalls.add(aggregate); }
         if (reachesEnd(frame, frame.end(), WindowCall.BoundKind.UNBOUNDED_FOLLOWING)) {
           suffixStates.put(aggregate, partition.accumulateStates(aggregate, true));
-        }
-      }
-    }
-    stateLease.resize(
-        Stream.of(prefixStates, suffixStates)
-            .flatMap(states -> states.values().stream())
-            .mapToLong(ColumnBuilder::getRetainedBytes)
-            .sum());
+} else if (isPeerBound(frame, frame.end())) { peerEndCalls.add(aggregate); } } }
+readsWholePeerGroups = !peerStartCalls.isEmpty() || !peerEndCalls.isEmpty()
+  || node.calls().stream().anyMatch(SlidingEvaluator::isRank);
+reserveStates();
+}
+
+private void reserveStates() {
+stateLease.resize( Stream.of(prefixStates, suffixStates) .flatMap(states -> states.values().stream()) .mapToLong(ColumnBuilder::getRetainedBytes) .sum()
+ + outerPeers.values().stream().mapToLong(OuterPeers::getRetainedBytes).sum()); }
+
+private synchronized OuterPeers getOuterPeers(boolean fromEnd) {
+  OuterPeers peers = outerPeers.get(fromEnd);
+  if (peers == null) {
+    peers = new OuterPeers(node, partition, fromEnd ? peerEndCalls : peerStartCalls, fromEnd);
+    outerPeers.put(fromEnd, peers);
+    reserveStates();
   }
+  return peers;
+}
+
+private static boolean isRank(WindowCall call) {
+  return call instanceof WindowCall.Builtin builtin
+      && (builtin.function() == WindowFunction.RANK
+          || builtin.function() == WindowFunction.PERCENT_RANK
+          || builtin.function() == WindowFunction.CUME_DIST);
+}
+
+private static boolean isPeerBound(WindowCall.Frame frame, WindowCall.Bound bound) {
+  return bound.kind() == WindowCall.BoundKind.CURRENT_ROW && frame.unit() != WindowCall.Unit.ROWS;
+}
 
   /**
    * Returns whether ranges of blocks can be evaluated independently, and usually with a narrow
@@ -111,16 +148,21 @@ final class SlidingEvaluator {
       }
       int[] peerOfRow = chunk.peers.runOfRow();
       long precedingPeerCount = start == 0 ? 0 : lastPeerIndex - peerOfRow[start - 1];
-      chunk.setExterior(
-          new WindowChunk.Exterior(
-              (long) first * Batch.MAX_ROWS,
-              precedingPeerCount,
-              partition.getRowCount(),
-              firstBlock,
-              call -> collectStates(call, first, blockCount - last)));
-      if (!emitter.emitChunk(chunk, start, end, sink)) {
-        return STOPPED;
-      }
+      int rowCount = chunk.rows.rowCount();
+// The chunk's first and last peer groups may continue outside it. Their rows are emitted separately.
+int firstGroupEnd = readsWholePeerGroups && first > 0 ? chunk.peers.getEnd(0) : 0;
+int lastGroupStart = readsWholePeerGroups && last < blockCount ? chunk.peers.getStart(rowCount - 1) : rowCount;
+for (int row = start; row < end; ) {
+  OuterPeers preceding = row < firstGroupEnd ? getOuterPeers(false) : null;
+  OuterPeers following = row >= lastGroupStart ? getOuterPeers(true) : null;
+  int rangeEnd = Math.min(end, preceding != null ? firstGroupEnd : following != null ? end : lastGroupStart);
+  chunk.setExterior( new WindowChunk.Exterior( (long) first * Batch.MAX_ROWS, precedingPeerCount,
+    preceding == null ? 0 : preceding.getRowCount(first),
+    following == null ? 0 : following.getRowCount(blockCount - last),
+    partition.getRowCount(), firstBlock, call -> collectStates(call, first, blockCount - last, preceding, following)));
+  if (!emitter.emitChunk(chunk, row, rangeEnd, sink)) { return STOPPED; }
+  row = rangeEnd;
+}
       lastPeerIndex = precedingPeerCount + peerOfRow[end - 1];
       target = targetEnd;
     }
@@ -132,9 +174,7 @@ final class SlidingEvaluator {
   private boolean reachesEnd(
       WindowCall.Frame frame, WindowCall.Bound bound, WindowCall.BoundKind unboundedKind) {
     return bound.kind() == unboundedKind
-        || (bound.kind() == WindowCall.BoundKind.CURRENT_ROW
-            && frame.unit() != WindowCall.Unit.ROWS
-            && node.ordering().isEmpty());
+        || (isPeerBound(frame, bound) && node.ordering().isEmpty());
   }
 
   private Batch readBlocks(int first, int last, BatchBuilder rows, MemoryBudget.Lease lease) {
@@ -154,9 +194,7 @@ final class SlidingEvaluator {
   private IntPredicate createCheck(WindowChunk chunk, WindowCall call, IntPredicate isExact) {
     if (call instanceof WindowCall.Builtin builtin) {
       return switch (builtin.function()) {
-        case ROW_NUMBER, DENSE_RANK, NTILE -> _ -> true;
-        case RANK, PERCENT_RANK -> row -> isExact.test(chunk.peers.getStart(row));
-        case CUME_DIST -> row -> isExact.test(chunk.peers.getEnd(row));
+        case ROW_NUMBER, DENSE_RANK, NTILE, RANK, PERCENT_RANK, CUME_DIST -> _ -> true;
         case LAG, LEAD -> {
           IntToLongFunction neighbors = BuiltinEvaluator.findNeighbors(chunk, builtin);
           yield row ->
@@ -172,10 +210,10 @@ final class SlidingEvaluator {
     WindowChunk.Frames frames = chunk.getFrames(call.frame());
     boolean hasPrefix =
         call instanceof WindowCall.Aggregated aggregated
-            && prefixStates.containsKey(aggregated.call());
+            && (prefixStates.containsKey(aggregated.call()) || peerStartCalls.contains(aggregated.call()));
     boolean hasSuffix =
         call instanceof WindowCall.Aggregated aggregated
-            && suffixStates.containsKey(aggregated.call());
+            && (suffixStates.containsKey(aggregated.call()) || peerEndCalls.contains(aggregated.call()));
     IntPredicate hasFrame =
         row ->
             (hasPrefix || isExact.test(frames.starts()[row]))
@@ -189,7 +227,8 @@ final class SlidingEvaluator {
     };
   }
 
-  private Batch collectStates(AggregateCall call, int precedingCount, int followingCount) {
+  /** A summary of peers is null unless the emitted rows are in the chunk's peer group on its side. */
+  private Batch collectStates(AggregateCall call, int precedingCount, int followingCount, @Nullable OuterPeers precedingPeers, @Nullable OuterPeers followingPeers) {
     ColumnBuilder states = new ColumnBuilder(Accumulators.getStateType(call));
     ColumnBuilder prefixes = prefixStates.get(call);
     if (prefixes != null) {
@@ -199,6 +238,8 @@ final class SlidingEvaluator {
     if (suffixes != null) {
       states.appendRow(suffixes.getView(), followingCount);
     }
-    return new Batch(states.getRowCount(), states.getView());
+    if (precedingPeers != null) { precedingPeers.appendState(call, precedingCount, states); }
+if (followingPeers != null) { followingPeers.appendState(call, followingCount, states); }
+return new Batch(states.getRowCount(), states.getView());
   }
 }

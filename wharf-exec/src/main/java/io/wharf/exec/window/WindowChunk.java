@@ -47,12 +47,13 @@ final class WindowChunk {
    * What a chunk needs of the rest of its partition.
    *
    * @param precedingPeerCount the peer groups before that of the chunk's first row
+   * @param precedingPeerRowCount the peers of the emitted rows that precede the chunk
+   * @param followingPeerRowCount the peers of the emitted rows that follow the chunk
    * @param outerStates gives the states that every frame of an aggregate includes
    */
   record Exterior(
       long precedingRowCount,
-      long precedingPeerCount,
-      long partitionRowCount,
+      long precedingPeerCount, long precedingPeerRowCount, long followingPeerRowCount, long partitionRowCount,
       Batch firstRows,
       Function<AggregateCall, Batch> outerStates) {}
 
@@ -152,7 +153,15 @@ final class WindowChunk {
         : exterior.precedingRowCount() + boundary;
   }
 
-  long countPeerGroupsBefore(int row) {
+  long countRowsBeforePeers(int row) {
+return countRowsBefore(row, peers.getStart(row)) - (exterior == null ? 0 : exterior.precedingPeerRowCount());
+}
+
+long countRowsThroughPeers(int row) {
+return countRowsBefore(row, peers.getEnd(row)) + (exterior == null ? 0 : exterior.followingPeerRowCount());
+}
+
+long countPeerGroupsBefore(int row) {
     int[] peerOfRow = peers.runOfRow();
     return exterior == null
         ? peerOfRow[row] - peerOfRow[partitions.getStart(row)]

@@ -1,4 +1,5 @@
 package io.wharf.exec.window;
+import io.wharf.vector.Batch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -159,10 +160,54 @@ class WindowTest extends OperatorTestBase {
         fixture.execute(window, 32 << 20), fixture.execute(window, 1L << 30));
   }
 
-  /**
-   * One partition by a constant is the oracle. The rows around 90,000 are peers, and need a wide
-   * margin.
-   */
+  /** The oracle has enough memory. Some peer groups end with a block, and others inside one. */
+  @ParameterizedTest
+  @CsvSource({
+    "RANGE, UNBOUNDED_PRECEDING, CURRENT_ROW, NO_OTHERS, false",
+    "GROUPS, CURRENT_ROW, UNBOUNDED_FOLLOWING, CURRENT_ROW, false",
+    "RANGE, CURRENT_ROW, CURRENT_ROW, NO_OTHERS, true"
+  })
+  void evaluatesPeerGroupsThatExceedMemory(
+      Unit unit, BoundKind start, BoundKind end, WindowCall.Exclusion exclusion, boolean isPartitioned) {
+    int[] groupSizes = {3, 40 * Batch.MAX_ROWS - 3, 3 * Batch.MAX_ROWS, 1, 150_000, 5_000, 9, 20_000};
+    List<List<Value>> rows = new ArrayList<>();
+    for (int key = 0; key < groupSizes.length; key++) {
+      for (int index = 0; index < groupSizes[key]; index++) {
+        rows.add(List.of(Value.of(7), Value.of(key), Value.of(rows.size() * 31 % 1009)));
+      }
+    }
+    PlanNode input =
+        fixture.createInput(List.of(Type.INTEGER, Type.INTEGER, Type.INTEGER), rows, random);
+    List<Variable> columns = input.outputs();
+    WindowCall.Frame frame =
+        new WindowCall.Frame(
+            unit, new WindowCall.Bound(start, null), new WindowCall.Bound(end, null), exclusion);
+    List<WindowCall> calls = new ArrayList<>();
+    for (WindowFunction function : List.of(WindowFunction.RANK, WindowFunction.CUME_DIST)) {
+      calls.add(createBuiltin(function, List.of(), frame));
+    }
+    for (AggregateFunction function : List.of(AggregateFunction.SUM, AggregateFunction.BIT_XOR)) {
+      calls.add(
+          new WindowCall.Aggregated(
+              ReferenceAggregates.createCall(
+                  fixture, function, columns.subList(2, 3), false, null, List.of()),
+              frame));
+    }
+    PlanNode window =
+        new PlanNode.Window(
+            input,
+            columns.subList(0, isPartitioned ? 1 : 0),
+            List.of(new SortKey(columns.get(KEY), false, false)),
+            /* tieBreakers= */ List.of(),
+            calls,
+            /* rankLimit= */ 0);
+    PlanNode oracle =
+        new PlanNode.Window(
+            input, columns.subList(0, 1), List.of(new SortKey(columns.get(KEY), false, false)), List.of(), calls, 0);
+    PlanFixture.assertSameRows(fixture.execute(window, 24 << 20), fixture.execute(oracle, 1L << 30));
+  }
+
+  /** One partition by a constant is the oracle. The rows around 90,000 are peers. */
   @Test
   void evaluatesLargeUnpartitionedWindowInParallel() {
     List<List<Value>> rows =

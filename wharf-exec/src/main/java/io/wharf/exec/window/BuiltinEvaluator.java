@@ -20,14 +20,14 @@ import java.util.stream.IntStream;
 final class BuiltinEvaluator {
   private final WindowChunk chunk;
   private final WindowChunk.Runs partitions;
-  
+
   private final List<ColumnVector> arguments;
   private final ColumnBuilder output;
 
   private BuiltinEvaluator(WindowChunk chunk, WindowCall.Builtin call) {
     this.chunk = chunk;
     partitions = chunk.partitions;
-    
+
     arguments = call.arguments().stream().map(chunk::getColumn).toList();
     output = new ColumnBuilder(call.output().type());
   }
@@ -70,8 +70,7 @@ final class BuiltinEvaluator {
       case CUME_DIST ->
           row ->
               output.appendDouble(
-                  (double) chunk.countRowsThroughPeers(row)
-                      / chunk.countPartitionRows(row));
+                  (double) chunk.countRowsThroughPeers(row) / chunk.countPartitionRows(row));
       case NTILE -> {
         WindowChunk.Exterior exterior = chunk.getExterior();
         // Only the partition's first row gives the argument.
@@ -105,8 +104,6 @@ final class BuiltinEvaluator {
                 + direction
                     * Math.clamp(offsets.values()[row], Integer.MIN_VALUE, Integer.MAX_VALUE);
   }
-
-  
 
   private void appendTile(int row, ColumnVector tileCounts) {
     int firstRow = partitions.getStart(row);

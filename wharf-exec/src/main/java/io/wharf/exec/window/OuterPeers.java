@@ -1,21 +1,23 @@
 package io.wharf.exec.window;
-import io.wharf.vector.Batch;
-import io.wharf.exec.pipeline.Batches;
+
+import static java.util.Objects.requireNonNull;
+
+import io.wharf.exec.aggregate.Accumulator;
 import io.wharf.exec.aggregate.Accumulators;
-import io.wharf.vector.ColumnBuilder;
-import java.util.HashMap;
-import io.wharf.sql.plan.AggregateCall;
-import io.wharf.exec.aggregate.GroupIds;
-import java.util.Set;
-import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.Variable;
-import java.util.List;
 import io.wharf.exec.aggregate.CallInput;
+import io.wharf.exec.aggregate.GroupIds;
+import io.wharf.exec.pipeline.Batches;
 import io.wharf.exec.sort.RowComparator;
 import io.wharf.exec.sort.SortColumn;
-import io.wharf.exec.aggregate.Accumulator;
+import io.wharf.sql.plan.AggregateCall;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.Variable;
+import io.wharf.vector.Batch;
+import io.wharf.vector.ColumnBuilder;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import static java.util.Objects.requireNonNull;
+import java.util.Set;
 
 /**
  * Summarizes, for each boundary between the blocks of a spilled partition, the rows on one side of

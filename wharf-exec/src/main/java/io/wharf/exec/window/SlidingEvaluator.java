@@ -1,11 +1,8 @@
 package io.wharf.exec.window;
-import io.wharf.sql.function.WindowFunction;
-import java.util.HashSet;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 import io.wharf.exec.aggregate.Accumulators;
 import io.wharf.exec.spill.MemoryBudget;
+import io.wharf.sql.function.WindowFunction;
 import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
@@ -15,11 +12,14 @@ import io.wharf.vector.BatchBuilder;
 import io.wharf.vector.BatchSink;
 import io.wharf.vector.ColumnBuilder;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Evaluates a spilled partition a few blocks at a time. Each chunk has a margin of blocks on both
@@ -55,7 +55,7 @@ final class SlidingEvaluator {
       PlanNode.Window node, SpilledPartition partition, MemoryBudget.Lease stateLease) {
     this.node = node;
     this.partition = partition;
-this.stateLease = stateLease;
+    this.stateLease = stateLease;
 
     firstBlock = partition.readBlock(0);
     for (WindowCall call : node.calls()) {
@@ -63,39 +63,52 @@ this.stateLease = stateLease;
           && FrameAggregator.mergesStates(aggregate)) {
         if (reachesEnd(frame, frame.start(), WindowCall.BoundKind.UNBOUNDED_PRECEDING)) {
           prefixStates.put(aggregate, partition.accumulateStates(aggregate, false));
-} else if (isPeerBound(frame, frame.start())) { peerStartCalls.add(aggregate); }
+        } else if (isPeerBound(frame, frame.start())) {
+          peerStartCalls.add(aggregate);
+        }
         if (reachesEnd(frame, frame.end(), WindowCall.BoundKind.UNBOUNDED_FOLLOWING)) {
           suffixStates.put(aggregate, partition.accumulateStates(aggregate, true));
-} else if (isPeerBound(frame, frame.end())) { peerEndCalls.add(aggregate); } } }
-readsWholePeerGroups = !peerStartCalls.isEmpty() || !peerEndCalls.isEmpty()
-  || node.calls().stream().anyMatch(SlidingEvaluator::isRank);
-reserveStates();
-}
-
-private void reserveStates() {
-stateLease.resize( Stream.of(prefixStates, suffixStates) .flatMap(states -> states.values().stream()) .mapToLong(ColumnBuilder::getRetainedBytes) .sum()
- + outerPeers.values().stream().mapToLong(OuterPeers::getRetainedBytes).sum()); }
-
-private synchronized OuterPeers getOuterPeers(boolean fromEnd) {
-  OuterPeers peers = outerPeers.get(fromEnd);
-  if (peers == null) {
-    peers = new OuterPeers(node, partition, fromEnd ? peerEndCalls : peerStartCalls, fromEnd);
-    outerPeers.put(fromEnd, peers);
+        } else if (isPeerBound(frame, frame.end())) {
+          peerEndCalls.add(aggregate);
+        }
+      }
+    }
+    readsWholePeerGroups =
+        !peerStartCalls.isEmpty()
+            || !peerEndCalls.isEmpty()
+            || node.calls().stream().anyMatch(SlidingEvaluator::isRank);
     reserveStates();
   }
-  return peers;
-}
 
-private static boolean isRank(WindowCall call) {
-  return call instanceof WindowCall.Builtin builtin
-      && (builtin.function() == WindowFunction.RANK
-          || builtin.function() == WindowFunction.PERCENT_RANK
-          || builtin.function() == WindowFunction.CUME_DIST);
-}
+  private void reserveStates() {
+    stateLease.resize(
+        Stream.of(prefixStates, suffixStates)
+                .flatMap(states -> states.values().stream())
+                .mapToLong(ColumnBuilder::getRetainedBytes)
+                .sum()
+            + outerPeers.values().stream().mapToLong(OuterPeers::getRetainedBytes).sum());
+  }
 
-private static boolean isPeerBound(WindowCall.Frame frame, WindowCall.Bound bound) {
-  return bound.kind() == WindowCall.BoundKind.CURRENT_ROW && frame.unit() != WindowCall.Unit.ROWS;
-}
+  private synchronized OuterPeers getOuterPeers(boolean fromEnd) {
+    OuterPeers peers = outerPeers.get(fromEnd);
+    if (peers == null) {
+      peers = new OuterPeers(node, partition, fromEnd ? peerEndCalls : peerStartCalls, fromEnd);
+      outerPeers.put(fromEnd, peers);
+      reserveStates();
+    }
+    return peers;
+  }
+
+  private static boolean isRank(WindowCall call) {
+    return call instanceof WindowCall.Builtin builtin
+        && (builtin.function() == WindowFunction.RANK
+            || builtin.function() == WindowFunction.PERCENT_RANK
+            || builtin.function() == WindowFunction.CUME_DIST);
+  }
+
+  private static boolean isPeerBound(WindowCall.Frame frame, WindowCall.Bound bound) {
+    return bound.kind() == WindowCall.BoundKind.CURRENT_ROW && frame.unit() != WindowCall.Unit.ROWS;
+  }
 
   /**
    * Returns whether ranges of blocks can be evaluated independently, and usually with a narrow
@@ -149,20 +162,31 @@ private static boolean isPeerBound(WindowCall.Frame frame, WindowCall.Bound boun
       int[] peerOfRow = chunk.peers.runOfRow();
       long precedingPeerCount = start == 0 ? 0 : lastPeerIndex - peerOfRow[start - 1];
       int rowCount = chunk.rows.rowCount();
-// The chunk's first and last peer groups may continue outside it. Their rows are emitted separately.
-int firstGroupEnd = readsWholePeerGroups && first > 0 ? chunk.peers.getEnd(0) : 0;
-int lastGroupStart = readsWholePeerGroups && last < blockCount ? chunk.peers.getStart(rowCount - 1) : rowCount;
-for (int row = start; row < end; ) {
-  OuterPeers preceding = row < firstGroupEnd ? getOuterPeers(false) : null;
-  OuterPeers following = row >= lastGroupStart ? getOuterPeers(true) : null;
-  int rangeEnd = Math.min(end, preceding != null ? firstGroupEnd : following != null ? end : lastGroupStart);
-  chunk.setExterior( new WindowChunk.Exterior( (long) first * Batch.MAX_ROWS, precedingPeerCount,
-    preceding == null ? 0 : preceding.getRowCount(first),
-    following == null ? 0 : following.getRowCount(blockCount - last),
-    partition.getRowCount(), firstBlock, call -> collectStates(call, first, blockCount - last, preceding, following)));
-  if (!emitter.emitChunk(chunk, row, rangeEnd, sink)) { return STOPPED; }
-  row = rangeEnd;
-}
+      // The chunk's first and last peer groups may continue outside it. Their rows are emitted
+      // separately.
+      int firstGroupEnd = readsWholePeerGroups && first > 0 ? chunk.peers.getEnd(0) : 0;
+      int lastGroupStart =
+          readsWholePeerGroups && last < blockCount ? chunk.peers.getStart(rowCount - 1) : rowCount;
+      for (int row = start; row < end; ) {
+        OuterPeers preceding = row < firstGroupEnd ? getOuterPeers(false) : null;
+        OuterPeers following = row >= lastGroupStart ? getOuterPeers(true) : null;
+        int rangeEnd =
+            Math.min(
+                end, preceding != null ? firstGroupEnd : following != null ? end : lastGroupStart);
+        chunk.setExterior(
+            new WindowChunk.Exterior(
+                (long) first * Batch.MAX_ROWS,
+                precedingPeerCount,
+                preceding == null ? 0 : preceding.getRowCount(first),
+                following == null ? 0 : following.getRowCount(blockCount - last),
+                partition.getRowCount(),
+                firstBlock,
+                call -> collectStates(call, first, blockCount - last, preceding, following)));
+        if (!emitter.emitChunk(chunk, row, rangeEnd, sink)) {
+          return STOPPED;
+        }
+        row = rangeEnd;
+      }
       lastPeerIndex = precedingPeerCount + peerOfRow[end - 1];
       target = targetEnd;
     }
@@ -210,10 +234,12 @@ for (int row = start; row < end; ) {
     WindowChunk.Frames frames = chunk.getFrames(call.frame());
     boolean hasPrefix =
         call instanceof WindowCall.Aggregated aggregated
-            && (prefixStates.containsKey(aggregated.call()) || peerStartCalls.contains(aggregated.call()));
+            && (prefixStates.containsKey(aggregated.call())
+                || peerStartCalls.contains(aggregated.call()));
     boolean hasSuffix =
         call instanceof WindowCall.Aggregated aggregated
-            && (suffixStates.containsKey(aggregated.call()) || peerEndCalls.contains(aggregated.call()));
+            && (suffixStates.containsKey(aggregated.call())
+                || peerEndCalls.contains(aggregated.call()));
     IntPredicate hasFrame =
         row ->
             (hasPrefix || isExact.test(frames.starts()[row]))
@@ -227,8 +253,15 @@ for (int row = start; row < end; ) {
     };
   }
 
-  /** A summary of peers is null unless the emitted rows are in the chunk's peer group on its side. */
-  private Batch collectStates(AggregateCall call, int precedingCount, int followingCount, @Nullable OuterPeers precedingPeers, @Nullable OuterPeers followingPeers) {
+  /**
+   * A summary of peers is null unless the emitted rows are in the chunk's peer group on its side.
+   */
+  private Batch collectStates(
+      AggregateCall call,
+      int precedingCount,
+      int followingCount,
+      @Nullable OuterPeers precedingPeers,
+      @Nullable OuterPeers followingPeers) {
     ColumnBuilder states = new ColumnBuilder(Accumulators.getStateType(call));
     ColumnBuilder prefixes = prefixStates.get(call);
     if (prefixes != null) {
@@ -238,8 +271,12 @@ for (int row = start; row < end; ) {
     if (suffixes != null) {
       states.appendRow(suffixes.getView(), followingCount);
     }
-    if (precedingPeers != null) { precedingPeers.appendState(call, precedingCount, states); }
-if (followingPeers != null) { followingPeers.appendState(call, followingCount, states); }
-return new Batch(states.getRowCount(), states.getView());
+    if (precedingPeers != null) {
+      precedingPeers.appendState(call, precedingCount, states);
+    }
+    if (followingPeers != null) {
+      followingPeers.appendState(call, followingCount, states);
+    }
+    return new Batch(states.getRowCount(), states.getView());
   }
 }

@@ -53,7 +53,10 @@ final class WindowChunk {
    */
   record Exterior(
       long precedingRowCount,
-      long precedingPeerCount, long precedingPeerRowCount, long followingPeerRowCount, long partitionRowCount,
+      long precedingPeerCount,
+      long precedingPeerRowCount,
+      long followingPeerRowCount,
+      long partitionRowCount,
       Batch firstRows,
       Function<AggregateCall, Batch> outerStates) {}
 
@@ -154,14 +157,16 @@ final class WindowChunk {
   }
 
   long countRowsBeforePeers(int row) {
-return countRowsBefore(row, peers.getStart(row)) - (exterior == null ? 0 : exterior.precedingPeerRowCount());
-}
+    return countRowsBefore(row, peers.getStart(row))
+        - (exterior == null ? 0 : exterior.precedingPeerRowCount());
+  }
 
-long countRowsThroughPeers(int row) {
-return countRowsBefore(row, peers.getEnd(row)) + (exterior == null ? 0 : exterior.followingPeerRowCount());
-}
+  long countRowsThroughPeers(int row) {
+    return countRowsBefore(row, peers.getEnd(row))
+        + (exterior == null ? 0 : exterior.followingPeerRowCount());
+  }
 
-long countPeerGroupsBefore(int row) {
+  long countPeerGroupsBefore(int row) {
     int[] peerOfRow = peers.runOfRow();
     return exterior == null
         ? peerOfRow[row] - peerOfRow[partitions.getStart(row)]

@@ -1,5 +1,4 @@
 package io.wharf.exec.window;
-import io.wharf.vector.Batch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,6 +18,7 @@ import io.wharf.sql.plan.WindowCall.BoundKind;
 import io.wharf.sql.plan.WindowCall.Unit;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
+import io.wharf.vector.Batch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -168,8 +168,14 @@ class WindowTest extends OperatorTestBase {
     "RANGE, CURRENT_ROW, CURRENT_ROW, NO_OTHERS, true"
   })
   void evaluatesPeerGroupsThatExceedMemory(
-      Unit unit, BoundKind start, BoundKind end, WindowCall.Exclusion exclusion, boolean isPartitioned) {
-    int[] groupSizes = {3, 40 * Batch.MAX_ROWS - 3, 3 * Batch.MAX_ROWS, 1, 150_000, 5_000, 9, 20_000};
+      Unit unit,
+      BoundKind start,
+      BoundKind end,
+      WindowCall.Exclusion exclusion,
+      boolean isPartitioned) {
+    int[] groupSizes = {
+      3, 40 * Batch.MAX_ROWS - 3, 3 * Batch.MAX_ROWS, 1, 150_000, 5_000, 9, 20_000
+    };
     List<List<Value>> rows = new ArrayList<>();
     for (int key = 0; key < groupSizes.length; key++) {
       for (int index = 0; index < groupSizes[key]; index++) {
@@ -203,8 +209,14 @@ class WindowTest extends OperatorTestBase {
             /* rankLimit= */ 0);
     PlanNode oracle =
         new PlanNode.Window(
-            input, columns.subList(0, 1), List.of(new SortKey(columns.get(KEY), false, false)), List.of(), calls, 0);
-    PlanFixture.assertSameRows(fixture.execute(window, 24 << 20), fixture.execute(oracle, 1L << 30));
+            input,
+            columns.subList(0, 1),
+            List.of(new SortKey(columns.get(KEY), false, false)),
+            List.of(),
+            calls,
+            0);
+    PlanFixture.assertSameRows(
+        fixture.execute(window, 24 << 20), fixture.execute(oracle, 1L << 30));
   }
 
   /** One partition by a constant is the oracle. The rows around 90,000 are peers. */

@@ -386,8 +386,19 @@ final class SubqueryJoiner {
 
   private void joinMatches(Subquery subquery, JoinKind kind, @Nullable Variable mark) {
     Expression test = subquery.test();
+    PlanNode inner = subquery.plan();
+    // A select list that reads the outer row would need a copy of the outer plan. A condition does
+    // not.
+    if (test != null
+        && inner instanceof Project project
+        && !Plans.mayFail(project)
+        && !Plans.containsVolatileCall(project)
+        && Plans.hasExpression(project, expression -> usesAny(expression, plan.outputs()))) {
+      test = substitute(test, Plans.indexByVariable(project.assignments()));
+      inner = project.input();
+    }
     plan =
-        new DependentJoin(plan, subquery.plan(), context)
+        new DependentJoin(plan, inner, context)
             .join(kind, test == null ? Expression.TRUE : test, mark);
   }
 

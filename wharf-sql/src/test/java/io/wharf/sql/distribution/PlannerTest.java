@@ -82,6 +82,19 @@ class PlannerTest {
   }
 
   @Test
+  void joinsOnInSubqueryWhoseSelectListReadsOuterRow() {
+    List<String> lines =
+        explain(
+            """
+      SELECT count(*) FROM hubs h JOIN customers c ON h.region = c.region OR h.hub_id > c.region
+      WHERE c.region IN (SELECT CASE WHEN h.region > 3 THEN h.hub_id END
+                         FROM corrections WHERE action = h.region)""");
+
+    assertThat(lines).filteredOn(line -> line.startsWith("Scan customers")).hasSize(1);
+    assertThat(lines).anyMatch(line -> line.startsWith("Join [inner] on "));
+  }
+
+  @Test
   void aggregatesBelowOuterJoinButNotBelowLookup() {
     String template =
         "SELECT region, count(id) FROM hubs %s JOIN shipments USING (hub_id) GROUP BY 1";

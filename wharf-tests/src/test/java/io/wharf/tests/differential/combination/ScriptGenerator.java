@@ -32,6 +32,7 @@ final class ScriptGenerator {
         register(3, TRANSACTION, new SchemaChange()),
         register(1, TRANSACTION, new LayoutChange()),
         register(1, TRANSACTION, new PrunedJoin()),
+        register(2, TRANSACTION, new UncachedTopRows()),
         register(3, TRANSACTION, new Erasure()),
         register(2, TRANSACTION, new Restoration()),
         register(3, TRANSACTION, new TimeTravel()),

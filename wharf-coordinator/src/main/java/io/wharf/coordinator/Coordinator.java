@@ -12,6 +12,10 @@ import io.wharf.coordinator.client.SessionService;
 import io.wharf.coordinator.commit.CommitService;
 import io.wharf.coordinator.commit.JoinOptions;
 import io.wharf.coordinator.erasure.Purger;
+import io.wharf.coordinator.history.Actor;
+import io.wharf.coordinator.history.AuditEvent;
+import io.wharf.coordinator.history.HistoryMaintenance;
+import io.wharf.coordinator.history.HistoryWriter;
 import io.wharf.coordinator.maintenance.AdoptedFileVerifier;
 import io.wharf.coordinator.maintenance.Compactor;
 import io.wharf.coordinator.maintenance.Indexer;
@@ -78,6 +82,8 @@ public final class Coordinator implements SessionService, AutoCloseable {
   private final MaterializedViews views;
   private final Compactor compactor;
   private final Purger purger;
+  private final HistoryWriter history;
+  private final HistoryMaintenance historyMaintenance;
   private final SessionDirectory sessions;
   private final SessionFactory sessionFactory;
 
@@ -115,6 +121,8 @@ public final class Coordinator implements SessionService, AutoCloseable {
     recordLogPositions(commits, new LogPositionFile(configuration.localDirectory()));
     this.compactor = new Compactor(commits, scheduler);
     this.monitoring = Monitoring.create(node, membership, commits);
+    this.history = new HistoryWriter(commits, node, membership, monitoring);
+    this.historyMaintenance = new HistoryMaintenance(commits, compactor, history);
     this.views =
         new MaterializedViews(commits, scheduler, node.rpc(), node.store(), monitoring.metrics());
     FileFinder fileFinder = new FileFinder(node.storeReader());
@@ -179,7 +187,8 @@ public final class Coordinator implements SessionService, AutoCloseable {
             runner,
             new AdmissionQueue(admissionLimits, commits::countRunnableCommits, System::nanoTime),
             sessions,
-            monitoring);
+            monitoring,
+            history);
   }
 
   /** Returns once the coordinator has read the log to its tail and can serve sessions. */
@@ -247,6 +256,21 @@ public final class Coordinator implements SessionService, AutoCloseable {
   }
 
   @Override
+  public void recordLogin(Login login) {
+    AuditEvent event =
+        AuditEvent.ofClient(
+            Actor.ofClient(login.role(), login.clientAddress()),
+            AuditEvent.Category.LOGIN,
+            (login.isHttp() ? "HTTP " : "SQL ") + login.method().name().replace('_', ' '),
+            login.failure());
+    if (login.isHttp()) {
+      history.recordHttpLogin(event);
+    } else {
+      history.recordEvent(event);
+    }
+  }
+
+  @Override
   public void cancelStatement(int processId, int cancelSecret) {
     sessions.cancel(new SessionMessages.Key(processId, cancelSecret));
   }
@@ -283,6 +307,17 @@ public final class Coordinator implements SessionService, AutoCloseable {
 
   public MaterializedViews getViews() {
     return views;
+  }
+
+  public HistoryWriter getHistory() {
+    return history;
+  }
+
+  /**
+   * Returns the background work of the history, which the owner of a serving coordinator starts.
+   */
+  public HistoryMaintenance getHistoryMaintenance() {
+    return historyMaintenance;
   }
 
   public Purger getPurger() {

@@ -7,6 +7,7 @@ import io.wharf.error.WharfException;
 import io.wharf.schema.EraseDomains;
 import io.wharf.schema.ErasureRequests;
 import io.wharf.schema.FieldNames;
+import io.wharf.schema.HistoryTables;
 import io.wharf.schema.StoredViews;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
@@ -497,11 +498,15 @@ public final class SnapshotEditor {
 
   private TableState getTable(long tableId) {
     TableState table = tables.get(tableId);
-    if (table == null) {
+    if (table != null) {
+      return table;
+    }
+    TableDefinition history = HistoryTables.findTable(tableId);
+    if (history == null) {
       throw WharfException.format(
           SqlState.UNDEFINED_TABLE, "table with id %d does not exist", tableId);
     }
-    return table;
+    return createEmptyTable(history);
   }
 
   private TableEditor editTable(Change.TableChange change, long dataSequence) {
@@ -524,7 +529,7 @@ public final class SnapshotEditor {
           table.definition.name(),
           table.definition.schemaVersion());
     }
-    if (!EraseDomains.isDomain(definition)) {
+    if (TableKind.of(definition) == TableKind.USER) {
       namespace = namespace.removeTable(table.definition).addTable(definition);
     }
 

@@ -26,7 +26,10 @@ public enum TableKind {
   ERASE_DOMAIN("erase_domain_", 0),
 
   /** See {@link ErasureRequests}. */
-  ERASURE_REQUESTS("erasure_requests", 0);
+  ERASURE_REQUESTS("erasure_requests", 0),
+
+  /** See {@link HistoryTables}. */
+  HISTORY("", 0);
 
   public static final List<TableKind> TOMBSTONE_KINDS = List.of(KEY_TOMBSTONES, ROW_TOMBSTONES);
 
@@ -35,6 +38,9 @@ public enum TableKind {
   public static TableKind of(TableDefinition table) {
     if (!table.schemaName().equals(SYSTEM_SCHEMA)) {
       return USER;
+    }
+    if (HistoryTables.findTable(table.id()) != null) {
+      return HISTORY;
     }
     for (TableKind kind : List.of(ROW_TOMBSTONES, ERASE_DOMAIN, ERASURE_REQUESTS)) {
       if (table.name().startsWith(kind.namePrefix)) {
@@ -70,7 +76,7 @@ public enum TableKind {
   public TableDefinition describeTable(long ownerId) {
     Field field =
         switch (this) {
-          case USER, ERASE_DOMAIN, ERASURE_REQUESTS ->
+          case USER, ERASE_DOMAIN, ERASURE_REQUESTS, HISTORY ->
               throw new IllegalStateException("a table of kind " + this + " holds no tombstones");
           case KEY_TOMBSTONES -> TableKeys.KEY_HASH;
           case ROW_TOMBSTONES ->

@@ -104,6 +104,7 @@ public final class TaskService implements AutoCloseable {
   private final ReclaimableMemory reclaimableMemory;
   private final SpillQuotas spillQuotas;
   private final CacheReplicator replicator;
+  private final CpuTimeReports cpuTimeReports;
 
   /**
    * A node does not learn of a statement's end, so its account expires after its last task starts.
@@ -149,6 +150,7 @@ public final class TaskService implements AutoCloseable {
     caches.registerTaskCache(fileDirectory);
     caches.registerTaskCache(storedKeySets);
     this.attempts = new AttemptRegistry(rpc);
+    this.cpuTimeReports = new CpuTimeReports(rpc);
     this.pageServer = new PageServer(rpc, attempts);
     this.spillQuotas = new SpillQuotas(spillDirectory);
     this.reclaimableMemory = new ReclaimableMemory(caches, attempts);
@@ -512,7 +514,12 @@ public final class TaskService implements AutoCloseable {
 
   private CpuAccount getCpuAccount(StatementContext statement) {
     return cpuAccounts.get(
-        statement.statementId(), _ -> new CpuAccount(statement.userName(), statement.priority()));
+        statement.statementId(),
+        _ ->
+            new CpuAccount(
+                statement.userName(),
+                statement.priority(),
+                cpuTimeReports.createRecorder(statement)));
   }
 
   private WriteContext createWriteContext(Attempt attempt) {

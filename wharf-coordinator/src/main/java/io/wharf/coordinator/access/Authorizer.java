@@ -3,6 +3,7 @@ package io.wharf.coordinator.access;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.EraseDomains;
+import io.wharf.schema.HistoryTables;
 import io.wharf.schema.Privilege;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.ViewDefinition;
@@ -73,9 +74,7 @@ public record Authorizer(
     return hasPrivilege(table, Privilege.SELECT);
   }
 
-  /**
-   * Returns whether the role may see the statements of all users and the statistics of all tables.
-   */
+  @Override
   public boolean canMonitor() {
     return canActAs(Role.MONITOR.name());
   }
@@ -98,7 +97,9 @@ public record Authorizer(
 
   /** Returns false if {@code change} is to a table whose statistics the role may not see. */
   public boolean canSee(Change change) {
-    if (canMonitor() || !(change instanceof Change.TableChange tableChange)) {
+    if (canMonitor()
+        || !(change instanceof Change.TableChange tableChange)
+        || tableChange.tableId() == HistoryTables.AUDIT_LOG.id()) {
       return true;
     }
     TableState table = snapshot.findTable(tableChange.tableId());

@@ -70,6 +70,11 @@ public interface ClientChannel {
     return false;
   }
 
+  /** Returns the IP address of the client, or "local" for a session without a socket. */
+  default String getClientAddress() {
+    return "local";
+  }
+
   /** Sends a NoticeResponse. */
   void sendNotice(String message);
 

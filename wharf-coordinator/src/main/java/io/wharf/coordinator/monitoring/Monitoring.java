@@ -3,6 +3,7 @@ package io.wharf.coordinator.monitoring;
 import io.wharf.coordinator.commit.CommitService;
 import io.wharf.rpc.Membership;
 import io.wharf.rpc.RpcNode;
+import io.wharf.schema.HistoryTables;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.CommitRecord;
 import io.wharf.worker.Node;
@@ -113,6 +114,7 @@ public record Monitoring(
           Change.RemoveResidualCopies _,
           Change.SetCoordinators _ ->
           false;
+      case Change.WriteRows write -> HistoryTables.findTable(write.tableId()) == null;
       case Change.CreateSchema _,
           Change.DropSchema _,
           Change.CreateTable _,
@@ -126,7 +128,6 @@ public record Monitoring(
           Change.SetComment _,
           Change.Grant _,
           Change.DropView _,
-          Change.WriteRows _,
           Change.Truncate _,
           Change.SetErasureGuard _,
           Change.ReassignEraseKey _,

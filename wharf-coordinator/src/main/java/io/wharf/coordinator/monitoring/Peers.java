@@ -36,6 +36,11 @@ public final class Peers {
     return callNodes(getCoordinators(), _ -> request, TIMEOUT);
   }
 
+  /** Returns the replies of {@code nodes} that come within a second. */
+  public <R> Map<NodeAddress, R> callNodes(Collection<NodeAddress> nodes, Request<R> request) {
+    return callNodes(nodes, _ -> request, TIMEOUT);
+  }
+
   List<NodeAddress> getCoordinators() {
     // A coordinator that was removed from the list still has sessions.
     return Stream.concat(coordinators.get().stream(), Stream.of(rpc.getAddress()))

@@ -64,22 +64,26 @@ public final class QueryRegistry implements ManagedCache {
   /** Returns what may be recorded of {@code text}, which was parsed to {@code statements}. */
   public static String redactText(List<Statement> statements, String text) {
     for (Statement statement : statements) {
-      if (statement instanceof Command.EraseFromDomain erase) {
-        return "ERASE FROM DOMAIN " + erase.domainName() + " WHERE <redacted>";
-      }
-      if (statement instanceof Command.Erase erase) {
-        return "ERASE FROM " + erase.table() + " WHERE <redacted>";
-      }
-      if (statement instanceof AccessCommand.RoleDefinition role
-          && role.options().password() != null) {
-        return role.commandTag() + " " + role.name() + " PASSWORD <redacted>";
-      }
-      if (statement instanceof AccessCommand.SetRoleSetting set
-          && "password".equalsIgnoreCase(set.settingName())) {
-        return set.commandTag() + " " + set.name() + " SET password = <redacted>";
+      String substitute = findSubstitute(statement);
+      if (substitute != null) {
+        return substitute;
       }
     }
     return UriCredentials.redact(text);
+  }
+
+  /** Returns the text that replaces that of a statement with a key or a password, or else null. */
+  public static @Nullable String findSubstitute(Statement statement) {
+    return switch (statement) {
+      case Command.EraseFromDomain erase ->
+          "ERASE FROM DOMAIN " + erase.domainName() + " WHERE <redacted>";
+      case Command.Erase erase -> "ERASE FROM " + erase.table() + " WHERE <redacted>";
+      case AccessCommand.RoleDefinition role when role.options().password() != null ->
+          role.commandTag() + " " + role.name() + " PASSWORD <redacted>";
+      case AccessCommand.SetRoleSetting set when "password".equalsIgnoreCase(set.settingName()) ->
+          set.commandTag() + " " + set.name() + " SET password = <redacted>";
+      default -> null;
+    };
   }
 
   @Override
@@ -115,8 +119,11 @@ public final class QueryRegistry implements ManagedCache {
     return query;
   }
 
-  /** Records the end of {@code query}, which succeeded if {@code error} is null. */
-  public void finish(Query query, @Nullable WharfException error) {
+  /**
+   * Records the end of {@code query}, which succeeded if {@code error} is null. {@code observer}
+   * gets its status while it still counts as running.
+   */
+  public void finish(Query query, @Nullable WharfException error, Consumer<QueryStatus> observer) {
     QueryStatus.Failure failure =
         error == null
             ? null
@@ -130,6 +137,7 @@ public final class QueryRegistry implements ManagedCache {
       status = status.withContent(query.shownStages, status.text());
     }
     history.addStatement(status, query.text, query.progress.listTableIds(), query.isFreeOfValues);
+    observer.accept(status);
     runningQueries.remove(query.id);
     endListener.accept(status);
     if (error != null && error.getSqlState() == SqlState.INTERNAL_ERROR) {
@@ -145,7 +153,7 @@ public final class QueryRegistry implements ManagedCache {
     return query != null && query.processId == processId ? query : null;
   }
 
-  List<Query> listRunning() {
+  public List<Query> listRunning() {
     return List.copyOf(runningQueries.values());
   }
 

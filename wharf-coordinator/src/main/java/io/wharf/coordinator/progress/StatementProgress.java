@@ -6,10 +6,12 @@ import io.wharf.error.WharfException;
 import io.wharf.tuning.RoundTripCounter;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,37 @@ public final class StatementProgress {
   private volatile boolean canceled;
   private volatile boolean isFullyBound;
   private final Set<Long> tableIds = ConcurrentHashMap.newKeySet(2);
+
+  private final Queue<UUID> planIds = new ConcurrentLinkedQueue<>();
+
+  // Only the statement's thread writes these.
+  private volatile @Nullable UUID lastBlockerId;
+  private volatile long queuedNanos;
+  private volatile long blockedNanos;
+  private volatile long scannedRowCount;
+  private volatile long storeBytes;
+  private long waitStartNanos;
+
+  /** Returns the progress of the calling thread's statement, or an empty one outside any. */
+  public static StatementProgress getCurrent() {
+    return CURRENT.isBound() ? CURRENT.get() : new StatementProgress();
+  }
+
+  /** Records that the current statement runs a plan whose tasks have the id {@code planId}. */
+  public static void publishPlan(UUID planId) {
+    if (CURRENT.isBound()) {
+      CURRENT.get().planIds.add(planId);
+    }
+  }
+
+  /** Adds the scans of a plan that has ended. */
+  @SuppressWarnings("NonAtomicVolatileUpdate") // There is one writer.
+  public static void publishScans(long rowCount, long byteCount) {
+    if (CURRENT.isBound()) {
+      CURRENT.get().scannedRowCount += rowCount;
+      CURRENT.get().storeBytes += byteCount;
+    }
+  }
 
   /** Records that the current statement names or creates the table {@code tableId}. */
   public static void publishTable(long tableId) {
@@ -61,14 +94,14 @@ public final class StatementProgress {
   /** Names the reservation that the current statement waits for, or null after the wait. */
   public static void publishBlocker(@Nullable UUID ownerId) {
     if (CURRENT.isBound()) {
-      CURRENT.get().blockerId = ownerId;
+      CURRENT.get().setBlocker(ownerId);
     }
   }
 
   /** Says whether the current statement waits for admission. */
   public static void publishQueued(boolean queued) {
     if (CURRENT.isBound()) {
-      CURRENT.get().queued = queued;
+      CURRENT.get().setQueued(queued);
     }
   }
 
@@ -127,5 +160,61 @@ public final class StatementProgress {
       stagesByPlanId = new LinkedHashMap<>();
     }
     stagesByPlanId.put(planId, stages);
+  }
+
+  public boolean isFullyBound() {
+    return isFullyBound;
+  }
+
+  /** Like {@link #listTableIds}, but also returns the tables that a failed binding has found. */
+  public List<Long> listNamedTableIds() {
+    return List.copyOf(tableIds);
+  }
+
+  public List<UUID> listPlanIds() {
+    return List.copyOf(planIds);
+  }
+
+  /** Returns the owner of the last reservation that the statement has waited for, or null. */
+  public @Nullable UUID getLastBlockerId() {
+    return lastBlockerId;
+  }
+
+  /** Returns the duration of the ended waits for admission. */
+  public long getQueuedNanos() {
+    return queuedNanos;
+  }
+
+  /** Returns the duration of the ended waits for reservations. */
+  public long getBlockedNanos() {
+    return blockedNanos;
+  }
+
+  public long getScannedRowCount() {
+    return scannedRowCount;
+  }
+
+  public long getStoreBytes() {
+    return storeBytes;
+  }
+
+  private void setBlocker(@Nullable UUID ownerId) {
+    blockedNanos = addWait(blockedNanos, blockerId != null);
+    blockerId = ownerId;
+    if (ownerId != null) {
+      lastBlockerId = ownerId;
+    }
+  }
+
+  private void setQueued(boolean isQueued) {
+    queuedNanos = addWait(queuedNanos, queued);
+    queued = isQueued;
+  }
+
+  /** Returns {@code totalNanos}, plus the time since the previous call if it {@code wasWaiting}. */
+  private long addWait(long totalNanos, boolean wasWaiting) {
+    long startNanos = waitStartNanos;
+    waitStartNanos = System.nanoTime();
+    return wasWaiting ? totalNanos + waitStartNanos - startNanos : totalNanos;
   }
 }

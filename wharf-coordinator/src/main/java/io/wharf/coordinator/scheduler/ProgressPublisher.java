@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.coordinator.progress.StageProgress;
 import io.wharf.coordinator.progress.StageProgress.TaskTime;
 import io.wharf.coordinator.progress.StatementProgress;
+import io.wharf.exec.scan.ScanStatistics;
 import io.wharf.rpc.Clock;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.PlanNode;
@@ -28,12 +29,14 @@ final class ProgressPublisher {
   private final Clock clock;
   private long dueNanos;
   private boolean hasPublished;
+  private boolean hasEnded;
 
   ProgressPublisher(UUID planId, List<Stage> stages, Clock clock) {
     this.clock = clock;
     this.dueNanos = clock.getNanos() + INTERVAL_NANOS;
     this.planId = planId;
     this.stages = stages;
+    StatementProgress.publishPlan(planId);
   }
 
   void publishIfDue() {
@@ -44,9 +47,25 @@ final class ProgressPublisher {
 
   /** Replaces the published state, if there is one, by the final one. */
   void publishEnd() {
+    if (!hasEnded) {
+      hasEnded = true;
+      publishScans();
+    }
     if (hasPublished) {
       publish();
     }
+  }
+
+  private void publishScans() {
+    ScanStatistics total = ScanStatistics.ZERO;
+    for (Stage stage : stages) {
+      for (Task task : stage.tasks) {
+        if (task.state instanceof Task.Result result) {
+          total = total.add(result.reply().scanStatistics());
+        }
+      }
+    }
+    StatementProgress.publishScans(total.scannedRowCount(), total.storeBytes());
   }
 
   private void publish() {

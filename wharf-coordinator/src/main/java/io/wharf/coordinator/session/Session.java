@@ -86,17 +86,9 @@ final class Session implements ClientSession, SessionDirectory.Member {
       return new Prepared(
           statement, text, List.of(), SessionCommandRunner.describe(command), false, null);
     }
-    BoundStatement bound;
-    try {
-      bound =
-          activity.runActive(
-              () ->
-                  statements.describeStatement(
-                      new SourceStatement(statement, text, null), declaredTypes));
-    } catch (WharfException e) {
-      activity.recordFailure(statement, text, e);
-      throw e;
-    }
+    SourceStatement source = new SourceStatement(statement, text, null);
+    BoundStatement bound =
+        activity.runPreparation(source, () -> statements.describeStatement(source, declaredTypes));
     if (bound == null) {
       return new Prepared(
           statement, text, declaredTypes, null, false, transactions.getSettings().getConventions());
@@ -145,20 +137,16 @@ final class Session implements ClientSession, SessionDirectory.Member {
 
   private boolean areUnconditionalUpserts(
       Prepared prepared, List<List<Expression.Constant>> executions) {
-    try {
-      return activity.runActive(
-          () -> statements.areUnconditionalUpserts(toSource(prepared), executions));
-    } catch (WharfException e) {
-      activity.recordFailure(prepared.statement(), prepared.text(), e);
-      throw e;
-    }
+    SourceStatement source = toSource(prepared);
+    return activity.runPreparation(
+        source, () -> statements.areUnconditionalUpserts(source, executions));
   }
 
   private List<String> runBatch(Prepared prepared, List<List<Expression.Constant>> executions) {
     List<String> commandTags = new ArrayList<>();
     activity
         .runStatement(
-            prepared.statement(),
+            toSource(prepared),
             prepared.text(),
             () -> statements.runBatch(toSource(prepared), executions, commandTags))
         .close();
@@ -253,12 +241,10 @@ final class Session implements ClientSession, SessionDirectory.Member {
     }
     if (source.statement() instanceof SessionCommand command) {
       return activity.runCommand(
-          command, displayedText, () -> commands.run(command, statements.beginSessionCommand()));
+          source, displayedText, () -> commands.run(command, statements.beginSessionCommand()));
     }
     return activity.runStatement(
-        source.statement(),
-        displayedText,
-        () -> statements.runStatement(source, parameters, expectedColumns));
+        source, displayedText, () -> statements.runStatement(source, parameters, expectedColumns));
   }
 
   /** A cancel request that arrives between two fetches must not end the cursor's query. */

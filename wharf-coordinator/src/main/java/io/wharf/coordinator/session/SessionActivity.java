@@ -3,6 +3,7 @@ package io.wharf.coordinator.session;
 import io.wharf.coordinator.client.StatementResult;
 import io.wharf.coordinator.monitoring.Monitoring;
 import io.wharf.coordinator.monitoring.Query;
+import io.wharf.coordinator.progress.StatementProgress;
 import io.wharf.coordinator.scheduler.Cancellation;
 import io.wharf.coordinator.statement.Results;
 import io.wharf.coordinator.statement.SessionContext;
@@ -10,7 +11,7 @@ import io.wharf.coordinator.transaction.TransactionController;
 import io.wharf.coordinator.workload.SessionAdmission;
 import io.wharf.error.WharfException;
 import io.wharf.sql.ast.SessionCommand;
-import io.wharf.sql.ast.Statement;
+import io.wharf.sql.parser.SourceStatement;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +30,11 @@ final class SessionActivity {
   private final SessionAdmission admission;
   private volatile boolean isActive;
 
+  /** A statement that has started. {@code source} has its own text alone. */
+  private record Started(Query query, SourceStatement source) {}
+
   /** The statement whose implicit transaction has changes to commit, or null. */
-  private @Nullable Query uncommittedQuery;
+  private @Nullable Started uncommittedQuery;
 
   SessionActivity(Monitoring monitoring, SessionContext session, SessionAdmission admission) {
     this.monitoring = monitoring;
@@ -61,8 +65,8 @@ final class SessionActivity {
   }
 
   /** Runs a statement that is not a session command. */
-  Results runStatement(Statement statement, String text, Supplier<Results> body) {
-    Query query = startQuery(statement, text);
+  Results runStatement(SourceStatement source, String displayedText, Supplier<Results> body) {
+    Started query = startQuery(source, displayedText);
     Results results = runActive(() -> runObserved(query, body));
     setActive(true);
     return results
@@ -73,21 +77,34 @@ final class SessionActivity {
   }
 
   /** Runs a session command. Only a COMMIT of changes is recorded. */
-  StatementResult runCommand(SessionCommand command, String text, Supplier<StatementResult> body) {
+  StatementResult runCommand(
+      SourceStatement source, String displayedText, Supplier<StatementResult> body) {
     finishUncommitted();
-    if (!(command instanceof SessionCommand.Commit) || !transactions.hasChanges()) {
+    if (!(source.statement() instanceof SessionCommand.Commit) || !transactions.hasChanges()) {
       return runActive(body);
     }
-    return runCommit(startQuery(command, text), body);
+    return runCommit(startQuery(source, displayedText), body);
   }
 
-  /** Records a statement that failed while it was prepared. */
-  void recordFailure(Statement statement, String text, WharfException failure) {
-    monitoring.registry().finish(startQuery(statement, text), failure);
+  /**
+   * Runs {@code preparation}, which binds {@code source}, and records the statement only if it
+   * fails.
+   */
+  <T> T runPreparation(SourceStatement source, Supplier<T> preparation) {
+    StatementProgress binding = new StatementProgress();
+    try {
+      return runActive(() -> binding.bindAndRun(preparation));
+    } catch (WharfException e) {
+      Started query = startQuery(source, source.text());
+      monitoring
+          .registry()
+          .finish(query.query(), e, status -> session.history().recordEnd(status, source, binding));
+      throw e;
+    }
   }
 
   void commitImplicitTransaction(Cancellation cancellation) {
-    Query query = uncommittedQuery;
+    Started query = uncommittedQuery;
     uncommittedQuery = null;
     if (query == null) {
       transactions.commit(cancellation);
@@ -104,7 +121,7 @@ final class SessionActivity {
   /** Ends the statement that waits for its implicit commit, if there is one. */
   void finishUncommitted() {
     if (uncommittedQuery != null) {
-      monitoring.registry().finish(uncommittedQuery, null);
+      finish(uncommittedQuery, null);
       uncommittedQuery = null;
     }
   }
@@ -123,47 +140,61 @@ final class SessionActivity {
     transactions.setIdle(!active);
   }
 
-  private Query startQuery(Statement statement, String text) {
+  private Started startQuery(SourceStatement source, String displayedText) {
     finishUncommitted();
-    return monitoring
-        .registry()
-        .start(
-            session.processId(),
-            session.user().getRole().name(),
-            transactions.getTransaction().getId(),
-            statement,
-            text);
+    return new Started(
+        monitoring
+            .registry()
+            .start(
+                session.processId(),
+                session.user().getRole().name(),
+                transactions.getTransaction().getId(),
+                source.statement(),
+                displayedText),
+        source);
   }
 
-  private <T> T runCommit(Query query, Supplier<T> commit) {
-    query.markCommitting();
+  private void finish(Started started, @Nullable WharfException failure) {
+    monitoring
+        .registry()
+        .finish(
+            started.query(),
+            failure,
+            status ->
+                session
+                    .history()
+                    .recordEnd(status, started.source(), started.query().getProgress()));
+  }
+
+  private <T> T runCommit(Started query, Supplier<T> commit) {
+    query.query().markCommitting();
     T result = runActive(() -> runObserved(query, commit));
-    monitoring.registry().finish(query, null);
+    finish(query, null);
     return result;
   }
 
   /** Finishes {@code query} only if {@code action} fails. */
-  private <T> T runObserved(Query query, Supplier<T> action) {
+  private <T> T runObserved(Started query, Supplier<T> action) {
     try (ProgressNotifier _ =
         ProgressNotifier.start(
-            query,
+            query.query(),
             transactions.getSettings().progressInterval,
             monitoring.queries(),
             session.channel())) {
-      return query.getProgress().bindAndRun(action);
+      return query.query().getProgress().bindAndRun(action);
     } catch (RuntimeException | StackOverflowError e) {
       WharfException failure = WharfException.from(e);
-      monitoring.registry().finish(query, failure);
+      finish(query, failure);
       throw failure;
     }
   }
 
-  private void handleClose(Query query, @Nullable RuntimeException failure) {
+  private void handleClose(Started query, @Nullable RuntimeException failure) {
     if (failure == null && !transactions.isExplicit() && transactions.hasChanges()) {
       finishUncommitted();
       uncommittedQuery = query;
     } else {
-      monitoring.registry().finish(query, failure == null ? null : WharfException.from(failure));
+      finish(query, failure == null ? null : WharfException.from(failure));
     }
   }
 }

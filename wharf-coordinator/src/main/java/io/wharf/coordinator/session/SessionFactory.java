@@ -8,6 +8,8 @@ import io.wharf.coordinator.catalog.TemporarySchemas;
 import io.wharf.coordinator.client.ClientChannel;
 import io.wharf.coordinator.client.ClientSession;
 import io.wharf.coordinator.commit.CommitService;
+import io.wharf.coordinator.history.HistoryWriter;
+import io.wharf.coordinator.history.SessionHistory;
 import io.wharf.coordinator.monitoring.Monitoring;
 import io.wharf.coordinator.settings.Setting;
 import io.wharf.coordinator.settings.Settings;
@@ -39,6 +41,7 @@ public final class SessionFactory {
   private final AdmissionQueue admissionQueue;
   private final SessionDirectory directory;
   private final Monitoring monitoring;
+  private final HistoryWriter history;
   private final LoadingCache<String, LoadShedder> loadSheddersByUser =
       Caffeine.newBuilder()
           .expireAfterAccess(Duration.ofDays(1))
@@ -51,7 +54,9 @@ public final class SessionFactory {
       StatementRunner runner,
       AdmissionQueue admissionQueue,
       SessionDirectory directory,
-      Monitoring monitoring) {
+      Monitoring monitoring,
+      HistoryWriter history) {
+    this.history = history;
     this.commits = commits;
     this.catalogSources = catalogSources;
     this.temporarySchemas = temporarySchemas;
@@ -68,7 +73,7 @@ public final class SessionFactory {
     SessionUser user = new SessionUser(commits, userName);
     TransactionController transactions =
         new TransactionController(
-            commits, channel, user, createSettings(user.getRole(), startupParameters));
+            commits, history, channel, user, createSettings(user.getRole(), startupParameters));
     SessionMessages.Key key = directory.createKey();
     SessionContext context =
         new SessionContext(
@@ -76,7 +81,13 @@ public final class SessionFactory {
             user,
             transactions,
             new SessionObjects(temporarySchemas, channel),
-            channel);
+            channel,
+            new SessionHistory(
+                history,
+                user,
+                channel.getClientAddress(),
+                key.processId(),
+                transactions::getSettings));
     SessionAdmission admission =
         new SessionAdmission(
             admissionQueue, () -> loadSheddersByUser.get(userName), transactions::holdsReservation);

@@ -88,6 +88,11 @@ record BindScope(
   }
 
   @Override
+  public long getSessionUserId() {
+    return session.user().getRole().id();
+  }
+
+  @Override
   public Authorizer getAccessPolicy() {
     return session.user().getAuthorizer();
   }

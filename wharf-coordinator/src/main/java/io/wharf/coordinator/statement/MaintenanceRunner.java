@@ -2,16 +2,22 @@ package io.wharf.coordinator.statement;
 
 import io.wharf.coordinator.commit.CommitService;
 import io.wharf.coordinator.erasure.Purger;
+import io.wharf.coordinator.history.AuditEvent.Category;
+import io.wharf.coordinator.history.HistoryMaintenance;
 import io.wharf.coordinator.maintenance.Compactor;
+import io.wharf.coordinator.maintenance.MaintenanceCommits;
 import io.wharf.coordinator.maintenance.Reclusterer;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.schema.HistoryTables;
+import io.wharf.schema.TableDefinition;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.optimizer.DomainExtractor;
 import io.wharf.sql.plan.DistributedPlan;
 import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.file.FileVersion;
+import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.commit.CommitRequest;
 import io.wharf.table.gc.CollectionReport;
@@ -43,6 +49,7 @@ public final class MaintenanceRunner {
   Results runOptimize(StatementScope scope, BoundStatement.Optimize optimize) {
     prepareMaintenance(scope, "OPTIMIZE");
     if (optimize.purge()) {
+      commitIntent(scope, Category.ERASURE, "OPTIMIZE PURGE");
       purger.purgeTable(optimize.table().id(), scope.cancellation());
     } else if (optimize.reclusteredRows() != null) {
       reclusterer.reclusterTable(
@@ -66,6 +73,9 @@ public final class MaintenanceRunner {
 
   Results runVacuum(StatementScope scope, BoundStatement.Vacuum vacuum) {
     prepareMaintenance(scope, "VACUUM");
+    if (!vacuum.dryRun() && (vacuum.onlyDropped() || vacuum.retention() != null)) {
+      commitIntent(scope, Category.OVERRIDE, "VACUUM");
+    }
     if (vacuum.onlyDropped()) {
       Role role = scope.binding().getAccessPolicy().role();
       Collection<String> ownerNames =
@@ -113,13 +123,18 @@ public final class MaintenanceRunner {
           "invalid location \"%s\": expected an absolute path or an s3:// URI, as in system.residual_copies",
           forget.location());
     }
+    commitIntent(scope, Category.OVERRIDE, "FORGET FILES");
     return Results.ofTag("FORGET FILES " + purger.forgetOriginals(forget.location()));
   }
 
   Results runAlterSystem(StatementScope scope, BoundStatement.AlterSystem alter) {
     prepareMaintenance(scope, "ALTER SYSTEM");
     switch (alter.action()) {
+      case SET_QUERY_HISTORY_DAYS ->
+          setRetention(scope, HistoryTables.QUERY_HISTORY, alter.value());
+      case SET_AUDIT_LOG_DAYS -> setRetention(scope, HistoryTables.AUDIT_LOG, alter.value());
       case RESET_CLOCK -> {
+        commitIntent(scope, Category.OVERRIDE, "RESET CLOCK");
         commits.commit(
             CommitRequest.of(
                 commits.getFreshSnapshot().getSequence(), "RESET CLOCK", new Change.ResetClock()),
@@ -128,6 +143,38 @@ public final class MaintenanceRunner {
       }
     }
     return Results.ofTag("ALTER SYSTEM");
+  }
+
+  private void setRetention(StatementScope scope, TableDefinition table, int dayCount) {
+    Change _ = HistoryMaintenance.planRetention(commits.getLastKnownSnapshot(), table, dayCount);
+    commitIntent(
+        scope,
+        Category.OVERRIDE,
+        "SET %s = %d".formatted(HistoryTables.getRetentionProperty(table).name(), dayCount));
+    MaintenanceCommits.retryWhileSuperseded(
+        "ALTER SYSTEM",
+        scope.cancellation(),
+        () -> {
+          Snapshot snapshot = commits.getFreshSnapshot();
+          return MaintenanceCommits.tryCommit(
+              commits,
+              snapshot,
+              "ALTER SYSTEM",
+              HistoryMaintenance.planRetention(snapshot, table, dayCount));
+        });
+  }
+
+  /** Maintenance takes several commits, so its audit record precedes them. */
+  private static void commitIntent(StatementScope scope, Category category, String action) {
+    scope
+        .session()
+        .history()
+        .commitIntent(
+            scope.binding().source(),
+            category,
+            action,
+            scope.transactions().getTransaction(),
+            scope.cancellation()::throwIfRequested);
   }
 
   /** Maintenance commits by itself, so it cannot be part of a transaction that has changes. */

@@ -2,6 +2,7 @@ package io.wharf.coordinator.statement;
 
 import io.wharf.coordinator.access.SessionUser;
 import io.wharf.coordinator.client.ClientChannel;
+import io.wharf.coordinator.history.SessionHistory;
 import io.wharf.coordinator.settings.Settings;
 import io.wharf.coordinator.transaction.TransactionController;
 
@@ -11,7 +12,8 @@ public record SessionContext(
     SessionUser user,
     TransactionController transactions,
     SessionObjects objects,
-    ClientChannel channel) {
+    ClientChannel channel,
+    SessionHistory history) {
   Settings getSettings() {
     return transactions.getSettings();
   }

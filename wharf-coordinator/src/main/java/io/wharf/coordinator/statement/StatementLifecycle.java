@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.wharf.coordinator.access.StatementPrivileges;
 import io.wharf.coordinator.catalog.CatalogSources;
 import io.wharf.coordinator.client.MemoryAccount;
+import io.wharf.coordinator.history.AuditEvent;
 import io.wharf.coordinator.progress.StatementProgress;
 import io.wharf.coordinator.scheduler.Cancellation;
 import io.wharf.coordinator.settings.Setting;
@@ -29,6 +30,7 @@ import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.table.commit.Transaction;
 import io.wharf.table.model.Change;
+import io.wharf.table.model.StoredWrites.Effect;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.time.Duration;
@@ -289,6 +291,7 @@ public final class StatementLifecycle {
       commandTags.add(write.commandTag());
     }
     if (!writes.isEmpty()) {
+      auditWrite(bound, intent, writes.getFirst());
       logWrites(bound, executions.subList(0, writes.size()), writes);
     }
     return Results.ofTag("");
@@ -426,6 +429,11 @@ public final class StatementLifecycle {
     if (intent != null) {
       transactions.beginWrite(intent);
     }
+    if (intent == null || intent.effect() != Effect.PERMANENT) {
+      session
+          .history()
+          .recordRead(bound.scope().source(), bound.statement(), transactions.getTransaction());
+    }
     List<Value> values = parameters.stream().map(Expression.Constant::value).toList();
     // The query that sets the key has none yet, and returns the same row in every run.
     KeyedTransaction keyedTransaction = transactions.findKeyedTransaction();
@@ -440,6 +448,7 @@ public final class StatementLifecycle {
     WriteResult write = results.getWrite();
     if (write != null) {
       transactions.completeWrite(write);
+      auditWrite(bound, intent, write);
       logWrites(bound, List.of(parameters), List.of(write));
     } else if (intent != null) {
       transactions.getRedoLog().discardWrites();
@@ -448,6 +457,22 @@ public final class StatementLifecycle {
     }
     reportSnapshot();
     return results;
+  }
+
+  private void auditWrite(
+      StatementBinder.Bound bound, @Nullable WriteIntent intent, WriteResult write) {
+    if (intent != null && intent.effect() == Effect.PERMANENT) {
+      AuditEvent event =
+          session
+              .history()
+              .findWriteEvent(
+                  bound.scope().source(),
+                  write.commandTag(),
+                  session.transactions().getTransaction());
+      if (event != null) {
+        session.transactions().addAuditEvent(event);
+      }
+    }
   }
 
   private void reportSnapshot() {

@@ -14,6 +14,7 @@ import io.wharf.sql.binder.Binder;
 import io.wharf.sql.binder.BuiltinCatalog;
 import io.wharf.sql.binder.Catalog;
 import io.wharf.sql.binder.ErasureRequestsView;
+import io.wharf.sql.binder.HistoryViews;
 import io.wharf.sql.binder.ResultColumn;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
@@ -109,7 +110,9 @@ final class CatalogTables {
     builtinRelations.put(
         "system",
         Stream.concat(
-                tables.stream().map(SystemTable::describe), Stream.of(ErasureRequestsView.RELATION))
+                tables.stream().map(SystemTable::describe),
+                Stream.concat(
+                    Stream.of(ErasureRequestsView.RELATION), HistoryViews.listRelations().stream()))
             .collect(
                 Collectors.toMap(
                     table -> table.sourceName().substring("system.".length()), table -> table)));

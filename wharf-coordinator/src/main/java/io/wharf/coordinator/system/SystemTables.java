@@ -60,6 +60,7 @@ public final class SystemTables {
                 ErasuresTable.createResidualCopies(),
                 DomainTables.createDomains(),
                 DomainTables.createMembers(),
+                HistoryRetentionTable.create(),
                 createIdempotencyRuns(),
                 createRejectedRows(),
                 createCompactions(commits)));

@@ -9,6 +9,8 @@ import io.wharf.coordinator.client.ClientSession.TransactionStatus;
 import io.wharf.coordinator.client.MemoryAccount;
 import io.wharf.coordinator.commit.CommitService;
 import io.wharf.coordinator.commit.ReservationLease;
+import io.wharf.coordinator.history.AuditEvent;
+import io.wharf.coordinator.history.HistoryWriter;
 import io.wharf.coordinator.progress.StatementProgress;
 import io.wharf.coordinator.scheduler.Cancellation;
 import io.wharf.coordinator.settings.SessionSettings;
@@ -17,6 +19,7 @@ import io.wharf.coordinator.settings.Settings;
 import io.wharf.coordinator.workload.RoleLimits;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.plan.EvaluationContext;
 import io.wharf.table.Snapshot;
 import io.wharf.table.commit.CommitRequest;
@@ -52,7 +55,8 @@ public final class TransactionController {
       @Nullable KeyedTransaction keyed,
       int keyedWriteCount,
       @Nullable WriteResult lastWrite,
-      long cursorDeclarationCount) {}
+      long cursorDeclarationCount,
+      int auditEventCount) {}
 
   private record Savepoint(
       String name, Transaction.Savepoint changes, RestorePoint state, Runnable closeLaterPortals) {}
@@ -61,6 +65,7 @@ public final class TransactionController {
   private static final int MAX_REDO_COUNT = 20;
 
   private final CommitService commits;
+  private final HistoryWriter history;
   private final MemoryAccount memory;
   private final ClientChannel channel;
   private final TransactionCommitter committer;
@@ -69,6 +74,7 @@ public final class TransactionController {
   private final SessionUser user;
   private final List<Savepoint> savepoints = new ArrayList<>();
   private final Cursors cursors = new Cursors();
+  private final List<AuditEvent> auditEvents = new ArrayList<>();
 
   private volatile TransactionStatus status = TransactionStatus.IDLE;
   private volatile SessionSettings settings;
@@ -95,7 +101,12 @@ public final class TransactionController {
   private boolean isRetryingAfterConflict;
 
   public TransactionController(
-      CommitService commits, ClientChannel channel, SessionUser user, Settings startupSettings) {
+      CommitService commits,
+      HistoryWriter history,
+      ClientChannel channel,
+      SessionUser user,
+      Settings startupSettings) {
+    this.history = history;
     this.keyScope = new IdempotencyKeyScope(channel);
     this.redoLog = new RedoLog(channel);
     this.commits = commits;
@@ -383,6 +394,12 @@ public final class TransactionController {
     }
   }
 
+  /** Adds {@code event} to the transaction's commit. A rollback discards it with its change. */
+  public void addAuditEvent(AuditEvent event) {
+    memory.addBytes(event.estimateHeapBytes());
+    auditEvents.add(event);
+  }
+
   public void completeWrite(WriteResult result) {
     lastWrite = result;
   }
@@ -516,10 +533,26 @@ public final class TransactionController {
     if (key == null && !hasChanges()) {
       return;
     }
-    CommitRequest request = getTransaction().toRequest(write.commandTag(), write.rowCount(), key);
+    CommitRequest request =
+        addAuditRows(getTransaction().toRequest(write.commandTag(), write.rowCount(), key));
     committer.reportVersion(
         trackConflict(() -> committer.commit(request, keyed, getSettings(), cancellation)),
         getSettings());
+  }
+
+  private CommitRequest addAuditRows(CommitRequest request) {
+    if (auditEvents.isEmpty()) {
+      return request;
+    }
+    return new CommitRequest(
+        request.summary(),
+        request.snapshotSequence(),
+        request.reads(),
+        request.catalogReads(),
+        Lists.concatenate(
+            request.changes(),
+            List.of(history.createAuditChange(auditEvents, request.snapshotSequence()))),
+        request.needsOwnVersion());
   }
 
   private void commitRetry(KeyedTransaction retry, Cancellation cancellation) {
@@ -553,7 +586,8 @@ public final class TransactionController {
         keyed,
         keyed == null ? 0 : keyed.getWriteCount(),
         lastWrite,
-        cursors.getDeclarationCount());
+        cursors.getDeclarationCount(),
+        auditEvents.size());
   }
 
   private void restoreState(RestorePoint state) {
@@ -564,6 +598,7 @@ public final class TransactionController {
       keyed.rollBackTo(state.keyedWriteCount());
     }
     lastWrite = state.lastWrite();
+    auditEvents.subList(state.auditEventCount(), auditEvents.size()).clear();
     cursors.closeDeclaredSince(state.cursorDeclarationCount());
   }
 
@@ -582,6 +617,7 @@ public final class TransactionController {
     lastWrite = null;
     writeEffects = HashTreePSet.empty();
     keyed = null;
+    auditEvents.clear();
     savepoints.clear();
     maxSavepointCount = 0;
     memory.close();

@@ -2,6 +2,7 @@ package io.wharf.exec.morsel;
 
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 
 /**
  * The CPU time that one statement has used on a node, which determines its queue level.
@@ -25,7 +26,17 @@ public final class CpuAccount {
   private volatile int firstLevel;
   private final AtomicLong usedNanos = new AtomicLong();
 
+  private final LongConsumer chargeListener;
+
   public CpuAccount(String userName, Priority priority) {
+    this(userName, priority, _ -> {});
+  }
+
+  /**
+   * Creates an account that also passes the nanoseconds of each charge to {@code chargeListener}.
+   */
+  public CpuAccount(String userName, Priority priority, LongConsumer chargeListener) {
+    this.chargeListener = chargeListener;
     this.userName = userName;
     firstLevel = priority == Priority.INTERACTIVE ? 0 : FIRST_BACKGROUND_LEVEL;
   }
@@ -53,6 +64,7 @@ public final class CpuAccount {
 
   public void charge(long nanos) {
     usedNanos.addAndGet(nanos);
+    chargeListener.accept(nanos);
   }
 
   /**

@@ -99,8 +99,9 @@ final class CoordinatorCommand extends NodeCommand {
     HttpServer httpServer =
         new HttpServer(
             clientOptions.toServerOptions(httpPort.orElse(port + HTTP_PORT_OFFSET)),
-            coordinator::findRole,
+            coordinator,
             listRoutes(coordinator));
+    coordinator.getHistoryMaintenance().start();
     LOG.info("coordinator {} accepts clients on {}:{}", address, clientOptions.host, port);
     startWarmUp(configuration, WARM_UP_ROW_COUNT)
         .continueWhileIdle(() -> getActivity(node, coordinator));
@@ -117,6 +118,7 @@ final class CoordinatorCommand extends NodeCommand {
         () -> {
           server.close();
           httpServer.close();
+          coordinator.getHistoryMaintenance().close();
           coordinator.getCommits().logStop();
           coordinator.close();
         });

@@ -38,7 +38,7 @@ final class HttpRouter {
     this.routes = List.copyOf(routes);
   }
 
-  HttpReply handleRequest(HttpRequest request) {
+  HttpReply handleRequest(HttpRequest request, String clientAddress) {
     if (request.decoderResult().isFailure()) {
       return HttpReply.ofText(
           400, "malformed request: " + request.decoderResult().cause().getMessage());
@@ -73,7 +73,8 @@ final class HttpRouter {
     try {
       Role _ =
           authenticator.authenticate(
-              credentials.user(),
+              new Authenticator.Client(
+                  credentials.user(), clientAddress, true, !credentials.password().isEmpty()),
               verifier -> PasswordChecker.checkPassword(verifier, credentials.password()));
     } catch (RejectedExecutionException _) {
       return HttpReply.ofText(

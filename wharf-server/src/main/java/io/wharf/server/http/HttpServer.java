@@ -17,13 +17,12 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.ReadTimeoutHandler;
+import io.wharf.coordinator.client.LoginService;
 import io.wharf.server.protocol.Authenticator;
 import io.wharf.server.protocol.ServerOptions;
 import io.wharf.server.protocol.SocketListener;
-import io.wharf.table.model.Role;
 import java.util.List;
 import java.util.concurrent.Semaphore;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,10 +41,9 @@ public final class HttpServer implements AutoCloseable {
   private final SocketListener listener;
 
   /** Starts to accept requests. The first matching route handles each. */
-  public HttpServer(
-      ServerOptions options, Function<String, @Nullable Role> roleFinder, List<Route> routes) {
+  public HttpServer(ServerOptions options, LoginService logins, List<Route> routes) {
     this.options = options;
-    router = new HttpRouter(new Authenticator(options, roleFinder), routes);
+    router = new HttpRouter(new Authenticator(options, logins), routes);
     socketPermits = new Semaphore(options.maxConnections());
     listener = new SocketListener("http-io", 1, options.bindAddress(), this::acceptClient);
   }
@@ -77,7 +75,7 @@ public final class HttpServer implements AutoCloseable {
   }
 
   private void sendReply(Channel channel, HttpRequest request) {
-    HttpReply reply = router.handleRequest(request);
+    HttpReply reply = router.handleRequest(request, Authenticator.getClientAddress(channel));
     FullHttpResponse response =
         new DefaultFullHttpResponse(
             HttpVersion.HTTP_1_1,

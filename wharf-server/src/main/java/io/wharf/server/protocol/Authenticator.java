@@ -2,15 +2,17 @@ package io.wharf.server.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.channel.Channel;
 import io.wharf.coordinator.access.ScramVerifier;
+import io.wharf.coordinator.client.LoginService;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.table.model.Role;
+import java.net.InetSocketAddress;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.UUID;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -22,18 +24,32 @@ import org.jspecify.annotations.Nullable;
  * on loopback, and refused otherwise.
  */
 public final class Authenticator {
-  private final Function<String, @Nullable Role> roleFinder;
+  /**
+   * A client that wants to log in as {@code user}.
+   *
+   * @param isAttempt false for a request without a password, with which a browser gets its
+   *     challenge
+   */
+  public record Client(String user, String address, boolean isHttp, boolean isAttempt) {}
+
+  private final LoginService logins;
   private final boolean ignoresStoredPassword;
   private final String mockSaltKey = UUID.randomUUID().toString();
 
   /** Null if no password is configured. */
   private final @Nullable ScramVerifier configuredVerifier;
 
-  public Authenticator(ServerOptions options, Function<String, @Nullable Role> roleFinder) {
-    this.roleFinder = roleFinder;
+  public Authenticator(ServerOptions options, LoginService logins) {
+    this.logins = logins;
     this.ignoresStoredPassword = options.ignoresStoredPassword();
     this.configuredVerifier =
         options.password() == null ? null : ScramVerifier.create(options.password());
+  }
+
+  public static String getClientAddress(Channel channel) {
+    return channel.remoteAddress() instanceof InetSocketAddress address
+        ? address.getAddress().getHostAddress()
+        : "unknown";
   }
 
   public boolean trustsClients() {
@@ -41,12 +57,37 @@ public final class Authenticator {
   }
 
   /**
-   * Returns the role of {@code user}, or throws 28P01 or 28000.
+   * Returns the role of {@code client}, or throws 28P01 or 28000.
    *
    * @param passwordCheck returns whether the client knows the password of a verifier
    */
-  public Role authenticate(String user, Predicate<ScramVerifier> passwordCheck) {
-    Role role = roleFinder.apply(user);
+  public Role authenticate(Client client, Predicate<ScramVerifier> passwordCheck) {
+    Role role = logins.findRole(client.user());
+    try {
+      Role proven = checkLogin(client.user(), role, passwordCheck);
+      recordLogin(client, role, null);
+      return proven;
+    } catch (WharfException e) {
+      if (client.isAttempt() && e.getSqlState().getCode().startsWith("28")) {
+        recordLogin(client, role, e.getSqlState());
+      }
+      throw e;
+    }
+  }
+
+  private void recordLogin(Client client, @Nullable Role role, @Nullable SqlState failure) {
+    LoginService.Method method = LoginService.Method.PASSWORD;
+    if (trustsClients() && (role == null || findVerifier(role) == null)) {
+      method = LoginService.Method.TRUST;
+    } else if (role != null && isOverridden(role)) {
+      method = LoginService.Method.PASSWORD_OVERRIDE;
+    }
+    logins.recordLogin(
+        new LoginService.Login(role, client.address(), client.isHttp(), method, failure));
+  }
+
+  private Role checkLogin(
+      String user, @Nullable Role role, Predicate<ScramVerifier> passwordCheck) {
     ScramVerifier verifier = role == null ? null : findVerifier(role);
     if (verifier != null || !trustsClients()) {
       // The exchange runs for a missing role too, so that a client cannot tell which ones exist.

@@ -125,7 +125,8 @@ final class ClientConnection {
     }
     Role role =
         authenticator.authenticate(
-            user, verifier -> ScramAuthenticator.runExchange(verifier, queue::take, writer));
+            new Authenticator.Client(user, Authenticator.getClientAddress(channel), false, true),
+            verifier -> ScramAuthenticator.runExchange(verifier, queue::take, writer));
     memory.setUser(user);
     decoder.markAuthenticated();
     startupTimeout.cancel(false);
@@ -140,7 +141,12 @@ final class ClientConnection {
 
   private void runSession(String user, Map<String, String> parameters) {
     SessionChannel sessionChannel =
-        new SessionChannel(queue, memory, writer, () -> decoder.markArrivedMessages(channel));
+        new SessionChannel(
+            Authenticator.getClientAddress(channel),
+            queue,
+            memory,
+            writer,
+            () -> decoder.markArrivedMessages(channel));
     try (ClientSession session = sessions.openSession(user, parameters, sessionChannel);
         QueryProcessor processor = new QueryProcessor(session, sessionChannel, writer)) {
       writer.setCancellationCheck(session::throwIfCanceled);

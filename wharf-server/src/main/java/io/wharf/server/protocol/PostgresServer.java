@@ -26,7 +26,7 @@ public final class PostgresServer implements AutoCloseable {
     this.options = options;
     this.sessions = sessions;
     sessionLimit = new SessionLimit(options.maxConnections());
-    authenticator = new Authenticator(options, sessions::findRole);
+    authenticator = new Authenticator(options, sessions);
     socketPermits = new Semaphore(options.maxConnections() + SPARE_SOCKET_COUNT);
     listener =
         new SocketListener(

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * statements.
  */
 final class SessionChannel implements ClientChannel {
+  private final String clientAddress;
   private final InboundQueue queue;
   private final ClientMemory memory;
   private final MessageWriter writer;
@@ -34,14 +35,21 @@ final class SessionChannel implements ClientChannel {
   private volatile @Nullable WharfException terminationCause; // Null unless terminated.
 
   SessionChannel(
+      String clientAddress,
       InboundQueue queue,
       ClientMemory memory,
       MessageWriter writer,
       Supplier<BooleanSupplier> arrivalMarker) {
+    this.clientAddress = clientAddress;
     this.arrivalMarker = arrivalMarker;
     this.memory = memory;
     this.queue = queue;
     this.writer = writer;
+  }
+
+  @Override
+  public String getClientAddress() {
+    return clientAddress;
   }
 
   /** Returns the prepared statements by name. The unnamed one has the empty name. */

@@ -83,11 +83,13 @@ public sealed interface Command extends Statement {
       List<QualifiedName> tables, @Nullable Expr retention, boolean dryRun, boolean onlyDropped)
       implements Command {}
 
-  /** ALTER SYSTEM. */
-  record AlterSystem(Action action) implements Command {
+  /** ALTER SYSTEM. {@code value} is that of SET, or else 0. */
+  record AlterSystem(Action action, int value) implements Command {
     /** What the administrator declares. */
     public enum Action {
-      RESET_CLOCK
+      RESET_CLOCK,
+      SET_QUERY_HISTORY_DAYS,
+      SET_AUDIT_LOG_DAYS
     }
   }
 

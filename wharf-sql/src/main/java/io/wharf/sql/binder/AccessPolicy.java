@@ -18,6 +18,11 @@ public interface AccessPolicy {
         }
 
         @Override
+        public boolean canMonitor() {
+          return true;
+        }
+
+        @Override
         public void requireOwner(ViewDefinition view) {}
 
         @Override
@@ -30,6 +35,11 @@ public interface AccessPolicy {
 
   /** Returns whether the role may see the rows of {@code table}, and statistics about them. */
   boolean canSelect(TableDefinition table);
+
+  /**
+   * Returns whether the role may see the statements of all users and the statistics of all tables.
+   */
+  boolean canMonitor();
 
   void requireOwner(ViewDefinition view);
 

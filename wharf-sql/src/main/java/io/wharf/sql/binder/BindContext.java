@@ -21,6 +21,11 @@ public interface BindContext {
   /** Returns the role that logged in. */
   String getSessionUserName();
 
+  /** Returns the id of the role that logged in, or 0 outside a session. */
+  default long getSessionUserId() {
+    return 0;
+  }
+
   /** Returns the privileges of the session's user. */
   AccessPolicy getAccessPolicy();
 

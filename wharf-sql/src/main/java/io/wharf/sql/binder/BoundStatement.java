@@ -354,7 +354,7 @@ public sealed interface BoundStatement {
       implements BoundStatement {}
 
   /** ALTER SYSTEM. */
-  record AlterSystem(Command.AlterSystem.Action action) implements BoundStatement {}
+  record AlterSystem(Command.AlterSystem.Action action, int value) implements BoundStatement {}
 
   /** Transaction control, SET, RESET, SHOW, DISCARD or DEALLOCATE, as parsed. */
   record Session(SessionCommand command) implements BoundStatement {}

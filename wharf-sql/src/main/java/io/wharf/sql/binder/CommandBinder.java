@@ -72,7 +72,8 @@ final class CommandBinder {
               vacuum.dryRun(),
               vacuum.onlyDropped());
       case Command.ForgetFiles forget -> new BoundStatement.ForgetFiles(forget.location());
-      case Command.AlterSystem alter -> new BoundStatement.AlterSystem(alter.action());
+      case Command.AlterSystem alter ->
+          new BoundStatement.AlterSystem(alter.action(), alter.value());
       case Command.Analyze analyze -> {
         List<TableDefinition> _ = resolveTables(analyze.tables());
         yield new BoundStatement.NoOperation("ANALYZE");

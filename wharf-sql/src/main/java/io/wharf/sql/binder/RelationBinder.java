@@ -65,6 +65,8 @@ final class RelationBinder {
           case Catalog.Empty(List<ResultColumn> columns) -> bindEmptyRelation(columns, state);
           case Catalog.External external when external.equals(ErasureRequestsView.RELATION) ->
               ErasureRequestsView.bindRows(state);
+          case Catalog.External external when HistoryViews.listRelations().contains(external) ->
+              HistoryViews.bindRows(external, state);
           case Catalog.External(String sourceName, List<ResultColumn> columns, long rowCount) ->
               exposeOutputs(createExternalInput(sourceName, columns, false, rowCount, state));
         };
@@ -187,15 +189,24 @@ final class RelationBinder {
     if (access.getHiddenReadCount() == hiddenReadCount) {
       return query;
     }
+    return new BoundQuery(
+        hideRows(query.plan(), "SELECT on the tables of view \"" + view.name() + "\"", state),
+        query.columns());
+  }
+
+  /**
+   * Returns {@code rows} behind a security barrier. No error, plan or progress of the statement
+   * then tells its user about the rows that they omit.
+   *
+   * @param requirement what EXPLAIN would need
+   */
+  static PlanNode hideRows(PlanNode rows, String requirement, BindState state) {
     if (state.isExplained()) {
-      throw WharfException.format(
-              SqlState.INSUFFICIENT_PRIVILEGE,
-              "permission denied: EXPLAIN needs SELECT on the tables of view \"%s\"",
-              view.name())
-          .withPosition(position);
+      throw new WharfException(
+          SqlState.INSUFFICIENT_PRIVILEGE, "permission denied: EXPLAIN needs " + requirement);
     }
     state.getContext().hideProgress();
-    return new BoundQuery(new PlanNode.Barrier(query.plan()), query.columns());
+    return new PlanNode.Barrier(rows);
   }
 
   /** An error inside the view is reported at {@code position}, that of the reference. */

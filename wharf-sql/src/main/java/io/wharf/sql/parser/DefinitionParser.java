@@ -98,12 +98,29 @@ final class DefinitionParser {
     return new Definition.DropRelations(kind, names, ifExists);
   }
 
+  private Statement parseSystemSetting() {
+    Command.AlterSystem.Action action =
+        switch (tokens.peek().text()) {
+          case "query_history_days" -> Command.AlterSystem.Action.SET_QUERY_HISTORY_DAYS;
+          case "audit_log_days" -> Command.AlterSystem.Action.SET_AUDIT_LOG_DAYS;
+          default ->
+              throw tokens.createUnsupportedError(
+                  "ALTER SYSTEM SET of a parameter other than query_history_days and audit_log_days");
+        };
+    tokens.next();
+    tokens.require(tokens.acceptEither("=", "to"));
+    return new Command.AlterSystem(action, tokens.expectInteger());
+  }
+
   Statement parseAlter() {
     tokens.expect("alter");
     if (tokens.isAt("system", "reset") && tokens.peek(2).is("clock")) {
       tokens.accept("system", "reset");
       tokens.next();
-      return new Command.AlterSystem(Command.AlterSystem.Action.RESET_CLOCK);
+      return new Command.AlterSystem(Command.AlterSystem.Action.RESET_CLOCK, 0);
+    }
+    if (tokens.accept("system", "set")) {
+      return parseSystemSetting();
     }
     Definition.RelationKind kind = parseRelationKind("ALTER");
     boolean ifExists = tokens.accept("if", "exists");

@@ -186,6 +186,15 @@ public final class InProcessCluster implements AutoCloseable {
     return coordinators[0].getCommits();
   }
 
+  Coordinator getCoordinator(int coordinatorIndex) {
+    return coordinators[coordinatorIndex];
+  }
+
+  /** Appends what both coordinators have recorded, as a running server does every 10 s. */
+  public void flushHistory() {
+    Stream.of(coordinators).forEach(coordinator -> coordinator.getHistory().flush());
+  }
+
   Purger getPurger() {
     return coordinators[0].getPurger();
   }

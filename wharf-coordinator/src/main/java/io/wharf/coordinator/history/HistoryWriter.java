@@ -1,0 +1,243 @@
+package io.wharf.coordinator.history;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.wharf.coordinator.commit.CommitService;
+import io.wharf.coordinator.monitoring.Monitoring;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.rpc.Membership;
+import io.wharf.rpc.NodeAddress;
+import io.wharf.schema.HistoryTables;
+import io.wharf.schema.TableDefinition;
+import io.wharf.sql.collection.Lists;
+import io.wharf.storage.ObjectStore;
+import io.wharf.table.Snapshot;
+import io.wharf.table.commit.CommitRequest;
+import io.wharf.table.model.Change;
+import io.wharf.type.Value;
+import io.wharf.worker.Node;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects this coordinator's ended statements and audit events, and appends them to the {@link
+ * HistoryTables} in the background. Thread-safe.
+ *
+ * <p>Invariant: a row is appended at most once. A request whose outcome is unknown is repeated
+ * unchanged, and the committer recognizes its statement id.
+ */
+public final class HistoryWriter {
+  private static final String COMMAND_TAG = "RECORD HISTORY";
+
+  /**
+   * Statements beyond this are dropped, while the store is down. The pending rows have the same
+   * limit.
+   */
+  private static final long MAX_QUEUED_BYTES =
+      Math.min(Runtime.getRuntime().maxMemory() / 64, 256 << 20);
+
+  /** Each category has its own limit, so that failed logins displace no other event. */
+  private static final int MAX_QUEUED_EVENT_COUNT = 10_000;
+
+  private static final long MAX_INLINE_FILE_BYTES = 16 << 10;
+
+  /** An HTTP client logs in with each request. */
+  private static final long HTTP_LOGIN_INTERVAL_MILLIS = TimeUnit.MINUTES.toMillis(10);
+
+  private final CommitService commits;
+  private final ObjectStore store;
+  private final NodeAddress address;
+  private final CpuTimes cpuTimes;
+  private final Queue<EndedStatement> statements = new ConcurrentLinkedQueue<>();
+  private final AtomicLong queuedBytes = new AtomicLong();
+  private final Map<AuditEvent.Category, BlockingQueue<AuditEvent>> events =
+      new EnumMap<>(AuditEvent.Category.class);
+  private final Map<String, Long> httpLoginMillisByClient = new ConcurrentHashMap<>();
+  private final AtomicLong droppedRowCount = new AtomicLong();
+  private final Semaphore flushRequests = new Semaphore(0);
+
+  /** The rows without values that await their commit, by table. */
+  @GuardedBy("this")
+  private final Map<TableDefinition, List<List<Value>>> pendingRows = new HashMap<>();
+
+  /** Null unless a commit of the pending rows has an unknown outcome. */
+  @GuardedBy("this")
+  private @Nullable CommitRequest unresolvedRequest;
+
+  public HistoryWriter(
+      CommitService commits, Node node, Membership membership, Monitoring monitoring) {
+    this.commits = commits;
+    this.store = node.store();
+    this.address = node.rpc().getAddress();
+    this.cpuTimes = new CpuTimes(address, membership, monitoring);
+    for (AuditEvent.Category category : AuditEvent.Category.values()) {
+      events.put(category, new LinkedBlockingQueue<>(MAX_QUEUED_EVENT_COUNT));
+    }
+    monitoring
+        .metrics()
+        .addCounter(
+            "wharf.history.dropped.rows",
+            "Rows of the query history and the audit log that did not fit into memory",
+            droppedRowCount::get);
+  }
+
+  /** Costs the statement one append to a queue. */
+  void recordStatement(EndedStatement statement) {
+    long byteCount = statement.estimateHeapBytes();
+    long totalBytes = queuedBytes.addAndGet(byteCount);
+    if (totalBytes > MAX_QUEUED_BYTES) {
+      queuedBytes.addAndGet(-byteCount);
+      droppedRowCount.incrementAndGet();
+      return;
+    }
+    statements.add(statement);
+    if (totalBytes >= MAX_QUEUED_BYTES / 4 && totalBytes - byteCount < MAX_QUEUED_BYTES / 4) {
+      flushRequests.release();
+    }
+  }
+
+  /** Records an event that no commit carries, with the next flush. */
+  public void recordEvent(AuditEvent event) {
+    if (!requireNonNull(events.get(event.category())).offer(event)) {
+      droppedRowCount.incrementAndGet();
+    }
+  }
+
+  /** Like {@link #recordEvent}, but skips the repetitions of a successful login. */
+  public void recordHttpLogin(AuditEvent event) {
+    String client = event.actor().clientAddress() + " " + event.actor().roleName();
+    if (event.failure() != null
+        || httpLoginMillisByClient.putIfAbsent(client, event.timeMillis()) == null) {
+      recordEvent(event);
+    }
+  }
+
+  /**
+   * Returns the change that adds {@code auditEvents} to the commit of a request, without a store
+   * request.
+   */
+  public Change createAuditChange(List<AuditEvent> auditEvents, long snapshotSequence) {
+    TableDefinition table = HistoryTables.AUDIT_LOG;
+    HistoryRows rows = new HistoryRows(address);
+    return new Change.WriteRows(
+        table.id(),
+        table.schemaVersion(),
+        HistoryFiles.encodeRows(
+            table, Lists.mapAll(auditEvents, rows::createRow), snapshotSequence),
+        Map.of());
+  }
+
+  /** Returns once {@code event} is durable. */
+  void commitEvent(AuditEvent event, Runnable cancellationCheck) {
+    if (!HistoryTables.IS_ENABLED) {
+      return;
+    }
+    long sequence = commits.getLastKnownSnapshot().getSequence();
+    commits.commit(
+        CommitRequest.of(sequence, COMMAND_TAG, createAuditChange(List.of(event), sequence)),
+        Duration.ZERO,
+        cancellationCheck);
+  }
+
+  /** Waits for {@code interval}, or until a quarter of the queue is full, and flushes. */
+  void flushWhenDue(Duration interval) throws InterruptedException {
+    boolean _ = flushRequests.tryAcquire(interval.toNanos(), TimeUnit.NANOSECONDS);
+    flushRequests.drainPermits();
+    flush();
+  }
+
+  /** Appends all that was recorded before this call, or throws and keeps it. */
+  public synchronized void flush() {
+    long nowMillis = System.currentTimeMillis();
+    httpLoginMillisByClient
+        .values()
+        .removeIf(millis -> Math.abs(nowMillis - millis) > HTTP_LOGIN_INTERVAL_MILLIS);
+    commitPendingRows();
+    convertQueuedRecords();
+    commitPendingRows();
+  }
+
+  @GuardedBy("this")
+  private void convertQueuedRecords() {
+    List<EndedStatement> ended = new ArrayList<>();
+    for (int count = statements.size(); count > 0; count--) {
+      ended.add(statements.remove());
+      queuedBytes.addAndGet(-ended.getLast().estimateHeapBytes());
+    }
+
+    HistoryRows rows = new HistoryRows(address);
+    if (!ended.isEmpty()
+        && HistoryMaintenance.getRetentionDays(
+                commits.getLastKnownSnapshot(), HistoryTables.QUERY_HISTORY)
+            > 0) {
+      cpuTimes.fetchTimes();
+      pendingRows.put(
+          HistoryTables.QUERY_HISTORY,
+          Lists.mapAll(
+              ended,
+              statement -> rows.createRow(statement, cpuTimes.sumNanos(statement.progress()))));
+      cpuTimes.retainTimes(statements.stream().map(EndedStatement::progress));
+    }
+
+    List<AuditEvent> auditEvents = new ArrayList<>();
+    events.values().forEach(queue -> queue.drainTo(auditEvents));
+    if (!auditEvents.isEmpty()) {
+      pendingRows.put(HistoryTables.AUDIT_LOG, Lists.mapAll(auditEvents, rows::createRow));
+    }
+  }
+
+  @GuardedBy("this")
+  private void commitPendingRows() {
+    if (pendingRows.isEmpty()) {
+      return;
+    }
+    commits.requireAdmission();
+    CommitRequest request = unresolvedRequest != null ? unresolvedRequest : createRequest();
+    try {
+      commits.commit(request, Duration.ZERO);
+    } catch (WharfException e) {
+      boolean isRefused =
+          e.getSqlState() == SqlState.SERIALIZATION_FAILURE
+              || e.getSqlState() == SqlState.SNAPSHOT_TOO_OLD;
+      unresolvedRequest = isRefused ? null : request;
+      throw e;
+    }
+    unresolvedRequest = null;
+    pendingRows.clear();
+  }
+
+  @GuardedBy("this")
+  private CommitRequest createRequest() {
+    Snapshot snapshot = commits.getLastKnownSnapshot();
+    List<Change> changes = new ArrayList<>();
+    pendingRows.forEach(
+        (table, rows) ->
+            changes.add(
+                new Change.WriteRows(
+                    table.id(),
+                    HistoryMaintenance.getDefinition(snapshot, table).schemaVersion(),
+                    Lists.mapAll(
+                        HistoryFiles.encodeRows(table, rows, snapshot.getSequence()),
+                        file ->
+                            file.byteSize() > MAX_INLINE_FILE_BYTES
+                                ? HistoryFiles.storeFile(file, store)
+                                : file),
+                    Map.of())));
+    return CommitRequest.of(snapshot.getSequence(), COMMAND_TAG, changes.toArray(Change[]::new));
+  }
+}

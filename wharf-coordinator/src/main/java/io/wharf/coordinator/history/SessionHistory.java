@@ -1,0 +1,195 @@
+package io.wharf.coordinator.history;
+
+import io.wharf.coordinator.access.SessionUser;
+import io.wharf.coordinator.history.AuditEvent.Category;
+import io.wharf.coordinator.history.AuditEvent.Outcome;
+import io.wharf.coordinator.monitoring.QueryRegistry;
+import io.wharf.coordinator.progress.StatementProgress;
+import io.wharf.coordinator.settings.Setting;
+import io.wharf.coordinator.settings.Settings;
+import io.wharf.error.SqlState;
+import io.wharf.protocol.admin.QueryStatus;
+import io.wharf.schema.HistoryTables;
+import io.wharf.schema.TableDefinition;
+import io.wharf.sql.ast.AccessCommand;
+import io.wharf.sql.ast.Command;
+import io.wharf.sql.ast.DataChange;
+import io.wharf.sql.ast.SessionCommand;
+import io.wharf.sql.ast.Statement;
+import io.wharf.sql.binder.BoundStatement;
+import io.wharf.sql.parser.SourceStatement;
+import io.wharf.table.TableState;
+import io.wharf.table.commit.Transaction;
+import io.wharf.table.model.Change;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Decides what is recorded of one session's statements. Confined to the session's thread. */
+public final class SessionHistory {
+  private final HistoryWriter writer;
+  private final SessionUser user;
+  private final String clientAddress;
+  private final int processId;
+  private final Supplier<Settings> settings;
+
+  public SessionHistory(
+      HistoryWriter writer,
+      SessionUser user,
+      String clientAddress,
+      int processId,
+      Supplier<Settings> settings) {
+    this.writer = writer;
+    this.user = user;
+    this.clientAddress = clientAddress;
+    this.processId = processId;
+    this.settings = settings;
+  }
+
+  /** Adds a statement to the query history, and to the audit log if it was denied. */
+  public void recordEnd(QueryStatus status, SourceStatement source, StatementProgress progress) {
+    RecordedText text = describeText(source, progress, List.of());
+    Actor actor = getActor();
+    writer.recordStatement(new EndedStatement(status, actor, text, progress));
+    QueryStatus.Failure failure = status.failure();
+    if (failure != null && failure.sqlState() == SqlState.INSUFFICIENT_PRIVILEGE) {
+      writer.recordEvent(
+          new AuditEvent(
+              status.getEndMillis(),
+              actor,
+              Category.DENIAL,
+              getFirstWord(text),
+              Outcome.FAILED,
+              status.statementId(),
+              text,
+              failure.sqlState()));
+    }
+  }
+
+  /**
+   * Returns the event that must commit with a write of permanent objects, or null if the write only
+   * changes rows in the ordinary way.
+   */
+  public @Nullable AuditEvent findWriteEvent(
+      SourceStatement source, String commandTag, Transaction transaction) {
+    Category category = findWriteCategory(source.statement());
+    return category == null || !HistoryTables.IS_ENABLED
+        ? null
+        : createEvent(
+            source,
+            category,
+            commandTag.replaceFirst("( \\d+)+$", ""),
+            Outcome.COMMITTED,
+            transaction);
+  }
+
+  /**
+   * Records a statement that is about to run, if it changes nothing but needs an administrator's
+   * judgment.
+   */
+  public void recordRead(
+      SourceStatement source, BoundStatement statement, Transaction transaction) {
+    if (statement instanceof BoundStatement.SignalSessions || ignoresErasures()) {
+      String action =
+          statement instanceof BoundStatement.SignalSessions
+              ? "SIGNAL SESSIONS"
+              : "IGNORE ERASURES";
+      writer.recordEvent(
+          createEvent(source, Category.OVERRIDE, action, Outcome.STARTED, transaction));
+    }
+  }
+
+  /** Returns once the record of an action that will commit by itself is durable. */
+  public void commitIntent(
+      SourceStatement source,
+      Category category,
+      String action,
+      Transaction transaction,
+      Runnable cancellationCheck) {
+    writer.commitEvent(
+        createEvent(source, category, action, Outcome.STARTED, transaction), cancellationCheck);
+  }
+
+  /** A new kind of statement is audited unless it is listed here. */
+  private @Nullable Category findWriteCategory(Statement statement) {
+    if (ignoresErasures()) {
+      return Category.OVERRIDE;
+    }
+    return switch (statement) {
+      case DataChange _, Command.CopyFrom _, Command.Execute _ -> null;
+      case Command.Explain explain -> findWriteCategory(explain.statement());
+      case AccessCommand _ -> Category.ACCESS;
+      case Command.Erase _, Command.EraseLike _, Command.OnDomain _ -> Category.ERASURE;
+      default -> Category.DDL;
+    };
+  }
+
+  private boolean ignoresErasures() {
+    return user.getAuthorizer().role().isAdministrator()
+        && settings.get().isOn(Setting.IGNORE_ERASURES);
+  }
+
+  private AuditEvent createEvent(
+      SourceStatement source,
+      Category category,
+      String action,
+      Outcome outcome,
+      Transaction transaction) {
+    RecordedText text =
+        describeText(source, StatementProgress.getCurrent(), transaction.listChanges());
+    return new AuditEvent(
+        System.currentTimeMillis(),
+        getActor(),
+        category,
+        action,
+        outcome,
+        transaction.getId(),
+        text,
+        null);
+  }
+
+  private Actor getActor() {
+    return new Actor(
+        user.getRole(),
+        user.getAuthorizer().role().name(),
+        clientAddress,
+        settings.get().reportedValues.get("application_name"),
+        processId);
+  }
+
+  /** A table that the statement has created is only among the {@code changes}. */
+  private RecordedText describeText(
+      SourceStatement source, StatementProgress progress, List<Change> changes) {
+    List<TableDefinition> tables = new ArrayList<>();
+    for (long tableId : progress.listNamedTableIds()) {
+      TableState table = user.getAuthorizer().snapshot().findTable(tableId);
+      if (table != null) {
+        tables.add(table.getDefinition());
+        continue;
+      }
+      for (Change change : changes) {
+        if (change instanceof Change.CreateTable(TableDefinition created)
+            && created.id() == tableId) {
+          tables.add(created);
+        }
+      }
+    }
+    return new RecordedText(
+        source.text(),
+        tables,
+        source.statement() instanceof SessionCommand
+            || (progress.isFullyBound() && !isPasswordSetting(source.statement())));
+  }
+
+  /** A mistaken {@code SET password = secret} needs no quotes. */
+  private static boolean isPasswordSetting(Statement statement) {
+    return statement instanceof AccessCommand.SetRoleSetting
+        && QueryRegistry.findSubstitute(statement) != null;
+  }
+
+  private static String getFirstWord(RecordedText text) {
+    return text.removeValues().split("\\W", 2)[0].toUpperCase(Locale.ROOT);
+  }
+}

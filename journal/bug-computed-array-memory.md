@@ -8,3 +8,6 @@
 - **Rejected, not built:** charging every comma of every text parameter, which would refuse ordinary JSON documents.
 - **Cost:** a statement waits for its first such array, and fails with 53200 if a further one does not fit. Without the wait, a third of 60 ordinary lookups failed.
 - **Test:** `CoordinatorMemoryTest.refusesComputedOrRepeatedArraysThatExceedTheHeap`.
+- **Later symptom:** on a loaded machine, one of those 60 lookups still failed now and then. The statements that wait for memory filled the pool to its last megabyte,
+  and a client's Bind message, which cannot wait, was then refused. Waiting reservations now leave a quarter of the pool free (`ClientMemoryTest`).
+  The burst itself did not fail in three runs of the old code on two cores, so the test fixes the order instead.

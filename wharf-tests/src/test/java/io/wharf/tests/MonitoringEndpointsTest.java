@@ -16,6 +16,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -57,6 +58,7 @@ final class MonitoringEndpointsTest {
   @Test
   void metricsFollowStatementsTablesAndWorkers() throws Exception {
     Map<String, Double> before = scrapeMetrics();
+    double writeCountBefore = sumCoordinatorWrites();
     runPsql(
         cluster,
         "CREATE TABLE \"a\"\"b\" AS SELECT generate_series(1, 100) AS id",
@@ -79,7 +81,7 @@ final class MonitoringEndpointsTest {
         .containsEntry(
             "wharf_node_heap_max_bytes{node=\"%s\",role=\"worker\"}".formatted(worker),
             (double) (1 << 30));
-    assertThat(sumStoreWrites(after)).isGreaterThan(sumStoreWrites(before));
+    assertThat(sumCoordinatorWrites()).isGreaterThanOrEqualTo(writeCountBefore + 2);
 
     runPsql(cluster, "DROP TABLE \"a\"\"b\"");
     assertThat(scrapeMetrics()).doesNotContainKey("wharf_table_rows" + labels);
@@ -165,16 +167,25 @@ final class MonitoringEndpointsTest {
             });
   }
 
-  private static double sumStoreWrites(Map<String, Double> metrics) {
-    return metrics.entrySet().stream()
+  /** Either coordinator may be the leader, and each exports only its own store calls. */
+  private static double sumCoordinatorWrites() throws Exception {
+    return Stream.of(scrapeMetrics(0), scrapeMetrics(1))
+        .flatMap(metrics -> metrics.entrySet().stream())
         .filter(
-            series -> series.getKey().matches("wharf_node_store_calls_total.*operation=.write.*"))
+            series ->
+                series
+                    .getKey()
+                    .matches("wharf_node_store_calls_total.*operation=.write.*role=.coordinator.*"))
         .mapToDouble(Map.Entry::getValue)
         .sum();
   }
 
   private static Map<String, Double> scrapeMetrics() throws Exception {
-    return fetch("/metrics")
+    return scrapeMetrics(0);
+  }
+
+  private static Map<String, Double> scrapeMetrics(int coordinatorIndex) throws Exception {
+    return sendRequest(coordinatorIndex, "GET", "/metrics", "wharf")
         .body()
         .lines()
         .filter(line -> !line.startsWith("#"))
@@ -202,9 +213,14 @@ final class MonitoringEndpointsTest {
 
   private static HttpResponse<String> sendRequest(String method, String path, String user)
       throws Exception {
+    return sendRequest(0, method, path, user);
+  }
+
+  private static HttpResponse<String> sendRequest(
+      int coordinatorIndex, String method, String path, String user) throws Exception {
     try (HttpClient client = HttpClient.newHttpClient()) {
       return client.send(
-          HttpRequest.newBuilder(URI.create(cluster.getHttpUrl(0) + path))
+          HttpRequest.newBuilder(URI.create(cluster.getHttpUrl(coordinatorIndex) + path))
               .method(method, HttpRequest.BodyPublishers.noBody())
               .header(
                   "Authorization",

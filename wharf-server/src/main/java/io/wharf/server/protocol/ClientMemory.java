@@ -8,6 +8,7 @@ import io.wharf.error.WharfException;
 import io.wharf.memory.MemoryPool;
 import io.wharf.memory.MemoryReservation;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 
@@ -26,6 +27,14 @@ final class ClientMemory implements AutoCloseable {
       Caffeine.newBuilder()
           .weakValues()
           .build(userName -> PROCESS_POOL.createChild(userName, USER_LIMIT_BYTES));
+
+  /** What reservations that can wait leave to messages and portals, which cannot. */
+  private static final long HEADROOM_BYTES = PROCESS_POOL.getLimitBytes() / 4;
+
+  private static final Object WAITERS_LOCK = new Object();
+
+  /** The charges of {@link #awaitBytes} that have not been released. */
+  private static final AtomicInteger AWAITED_CHARGE_COUNT = new AtomicInteger();
 
   private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(20);
@@ -55,20 +64,39 @@ final class ClientMemory implements AutoCloseable {
     return byteCount > MAX_UNCHARGED_BYTES ? reserveBytes(byteCount) : MemoryCharge.NONE;
   }
 
-  /** Like {@link #reserveBytes}, but retries until {@code check} throws or the timeout ends. */
+  /**
+   * Like {@link #reserveBytes}, but retries until {@code check} throws or the timeout ends. Until
+   * then it also waits for other such charges that would leave less than {@link #HEADROOM_BYTES}.
+   */
   MemoryCharge awaitBytes(long byteCount, Runnable check) {
     long deadlineNanos = System.nanoTime() + WAIT_TIMEOUT.toNanos();
     while (true) {
+      boolean isLastAttempt = byteCount > USER_LIMIT_BYTES || System.nanoTime() - deadlineNanos > 0;
       try {
-        return reserveBytes(byteCount);
+        synchronized (WAITERS_LOCK) {
+          if (isLastAttempt
+              || AWAITED_CHARGE_COUNT.get() == 0
+              || PROCESS_POOL.getReservedBytes() + byteCount + HEADROOM_BYTES <= USER_LIMIT_BYTES) {
+            return countAwaitedCharge(reserveBytes(byteCount));
+          }
+        }
       } catch (WharfException e) {
-        if (byteCount > USER_LIMIT_BYTES || System.nanoTime() - deadlineNanos > 0) {
+        if (isLastAttempt) {
           throw e;
         }
       }
       check.run();
       LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
     }
+  }
+
+  private static MemoryCharge countAwaitedCharge(MemoryCharge charge) {
+    AWAITED_CHARGE_COUNT.incrementAndGet();
+    AtomicInteger unreleasedCount = new AtomicInteger(1);
+    return () -> {
+      charge.release();
+      AWAITED_CHARGE_COUNT.addAndGet(-unreleasedCount.getAndSet(0));
+    };
   }
 
   /** Throws 53200 if {@code byteCount} bytes do not fit. */

@@ -163,6 +163,7 @@ final class ChangeScanner {
             /* buckets= */ null);
     // A write or a query waits for these rows, so the priority is not BACKGROUND.
     runtime
+        .workers()
         .createRunner(EVALUATION, Priority.INTERACTIVE, TIMEOUT)
         .runPlan(
             List.of(new Fragment(0, scan, distribution, new Fragment.ToClient())),

@@ -120,6 +120,7 @@ final class DeltaService implements ViewRegistry.DeltaSource {
     uncommitted =
         Caffeine.newBuilder()
             .executor(Runnable::run)
+            .ticker(runtime.clock()::getNanos)
             .expireAfterWrite(RETENTION)
             .maximumWeight(maxBytes)
             .weigher(
@@ -295,7 +296,7 @@ final class DeltaService implements ViewRegistry.DeltaSource {
     queue.addLast(job);
     if (runningCount < MAX_RUNNING_JOB_COUNT) {
       runningCount++;
-      Thread.startVirtualThread(this::runQueuedJobs);
+      runtime.executor().execute(this::runQueuedJobs);
     }
     return true;
   }
@@ -373,9 +374,7 @@ final class DeltaService implements ViewRegistry.DeltaSource {
     List<CompletableFuture<Void>> computations = new ArrayList<>();
     deltasByView.forEach(
         (view, deltas) ->
-            computations.add(
-                CompletableFuture.runAsync(
-                    () -> aggregateRows(view, first, rows, deltas), Thread::startVirtualThread)));
+            computations.add(runtime.runAsync(() -> aggregateRows(view, first, rows, deltas))));
     computations.forEach(runtime.clock()::join);
   }
 
@@ -420,10 +419,7 @@ final class DeltaService implements ViewRegistry.DeltaSource {
                 job.deltas.keySet().stream()
                     .map(Key::view)
                     .distinct()
-                    .map(
-                        view ->
-                            CompletableFuture.runAsync(
-                                () -> computeOnWorkers(view, job), Thread::startVirtualThread))
+                    .map(view -> runtime.runAsync(() -> computeOnWorkers(view, job)))
                     .toArray(CompletableFuture<?>[]::new))
             .thenCompose(_ -> shareDeltas(List.of(job)))
             .whenComplete(
@@ -435,7 +431,7 @@ final class DeltaService implements ViewRegistry.DeltaSource {
   }
 
   private void computeOnWorkers(View view, Job job) {
-    Map<Key, CompletableFuture<Optional<StateDelta>>> deltas = new HashMap<>(job.deltas);
+    Map<Key, CompletableFuture<Optional<StateDelta>>> deltas = new LinkedHashMap<>(job.deltas);
     deltas.keySet().removeIf(key -> !key.view.equals(view));
     Map<Boolean, List<FileVersion>> filesByRemoval =
         deltas.keySet().stream()
@@ -447,13 +443,12 @@ final class DeltaService implements ViewRegistry.DeltaSource {
     try {
       StateRunner runner = createRunner(view, job, Priority.BACKGROUND, LARGE_WRITE_TIMEOUT);
       CompletableFuture<Map<List<Value>, GroupStates>> removal =
-          CompletableFuture.supplyAsync(
+          runtime.supplyAsync(
               () ->
                   runner.scanFiles(
                       requireNonNull(filesByRemoval.get(true)),
                       new ScanVersion.Deleted(),
-                      maxBytes),
-              Thread::startVirtualThread);
+                      maxBytes));
       Map<List<Value>, GroupStates> added =
           runner.scanFiles(
               requireNonNull(filesByRemoval.get(false)), PlanNode.Scan.CURRENT_VERSION, maxBytes);
@@ -476,7 +471,7 @@ final class DeltaService implements ViewRegistry.DeltaSource {
         view,
         job.table,
         job.snapshot,
-        runtime.createRunner(view.getEvaluationContext(), priority, timeout));
+        runtime.workers().createRunner(view.getEvaluationContext(), priority, timeout));
   }
 
   /** Returns when the peers have the computed deltas of {@code jobs}, or have failed. */

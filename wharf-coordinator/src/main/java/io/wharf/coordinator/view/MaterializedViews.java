@@ -10,7 +10,6 @@ import io.wharf.protocol.view.ViewMessages;
 import io.wharf.protocol.view.ViewShape;
 import io.wharf.rpc.Acknowledgement;
 import io.wharf.rpc.PeriodicTask;
-import io.wharf.rpc.SystemClock;
 import io.wharf.rpc.Transport;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.ViewDefinition;
@@ -18,6 +17,7 @@ import io.wharf.sql.collection.Lists;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.storage.ObjectStore;
 import io.wharf.table.TableState;
+import io.wharf.table.log.AppliedEntry;
 import io.wharf.table.model.Change;
 import io.wharf.tuning.FastPath;
 import io.wharf.type.Value;
@@ -89,7 +89,7 @@ public final class MaterializedViews implements ManagedCache, AutoCloseable {
   private final ViewBuilder builder;
   private final DeclaredViews declarations;
   private final SegmentWriter writer;
-  private final long maxBytes = Runtime.getRuntime().maxMemory() / SEGMENT_HEAP_RATIO;
+  private final long maxBytes;
   private final List<PeriodicTask> tasks = new CopyOnWriteArrayList<>();
   private final CompletableFuture<ViewPlanner> planner = new CompletableFuture<>();
   private final CompletableFuture<Void> loading = new CompletableFuture<>();
@@ -106,61 +106,76 @@ public final class MaterializedViews implements ManagedCache, AutoCloseable {
       Transport transport,
       ObjectStore store,
       Metrics metrics) {
-    runtime = new ViewRuntime(commits, scheduler, transport, store, SystemClock.INSTANCE);
-    deltas = new DeltaService(runtime, Runtime.getRuntime().maxMemory() / DELTA_HEAP_RATIO);
+    this(
+        ViewRuntime.createSystem(commits, scheduler, transport, store),
+        commits::addListener,
+        Runtime.getRuntime().maxMemory());
+    addMetrics(metrics);
+  }
+
+  /** {@code log} registers a listener of the applied entries. */
+  MaterializedViews(ViewRuntime runtime, Consumer<Consumer<AppliedEntry>> log, long heapBytes) {
+    this.runtime = runtime;
+    maxBytes = heapBytes / SEGMENT_HEAP_RATIO;
+    deltas = new DeltaService(runtime, heapBytes / DELTA_HEAP_RATIO);
     registry = new ViewRegistry(runtime.clock(), deltas);
     advisor = new ViewAdvisor(registry, runtime.clock());
     builder = new ViewBuilder(runtime, registry, advisor, maxBytes);
     declarations = new DeclaredViews(registry, runtime.clock());
     writer = new SegmentWriter(runtime, registry);
-    commits.addListener(
+    log.accept(
         entry -> {
           registry.recordEntry(entry);
           declarations.recordEntry(entry);
         });
-    registry.start(commits::getLastKnownSnapshot);
+    registry.start(runtime.commits()::getLastKnownSnapshot);
+    Transport transport = runtime.transport();
     transport.register(ViewMessages.AnnounceViewUse.class, this::handleAnnouncement);
     transport.register(ViewMessages.FetchViewStates.class, builder::handleFetch);
     transport.register(
         ViewMessages.ShareViewDeltas.class, request -> deltas.handleDeltas(registry, request));
-    addMetrics(metrics);
   }
 
   /** Loads the stored views, and starts their maintenance. */
   public void start(ViewPlanner viewPlanner) {
     planner.complete(viewPlanner);
     CompletableFuture<Void> usable = new CompletableFuture<>();
-    Thread.startVirtualThread(
-        () -> {
-          try {
-            declarations.resolveViews(viewPlanner, true);
-            if (new SegmentLoader(runtime, registry, maxBytes)
-                .loadViews(() -> usable.complete(null))) {
-              writer.requestSweep();
-            }
-          } catch (IOException | RuntimeException e) {
-            LOGGER.warn("could not load the materialized views: {}", e.toString());
-          } finally {
-            usable.complete(null);
-            loading.complete(null);
-          }
-        });
-    tasks.add(PeriodicTask.start("view maintenance", MAINTENANCE_INTERVAL, this::maintainViews));
+    runtime
+        .executor()
+        .execute(
+            () -> {
+              try {
+                declarations.resolveViews(viewPlanner, true);
+                if (new SegmentLoader(runtime, registry, maxBytes)
+                    .loadViews(() -> usable.complete(null))) {
+                  writer.requestSweep();
+                }
+              } catch (IOException | RuntimeException e) {
+                LOGGER.warn("could not load the materialized views: {}", e.toString());
+              } finally {
+                usable.complete(null);
+                loading.complete(null);
+              }
+            });
+    startTask("view maintenance", MAINTENANCE_INTERVAL, this::maintainViews);
     startAfterLoading("view filling", FILLING_INTERVAL, builder::fillViews);
     startAfterLoading("view storage", STORAGE_INTERVAL, this::storeViews);
     runtime.clock().awaitCompletion(usable, STORAGE_TIMEOUT.toNanos());
   }
 
   private void startAfterLoading(String name, Duration interval, Runnable action) {
-    tasks.add(
-        PeriodicTask.start(
-            name,
-            interval,
-            () -> {
-              if (loading.isDone()) {
-                action.run();
-              }
-            }));
+    startTask(
+        name,
+        interval,
+        () -> {
+          if (loading.isDone()) {
+            action.run();
+          }
+        });
+  }
+
+  private void startTask(String name, Duration interval, Runnable action) {
+    tasks.add(PeriodicTask.start(name, interval, action, runtime.clock(), runtime.executor()));
   }
 
   private void addMetrics(Metrics metrics) {
@@ -326,15 +341,17 @@ public final class MaterializedViews implements ManagedCache, AutoCloseable {
     if (loading.isDone() && !registry.listViews().isEmpty()) {
       runtime
           .clock()
-          .awaitCompletion(
-              CompletableFuture.runAsync(this::storeViews, Thread::startVirtualThread),
-              STORAGE_TIMEOUT.toNanos());
+          .awaitCompletion(runtime.runAsync(this::storeViews), STORAGE_TIMEOUT.toNanos());
     }
   }
 
   @Override
   public void close() {
     tasks.forEach(PeriodicTask::close);
+  }
+
+  List<View> listViews() {
+    return registry.listViews();
   }
 
   private Status describeView(View view) {

@@ -18,10 +18,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -136,6 +138,16 @@ public final class RewrittenQuery {
 
   /** Runs what remains of the plan, and counts the query for the views that it uses or needs. */
   public Execution execute(BiFunction<List<Fragment>, PlanInputs, Execution> executor) {
+    Execution execution = executor.apply(fragments, createInputs());
+    recordUses(execution::summarizeExchangeBytes);
+    return execution;
+  }
+
+  List<Fragment> getFragments() {
+    return fragments;
+  }
+
+  PlanInputs createInputs() {
     LocalInputs localInputs =
         (name, context) -> {
           List<Batch> output = outputsBySource.get(name);
@@ -143,12 +155,13 @@ public final class RewrittenQuery {
               ? statement.inputs().localInputs().open(name, context)
               : new MorselSource(1, () -> (_, sink) -> output.stream().allMatch(sink::accept));
         };
-    Execution execution =
-        executor.apply(
-            fragments, PlanInputs.ofFiles(statement.inputs().fileLister(), localInputs, null));
+    return PlanInputs.ofFiles(statement.inputs().fileLister(), localInputs, null);
+  }
+
+  /** {@code taskBytes} summarizes what each task wrote to the exchange with an id. */
+  void recordUses(IntFunction<LongSummaryStatistics> taskBytes) {
     readersByAggregation.forEach(
-        (aggregation, readers) -> recordUse(aggregation, readers, execution));
-    return execution;
+        (aggregation, readers) -> recordUse(aggregation, readers, taskBytes));
   }
 
   /** Describes a fragment of the original plan, for EXPLAIN ANALYZE. */
@@ -159,20 +172,21 @@ public final class RewrittenQuery {
         : new PlanPrinter.RuntimeStatistics(List.of(reader.describeRun()), List.of());
   }
 
-  private void recordUse(Aggregation aggregation, List<ViewReader> readers, Execution execution) {
+  private void recordUse(
+      Aggregation aggregation,
+      List<ViewReader> readers,
+      IntFunction<LongSummaryStatistics> taskBytes) {
     ViewReader used = readersByFragmentId.get(aggregation.fragment().id());
     ViewReader matched =
         used != null
             ? used
             : readers.stream()
-                .filter(reader -> reader.suitsQuery(runtime.scheduler().getWorkerCount()))
+                .filter(reader -> reader.suitsQuery(runtime.workers().getWorkerCount()))
                 .findFirst()
                 .orElse(null);
     if (matched == null) {
       advisor.recordUse(
-          aggregation,
-          statement.snapshot(),
-          execution.summarizeExchangeBytes(aggregation.getExchange().id()));
+          aggregation, statement.snapshot(), taskBytes.apply(aggregation.getExchange().id()));
     } else {
       matched.view.demand.recordLocalUses(matched.matchedPartitions, 1, runtime.clock().getNanos());
       hitListener.accept(matched.countScannedPartitions() == 0);
@@ -184,7 +198,7 @@ public final class RewrittenQuery {
   }
 
   private @Nullable String findObstacle(ViewReader reader) {
-    return reader.findObstacle(runtime.scheduler().getWorkerCount());
+    return reader.findObstacle(runtime.workers().getWorkerCount());
   }
 
   /**

@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -85,10 +84,7 @@ final class SegmentLoader {
 
   private <T, R> List<R> mapConcurrently(Collection<T> inputs, Function<T, R> mapper) {
     return inputs.stream()
-        .map(
-            input ->
-                CompletableFuture.supplyAsync(
-                    () -> mapper.apply(input), Thread::startVirtualThread))
+        .map(input -> runtime.supplyAsync(() -> mapper.apply(input)))
         .toList()
         .stream()
         .map(runtime.clock()::join)
@@ -222,10 +218,12 @@ final class SegmentLoader {
               view,
               table,
               snapshot,
-              runtime.createRunner(
-                  view.getEvaluationContext(),
-                  Priority.INTERACTIVE,
-                  DeltaService.LARGE_WRITE_TIMEOUT));
+              runtime
+                  .workers()
+                  .createRunner(
+                      view.getEvaluationContext(),
+                      Priority.INTERACTIVE,
+                      DeltaService.LARGE_WRITE_TIMEOUT));
       List<Map<List<Value>, GroupStates>> changes =
           mapConcurrently(
               List.of(removed, added),

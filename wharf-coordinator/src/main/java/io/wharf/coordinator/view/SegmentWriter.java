@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -117,7 +116,7 @@ final class SegmentWriter {
                     Lists.mapAll(view.shape.listTables(), ViewShape.Table::id),
                     view.digest,
                     snapshot.getSequence(),
-                    ThreadLocalRandom.current().nextLong(),
+                    runtime.random().nextLong(),
                     SegmentStore.Origin.of(view)),
                 0,
                 snapshot.getSequence(),

@@ -56,6 +56,9 @@ final class View {
   /** The sequence up to which this coordinator has stored the changes, if it stores the view. */
   volatile long storedSequence = Long.MAX_VALUE;
 
+  /** The size of the largest base that was found in this epoch, even if it was evicted since. */
+  volatile long maxBaseBytes;
+
   volatile boolean isClosed;
 
   View(ViewShape shape, String digest, long nowNanos) {
@@ -65,6 +68,18 @@ final class View {
         GroupStates.extendAggregate(ShapePlanner.describeStates(shape.keys(), shape.calls()));
     this.isInvertible = new GroupedAggregator(states).isInvertible();
     this.demand = new ViewDemand(nowNanos);
+  }
+
+  /** A view that is added again is another one, although it has the same digest. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return this == other;
+  }
+
+  /** The hash is reproducible, so that a simulation can be replayed. */
+  @Override
+  public int hashCode() {
+    return digest.hashCode();
   }
 
   boolean isDeclared() {

@@ -82,17 +82,20 @@ final class ViewAdvisor {
 
   private final ViewRegistry registry;
   private final Clock clock;
-  private final Cache<ViewShape, QueryFamily> families = createCache(COUNTING_PERIOD);
-  private final Cache<String, Boolean> rejectedDigests = createCache(REJECTION_PERIOD);
+  private final Cache<ViewShape, QueryFamily> families;
+  private final Cache<String, Boolean> rejectedDigests;
 
   ViewAdvisor(ViewRegistry registry, Clock clock) {
     this.registry = registry;
     this.clock = clock;
+    families = createCache(clock, COUNTING_PERIOD);
+    rejectedDigests = createCache(clock, REJECTION_PERIOD);
   }
 
-  private static <K, V> Cache<K, V> createCache(Duration retention) {
+  private static <K, V> Cache<K, V> createCache(Clock clock, Duration retention) {
     return Caffeine.newBuilder()
         .executor(Runnable::run)
+        .ticker(clock::getNanos)
         .maximumSize(MAX_KEY_COUNT)
         .expireAfterWrite(retention)
         .build();

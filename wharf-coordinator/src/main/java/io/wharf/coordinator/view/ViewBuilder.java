@@ -16,11 +16,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 import org.roaringbitmap.RoaringBitmap;
@@ -89,8 +89,13 @@ final class ViewBuilder {
               partitions.keySet(), view.isDeclared(), runtime.clock().getNanos());
       missing.removeAll(view.segments.keySet());
       List<NodeAddress> coordinators = runtime.commits().listResponsiveCoordinators();
+      // A batch ends with the partition that exceeds its bytes, so that one must still fit.
+      view.maxBaseBytes =
+          Math.max(view.maxBaseBytes, view.summarizeBases(GroupStates::retainedBytes).getMax());
       long freeBytes =
-          Math.min(maxBytes - maxBytes / HEADROOM_RATIO - getRetainedBytes(), MAX_BATCH_BYTES);
+          Math.min(
+              maxBytes - maxBytes / HEADROOM_RATIO - getRetainedBytes() - view.maxBaseBytes,
+              MAX_BATCH_BYTES);
       try {
         if (missing.isEmpty()) {
           view.failure = null;
@@ -122,7 +127,9 @@ final class ViewBuilder {
       for (View view : listByEvictionOrder()) {
         for (Iterator<Segment> segments = view.segments.values().iterator();
             excessBytes > 0 && segments.hasNext(); ) {
-          excessBytes -= segments.next().getRetainedBytes();
+          long bytes = segments.next().getRetainedBytes();
+          view.maxBaseBytes = Math.max(view.maxBaseBytes, bytes);
+          excessBytes -= bytes;
           segments.remove();
         }
       }
@@ -172,9 +179,8 @@ final class ViewBuilder {
   }
 
   private List<View> listByEvictionOrder() {
-    Map<View, Long> sizes =
-        registry.listViews().stream()
-            .collect(Collectors.toMap(view -> view, View::getRetainedBytes));
+    Map<View, Long> sizes = new LinkedHashMap<>();
+    registry.listViews().forEach(view -> sizes.put(view, view.getRetainedBytes()));
     return sizes.keySet().stream()
         .sorted(
             Comparator.comparing(View::isDeclared)
@@ -214,8 +220,7 @@ final class ViewBuilder {
   }
 
   /** After a failure it takes one partition at random, so that a failing one blocks no other. */
-  private static Set<List<Value>> acquireBatch(
-      View view, Set<List<Value>> missing, long freeBytes) {
+  private Set<List<Value>> acquireBatch(View view, Set<List<Value>> missing, long freeBytes) {
     LongSummaryStatistics sizes = view.summarizeBases(GroupStates::retainedBytes);
     long maxCount =
         sizes.getCount() == 0 || view.failure != null
@@ -223,7 +228,7 @@ final class ViewBuilder {
             : Math.min(
                 BATCH_GROWTH_FACTOR * sizes.getCount(), freeBytes / Math.max(1, sizes.getMax()));
     return missing.stream()
-        .skip(view.failure == null ? 0 : ThreadLocalRandom.current().nextInt(missing.size()))
+        .skip(view.failure == null ? 0 : runtime.random().nextInt(missing.size()))
         .limit(Math.clamp(maxCount, 1, MAX_BATCH_PARTITION_COUNT))
         .takeWhile(view.demand::tryAcquireScan)
         .collect(Collectors.toSet());
@@ -239,8 +244,10 @@ final class ViewBuilder {
                   view,
                   table,
                   snapshot,
-                  runtime.createRunner(
-                      view.getEvaluationContext(), Priority.BACKGROUND, SCAN_TIMEOUT));
+                  runtime
+                      .workers()
+                      .createRunner(
+                          view.getEvaluationContext(), Priority.BACKGROUND, SCAN_TIMEOUT));
           List<FileVersion> files = runner.listFiles(batch);
           if (view.summarizeBases(GroupStates::rowCount).getSum() == 0 && !view.isDeclared()) {
             checkSizes(

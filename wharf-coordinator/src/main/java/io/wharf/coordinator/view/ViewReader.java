@@ -24,7 +24,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -54,11 +53,12 @@ final class ViewReader {
   /** A view is used if it covers one in this many of the query's partitions. */
   private static final int MAX_PARTITIONS_PER_COVERED_PARTITION = 4;
 
+  private record MatchedSegments(ViewMatch match, Map<List<Value>, Segment> segments) {}
+
   final View view;
   private final Aggregation aggregation;
   private final ViewStatement statement;
-  private final IdentityHashMap<ViewMatch, Map<List<Value>, Segment>> segmentsByMatch =
-      new IdentityHashMap<>();
+  private final List<MatchedSegments> matchedSegments = new ArrayList<>();
 
   /** The partitions that the view could serve if it had their segments. */
   final List<List<Value>> matchedPartitions = new ArrayList<>();
@@ -146,7 +146,7 @@ final class ViewReader {
                 change.commitNanos() + DELTA_TIMEOUT.toNanos(),
                 statement.cancellation());
     try {
-      segmentsByMatch.forEach((match, segments) -> readSegments(match, segments, waiter));
+      matchedSegments.forEach(part -> readSegments(part.match, part.segments, waiter));
     } catch (WharfException e) {
       if (!e.getSqlState().isDataException()) {
         throw e;
@@ -179,7 +179,7 @@ final class ViewReader {
       }
     }
     if (!segments.isEmpty()) {
-      segmentsByMatch.put(match, segments);
+      matchedSegments.add(new MatchedSegments(match, segments));
     }
   }
 

@@ -284,6 +284,7 @@ final class ViewRegistry {
   @SuppressWarnings("NonAtomicVolatileUpdate") // Any change of the epoch will do.
   private static void clearSegments(View view) {
     view.epoch++;
+    view.maxBaseBytes = 0;
     view.segments.clear();
   }
 

@@ -8,26 +8,73 @@ import io.wharf.error.WharfException;
 import io.wharf.exec.morsel.Priority;
 import io.wharf.rpc.Clock;
 import io.wharf.rpc.NodeAddress;
+import io.wharf.rpc.SystemClock;
 import io.wharf.rpc.Transport;
 import io.wharf.sql.plan.EvaluationContext;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.storage.ObjectStore;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 
-/** The log, network, store and workers that this package uses. */
+/** The log, network, store, threads and workers that this package uses, or their simulations. */
 record ViewRuntime(
     CommitService commits,
-    Scheduler scheduler,
+    Workers workers,
     Transport transport,
     ObjectStore store,
-    Clock clock) {
+    Clock clock,
+    Executor executor,
+    RandomGenerator random) {
+  /** Runs the plans that belong to no user. */
+  interface Workers {
+    PlanRunner createRunner(EvaluationContext evaluation, Priority priority, Duration timeout);
+
+    int getWorkerCount();
+  }
+
+  private record SchedulerWorkers(Scheduler scheduler) implements Workers {
+    @Override
+    public PlanRunner createRunner(
+        EvaluationContext evaluation, Priority priority, Duration timeout) {
+      Cancellation cancellation = new Cancellation(timeout);
+      return PlanRunner.of(
+          (fragments, inputs) ->
+              scheduler.execute(
+                  fragments,
+                  inputs,
+                  scheduler.createContext(evaluation, 0, priority, hasJoin(fragments)),
+                  cancellation));
+    }
+
+    @Override
+    public int getWorkerCount() {
+      return scheduler.getWorkerCount();
+    }
+  }
+
   private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  static ViewRuntime createSystem(
+      CommitService commits, Scheduler scheduler, Transport transport, ObjectStore store) {
+    return new ViewRuntime(
+        commits,
+        new SchedulerWorkers(scheduler),
+        transport,
+        store,
+        SystemClock.INSTANCE,
+        Thread::startVirtualThread,
+        new SecureRandom());
+  }
 
   /** Returns the other coordinators that respond. */
   List<NodeAddress> listPeers() {
@@ -36,16 +83,12 @@ record ViewRuntime(
         .toList();
   }
 
-  /** Returns a runner of plans that belong to no user. */
-  PlanRunner createRunner(EvaluationContext evaluation, Priority priority, Duration timeout) {
-    Cancellation cancellation = new Cancellation(timeout);
-    return PlanRunner.of(
-        (fragments, inputs) ->
-            scheduler.execute(
-                fragments,
-                inputs,
-                scheduler.createContext(evaluation, 0, priority, hasJoin(fragments)),
-                cancellation));
+  <T> CompletableFuture<T> supplyAsync(Supplier<T> action) {
+    return CompletableFuture.supplyAsync(action, executor);
+  }
+
+  CompletableFuture<Void> runAsync(Runnable action) {
+    return CompletableFuture.runAsync(action, executor);
   }
 
   /** Waits until {@code future} is done, or until {@code deadlineNanos}. */

@@ -1,0 +1,51 @@
+package io.wharf.coordinator.view;
+
+import io.wharf.coordinator.simulation.EventLoop;
+import io.wharf.coordinator.simulation.Seeds;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** See {@link Seeds} for how to run more seeds, or to replay one. */
+class ViewSimulationTest {
+  @Test
+  void everyAnswerIsThatOfItsSnapshot() {
+    Seeds.assertAllPass(
+        20,
+        createScenario(ViewBug.NONE),
+        "Hit",
+        "Miss",
+        "OldSnapshotHit",
+        "AutomaticViewHit",
+        "CopiedStates",
+        "ShareViewDeltas",
+        "LargeWrite",
+        "FailedPlan",
+        "RolledBackWrite",
+        "Compaction",
+        "Erase",
+        "Purge",
+        "LoadedDelta",
+        "LostSegment",
+        "LateSegment",
+        "DeletedSegment",
+        "Crash",
+        "OneWayPartition");
+  }
+
+  @Test
+  void seedReplaysExactly() {
+    Seeds.assertExactReplay(createScenario(ViewBug.NONE));
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
+  void catchesPlantedBug(ViewBug bug) {
+    Seeds.assertAnyFails(createScenario(bug), bug.messagePattern);
+  }
+
+  private static Consumer<EventLoop> createScenario(ViewBug bug) {
+    return loop -> new ViewScenario(loop, bug).run();
+  }
+}

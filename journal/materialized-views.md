@@ -47,9 +47,14 @@ That is one run on 6 million rows. The view had 673,000 groups, in 74 MB of heap
 - **Wrong guess:** that a view's `sum` serves `avg`. The optimizer turns `avg` into a sum and a count first, so it works only in the other direction.
 - The test for expressions that read the time zone failed on an inexact numeric, and so did the repeated query.
 
+## Simulation
+
+`ViewSimulationTest` replaces the rollup cache's simulation, and must catch seven planted bugs instead of three. About 1,200 seeds gave no wrong answer and no erased value after a purge.
+One seed exceeded the heap limit: with a few bytes free, the builder added a whole partition, the next maintenance evicted it, and the two repeated. A batch now starts only if the view's largest known partition fits.
+With purges in every seed, only 4 stored deltas were loaded in 20 seeds, because each purge starts new chains. So half of the seeds have none.
+
 ## Left open
 
 - A large write scans its changed rows again for each view, instead of aggregating them in its own plan.
 - Workers do not read segments, so all views must fit into an eighth of a coordinator's heap. A state takes about 110 bytes.
 - A view without an aggregation is stored, not incremental. Joins match only in the view's order.
-- The rollup cache had a deterministic simulation with planted bugs. Views have only cluster tests, the combination test and the history checker.

@@ -1,22 +1,10 @@
 // Drives the web console in Chromium. Usage: node console.js URL, with the PG* variables of the same cluster.
 // MonitoringEndpointsTest runs it on a cluster of 2 coordinators and 1 worker.
 const assert = require('node:assert/strict');
-const { existsSync } = require('node:fs');
-const { Client } = require('pg');
-const { chromium } = require('playwright-core');
+const { clickButton, connect, openStatement, runInBrowser, waitForText } = require('./console-browser.js');
 
 const MARKUP = '<img src=x onerror=alert(1)><b>"&amp;';
 const TABLE = `"${MARKUP.replaceAll('"', '""')}"`;
-
-async function connect() {
-  const client = new Client();
-  await client.connect();
-  return client;
-}
-
-async function waitForText(page, selector, text) {
-  await page.locator(selector).filter({ hasText: text }).first().waitFor();
-}
 
 async function testConsole(page, url) {
   const [first, second] = [await connect(), await connect()];
@@ -59,13 +47,6 @@ async function testConsole(page, url) {
   await page.unrouteAll();
   await waitForText(page, '#connection', 'Updated');
 }
-
-async function openStatement(page, selector, text) {
-  await page.locator(selector).filter({ hasText: text }).first().click();
-  await waitForText(page, '#dialog-text', text);
-}
-
-const clickButton = (scope, name) => scope.getByRole('button', { name }).click();
 
 async function testStatementDialog(page) {
   const client = await connect();
@@ -142,35 +123,10 @@ async function testPagingAndStaleness(page) {
   await waitForText(page, '.stale #connection', 'No reply from the coordinator since');
 }
 
-function findChromium() {
-  const executablePath = process.env.CHROMIUM
-    ?? process.env.PATH.split(':').map(directory => `${directory}/chromium`).find(existsSync);
-  assert.ok(executablePath, 'chromium is not on PATH; install it, or set CHROMIUM to the path of Chromium or Chrome');
-  return executablePath;
-}
-
-async function main(url) {
-  const browser = await chromium.launch({
-    executablePath: findChromium(),
-    args: ['--disable-background-networking', '--disable-component-update', '--disable-sync', '--disable-quic'],
-  });
-  try {
-    const page = await browser.newPage({ viewport: { width: 1280, height: 800 } });
-    const problems = [];
-    page.on('pageerror', error => problems.push(error.message));
-    page.on('request', request => request.url().startsWith(url) || problems.push(`requested ${request.url()}`));
-    page.on('console', message => message.text().includes('Content Security Policy') && problems.push(message.text()));
-    await testConsole(page, url);
-    await testReservationHolder(page);
-    await testStatementDialog(page);
-    await testPagingAndStaleness(page);
-    assert.deepEqual(problems, []);
-  } finally {
-    await browser.close();
-  }
-}
-
-main(process.argv[2]).catch(error => {
-  console.error(error);
-  process.exit(1);
+const url = process.argv[2];
+runInBrowser(url, async page => {
+  await testConsole(page, url);
+  await testReservationHolder(page);
+  await testStatementDialog(page);
+  await testPagingAndStaleness(page);
 });

@@ -115,8 +115,8 @@ final class MonitoringEndpointsTest {
     try (Connection connection = cluster.connect(1)) {
       CopyIn copy = startCopy(connection);
       assertThat(fetch("/console/state", "viewer").body())
-          .contains("<insufficient privilege>")
-          .doesNotContain("confidential");
+          .contains("\"user\":\"viewer\"")
+          .doesNotContain("\"user\":\"wharf\"", "confidential");
       String statementPath =
           "/console/statements/"
               + runPsql(

@@ -60,12 +60,14 @@ final class HistoryRows {
         Value.of(status.id()),
         toTimestamp(status.startMillis()),
         Value.of(status.command().name()),
-        Value.of(status.getState()),
+        progress.getChangeState() == StatementProgress.ChangeState.FINAL
+            ? Value.of(status.getState())
+            : formatName(progress.getChangeState()),
         failure == null ? Value.NULL : formatName(failure),
         toMillis(status.elapsedNanos()),
         toMillis(progress.getQueuedNanos()),
         toMillis(progress.getBlockedNanos()),
-        toText(status.findWinnerId() != null ? status.findWinnerId() : progress.getLastBlockerId()),
+        toText(status.findOpposingId()),
         toMillis(cpuNanos),
         Value.of(Math.max(progress.getScannedRowCount(), status.countScannedRows())),
         Value.of(progress.getStoreBytes()),

@@ -56,11 +56,17 @@ public final class NodeMonitor {
     for (NodeAddress address : coordinators) {
       nodes.add(
           new NodeStatus(
-              address, "coordinator", replies.containsKey(address), replies.get(address)));
+              address, "coordinator", replies.containsKey(address), false, replies.get(address)));
     }
     for (Membership.MemberStatus worker : workers) {
       NodeAddress address = worker.member().address();
-      nodes.add(new NodeStatus(address, "worker", worker.reachable(), reports.get(address)));
+      nodes.add(
+          new NodeStatus(
+              address,
+              "worker",
+              worker.reachable(),
+              worker.member().draining(),
+              reports.get(address)));
     }
     return nodes;
   }

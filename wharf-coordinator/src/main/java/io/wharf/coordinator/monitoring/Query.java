@@ -17,6 +17,9 @@ public final class Query {
   final CommandKind command;
   final String text;
 
+  /** Whether nothing was redacted from the text. */
+  final boolean hasOriginalText;
+
   /** Whether the text can name nothing but a role or a transaction mode. */
   final boolean isFreeOfValues;
 
@@ -36,7 +39,9 @@ public final class Query {
       UUID statementId,
       CommandKind command,
       String text,
+      boolean hasOriginalText,
       boolean isFreeOfValues) {
+    this.hasOriginalText = hasOriginalText;
     this.isFreeOfValues = isFreeOfValues;
     this.statementId = statementId;
     this.id = id;

@@ -13,9 +13,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The ended statements of one coordinator. Thread-safe. */
 final class QueryHistory {
@@ -40,7 +42,7 @@ final class QueryHistory {
     /** The literals of a statement without a known table may belong to any table. */
     boolean survivesPurge(LongPredicate isUnaffectedTable) {
       return tableIds.isEmpty()
-          ? isFreeOfValues && status.findConflictMessage() == null
+          ? isFreeOfValues && (status.failure() == null || status.command() != CommandKind.COMMIT)
           : tableIds.stream().allMatch(isUnaffectedTable::test);
     }
   }
@@ -96,10 +98,16 @@ final class QueryHistory {
   /**
    * Returns the last {@code limit} of all statements, of the slow ones, and of those that lost a
    * conflict. A statement may be listed more than once.
+   *
+   * @param user null for the statements of all users
    */
-  synchronized List<QueryStatus> listLatest(int limit) {
+  synchronized List<QueryStatus> listLatest(int limit, @Nullable String user) {
     return Stream.of(recentHistory, slowHistory, conflictHistory)
-        .flatMap(history -> history.reversed().stream().limit(limit))
+        .flatMap(
+            history ->
+                history.reversed().stream()
+                    .filter(entry -> user == null || entry.status.user().equals(user))
+                    .limit(limit))
         .map(entry -> entry.status)
         .toList();
   }
@@ -122,6 +130,12 @@ final class QueryHistory {
 
   synchronized String getFullText(QueryStatus status) {
     return fullTextsById.getOrDefault(status.id(), status.text());
+  }
+
+  synchronized void markRolledBack(Set<Long> queryIds) {
+    streamEntries()
+        .filter(entry -> queryIds.contains(entry.status.id()))
+        .forEach(entry -> entry.status = entry.status.withRollback());
   }
 
   synchronized void removeSession(int processId) {

@@ -28,6 +28,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Lists the statements of all coordinators, with the progress that their workers report. */
 public final class QueryMonitor {
@@ -49,7 +50,8 @@ public final class QueryMonitor {
         ListQueries.class,
         request ->
             mergeStatuses(
-                registry.listRunning(), history -> history.listLatest(request.endedLimit())));
+                registry.listRunning(),
+                history -> history.listLatest(request.endedLimit(), request.endedUser())));
     rpc.register(
         FindQueries.class,
         request ->
@@ -62,7 +64,12 @@ public final class QueryMonitor {
    * See {@link QueryHistory#listLatest} for {@code endedLimit}, which holds for each coordinator.
    */
   public QueryListing listQueries(int endedLimit) {
-    return collectListing(new ListQueries(endedLimit));
+    return listQueries(endedLimit, null);
+  }
+
+  /** Lists only the ended statements of {@code endedUser}, unless that is null. */
+  public QueryListing listQueries(int endedLimit, @Nullable String endedUser) {
+    return collectListing(new ListQueries(endedLimit, endedUser));
   }
 
   /**
@@ -127,7 +134,13 @@ public final class QueryMonitor {
       List<QueryStatus> queries, Set<NodeAddress> coordinators) {
     List<UUID> statementIds =
         queries.stream()
-            .flatMap(query -> Stream.ofNullable(query.findOpposingId()))
+            // A COMMIT that lost a conflict is shown with the writes of its own transaction.
+            .flatMap(
+                query ->
+                    Stream.concat(
+                        Stream.ofNullable(query.findOpposingId()),
+                        Stream.ofNullable(
+                            query.findConflictMessage() == null ? null : query.statementId())))
             .distinct()
             .toList();
     return statementIds.isEmpty()

@@ -23,6 +23,8 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +35,7 @@ public final class QueryRegistry implements ManagedCache {
   private static final Logger LOGGER = LoggerFactory.getLogger(QueryRegistry.class);
   private static final int MAX_FULL_TEXT_LENGTH = 1 << 20;
   private static final int MAX_TEXT_LENGTH = 4096;
+  private static final Pattern PARAMETER = Pattern.compile("\\$\\d");
   private static final long MIN_LOGGED_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /** The first id is random, so that a restart reuses none. Ids stay exact in JavaScript. */
@@ -95,6 +98,11 @@ public final class QueryRegistry implements ManagedCache {
     }
   }
 
+  /** Records that the changes of the ended {@code queries} were undone. */
+  public void markRolledBack(List<Query> queries) {
+    history.markRolledBack(queries.stream().map(query -> query.id).collect(Collectors.toSet()));
+  }
+
   public void endSession(int processId) {
     history.removeSession(processId);
   }
@@ -110,7 +118,8 @@ public final class QueryRegistry implements ManagedCache {
             user,
             statementId,
             CommandKind.classify(statement),
-            redactedText.substring(0, Math.min(redactedText.length(), MAX_FULL_TEXT_LENGTH)),
+            truncate(redactedText, MAX_FULL_TEXT_LENGTH),
+            redactedText.equals(text),
             statement instanceof AccessCommand.RoleDefinition
                 || statement instanceof SessionCommand.Begin
                 || statement instanceof SessionCommand.Commit
@@ -129,7 +138,10 @@ public final class QueryRegistry implements ManagedCache {
             ? null
             : new QueryStatus.Failure(
                 error.getSqlState(),
-                error.getSqlState() == SqlState.SERIALIZATION_FAILURE ? error.getMessage() : null);
+                error.getSqlState() == SqlState.SERIALIZATION_FAILURE ? error.getMessage() : null,
+                query.hasOriginalText && !PARAMETER.matcher(query.text).find()
+                    ? truncate(String.valueOf(error.getMessage()), MAX_TEXT_LENGTH)
+                    : null);
     QueryStatus status = describe(query, Phase.ENDED, null, failure, Map.of());
     if (error != null
         && status.countScannedRows()
@@ -182,6 +194,7 @@ public final class QueryRegistry implements ManagedCache {
       @Nullable UUID blockerId,
       QueryStatus.@Nullable Failure failure,
       Map<AttemptId, FetchScanProgress.Progress> scans) {
+    UUID lastBlockerId = query.progress.getLastBlockerId();
     return new QueryStatus(
         query.id,
         address,
@@ -194,10 +207,18 @@ public final class QueryRegistry implements ManagedCache {
         query.progress.getStoreRoundTripCount(),
         phase,
         blockerId,
+        lastBlockerId == null
+            ? null
+            : new QueryStatus.Wait(lastBlockerId, query.progress.getBlockedNanos()),
         failure,
+        false,
         StageSummaries.summarize(query.progress.listPlans(), scans),
         query.progress.isHiddenFromUser(),
-        query.text.substring(0, Math.min(query.text.length(), MAX_TEXT_LENGTH)));
+        truncate(query.text, MAX_TEXT_LENGTH));
+  }
+
+  private static String truncate(String text, int maxLength) {
+    return text.substring(0, Math.min(text.length(), maxLength));
   }
 
   /** Logs outlive a purge, so they never hold a statement's text. */

@@ -20,6 +20,14 @@ import org.jspecify.annotations.Nullable;
  * thread reads it. Outside that scope, as in automatic maintenance, publishing has no effect.
  */
 public final class StatementProgress {
+  /** What has become of the statement's changes. */
+  public enum ChangeState {
+    /** It has none, or its transaction has ended without undoing them. */
+    FINAL,
+    UNCOMMITTED,
+    ROLLED_BACK
+  }
+
   private static final ScopedValue<StatementProgress> CURRENT = ScopedValue.newInstance();
 
   /** Null until a plan has run long enough to publish its stages. */
@@ -42,6 +50,7 @@ public final class StatementProgress {
   private volatile long blockedNanos;
   private volatile long scannedRowCount;
   private volatile long storeBytes;
+  private volatile ChangeState changeState = ChangeState.FINAL;
   private long waitStartNanos;
 
   /** Returns the progress of the calling thread's statement, or an empty one outside any. */
@@ -160,6 +169,14 @@ public final class StatementProgress {
       stagesByPlanId = new LinkedHashMap<>();
     }
     stagesByPlanId.put(planId, stages);
+  }
+
+  public ChangeState getChangeState() {
+    return changeState;
+  }
+
+  public void setChangeState(ChangeState state) {
+    changeState = state;
   }
 
   public boolean isFullyBound() {

@@ -284,6 +284,7 @@ final class Session implements ClientSession, SessionDirectory.Member {
     deferred.discardAll();
     activity.finishUncommitted();
     transactions.abortStatement();
+    activity.recordRollback();
   }
 
   @Override
@@ -377,11 +378,11 @@ final class Session implements ClientSession, SessionDirectory.Member {
 
   @Override
   public void terminate() {
-    context
-        .channel()
-        .terminate(
-            new WharfException(
-                SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command"));
+    WharfException cause =
+        new WharfException(
+            SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command");
+    activity.recordTermination(cause);
+    context.channel().terminate(cause);
     cancel();
   }
 

@@ -1,5 +1,6 @@
 package io.wharf.coordinator.session;
 
+import io.wharf.coordinator.client.ClientSession.TransactionStatus;
 import io.wharf.coordinator.client.StatementResult;
 import io.wharf.coordinator.monitoring.Monitoring;
 import io.wharf.coordinator.monitoring.Query;
@@ -9,6 +10,7 @@ import io.wharf.coordinator.statement.Results;
 import io.wharf.coordinator.statement.SessionContext;
 import io.wharf.coordinator.transaction.TransactionController;
 import io.wharf.coordinator.workload.SessionAdmission;
+import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.ast.SessionCommand;
 import io.wharf.sql.parser.SourceStatement;
@@ -28,10 +30,14 @@ final class SessionActivity {
   private final SessionContext session;
   private final TransactionController transactions;
   private final SessionAdmission admission;
+  private final UncommittedWrites uncommittedWrites;
   private volatile boolean isActive;
 
+  /** Null unless an administrator has ended the session. */
+  private volatile @Nullable WharfException terminationCause;
+
   /** A statement that has started. {@code source} has its own text alone. */
-  private record Started(Query query, SourceStatement source) {}
+  private record Started(Query query, SourceStatement source, int earlierChangeCount) {}
 
   /** The statement whose implicit transaction has changes to commit, or null. */
   private @Nullable Started uncommittedQuery;
@@ -41,6 +47,7 @@ final class SessionActivity {
     this.session = session;
     this.transactions = session.transactions();
     this.admission = admission;
+    this.uncommittedWrites = new UncommittedWrites(monitoring.registry());
   }
 
   /** See {@link io.wharf.coordinator.workload.SessionDirectory.Member#getState}. */
@@ -81,9 +88,24 @@ final class SessionActivity {
       SourceStatement source, String displayedText, Supplier<StatementResult> body) {
     finishUncommitted();
     if (!(source.statement() instanceof SessionCommand.Commit) || !transactions.hasChanges()) {
-      return runActive(body);
+      StatementResult result = runActive(body);
+      recordRollback();
+      return result;
+    }
+    if (transactions.getStatus() == TransactionStatus.FAILED) {
+      uncommittedWrites.rollBackTo(0);
     }
     return runCommit(startQuery(source, displayedText), body);
+  }
+
+  /** Marks the writes that the transaction has undone since the last call. */
+  void recordRollback() {
+    uncommittedWrites.rollBackTo(countChanges());
+  }
+
+  /** Makes the running statement end with {@code cause} instead of 57014. Thread-safe. */
+  void recordTermination(WharfException cause) {
+    terminationCause = cause;
   }
 
   /**
@@ -108,6 +130,7 @@ final class SessionActivity {
     uncommittedQuery = null;
     if (query == null) {
       transactions.commit(cancellation);
+      uncommittedWrites.keepAll();
       return;
     }
     runCommit(
@@ -132,6 +155,7 @@ final class SessionActivity {
   }
 
   void endSession() {
+    recordRollback();
     monitoring.registry().endSession(session.processId());
   }
 
@@ -151,15 +175,27 @@ final class SessionActivity {
                 transactions.getTransaction().getId(),
                 source.statement(),
                 displayedText),
-        source);
+        source,
+        countChanges());
+  }
+
+  private int countChanges() {
+    return transactions.hasChanges() ? transactions.getTransaction().getChangeCount() : 0;
   }
 
   private void finish(Started started, @Nullable WharfException failure) {
+    if (failure == null && countChanges() > started.earlierChangeCount()) {
+      uncommittedWrites.addWrite(started.query(), countChanges());
+    }
+    boolean isTerminated =
+        failure != null
+            && failure.getSqlState() == SqlState.QUERY_CANCELED
+            && terminationCause != null;
     monitoring
         .registry()
         .finish(
             started.query(),
-            failure,
+            isTerminated ? terminationCause : failure,
             status ->
                 session
                     .history()
@@ -168,7 +204,16 @@ final class SessionActivity {
 
   private <T> T runCommit(Started query, Supplier<T> commit) {
     query.query().markCommitting();
-    T result = runActive(() -> runObserved(query, commit));
+    T result;
+    try {
+      result = runActive(() -> runObserved(query, commit));
+    } catch (WharfException e) {
+      if (e.getSqlState() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
+        uncommittedWrites.keepAll();
+      }
+      throw e;
+    }
+    uncommittedWrites.keepAll();
     finish(query, null);
     return result;
   }

@@ -11,6 +11,7 @@ import io.wharf.table.TableState;
 import io.wharf.table.model.ErasureBatch;
 import io.wharf.table.model.ResidualCopy;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -23,7 +24,22 @@ import org.jspecify.annotations.Nullable;
  * {@code system.erasures} has the batches of ERASE statements, and {@code system.residual_copies}
  * what may still hold their rows.
  */
-final class ErasuresTable {
+public final class ErasuresTable {
+  /**
+   * A batch as the console shows it.
+   *
+   * @param schemaName null if the table was dropped, like {@code deadlineMillis}
+   * @param purgeMillis null until nothing holds the rows
+   */
+  public record Summary(
+      @Nullable String schemaName,
+      String tableName,
+      long keyCount,
+      String state,
+      long firstMillis,
+      @Nullable Long deadlineMillis,
+      @Nullable Long purgeMillis) {}
+
   /** {@code table} is null if it was dropped. */
   private record Row(
       long tableId, ErasureBatch batch, @Nullable TableDefinition table, boolean isComplete) {
@@ -67,6 +83,30 @@ final class ErasuresTable {
   private record RangeRow(Row row, long lastSequence) {}
 
   private ErasuresTable() {}
+
+  /**
+   * Returns the batches that {@code user} may see: the incomplete ones by age, then the latest
+   * purges.
+   */
+  public static List<Summary> listSummaries(Snapshot snapshot, Authorizer user) {
+    return listRows(snapshot, user).stream()
+        .sorted(
+            Comparator.comparing(Row::isComplete)
+                .thenComparingLong(
+                    row ->
+                        row.isComplete() ? -row.batch().stateMillis() : row.batch().firstMillis()))
+        .map(
+            row ->
+                new Summary(
+                    row.getSchemaName(),
+                    row.getTableName(),
+                    row.batch().keyCount(),
+                    row.formatState(),
+                    row.batch().firstMillis(),
+                    row.findDeadlineMillis(),
+                    row.findPurgeMillis()))
+        .toList();
+  }
 
   static SystemTable<?> create() {
     return new SystemTable<Row>(

@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param statementId the id under which its transaction reserves and commits
  * @param blockerId the owner of the reservation that it waits for, or null
+ * @param endedWait null unless it has waited for a reservation
  * @param failure null unless it failed
+ * @param isRolledBack whether it succeeded, but its transaction has since undone its changes
  * @param hidesStages whether its own user may not see {@code stages}
  * @param text redacted, and cut at a fixed length
  */
@@ -32,7 +34,9 @@ public record QueryStatus(
     int storeRoundTripCount,
     Phase phase,
     @Nullable UUID blockerId,
+    @Nullable Wait endedWait,
     @Nullable Failure failure,
+    boolean isRolledBack,
     List<StageStatus> stages,
     boolean hidesStages,
     String text) {
@@ -54,9 +58,15 @@ public record QueryStatus(
   /**
    * Why a statement failed.
    *
-   * @param conflictMessage null unless it lost a conflict; other messages may quote stored values
+   * @param conflictMessage null unless it lost a conflict
+   * @param privateMessage may quote stored values, so only the statement's user and superusers may
+   *     see it; null if it may quote a parameter or a secret
    */
-  public record Failure(SqlState sqlState, @Nullable String conflictMessage) {}
+  public record Failure(
+      SqlState sqlState, @Nullable String conflictMessage, @Nullable String privateMessage) {}
+
+  /** The waits for reservations, of which {@code lastBlockerId} owned the last. */
+  public record Wait(UUID lastBlockerId, long nanos) {}
 
   public boolean isRunning() {
     return phase != Phase.ENDED;
@@ -91,10 +101,13 @@ public record QueryStatus(
     return matcher.find() ? matcher.group(1) : null;
   }
 
-  /** Returns the id of the transaction that it waits for or lost to, or null. */
+  /** Returns the id of the transaction that it lost to, waits for or has waited for, or null. */
   public @Nullable UUID findOpposingId() {
     String winnerId = findWinnerId();
-    return winnerId == null ? blockerId : UUID.fromString(winnerId);
+    if (winnerId != null) {
+      return UUID.fromString(winnerId);
+    }
+    return blockerId == null && endedWait != null ? endedWait.lastBlockerId() : blockerId;
   }
 
   /** Returns the estimated finished fraction of the current plan, or null if it is unknown. */
@@ -140,17 +153,27 @@ public record QueryStatus(
   }
 
   public QueryStatus withContent(List<StageStatus> newStages, String newText) {
-    return copy(failure, newStages, newText);
+    return copy(failure, isRolledBack, newStages, newText);
+  }
+
+  public QueryStatus withRollback() {
+    return copy(failure, true, stages, text);
   }
 
   /** Drops everything that can quote a row, and shows {@code placeholder} as the text. */
   public QueryStatus withoutValues(String placeholder) {
     return copy(
-        failure == null ? null : new Failure(failure.sqlState(), null), List.of(), placeholder);
+        failure == null ? null : new Failure(failure.sqlState(), null, null),
+        isRolledBack,
+        List.of(),
+        placeholder);
   }
 
   private QueryStatus copy(
-      @Nullable Failure newFailure, List<StageStatus> newStages, String newText) {
+      @Nullable Failure newFailure,
+      boolean newIsRolledBack,
+      List<StageStatus> newStages,
+      String newText) {
     return new QueryStatus(
         id,
         coordinator,
@@ -163,7 +186,9 @@ public record QueryStatus(
         storeRoundTripCount,
         phase,
         blockerId,
+        endedWait,
         newFailure,
+        newIsRolledBack,
         newStages,
         hidesStages,
         newText);

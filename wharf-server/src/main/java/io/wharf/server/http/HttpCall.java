@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 public record HttpCall(
     String method,
     String user,
+    String clientAddress,
     List<String> pathSegments,
     Map<String, List<String>> queryParameters,
     String userAgent) {

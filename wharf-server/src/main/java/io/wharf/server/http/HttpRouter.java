@@ -52,6 +52,7 @@ final class HttpRouter {
           new HttpCall(
               request.method().name(),
               credentials.user(),
+              clientAddress,
               Route.splitPath(target.rawPath()).stream()
                   .map(segment -> new QueryStringDecoder(segment).path())
                   .toList(),

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.wharf.coordinator.Coordinator;
 import io.wharf.coordinator.access.Authorizer;
+import io.wharf.coordinator.history.Actor;
+import io.wharf.coordinator.history.AuditEvent;
 import io.wharf.coordinator.monitoring.QueryListing;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
@@ -20,8 +22,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
-import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.ser.std.ToStringSerializer;
@@ -34,6 +38,7 @@ final class ConsoleRoutes {
           "chart.js",
           "elements.js",
           "format.js",
+          "history.js",
           "panels.js",
           "requests.js",
           "statement.js");
@@ -60,15 +65,31 @@ final class ConsoleRoutes {
         name -> routes.add(createFileRoute("/console/" + name, name, "text/javascript")));
     routes.add(
         Route.ofAuthenticated("GET", "/console/state", call -> sendState(coordinator, call)));
+    routes.add(createSearchRoute("history", coordinator, (search, _) -> search.searchStatements()));
+    routes.add(createSearchRoute("audit", coordinator, (search, _) -> search.searchAuditLog()));
+    routes.add(
+        createSearchRoute(
+            "history/*", coordinator, (search, call) -> search.findStatement(parseId(call))));
     routes.add(createStatementRoute("GET", "", coordinator, (_, query) -> encodeReply(query)));
+    routes.add(
+        createStatementRoute(
+            "GET",
+            "/running",
+            coordinator,
+            (call, query) ->
+                encodeReply(listRunningInSession(coordinator, call, query.processId()))));
     routes.add(
         createStatementRoute(
             "POST",
             "/cancel",
             coordinator,
-            (user, query) ->
+            (call, query) ->
                 signalSession(
-                    () ->
+                    coordinator,
+                    call,
+                    "CANCEL STATEMENT",
+                    query,
+                    user ->
                         query.phase() != QueryStatus.Phase.ENDED
                             && coordinator
                                 .getSessions()
@@ -79,9 +100,13 @@ final class ConsoleRoutes {
             "POST",
             "/terminate",
             coordinator,
-            (user, query) ->
+            (call, query) ->
                 signalSession(
-                    () -> coordinator.getSessions().signal(query.processId(), true, user),
+                    coordinator,
+                    call,
+                    "END SESSION",
+                    query,
+                    user -> coordinator.getSessions().signal(query.processId(), true, user),
                     HttpReply.ofText(
                         404,
                         "no reachable coordinator has a session with PID " + query.processId()))));
@@ -116,7 +141,7 @@ final class ConsoleRoutes {
       String method,
       String pathSuffix,
       Coordinator coordinator,
-      BiFunction<Authorizer, ConsoleState.QueryRow, HttpReply> handler) {
+      BiFunction<HttpCall, ConsoleState.QueryRow, HttpReply> handler) {
     return Route.ofAuthenticated(
         method,
         "/console/statements/*" + pathSuffix,
@@ -135,17 +160,82 @@ final class ConsoleRoutes {
           return listing.queries().isEmpty()
               ? HttpReply.ofText(404, "no reachable coordinator has a record of statement " + id)
               : handler.apply(
-                  user, ConsoleState.QueryRow.of(listing.queries().getFirst(), listing));
+                  call,
+                  ConsoleState.QueryRow.of(listing.queries().getFirst(), listing, user.role()));
         });
   }
 
-  private static HttpReply signalSession(BooleanSupplier signal, HttpReply notFound) {
+  private static List<ConsoleState.Write> listRunningInSession(
+      Coordinator coordinator, HttpCall call, int processId) {
+    return coordinator
+        .getMonitoring()
+        .queries()
+        .listQueries(0)
+        .restrictTo(call.user(), coordinator.getAuthorizer(call.user()).canMonitor())
+        .queries()
+        .stream()
+        .filter(query -> query.processId() == processId)
+        .map(ConsoleState.Write::of)
+        .toList();
+  }
+
+  private static Route createSearchRoute(
+      String path, Coordinator coordinator, BiFunction<HistorySearch, HttpCall, Object> handler) {
+    return Route.ofAuthenticated(
+        "GET",
+        "/console/" + path,
+        call -> {
+          try {
+            return encodeReply(handler.apply(new HistorySearch(coordinator, call), call));
+          } catch (WharfException e) {
+            if (e.getSqlState() == SqlState.INTERNAL_ERROR) {
+              throw e;
+            }
+            return HttpReply.ofText(
+                e.getSqlState().isDataException() ? 400 : 503, String.valueOf(e.getMessage()));
+          }
+        });
+  }
+
+  private static long parseId(HttpCall call) {
+    String id = call.pathSegments().getLast();
+    if (!NUMBER.matcher(id).matches()) {
+      throw WharfException.format(
+          SqlState.INVALID_PARAMETER_VALUE, "a statement's id must be a number, not \"%s\"", id);
+    }
+    return Long.parseLong(id);
+  }
+
+  /** {@code signal} returns false if it has found no target. */
+  private static HttpReply signalSession(
+      Coordinator coordinator,
+      HttpCall call,
+      String action,
+      ConsoleState.QueryRow query,
+      Predicate<Authorizer> signal,
+      HttpReply notFound) {
+    Authorizer user = coordinator.getAuthorizer(call.user());
+    Consumer<@Nullable SqlState> recorder =
+        failure ->
+            coordinator
+                .getHistory()
+                .recordEvent(
+                    AuditEvent.ofClient(
+                        Actor.ofClient(user.role(), call.clientAddress()),
+                        failure == null ? AuditEvent.Category.OVERRIDE : AuditEvent.Category.DENIAL,
+                        action + " OF PID " + query.processId(),
+                        failure));
     try {
-      return signal.getAsBoolean() ? encodeReply(true) : notFound;
+      if (!signal.test(user)) {
+        return notFound;
+      }
+      recorder.accept(null);
+      return encodeReply(true);
     } catch (WharfException e) {
       if (e.getSqlState() != SqlState.INSUFFICIENT_PRIVILEGE) {
         throw e;
       }
+      recorder.accept(e.getSqlState());
       return HttpReply.ofText(403, String.valueOf(e.getMessage()));
     }
   }

@@ -1,9 +1,12 @@
 // Polls the coordinator, and redraws the page from each reply.
 
 import { createChart, createLinearScale, createLogarithmicScale } from './chart.js';
-import { createElement, updateContent } from './elements.js';
+import { createPageButtons, updateContent } from './elements.js';
 import { formatCount, formatDuration, formatTime } from './format.js';
-import { createConflictPanel, createNodePanel, createRunningPanel, createHistoryPanel, createTablePanel } from './panels.js';
+import './history.js';
+import {
+  createConflictPanel, createErasurePanel, createHistoryPanel, createNodePanel, createRunningPanel, createTablePanel,
+} from './panels.js';
 import { sendRequest } from './requests.js';
 import { refreshStatement } from './statement.js';
 
@@ -35,23 +38,12 @@ function renderChart(sectionId, createScale, formatValue, seriesList) {
   content.replaceChildren(...createChart(points, content.clientWidth, createScale, formatValue, seriesList));
 }
 
-function createPageButton(label, sectionId, pageIndex, isEnabled) {
-  const button = createElement('button', '', label);
-  button.disabled = !isEnabled;
-  button.addEventListener('click', () => {
+function renderPanel(sectionId, createPanel, page) {
+  updateContent(getContent(sectionId), createPanel(page.rows));
+  updateContent(document.querySelector(`#${sectionId} nav`), ...createPageButtons(page, pageIndex => {
     pageIndexes[sectionId] = pageIndex;
     refreshPage();
-  });
-  return button;
-}
-
-function renderPanel(sectionId, createPanel, { rows, index, hasNext }) {
-  updateContent(getContent(sectionId), createPanel(rows));
-  updateContent(document.querySelector(`#${sectionId} nav`), ...index === 0 && !hasNext ? [] : [
-    createPageButton('Previous', sectionId, index - 1, index > 0),
-    ` Page ${index + 1} `,
-    createPageButton('Next', sectionId, index + 1, hasNext),
-  ]);
+  }));
 }
 
 function renderState(state) {
@@ -73,8 +65,12 @@ function renderState(state) {
   renderPanel('slow', createHistoryPanel, state.slow);
   renderPanel('recent', createHistoryPanel, state.recent);
   renderPanel('conflicts', createConflictPanel, state.conflicts);
+  renderPanel('erasures', createErasurePanel, state.erasures);
+  document.getElementById('running-count').textContent = `(${state.running.totalCount})`;
+  document.getElementById('user').textContent = `Signed in as ${state.user}${state.seesAllUsers ? '' : ': your statements only'}`;
   document.getElementById('summary').textContent =
-    `version ${state.sequence} · ${state.reachableNodeCount} of ${state.nodes.totalCount} nodes reachable`;
+    `version ${state.sequence} · ${state.reachableNodeCount} of ${state.nodes.totalCount - state.drainedNodeCount} nodes reachable`
+    + (state.drainedNodeCount === 0 ? '' : `, ${state.drainedNodeCount} drained`);
 }
 
 function renderConnection(text, hasFailed) {

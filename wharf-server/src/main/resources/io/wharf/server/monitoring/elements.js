@@ -24,11 +24,28 @@ export function createTable(rows, emptyText, columns) {
   return createElement('table', '', createElement('thead', '', header), createElement('tbody', '', ...rows.map(createRow)));
 }
 
-/** Keeps the present children if they are equal or being pressed, so that a refresh loses no selection or click. */
+export function createPageButtons({ index, hasNext }, showPage) {
+  const createButton = (label, pageIndex, isEnabled) => {
+    const button = createElement('button', '', label);
+    button.disabled = !isEnabled;
+    button.addEventListener('click', () => showPage(pageIndex));
+    return button;
+  };
+  return index === 0 && !hasNext
+    ? []
+    : [createButton('Previous', index - 1, index > 0), ` Page ${index + 1} `, createButton('Next', index + 1, hasNext)];
+}
+
+/**
+ * Keeps the present children if they are equal or being pressed, so that a refresh loses no selection or click.
+ * The focus moves to the equal link or button among the new children.
+ */
 export function updateContent(element, ...children) {
   const updated = element.cloneNode();
   updated.append(...children);
   if (!updated.isEqualNode(element) && !element.matches(':active')) {
+    const focused = element.contains(document.activeElement) ? document.activeElement : null;
     element.replaceChildren(...updated.childNodes);
+    [...element.querySelectorAll('a, button')].find(other => other.isEqualNode(focused))?.focus({ preventScroll: true });
   }
 }

@@ -9,6 +9,9 @@ export const formatPercent = fraction => `${(100 * fraction).toFixed(fraction > 
 
 export const formatTime = epochMillis => new Date(epochMillis).toLocaleTimeString('en-GB');
 
+/** Returns the local date and time, as in 2027-01-08 11:28:07. */
+export const formatDateTime = epochMillis => new Date(epochMillis).toLocaleString('sv-SE');
+
 export function formatBytes(byteCount) {
   const exponent = Math.max(0, Math.min(Math.floor(Math.log2(byteCount) / 10), BYTE_UNITS.length - 1));
   const value = byteCount / 1024 ** exponent;

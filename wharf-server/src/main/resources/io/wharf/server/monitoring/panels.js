@@ -1,9 +1,9 @@
 // The tables of the console, built from the records of ConsoleState.java.
 
 import { createBar, createElement, createTable } from './elements.js';
-import { formatBytes, formatCount, formatDuration, formatPercent, formatTime } from './format.js';
+import { formatBytes, formatCount, formatDateTime, formatDuration, formatPercent } from './format.js';
 
-function createStatementText(query) {
+export function createStatementText(query) {
   const link = createElement('a', '', createElement('code', '', query.text));
   link.href = `#statement-${query.id}`;
   return link;
@@ -18,25 +18,45 @@ function createStages(stages) {
       createBar(stage.progress, stage.progress === 1 ? 'green' : 'blue'))));
 }
 
-/** Names the transaction whose reservation the query waits for, or that won its conflict. */
 const MAX_OPPOSING_WRITE_COUNT = 10;
 
-export function describeOpposingWrites({ phase, conflictMessage, opposingWrites }) {
-  if (phase !== 'BLOCKED' && conflictMessage === null) {
-    return '';
-  }
+function describeCause({ phase, conflictMessage, blockedMillis, opposingWrites }) {
   const [write] = opposingWrites;
   const owner = write === undefined ? 'an unrecorded statement' : `${write.user} (pid ${write.processId})`;
+  if (conflictMessage !== null) {
+    return conflictMessage.replace(/^.*?, which /, () => `Lost to ${owner}, which `);
+  }
+  if (phase !== 'BLOCKED') {
+    return `Waited ${formatDuration(blockedMillis)} for a reservation of ${owner}`;
+  }
   const isIdle = write !== undefined && !opposingWrites.some(other => other.running);
-  const cause = conflictMessage?.replace(/^.*?, which /, () => `Lost to ${owner}, which `)
-    ?? `Waits for a reservation of ${owner}${isIdle ? ', whose transaction is still open after' : ''}`;
-  return createElement('div', 'cause', createElement('span', 'amber', cause), ...opposingWrites.map(createStatementText),
-    opposingWrites.length < MAX_OPPOSING_WRITE_COUNT ? '' : createElement('span', 'muted', `Only its ${MAX_OPPOSING_WRITE_COUNT} longest writes are shown.`));
+  return `Waits for a reservation of ${owner}${isIdle ? ', whose transaction is still open after' : ''}`;
+}
+
+/** Names the transaction whose reservation the query waits or has waited for, or that won its conflict. */
+export function describeOpposingWrites(query) {
+  const { phase, conflictMessage, blockedMillis, opposingWrites, lostWrites } = query;
+  if (phase !== 'BLOCKED' && conflictMessage === null && blockedMillis === null) {
+    return '';
+  }
+  return createElement('div', '',
+    lostWrites.length === 0 ? '' : createElement('div', 'lost', createElement('span', 'muted', 'Rolled back'), ...lostWrites.map(createStatementText)),
+    createElement('div', 'cause', createElement('span', 'amber', describeCause(query)), ...opposingWrites.map(createStatementText),
+      opposingWrites.length < MAX_OPPOSING_WRITE_COUNT ? '' : createElement('span', 'muted', `Only its ${MAX_OPPOSING_WRITE_COUNT} longest writes are shown.`)));
 }
 
 export const describeProgress = ({ progress }) => progress === null ? '' : [formatPercent(progress), createBar(progress, 'blue')];
 
-export const describeResult = query => createElement('span', query.sqlState === null ? 'green' : 'red', query.sqlState ?? 'ok');
+export function describeResult({ sqlState, rolledBack }) {
+  if (rolledBack) {
+    return createElement('span', 'amber', 'rolled back');
+  }
+  return createElement('span', sqlState ? 'red' : 'green', sqlState ?? 'ok');
+}
+
+/** The cause of a conflict has its own description. */
+export const describeError = ({ errorMessage, conflictMessage }) =>
+  errorMessage === null || conflictMessage !== null ? '' : createElement('div', 'red', errorMessage);
 
 export const createRunningPanel = queries => createTable(queries, 'No statement is running.', [
   ['pid', 'muted', query => query.processId],
@@ -49,15 +69,15 @@ export const createRunningPanel = queries => createTable(queries, 'No statement 
 ]);
 
 export const createHistoryPanel = queries => createTable(queries, 'None.', [
-  ['Ended', 'muted', query => formatTime(query.endMillis)],
+  ['Ended', 'muted', query => formatDateTime(query.endMillis)],
   ['User', '', query => query.user],
-  ['Statement', 'wide', createStatementText],
+  ['Statement', 'wide', query => [createStatementText(query), describeError(query), describeOpposingWrites(query)]],
   ['Result', '', describeResult],
   ['Elapsed', 'number', query => formatDuration(query.elapsedMillis)],
 ]);
 
 export const createConflictPanel = queries => createTable(queries, 'None.', [
-  ['Failed', 'muted', query => formatTime(query.endMillis)],
+  ['Failed', 'muted', query => formatDateTime(query.endMillis)],
   ['User', '', query => query.user],
   ['Statement and cause', 'wide', query => [createStatementText(query), describeOpposingWrites(query)]],
 ]);
@@ -67,8 +87,41 @@ function describeDeletedRows(table) {
   return [`${formatCount(table.deletedRowCount)} `, createElement('span', 'muted', formatPercent(fraction)), createBar(fraction, 'amber')];
 }
 
+function formatTableName({ schemaName, tableName }) {
+  if (schemaName === null) {
+    return `${tableName} (dropped)`;
+  }
+  return schemaName === 'public' ? tableName : `${schemaName}.${tableName}`;
+}
+
+const AWAITED_STEPS = {
+  open: 'The rewrite of its files, before the deadline or by OPTIMIZE ... PURGE',
+  closed: 'The end of the rewrite of its files',
+  rewritten: 'The expiry of the table\'s history, or a VACUUM with a shorter RETAIN',
+  residual: 'The removal of the copies in system.residual_copies',
+  purged: '',
+};
+
+function describeDeadline({ deadlineMillis, purgeMillis }) {
+  if (deadlineMillis === null) {
+    return '';
+  }
+  const text = formatDateTime(deadlineMillis);
+  return purgeMillis === null && deadlineMillis < Date.now() ? createElement('span', 'red', `${text}, overdue`) : text;
+}
+
+export const createErasurePanel = batches => createTable(batches, 'No erasures.', [
+  ['Table', '', formatTableName],
+  ['Keys', 'number', batch => formatCount(batch.keyCount)],
+  ['State', '', batch => createElement('span', batch.purgeMillis === null ? 'amber' : 'green', batch.state)],
+  ['Waits for', 'wide', batch => AWAITED_STEPS[batch.state]],
+  ['First erased', 'muted', batch => formatDateTime(batch.firstMillis)],
+  ['Deadline', '', describeDeadline],
+  ['Purged', 'muted', batch => batch.purgeMillis === null ? '' : formatDateTime(batch.purgeMillis)],
+]);
+
 export const createTablePanel = tables => createTable(tables, 'No tables.', [
-  ['Table', 'wide', table => table.schemaName === 'public' ? table.tableName : `${table.schemaName}.${table.tableName}`],
+  ['Table', 'wide', formatTableName],
   ['Rows', 'number', table => formatCount(table.liveRowCount)],
   ['Deleted rows', '', describeDeletedRows],
   ['Size', 'number', table => formatBytes(table.byteSize)],
@@ -76,7 +129,7 @@ export const createTablePanel = tables => createTable(tables, 'No tables.', [
   ['Dirty', 'number', table => formatCount(table.dirtyFileCount)],
   ['Due', 'number', table => formatCount(table.dueFileCount)],
   ['Rewrites', 'number', table => formatCount(table.compactionCount)],
-  ['Last', 'muted', table => table.lastCompactionMillis === null ? '' : formatTime(table.lastCompactionMillis)],
+  ['Last', 'muted', table => table.lastCompactionMillis === null ? '' : formatDateTime(table.lastCompactionMillis)],
 ]);
 
 const createUsageColumn = (title, formatValue, getUsed, getLimit) => [title, '', ({ report }) => report === null ? '' : [
@@ -87,13 +140,13 @@ const createUsageColumn = (title, formatValue, getUsed, getLimit) => [title, '',
 
 function describeRole(node) {
   if (!node.reachable) {
-    return [`${node.role}, `, createElement('span', 'red', 'unreachable')];
+    return [`${node.role}, `, node.hasDrained ? 'drained' : createElement('span', 'red', 'unreachable')];
   }
   return node.report?.draining ? [`${node.role}, `, createElement('span', 'amber', 'draining')] : node.role;
 }
 
 export const createNodePanel = nodes => createTable(nodes, 'No nodes.', [
-  ['Address', '', node => [createElement('span', node.reachable ? 'green' : 'red', '● '), node.address]],
+  ['Address', '', node => [createElement('span', node.reachable ? 'green' : node.hasDrained ? 'muted' : 'red', '● '), node.address]],
   ['Role', 'muted', describeRole],
   createUsageColumn('Busy cores', cores => `${Number(cores.toFixed(1))}`, report => report.cpu.busyCores, report => report.threadCount),
   createUsageColumn('Heap after GC', formatBytes, report => report.heap.afterCollectionBytes, report => report.heap.maxBytes),

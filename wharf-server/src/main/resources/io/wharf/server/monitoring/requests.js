@@ -7,7 +7,7 @@ export async function sendRequest(path, method = 'GET') {
   const url = new URL(`console/${path}`, location.origin + location.pathname);
   const response = await fetch(url, { method, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS) });
   if (!response.ok) {
-    throw new Error(`HTTP ${response.status}: ${await response.text()}`);
+    throw new Error(`HTTP ${response.status}: ${await response.text()}`, { cause: response.status });
   }
   return response.json();
 }

@@ -32,7 +32,8 @@ final class MissingObjectTest {
       writer.execute("VACUUM RETAIN '0 seconds'");
       assertScanFails(reader, "72000");
 
-      try (ResultSet files = writer.executeQuery("SELECT object_name FROM system.files")) {
+      try (ResultSet files =
+          writer.executeQuery("SELECT object_name FROM system.files WHERE table_name = 't'")) {
         while (files.next()) {
           Files.delete(directory.resolve("store").resolve(files.getString(1)));
         }

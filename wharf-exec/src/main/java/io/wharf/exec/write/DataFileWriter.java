@@ -2,6 +2,7 @@ package io.wharf.exec.write;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.exec.morsel.MorselScheduler;
 import io.wharf.schema.Bucketing;
 import io.wharf.schema.Field;
 import io.wharf.schema.PartitionSpecs;
@@ -56,6 +57,9 @@ public final class DataFileWriter implements AutoCloseable {
 
   /** More than the CPU slots, since a file that is being put occupies none. */
   private static final int MAX_CONCURRENT_FILES = 64;
+
+  /** When memory is short, one in this many partitions is written, so that their PUTs overlap. */
+  private static final int PARTITIONS_PER_FLUSHED_ONE = 8;
 
   /** The partitions that the tasks of one statement may write together. */
   private static final int MAX_STATEMENT_PARTITION_COUNT = 200_000;
@@ -149,6 +153,10 @@ public final class DataFileWriter implements AutoCloseable {
   public CompletableFuture<List<DataFile>> finish() {
     List<PendingFile> detached = new ArrayList<>();
     partitions.values().forEach(partition -> partition.detachRows(detached));
+    return writeConcurrently(detached).thenApply(_ -> List.copyOf(files));
+  }
+
+  private CompletableFuture<Void> writeConcurrently(List<PendingFile> detached) {
     mergeSmallBuckets(detached);
     detached.sort(Comparator.comparingLong(PendingFile::bytes).reversed());
     Queue<PendingFile> remaining = new ConcurrentLinkedQueue<>(detached);
@@ -160,7 +168,7 @@ public final class DataFileWriter implements AutoCloseable {
         _ ->
             CompletableFuture.runAsync(
                 () -> writeQueuedFiles(remaining, coresPerFile), context.executor()));
-    return CompletableFuture.allOf(jobs).thenApply(_ -> List.copyOf(files));
+    return CompletableFuture.allOf(jobs);
   }
 
   /** Releases the writer's memory, after success or failure. */
@@ -250,20 +258,11 @@ public final class DataFileWriter implements AutoCloseable {
             .filter(entry -> entry.getValue() > 0)
             .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
             .toList();
-    List<PendingFile> smallFiles = new ArrayList<>();
-    for (var entry : rowCounts.subList(0, Math.ceilDiv(rowCounts.size(), MAX_CONCURRENT_FILES))) {
-      List<PendingFile> detached = new ArrayList<>();
-      entry.getKey().detachRows(detached);
-      for (PendingFile file : detached) {
-        if (isSmallBucket(file)) {
-          smallFiles.add(file);
-        } else {
-          writeFile(file);
-        }
-      }
-    }
-    mergeSmallBuckets(smallFiles);
-    smallFiles.forEach(this::writeFile);
+    List<PendingFile> detached = new ArrayList<>();
+    rowCounts
+        .subList(0, Math.ceilDiv(rowCounts.size(), PARTITIONS_PER_FLUSHED_ONE))
+        .forEach(entry -> entry.getKey().detachRows(detached));
+    var _ = MorselScheduler.callBlocking(writeConcurrently(detached)::join);
     return !rowCounts.isEmpty();
   }
 

@@ -9,6 +9,7 @@ import io.wharf.bench.driver.Latencies;
 import io.wharf.bench.driver.Session;
 import io.wharf.bench.driver.Session.Endpoints;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -80,6 +81,12 @@ public final class DashboardCommand implements Callable<Integer> {
   Optional<Path> jsonFile = Optional.empty();
 
   @Option(
+      names = "--statement-log",
+      paramLabel = "FILE",
+      description = "Writes each statement's name, arrival, latency and text to FILE.")
+  Optional<Path> statementLog = Optional.empty();
+
+  @Option(
       names = {"-h", "--help"},
       usageHelp = true,
       description = "Shows this help.")
@@ -125,6 +132,9 @@ public final class DashboardCommand implements Callable<Integer> {
       run.sendRequests(endpoints, requests);
       Latencies latencies = run.getStatementLatencies();
       printLatencies(requests, latencies);
+      if (statementLog.isPresent()) {
+        Files.write(statementLog.get(), run.formatStatementLog());
+      }
       report.metrics.putAll(run.summarizeRun());
       report.metrics.put("statements", latencies.summarize());
       report.errors.addAll(run.getFailures());

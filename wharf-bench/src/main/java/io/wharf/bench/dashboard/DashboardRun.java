@@ -9,8 +9,10 @@ import io.wharf.bench.driver.SessionPool;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -100,6 +102,25 @@ public final class DashboardRun {
         .forEach(
             response -> latencies.record(response.request().name(), getLatencyNanos(response)));
     return latencies;
+  }
+
+  /**
+   * Returns a line for each response: its name, arrival and latency in ms, and text, with tabs
+   * between.
+   */
+  public List<String> formatStatementLog() {
+    return responses.stream()
+        .sorted(Comparator.comparingLong(response -> response.request().arrivalNanos()))
+        .map(
+            response ->
+                String.format(
+                    Locale.ROOT,
+                    "%s\t%.1f\t%.2f\t%s",
+                    response.request().name(),
+                    (double) response.request().arrivalNanos() / 1e6,
+                    (double) getLatencyNanos(response) / 1e6,
+                    response.request().sql().replaceAll("[\t\n]", " ")))
+        .toList();
   }
 
   /** Returns the metrics of the whole run. */

@@ -4,6 +4,7 @@ import io.wharf.bench.driver.Dialect;
 import io.wharf.bench.driver.LoadProfile;
 import io.wharf.bench.driver.Session.Endpoints;
 import io.wharf.bench.workload.Dataset;
+import io.wharf.bench.workload.Query.Kind;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -117,6 +118,14 @@ final class Options {
       paramLabel = "START:SECONDS:RATE",
       description = "A period of mixed with its own --rate and percentiles. Repeatable.")
   List<LoadProfile.Burst> bursts = new ArrayList<>();
+
+  @Option(
+      names = "--queries",
+      paramLabel = "KIND",
+      split = ",",
+      description = "The dashboard queries of mixed and capacity. Default: D1 to D7")
+  List<Kind> dashboardKinds =
+      new ArrayList<>(Kind.MEASURED.stream().filter(Kind::isDashboard).toList());
 
   @Option(
       names = "--merge-at",
@@ -259,6 +268,9 @@ final class Options {
     requirePositive("--batch-size", batchSize);
     requirePositive("--upsert-days", upsertDayCount);
     requirePositive("--buckets", bucketCount);
+    if (dashboardKinds.isEmpty() || !dashboardKinds.stream().allMatch(Kind::isDashboard)) {
+      throw new IllegalArgumentException("--queries takes only D1 to D7, got " + dashboardKinds);
+    }
     if (domainMemberCount != 0
         && (domainMemberCount < 2 || Dialect.fromUrl(urls.getFirst()) != Dialect.WHARF)) {
       throw new IllegalArgumentException(

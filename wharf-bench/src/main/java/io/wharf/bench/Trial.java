@@ -45,7 +45,7 @@ final class Trial {
     dataset = options.getDataset();
     domain = new EraseDomain(options.domainMemberCount);
     client = new Client(dataset, domain);
-    generator = new StatementGenerator(dataset, options.hasKeys());
+    generator = new StatementGenerator(dataset, options.hasKeys(), options.dashboardKinds);
   }
 
   OpenLoopRun.Result runMixed(LoadProfile profile) throws SQLException {
@@ -65,7 +65,9 @@ final class Trial {
   void warmUp() throws SQLException {
     StatementGenerator parameters =
         new StatementGenerator(
-            Dataset.ofDefaultCorrections(~dataset.seed(), dataset.rowCount(), dataset.fileCount()));
+            Dataset.ofDefaultCorrections(~dataset.seed(), dataset.rowCount(), dataset.fileCount()),
+            false,
+            options.dashboardKinds);
     LongAdder queryCount = new LongAdder();
     long endNanos = System.nanoTime() + options.getWarmUp().toNanos();
     try (SessionPool readers = new SessionPool(options.getEndpoints(), WARM_UP_SESSION_COUNT)) {

@@ -2,6 +2,7 @@ package io.wharf.bench.workload;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.bench.workload.Query.Kind;
+import java.util.List;
 import java.util.SplittableRandom;
 
 /** Draws statements and their parameters for one freshly loaded table. Thread-safe. */
@@ -10,6 +11,7 @@ public final class StatementGenerator {
 
   private final Dataset dataset;
   private final boolean erases;
+  private final List<Kind> dashboardKinds;
   private final SplittableRandom random;
 
   @GuardedBy("this")
@@ -22,11 +24,15 @@ public final class StatementGenerator {
   private long ingestCount;
 
   public StatementGenerator(Dataset dataset) {
-    this(dataset, false);
+    this(dataset, false, Kind.MEASURED);
   }
 
-  /** If {@code erases}, W1 is an ERASE instead of a DELETE. */
-  public StatementGenerator(Dataset dataset, boolean erases) {
+  /**
+   * If {@code erases}, W1 is an ERASE instead of a DELETE. The {@code dashboardKinds} keep their
+   * relative shares.
+   */
+  public StatementGenerator(Dataset dataset, boolean erases, List<Kind> dashboardKinds) {
+    this.dashboardKinds = dashboardKinds;
     this.erases = erases;
     this.dataset = dataset;
     random = new SplittableRandom(dataset.seed());
@@ -43,14 +49,16 @@ public final class StatementGenerator {
   }
 
   public synchronized Query drawDashboardQuery() {
-    int percentile = random.nextInt(100);
-    for (Kind kind : Kind.MEASURED) {
+    int percentile =
+        random.nextInt(dashboardKinds.stream().mapToInt(kind -> kind.dashboardPercent).sum());
+    for (Kind kind : dashboardKinds) {
       percentile -= kind.dashboardPercent;
       if (percentile < 0) {
         return drawQuery(kind);
       }
     }
-    throw new AssertionError("dashboard shares add up to less than 100");
+    throw new AssertionError(
+        "the shares of " + dashboardKinds + " end before the drawn percentile");
   }
 
   public synchronized Query drawQuery(Kind kind) {

@@ -43,7 +43,12 @@ public final class Membership implements AutoCloseable {
    * @param cacheBytes the limit of its caches in memory
    */
   public record Member(
-      NodeAddress address, long incarnation, int threadCount, long cacheBytes, boolean draining) {}
+      NodeAddress address,
+      long incarnation,
+      String zone,
+      int threadCount,
+      long cacheBytes,
+      boolean draining) {}
 
   /** A known worker, and whether it answers. */
   public record MemberStatus(Member member, boolean reachable) {}
@@ -120,8 +125,7 @@ public final class Membership implements AutoCloseable {
         var _ =
             transport
                 .call(address, new Probe(transport.getAddress(), roster.version(), null))
-                .thenAccept(
-                    reply -> addWorker(new Roster.Entry(address, reply.member().incarnation())));
+                .thenAccept(reply -> addWorker(toEntry(address, reply)));
       }
     }
   }
@@ -160,6 +164,10 @@ public final class Membership implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
+  }
+
+  private static Roster.Entry toEntry(NodeAddress address, ProbeReply reply) {
+    return new Roster.Entry(address, reply.member().incarnation(), reply.member().zone());
   }
 
   private WorkerState addWorker(Roster.Entry process) {
@@ -276,7 +284,7 @@ public final class Membership implements AutoCloseable {
     WorkerState worker = probed;
     if (reply.member().incarnation() != probed.getProcess().incarnation()) {
       probed.suspected = true;
-      worker = createWorker(new Roster.Entry(probed.getAddress(), reply.member().incarnation()));
+      worker = createWorker(toEntry(probed.getAddress(), reply));
       workers.put(worker.getAddress(), worker);
     }
     MemberStatus previous = worker.getStatus();

@@ -29,10 +29,11 @@ public final class MembershipAgent implements AutoCloseable {
   private volatile boolean closed;
 
   /** {@code incarnation} is a random number that identifies the process. */
-  public MembershipAgent(Transport transport, List<NodeAddress> coordinators, long incarnation) {
+  public MembershipAgent(
+      Transport transport, List<NodeAddress> coordinators, long incarnation, String zone) {
     this.transport = transport;
     this.coordinators = coordinators;
-    this.process = new Roster.Entry(transport.getAddress(), incarnation);
+    this.process = new Roster.Entry(transport.getAddress(), incarnation, zone);
   }
 
   /** Answers probes and announces the worker, until {@link #close}. The functions never block. */
@@ -50,6 +51,7 @@ public final class MembershipAgent implements AutoCloseable {
                 new Membership.Member(
                     process.address(),
                     process.incarnation(),
+                    process.zone(),
                     threadCount,
                     cacheBytes,
                     isDraining.getAsBoolean()),

@@ -19,8 +19,18 @@ import java.util.function.Predicate;
 public record Roster(long version, List<Roster.Entry> workers) {
   public static final Roster EMPTY = new Roster(0, List.of());
 
-  /** A worker's process. {@code incarnation} changes when it restarts, and loses its caches. */
-  public record Entry(NodeAddress address, long incarnation) {}
+  /**
+   * A worker's process.
+   *
+   * @param incarnation changes when it restarts, and loses its caches
+   * @param zone names the machines that may fail together with it; empty if it has none
+   */
+  public record Entry(NodeAddress address, long incarnation, String zone) {
+    /** Returns whether this is {@code other}'s address, or both declare one zone. */
+    public boolean mayFailWith(Entry other) {
+      return address.equals(other.address) || (!zone.isEmpty() && zone.equals(other.zone));
+    }
+  }
 
   public List<NodeAddress> listAddresses() {
     return workers.stream().map(Entry::address).toList();

@@ -6,16 +6,18 @@ import io.wharf.schema.Bucketing;
 import io.wharf.vector.Hashing;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
- * The workers that cache each shard of the files. It is a function of a roster's addresses, so all
- * nodes compute the same one. Immutable.
+ * The workers that cache each shard of the files. It is a function of a roster's addresses and
+ * zones, so all nodes compute the same one. Immutable.
  *
  * <p>A file's shard is the low bits of its id, and the files of one load have consecutive shards in
  * the order of their partitions. Shards go to workers by rendezvous hashing, with a bound on each
  * worker's load in every block of consecutive shards. So a range of partitions is spread almost
  * evenly, and a join or a departure moves a small multiple of one worker's share. The second copies
- * are ranked independently, so those of one worker are spread over many others.
+ * are ranked independently, so those of one worker are spread over many others. A second copy is in
+ * another zone than the first, unless all workers are in one.
  */
 public final class ShardAssignment {
   public static final int SHARD_COUNT = Bucketing.MAX_BUCKET_COUNT;
@@ -27,13 +29,27 @@ public final class ShardAssignment {
   private static final double MAX_RELATIVE_LOAD = 1.15;
 
   private final List<NodeAddress> workers;
+  private final List<String> zones;
+
+  /** By worker, a number that it shares with the workers that must not hold its second copies. */
+  private final int[] failureDomains;
 
   /** By copy and shard, an index in {@link #workers}. */
   private final int[][] holderIndexes;
 
   /** Takes time in proportion to the workers, about 0.1 s for 300. */
-  public ShardAssignment(List<NodeAddress> workers) {
-    this.workers = List.copyOf(workers);
+  public ShardAssignment(List<Roster.Entry> entries) {
+    this.workers = entries.stream().map(Roster.Entry::address).toList();
+    this.zones = listZones(entries);
+    boolean hasSeveralZones = zones.stream().distinct().count() > 1;
+    this.failureDomains =
+        IntStream.range(0, zones.size())
+            .map(
+                index ->
+                    hasSeveralZones && !zones.get(index).isEmpty()
+                        ? zones.indexOf(zones.get(index))
+                        : index)
+            .toArray();
     long[] workerHashes = workers.stream().mapToLong(ShardAssignment::hashAddress).toArray();
     int copyCount = workers.size() >= MIN_REPLICATED_WORKER_COUNT ? 2 : Math.min(1, workers.size());
     holderIndexes = new int[copyCount][SHARD_COUNT];
@@ -46,8 +62,13 @@ public final class ShardAssignment {
     return (int) fileId & (SHARD_COUNT - 1);
   }
 
-  public List<NodeAddress> getWorkers() {
-    return workers;
+  /** Returns whether {@code roster} has this assignment. */
+  public boolean matches(Roster roster) {
+    return workers.equals(roster.listAddresses()) && zones.equals(listZones(roster.workers()));
+  }
+
+  private static List<String> listZones(List<Roster.Entry> entries) {
+    return entries.stream().map(Roster.Entry::zone).toList();
   }
 
   /**
@@ -68,8 +89,8 @@ public final class ShardAssignment {
       for (int level = 0; level < BLOCK_SIZES.length && shard % BLOCK_SIZES[level] == 0; level++) {
         resetCapacities(freeCounts[level], BLOCK_SIZES[level], ~shardHash + level, workerHashes);
       }
-      int excludedIndex = copy == 0 ? -1 : holderIndexes[0][shard];
-      int holderIndex = findBestWorker(shardHash, workerHashes, freeCounts, excludedIndex);
+      int excludedDomain = copy == 0 ? -1 : failureDomains[holderIndexes[0][shard]];
+      int holderIndex = findBestWorker(shardHash, workerHashes, freeCounts, excludedDomain);
       holderIndexes[copy][shard] = holderIndex;
       for (int[] counts : freeCounts) {
         counts[holderIndex]--;
@@ -88,8 +109,8 @@ public final class ShardAssignment {
   }
 
   /** Returns the worker with the highest hash among those that are full in the fewest blocks. */
-  private static int findBestWorker(
-      long shardHash, long[] workerHashes, int[][] freeCounts, int excludedIndex) {
+  private int findBestWorker(
+      long shardHash, long[] workerHashes, int[][] freeCounts, int excludedDomain) {
     int bestIndex = -1;
     long bestScore = Long.MIN_VALUE;
     for (int index = 0; index < workerHashes.length; index++) {
@@ -97,7 +118,7 @@ public final class ShardAssignment {
       for (int level = 0; level < freeCounts.length && score > bestScore; level++) {
         score -= freeCounts[level][index] > 0 ? 0 : 1L << 56;
       }
-      if (score > bestScore && index != excludedIndex) {
+      if (score > bestScore && failureDomains[index] != excludedDomain) {
         bestIndex = index;
         bestScore = score;
       }

@@ -131,7 +131,8 @@ public final class WorkerState {
     Membership.ProbeReply reply = lastReply;
     return reply == null
         ? new Membership.MemberStatus(
-            new Membership.Member(getAddress(), process.incarnation(), 0, 0, false), false)
+            new Membership.Member(getAddress(), process.incarnation(), process.zone(), 0, 0, false),
+            false)
         : new Membership.MemberStatus(reply.member(), !suspected);
   }
 }

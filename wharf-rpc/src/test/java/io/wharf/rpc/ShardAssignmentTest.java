@@ -32,7 +32,7 @@ class ShardAssignmentTest {
 
   @Test
   void spreadsSecondCopiesOfOneWorkerOverManyOthers() {
-    NodeAddress worker = ASSIGNMENT.getWorkers().getFirst();
+    NodeAddress worker = new NodeAddress("w0", 1);
     Set<NodeAddress> secondaries =
         IntStream.range(0, ShardAssignment.SHARD_COUNT)
             .mapToObj(ASSIGNMENT::listHolders)
@@ -57,10 +57,43 @@ class ShardAssignmentTest {
     assertThat(movedCount).isBetween(minimumCount / 2, 5 * minimumCount);
   }
 
+  @ParameterizedTest
+  @CsvSource({"4, 2", "12, 3", "13, 3", "300, 3", "300, 20"})
+  void keepsCopiesInDifferentZonesAndBalanced(int workerCount, int zoneCount) {
+    ShardAssignment assignment = createZonedAssignment(workerCount, zoneCount);
+    int[] copyCounts = new int[workerCount];
+    for (int shard = 0; shard < ShardAssignment.SHARD_COUNT; shard++) {
+      List<NodeAddress> holders = assignment.listHolders(shard);
+      assertThat(holders).hasSize(2);
+      assertThat(holders.getFirst().port() % zoneCount)
+          .isNotEqualTo(holders.getLast().port() % zoneCount);
+      holders.forEach(holder -> copyCounts[holder.port()]++);
+    }
+
+    assertThat(IntStream.of(copyCounts).max().orElseThrow())
+        .isLessThan((int) (1.25 * 2 * ShardAssignment.SHARD_COUNT / workerCount));
+  }
+
+  @Test
+  void singleZoneStillHasTwoCopies() {
+    ShardAssignment assignment = createZonedAssignment(4, 1);
+
+    assertThat(IntStream.range(0, ShardAssignment.SHARD_COUNT))
+        .allMatch(shard -> Set.copyOf(assignment.listHolders(shard)).size() == 2);
+  }
+
+  private static ShardAssignment createZonedAssignment(int workerCount, int zoneCount) {
+    return new ShardAssignment(
+        IntStream.range(0, workerCount)
+            .mapToObj(
+                index -> new Roster.Entry(new NodeAddress("w", index), 0, "z" + index % zoneCount))
+            .toList());
+  }
+
   private static ShardAssignment createAssignment(int workerCount) {
     return new ShardAssignment(
         IntStream.range(0, workerCount)
-            .mapToObj(index -> new NodeAddress("w" + index, 1))
+            .mapToObj(index -> new Roster.Entry(new NodeAddress("w" + index, 1), 0, ""))
             .toList());
   }
 }

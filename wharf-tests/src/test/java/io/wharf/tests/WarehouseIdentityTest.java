@@ -85,6 +85,7 @@ class WarehouseIdentityTest {
           new NodeConfiguration(
               new NodeAddress("127.0.0.1", port),
               new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
+              "",
               Files.readString(directory.resolve("node.secret")).strip(),
               null,
               List.of(NodeAddress.parse(coordinator.getString(1))),

@@ -135,11 +135,9 @@ final class CacheReplicator {
     if (!hasHotFiles || !isSettled || (isComplete && roundCount % COMPLETE_ROUND_INTERVAL != 0)) {
       return;
     }
-    if (!assignment.getWorkers().equals(roster.listAddresses())) {
+    if (!assignment.matches(roster)) {
       assignment =
-          scheduler
-              .submit(Priority.BACKGROUND, () -> new ShardAssignment(roster.listAddresses()))
-              .join();
+          scheduler.submit(Priority.BACKGROUND, () -> new ShardAssignment(roster.workers())).join();
     }
     Map<NodeAddress, Roster.Entry> peers = new HashMap<>();
     roster.workers().forEach(entry -> peers.put(entry.address(), entry));

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param address where peers reach this node
  * @param bindAddress where it listens for peers
+ * @param zone names the machines that may fail together with it; empty if it has none
  * @param secret shared by all nodes; it may be empty only on loopback
  * @param tls null for unencrypted connections between nodes
  * @param coordinators the peer addresses of all coordinators
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public record NodeConfiguration(
     NodeAddress address,
     InetSocketAddress bindAddress,
+    String zone,
     String secret,
     @Nullable NodeTls tls,
     List<NodeAddress> coordinators,

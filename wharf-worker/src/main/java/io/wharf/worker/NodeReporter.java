@@ -27,6 +27,7 @@ public final class NodeReporter implements AutoCloseable {
         NodeReport.FetchNodeReport.class,
         _ ->
             new NodeReport(
+                configuration.zone(),
                 startMillis,
                 draining,
                 configuration.threadCount(),

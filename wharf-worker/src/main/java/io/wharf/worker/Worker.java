@@ -24,7 +24,10 @@ public final class Worker implements AutoCloseable {
     this.node = node;
     this.membership =
         new MembershipAgent(
-            node.rpc(), configuration.coordinators(), ThreadLocalRandom.current().nextLong());
+            node.rpc(),
+            configuration.coordinators(),
+            ThreadLocalRandom.current().nextLong(),
+            configuration.zone());
     CacheReplicator replicator = node.tasks().getReplicator();
     membership.start(
         SystemClock.INSTANCE,

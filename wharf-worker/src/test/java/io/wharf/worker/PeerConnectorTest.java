@@ -15,7 +15,7 @@ class PeerConnectorTest {
       new PeerConnector(peer -> connectedPorts.add(peer.port()));
 
   private static Roster.Entry createWorker(int port, long incarnation) {
-    return new Roster.Entry(new NodeAddress("worker", port), incarnation);
+    return new Roster.Entry(new NodeAddress("worker", port), incarnation, "");
   }
 
   @Test

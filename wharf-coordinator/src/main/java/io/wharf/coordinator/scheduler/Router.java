@@ -277,8 +277,8 @@ final class Router implements AutoCloseable {
   }
 
   private void moveShards(Roster roster) {
-    if (!assignment.getWorkers().equals(roster.listAddresses())) {
-      assignment = new ShardAssignment(roster.listAddresses());
+    if (!assignment.matches(roster)) {
+      assignment = new ShardAssignment(roster.workers());
     }
     boolean isSettled = true;
     Map<NodeAddress, WorkerState> workers = new HashMap<>();

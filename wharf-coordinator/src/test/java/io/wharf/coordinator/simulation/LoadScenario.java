@@ -58,10 +58,23 @@ final class LoadScenario {
   private final List<Sample> samples = new ArrayList<>();
 
   LoadScenario(EventLoop loop, int coordinatorCount, int workerCount) {
+    this(loop, coordinatorCount, workerCount, 0, PlanGenerator.createGather(loop), 2000);
+  }
+
+  /** Each worker's task gives {@code taskOutputBytes} to the next stage of {@code plan}. */
+  LoadScenario(
+      EventLoop loop,
+      int coordinatorCount,
+      int workerCount,
+      int zoneCount,
+      PlanGenerator.Plan plan,
+      int taskOutputBytes) {
     this.loop = loop;
-    cluster = new SimulatedCluster(loop, SchedulerBug.NONE, coordinatorCount, workerCount);
+    cluster =
+        new SimulatedCluster(loop, SchedulerBug.NONE, coordinatorCount, workerCount, zoneCount);
     loop.runFor(SECONDS.toNanos(4));
-    ShardAssignment assignment = new ShardAssignment(List.copyOf(cluster.workers.keySet()));
+    ShardAssignment assignment =
+        new ShardAssignment(cluster.workers.values().stream().map(worker -> worker.entry).toList());
     List<FileVersion> files = new ArrayList<>();
     for (int fileId = 1; fileId <= FILES_PER_WORKER * workerCount; fileId++) {
       files.add(SimulatedQuery.createFile(fileId, 1));
@@ -71,11 +84,11 @@ final class LoadScenario {
     }
     query =
         new SimulatedQuery(
-            PlanGenerator.createGather(loop),
+            plan,
             files,
             TASK_NANOS / FILES_PER_WORKER,
             300,
-            2000 / FILES_PER_WORKER,
+            taskOutputBytes / FILES_PER_WORKER,
             false);
     for (SimulatedCluster.Worker worker : cluster.workers.values()) {
       worker.tasks.slowdown = loop.getRandom().nextDouble(0.75, 1.5);

@@ -254,7 +254,7 @@ final class SchedulerScenario {
             liveWorkers.getFirst().agent.getRoster().version(),
             liveWorkers.stream().map(worker -> worker.entry).toList());
     liveWorkers.forEach(worker -> checkRoster(worker.process, worker.agent.getRoster(), expected));
-    ShardAssignment assignment = new ShardAssignment(expected.listAddresses());
+    ShardAssignment assignment = new ShardAssignment(expected.workers());
     for (SimulatedCluster.Coordinator coordinator : cluster.coordinators.values()) {
       checkRoster(coordinator.process, coordinator.membership.getRoster(), expected);
       loop.checkInvariant(

@@ -63,8 +63,17 @@ final class SimulatedCluster {
   private final Map<UUID, Statement> statements = new HashMap<>();
   private final Set<Release> sentReleases = new HashSet<>();
 
+  private final int zoneCount;
+
   /** Starts the nodes, and runs until all know each other. */
   SimulatedCluster(EventLoop loop, SchedulerBug bug, int coordinatorCount, int workerCount) {
+    this(loop, bug, coordinatorCount, workerCount, 0);
+  }
+
+  /** The workers declare no zone if {@code zoneCount} is 0. */
+  SimulatedCluster(
+      EventLoop loop, SchedulerBug bug, int coordinatorCount, int workerCount, int zoneCount) {
+    this.zoneCount = zoneCount;
     this.loop = loop;
     this.bug = bug;
     this.network = new SimulatedNetwork(loop);
@@ -83,6 +92,10 @@ final class SimulatedCluster {
 
   void startWorker(NodeAddress address) {
     workers.put(address, new Worker(network.startProcess(address)));
+  }
+
+  private String getZone(NodeAddress worker) {
+    return zoneCount == 0 ? "" : "zone-" + worker.port() % zoneCount;
   }
 
   void addWorker() {
@@ -207,11 +220,16 @@ final class SimulatedCluster {
 
     Worker(SimulatedProcess process) {
       this.process = process;
-      entry = new Roster.Entry(process.getAddress(), loop.getRandom().nextLong());
+      entry =
+          new Roster.Entry(
+              process.getAddress(), loop.getRandom().nextLong(), getZone(process.getAddress()));
       tasks = new SimulatedTaskService(SimulatedCluster.this, process);
       agent =
           new MembershipAgent(
-              process.getTransport(), List.copyOf(coordinators.keySet()), entry.incarnation());
+              process.getTransport(),
+              List.copyOf(coordinators.keySet()),
+              entry.incarnation(),
+              entry.zone());
       agent.start(
           process,
           1,

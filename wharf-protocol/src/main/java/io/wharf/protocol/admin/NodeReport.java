@@ -5,6 +5,7 @@ import java.util.Map;
 
 /** The resources of one node at one moment. Counters start with the node's process. */
 public record NodeReport(
+    String zone,
     long startMillis,
     boolean draining,
     int threadCount,

@@ -39,6 +39,14 @@ final class ClusterOptions {
   int workerCount = 3;
 
   @Option(
+      names = "--zone",
+      split = ",",
+      converter = ZoneConverter.class,
+      paramLabel = "NAME",
+      description = "The coordinators, and the workers, take these zones in turn. Default: none.")
+  List<String> zones = new ArrayList<>();
+
+  @Option(
       names = "--port",
       paramLabel = "PORT",
       description =
@@ -148,7 +156,7 @@ final class ClusterOptions {
                 .collect(Collectors.joining(",")));
     List<LocalNode> nodes = new ArrayList<>();
     for (int i = 0; i < coordinatorCount; i++) {
-      List<String> coordinatorArguments = new ArrayList<>(commonArguments);
+      List<String> coordinatorArguments = addZone(commonArguments, i);
       coordinatorArguments.addAll(selectArguments(clientOptions));
       coordinatorArguments.add("--port=" + (port + i));
       nodes.add(
@@ -168,9 +176,17 @@ final class ClusterOptions {
               getPeerAddress(coordinatorCount + i),
               Optional.empty(),
               listJvmOptions(workerHeapBytes),
-              commonArguments));
+              addZone(commonArguments, i)));
     }
     return nodes;
+  }
+
+  private List<String> addZone(List<String> commonArguments, int indexInRole) {
+    List<String> nodeArguments = new ArrayList<>(commonArguments);
+    if (!zones.isEmpty()) {
+      nodeArguments.add("--zone=" + zones.get(indexInRole % zones.size()));
+    }
+    return nodeArguments;
   }
 
   private NodeAddress getPeerAddress(int nodeIndex) {

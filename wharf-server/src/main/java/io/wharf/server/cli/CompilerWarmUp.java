@@ -172,6 +172,7 @@ final class CompilerWarmUp implements ClientChannel {
     return new NodeConfiguration(
         address,
         new InetSocketAddress(address.host(), address.port()),
+        "",
         secret,
         null,
         List.of(coordinatorAddress),

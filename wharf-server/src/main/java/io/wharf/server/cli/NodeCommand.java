@@ -37,6 +37,14 @@ abstract class NodeCommand implements Callable<Integer> {
   Optional<String> bindHost = Optional.empty();
 
   @Option(
+      names = "--zone",
+      converter = ZoneConverter.class,
+      paramLabel = "NAME",
+      description =
+          "The availability zone or rack. The two workers that cache a file are in different zones. Default: none.")
+  Optional<String> zone = Optional.empty();
+
+  @Option(
       names = "--coordinators",
       required = true,
       split = ",",
@@ -88,6 +96,7 @@ abstract class NodeCommand implements Callable<Integer> {
     return new NodeConfiguration(
         address,
         bindAddress,
+        zone.orElse(""),
         options.peerOptions.readSecret(),
         options.peerOptions.loadTls(),
         List.copyOf(coordinators),

@@ -328,6 +328,7 @@ public final class InProcessCluster implements AutoCloseable {
             getAddress(index),
             new InetSocketAddress(InetAddress.getLoopbackAddress(), ports[index]),
             "",
+            "",
             null,
             IntStream.range(0, COORDINATOR_COUNT).mapToObj(this::getAddress).toList(),
             // Only a remote store is cached on disk. No node opens this URI.

@@ -207,6 +207,7 @@ class SharedStoreTest {
         address,
         new InetSocketAddress(InetAddress.getLoopbackAddress(), address.port()),
         "",
+        "",
         null,
         list,
         URI.create("memory:/store"),

@@ -113,6 +113,14 @@ public enum FastPath {
   SWAPPED_JOIN(Kind.OPTIONAL, 1 << 20),
   /** Rounds inexact arithmetic from doubles where that is safe, from this many rows in a batch. */
   ESTIMATED_ROUNDING(Kind.OPTIONAL, 16),
+  /** Keeps packed columns in memory. Without it, a scan behaves as if memory were full. */
+  MEMORY_COLUMN(Kind.OPTIONAL, 0),
+  /** Keeps packed columns on the local disk once memory is full, from this many bytes. */
+  DISK_COLUMN(Kind.OPTIONAL, 8 << 10),
+  /** Reads ranges of remote objects from the local disk. */
+  DISK_RANGE(Kind.OPTIONAL, 0),
+  /** Sends a slow store request again, from this many microseconds without an answer. */
+  STORE_HEDGE(Kind.OPTIONAL, 10_000),
   /** Caches all columns of a tiny file together, decoded. */
   TINY_FILE(Kind.OPTIONAL, 0),
   /** Scans the small files of a partition as one, from this many files. */

@@ -1,5 +1,6 @@
 package io.wharf.worker;
 
+import io.wharf.tuning.FastPath;
 import java.time.Duration;
 
 /**
@@ -16,7 +17,7 @@ final class HedgePolicy {
   private static final double STEP = 0.1;
 
   private static final double DELAY_FACTOR = 1.5;
-  private static final long MIN_DELAY_NANOS = Duration.ofMillis(10).toNanos();
+  private static final long MIN_DELAY_NANOS = 1000 * FastPath.STORE_HEDGE.getDefaultThreshold();
   private static final long MAX_ESTIMATE_NANOS = Duration.ofSeconds(1).toNanos();
   private static final double BUDGET_PER_REQUEST = 0.1;
   private static final double MAX_BUDGET = 10;
@@ -28,7 +29,8 @@ final class HedgePolicy {
 
   /** Returns how long the newest copy of a request may stay unanswered. */
   synchronized long getDelayNanos() {
-    return Math.max(MIN_DELAY_NANOS, (long) (DELAY_FACTOR * estimateNanos));
+    return FastPath.STORE_HEDGE.scaleLimit(
+        Math.max(MIN_DELAY_NANOS, (long) (DELAY_FACTOR * estimateNanos)));
   }
 
   synchronized void recordLatency(long latencyNanos) {
@@ -38,7 +40,7 @@ final class HedgePolicy {
   }
 
   synchronized boolean tryAcquireHedge() {
-    if (budget < 1) {
+    if (budget < 1 || !FastPath.STORE_HEDGE.tryUse()) {
       return false;
     }
     budget--;

@@ -14,6 +14,7 @@ import io.wharf.storage.file.FileVersion;
 import io.wharf.storage.file.PuffinFiles;
 import io.wharf.storage.index.KeyIndex;
 import io.wharf.storage.parquet.ParquetFooter;
+import io.wharf.tuning.FastPath;
 import io.wharf.type.PhysicalType;
 import io.wharf.type.Value;
 import java.time.Duration;
@@ -392,7 +393,7 @@ public final class DataCache implements ManagedCache {
 
   /** Returns null if the column is not cached. */
   public @Nullable PackedColumn findColumn(ColumnKey key) {
-    return cache.find(key);
+    return FastPath.MEMORY_COLUMN.isEnabled() ? cache.find(key) : null;
   }
 
   /** Returns the cached bytes of one field of a file. The call does not count as a use. */
@@ -411,7 +412,7 @@ public final class DataCache implements ManagedCache {
 
   public PackedColumn getColumn(ColumnKey key, Supplier<PackedColumn> loader) {
     partialReadCosts.invalidate(key);
-    return cache.get(key, loader);
+    return FastPath.MEMORY_COLUMN.tryUse() ? cache.get(key, loader) : loader.get();
   }
 
   /**
@@ -424,12 +425,15 @@ public final class DataCache implements ManagedCache {
 
   /** Returns the location of a column on disk, or null if the node has no disk cache. */
   public DiskColumns.@Nullable Slot openDiskSlot(DataFile file, ColumnKey key) {
-    return diskColumns == null ? null : diskColumns.openSlot(file, key);
+    return diskColumns == null || !FastPath.DISK_COLUMN.isEnabled()
+        ? null
+        : diskColumns.openSlot(file, key);
   }
 
   /** Returns whether caching more columns in memory would soon evict others. */
   public boolean isFull() {
-    return cache.getRetainedBytes() >= MAX_PREFETCH_FILL * cache.getLimitBytes();
+    return cache.getRetainedBytes() >= MAX_PREFETCH_FILL * cache.getLimitBytes()
+        || !FastPath.MEMORY_COLUMN.isEnabled();
   }
 
   /** Returns null if the column has no block filter. */

@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.storage.file.DataFile;
+import io.wharf.tuning.FastPath;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
@@ -20,9 +21,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class DiskColumns {
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskColumns.class);
-
-  /** Opening a file costs more than decoding a smaller column. */
-  private static final int MIN_COLUMN_BYTES = 8 << 10;
 
   private static final int MAX_TRACKED_KEYS = 200_000;
 
@@ -88,7 +86,7 @@ public final class DiskColumns {
 
     /** Returns whether any column of {@code rowCount} rows would be written. */
     public boolean accepts(int rowCount) {
-      return rowCount >= MIN_COLUMN_BYTES && disk.hasFreeSpace() && hasQueueSpace();
+      return FastPath.DISK_COLUMN.admits(rowCount) && disk.hasFreeSpace() && hasQueueSpace();
     }
 
     /** Returns null if the column is not on disk. */
@@ -97,13 +95,15 @@ public final class DiskColumns {
         return null;
       }
       byte[] content = codec.reserveBuffer(storedBytes);
-      return store.tryReadDisk(entry, 0, storedBytes, content) ? ColumnCodec.decode(content) : null;
+      return FastPath.DISK_COLUMN.recordUseIf(store.tryReadDisk(entry, 0, storedBytes, content))
+          ? ColumnCodec.decode(content)
+          : null;
     }
 
     /** Writes a column that was just decoded in the background, if the disk admits it. */
     public void offer(PackedColumn column) {
       long byteCount = column.getRetainedBytes();
-      if (byteCount >= MIN_COLUMN_BYTES
+      if (FastPath.DISK_COLUMN.admits(byteCount)
           && byteCount <= 2L * CachedFile.MAX_SEGMENT_STRING_BYTES
           && hasQueueSpace()
           && !disk.fence.rejectsCurrentTask()

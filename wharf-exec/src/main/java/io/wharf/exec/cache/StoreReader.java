@@ -12,6 +12,7 @@ import io.wharf.memory.ManagedCache;
 import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.ObjectStore;
 import io.wharf.storage.RangeReader;
+import io.wharf.tuning.FastPath;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
@@ -240,7 +241,7 @@ public final class StoreReader implements ManagedCache, AutoCloseable {
           byte[] _ = fetchRange(offset, length, target);
         } else if (entry == null) {
           byte[] _ = StoreThrottle.callRead(() -> fetchRange(offset, length, target));
-        } else if (!tryReadDisk(entry, offset, length, target)) {
+        } else if (!FastPath.DISK_RANGE.recordUseIf(tryReadDisk(entry, offset, length, target))) {
           byte[] _ = StoreThrottle.callRead(() -> readThrough(entry, offset, length, target));
         }
       } catch (UncheckedIOException e) {
@@ -337,7 +338,9 @@ public final class StoreReader implements ManagedCache, AutoCloseable {
 
     /** Returns null if the object does not pass through a disk cache. */
     private DiskCache.@Nullable Entry openEntry() {
-      return disk != null && isRemote(object.name()) ? object.openEntry(disk.cache()) : null;
+      return disk != null && isRemote(object.name()) && FastPath.DISK_RANGE.isEnabled()
+          ? object.openEntry(disk.cache())
+          : null;
     }
 
     private byte[] readStore(long offset, int length, byte[] target) {

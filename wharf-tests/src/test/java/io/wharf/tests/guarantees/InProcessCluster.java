@@ -144,6 +144,12 @@ public final class InProcessCluster implements AutoCloseable {
     restartNodes();
   }
 
+  /** Starts nodes that hedge their requests to a remote store, and cache it on disk. */
+  public static InProcessCluster startOnRemoteStore(Path directory) throws IOException {
+    return new InProcessCluster(
+        directory, 400 << 20, 64 << 20, new MemoryObjectStore(true), WORKER_COUNT);
+  }
+
   public static InProcessCluster startWithWorkers(Path directory, int workerCount)
       throws IOException {
     return new InProcessCluster(directory, 64 << 20, 0, new MemoryObjectStore(), workerCount);

@@ -2,7 +2,6 @@ package io.wharf.tests.differential.combination;
 
 import static io.wharf.tests.differential.Outcome.executeRequired;
 
-import io.wharf.storage.MemoryObjectStore;
 import io.wharf.tests.differential.PostgresInstance;
 import io.wharf.tests.guarantees.InProcessCluster;
 import io.wharf.tuning.FastPath;
@@ -30,7 +29,7 @@ final class Servers implements AutoCloseable {
 
   Servers(Path directory, Path postgresDirectory) throws IOException {
     this.directory = directory;
-    cluster = new InProcessCluster(directory, new MemoryObjectStore(true));
+    cluster = InProcessCluster.startOnRemoteStore(directory);
     postgres = new PostgresInstance(postgresDirectory);
   }
 

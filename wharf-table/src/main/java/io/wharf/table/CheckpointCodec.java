@@ -1,5 +1,7 @@
 package io.wharf.table;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.wharf.schema.Field;
 import io.wharf.schema.TableKeys;
@@ -11,9 +13,7 @@ import io.wharf.table.format.AccessCodec;
 import io.wharf.table.format.ChangeCodec;
 import io.wharf.table.format.CoordinatorsCodec;
 import io.wharf.table.format.DefinitionCodec;
-import io.wharf.table.format.Envelope;
 import io.wharf.table.format.ErasureCodec;
-import io.wharf.table.format.FileCodec;
 import io.wharf.table.format.IdempotencyCodec;
 import io.wharf.table.format.LogTimeCodec;
 import io.wharf.table.format.SpanningIndexCodec;
@@ -24,15 +24,17 @@ import io.wharf.table.model.GcWatermark;
 import io.wharf.table.model.SequenceRanges;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.StreamSupport;
 
 /** The stored form of a whole snapshot. */
 public final class CheckpointCodec {
 
   private CheckpointCodec() {}
 
-  public static byte[] encode(Snapshot snapshot) {
+  /** Leaves out the files of the tables {@code dividedTableIds}, which parts hold. */
+  public static Stored.Checkpoint.Builder encodeMessage(
+      Snapshot snapshot, Set<Long> dividedTableIds) {
     Stored.Checkpoint.Builder checkpoint =
         Stored.Checkpoint.newBuilder()
             .setWarehouseId(ValueCodec.encodeUuid(snapshot.warehouseId))
@@ -47,7 +49,12 @@ public final class CheckpointCodec {
                 ChangeCodec.encodeWatermark(
                     new Change.RaiseWatermark(null, snapshot.warehouseWatermark)));
     LogTimeCodec.encodeTime(snapshot.time, checkpoint);
-    snapshot.getTables().forEach(table -> checkpoint.addTables(encodeTable(table)));
+    snapshot
+        .getTables()
+        .forEach(
+            table ->
+                checkpoint.addTables(
+                    encodeTable(table, !dividedTableIds.contains(table.definition.id()))));
     snapshot.getViews().forEach(view -> checkpoint.addViews(DefinitionCodec.encodeView(view)));
     snapshot
         .access
@@ -75,12 +82,14 @@ public final class CheckpointCodec {
                 .setTableId(tableId)
                 .addAllBounds(ranges.bounds()));
     checkpoint.setDroppedTables(DroppedTablesCodec.encode(snapshot.droppedTables));
-    return Envelope.CHECKPOINT.wrap(checkpoint.build());
+    return checkpoint;
   }
 
-  public static Snapshot decode(String objectName, byte[] bytes) {
-    Stored.Checkpoint checkpoint =
-        Envelope.CHECKPOINT.unwrap(objectName, bytes, Stored.Checkpoint.parser());
+  /** {@code filesByGroup} has the content of each file group that {@code checkpoint} names. */
+  public static Snapshot decodeMessage(
+      Stored.Checkpoint checkpoint,
+      int envelopeVersion,
+      Map<Stored.Checkpoint.FileGroup, RestoredFiles> filesByGroup) {
     SnapshotEditor editor =
         new SnapshotEditor(
             Snapshot.createEmpty(ValueCodec.decodeUuid(checkpoint.getWarehouseId())));
@@ -103,7 +112,7 @@ public final class CheckpointCodec {
     for (Stored.ViewDefinition view : checkpoint.getViewsList()) {
       editor.namespace = editor.namespace.addView(DefinitionCodec.decodeView(view));
     }
-    checkpoint.getTablesList().forEach(table -> editor.addTable(decodeTable(table)));
+    checkpoint.getTablesList().forEach(table -> editor.addTable(decodeTable(table, filesByGroup)));
     for (Stored.ResidualCopies stored : checkpoint.getResidualCopiesList()) {
       editor.residualCopies =
           editor.residualCopies.addCopies(ErasureCodec.decodeAddedCopies(stored));
@@ -128,28 +137,24 @@ public final class CheckpointCodec {
       editor.erasures =
           editor.erasures.plus(stored.getTableId(), ErasureCodec.decodeBatches(stored));
     }
-    editor.droppedTables =
-        DroppedTablesCodec.decode(checkpoint, Envelope.getVersion(bytes), editor);
+    editor.droppedTables = DroppedTablesCodec.decode(checkpoint, envelopeVersion, editor);
     editor.idempotencyKeys = IdempotencyCodec.decodeKeys(checkpoint);
     return editor.build();
   }
 
-  private static Stored.Checkpoint.Table encodeTable(TableState table) {
+  private static Stored.Checkpoint.Table encodeTable(TableState table, boolean includesFiles) {
     Stored.Checkpoint.Table.Builder stored =
         Stored.Checkpoint.Table.newBuilder()
             .setDefinition(DefinitionCodec.encodeTable(table.definition))
             .setNextRowId(table.nextRowId);
 
     stored.putAllDistinctSketches(encodeDistinctSketches(table));
-    for (FileVersion file : table.getFiles()) {
-      long fileId = file.file().id();
-      stored.addFiles(
-          Stored.Checkpoint.File.newBuilder()
-              .setFile(FileCodec.encodeFile(file.file()))
-              .setFirstRowId(file.firstRowId())
-              .setDataSequence(file.dataSequence())
-              .setDeleted(FileCodec.encodePositions(fileId, file.deleted()))
-              .setFirstDeleteMillis(table.files.getFirstDeleteMillis(fileId)));
+    if (includesFiles) {
+      for (FileVersion version : table.getFiles()) {
+        Stored.Checkpoint.File.Builder file =
+            RestoredFiles.encodeDescriptor(version, Stored.Checkpoint.File.newBuilder());
+        stored.addFiles(RestoredFiles.encodePositions(table, version, file));
+      }
     }
     table
         .getSpanningIndexes()
@@ -171,7 +176,9 @@ public final class CheckpointCodec {
     return states;
   }
 
-  private static TableState decodeTable(Stored.Checkpoint.Table stored) {
+  private static TableState decodeTable(
+      Stored.Checkpoint.Table stored,
+      Map<Stored.Checkpoint.FileGroup, RestoredFiles> filesByGroup) {
     TableState empty =
         new TableState(
             DefinitionCodec.decodeTable(stored.getDefinition()),
@@ -180,12 +187,11 @@ public final class CheckpointCodec {
             Map.of());
     TableEditor editor = new TableEditor(empty, 0, 0);
     editor.restoreFiles(
-        StreamSupport.stream(
-                stored.getFilesList().spliterator(),
-                stored.getFilesCount() >= TableEditor.MIN_PARALLEL_FILE_COUNT)
-            .map(CheckpointCodec::decodeFileVersion)
-            .toList(),
-        index -> stored.getFiles(index).getFirstDeleteMillis());
+        stored.getFileGroupsCount() == 0
+            ? List.of(RestoredFiles.decodeWhole(empty.definition, stored.getFilesList()))
+            : stored.getFileGroupsList().stream()
+                .map(group -> requireNonNull(filesByGroup.get(group)))
+                .toList());
     stored
         .getDistinctSketchesMap()
         .forEach(
@@ -196,14 +202,5 @@ public final class CheckpointCodec {
         .getSpanningIndexesList()
         .forEach(index -> editor.restoreSpanningIndex(SpanningIndexCodec.decodeIndex(index)));
     return editor.build();
-  }
-
-  private static FileVersion decodeFileVersion(Stored.Checkpoint.File file) {
-    return new FileVersion(
-        FileCodec.decodeFile(file.getFile()),
-        file.getFirstRowId(),
-        file.getDataSequence(),
-        DeletionVectorOperations.compact(FileCodec.decodePositions(file.getDeleted())),
-        true);
   }
 }

@@ -1,7 +1,5 @@
 package io.wharf.table;
 
-import static java.util.Objects.requireNonNull;
-
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.TableDefinition;
@@ -16,10 +14,11 @@ import io.wharf.table.model.Change;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import io.wharf.vector.Ordering;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntToLongFunction;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -92,7 +91,7 @@ final class TableEditor {
   TableState recordVerification(Change.RecordVerification verification) {
     for (DataFile file : verification.files()) {
       if (files.replaceDescriptor(FileCodec.compactFile(file))) {
-        boolean _ = mergeStatistics(file, true);
+        boolean _ = mergeStatistics(file.statistics(), true);
         files.setTrusted(file.id(), file.isTrusted(definition));
       }
     }
@@ -104,32 +103,30 @@ final class TableEditor {
   }
 
   /**
-   * Restores the files of a checkpoint, which have no sketches. Decoding their statistics is most
-   * of a restart's work, so it runs in parallel.
+   * Returns the sum of the statistics of {@code versions} for each column of {@code definition}.
    */
-  void restoreFiles(List<FileVersion> versions, IntToLongFunction firstDeleteMillisByIndex) {
+  static List<ColumnStatistics> sumStatistics(
+      TableDefinition definition, List<FileVersion> versions) {
     TableState empty = new TableState(definition, FileIndex.EMPTY, 0, Map.of());
-    mergeEditorStatistics(
+    TableEditor sum =
         StreamSupport.stream(versions.spliterator(), versions.size() >= MIN_PARALLEL_FILE_COUNT)
             .collect(
                 () -> new TableEditor(empty, 0, 0),
-                (editor, version) -> editor.mergeStatistics(version.file(), true),
-                TableEditor::mergeEditorStatistics));
-    files.restoreFiles(versions, firstDeleteMillisByIndex);
+                (editor, version) -> editor.mergeStatistics(version.file().statistics(), true),
+                (left, right) -> left.mergeStatistics(right.columnStatistics.values(), true));
+    return List.copyOf(sum.columnStatistics.values());
+  }
+
+  /** Restores the files of a checkpoint, which have no sketches. */
+  void restoreFiles(List<RestoredFiles> groups) {
+    groups.forEach(group -> mergeStatistics(group.statistics, true));
+    List<FileVersion> versions = groups.stream().flatMap(group -> group.versions.stream()).toList();
+    long[] firstDeleteMillis =
+        groups.stream().flatMapToLong(group -> Arrays.stream(group.firstDeleteMillis)).toArray();
+    files.restoreFiles(versions, index -> firstDeleteMillis[index]);
     for (FileVersion version : versions) {
       files.setTrusted(version.file().id(), version.file().isTrusted(definition));
     }
-  }
-
-  private void mergeEditorStatistics(TableEditor other) {
-    Map<Integer, ColumnStatistics> merged = new HashMap<>(columnStatistics);
-    other.columnStatistics.forEach(
-        (fieldId, column) ->
-            merged.merge(
-                fieldId,
-                column,
-                (left, right) -> widen(requireNonNull(other.types[fieldId]), left, right)));
-    columnStatistics = merged;
   }
 
   /** Follows the calls that restore the files, which have no sketches. */
@@ -169,15 +166,15 @@ final class TableEditor {
     }
   }
 
-  /** Adds the statistics of {@code file} to the table's, and returns whether they have sketches. */
-  private boolean mergeStatistics(DataFile file, boolean hasNewRows) {
+  /** Adds {@code statistics} to the table's, and returns whether they have sketches. */
+  private boolean mergeStatistics(Collection<ColumnStatistics> statistics, boolean hasNewRows) {
     if (types.length == 0) {
       types = new Type[definition.lastFieldId() + 1];
       definition.fields().forEach(field -> types[field.id()] = field.type());
       columnStatistics = new HashMap<>(columnStatistics);
     }
     boolean hasSketches = false;
-    for (ColumnStatistics column : file.statistics()) {
+    for (ColumnStatistics column : statistics) {
       hasSketches |= column.distinctSketch() != null;
       Type type = column.fieldId() < types.length ? types[column.fieldId()] : null;
       if (type != null && (hasNewRows || !columnStatistics.containsKey(column.fieldId()))) {
@@ -192,7 +189,7 @@ final class TableEditor {
 
   private void index(FileVersion version, long firstDeleteMillis, boolean hasNewRows) {
     DataFile file = version.file();
-    boolean hasSketches = mergeStatistics(file, hasNewRows);
+    boolean hasSketches = mergeStatistics(file.statistics(), hasNewRows);
     // Only the table's union of the sketches is kept, so that a file costs no more heap.
     files.add(
         new FileVersion(

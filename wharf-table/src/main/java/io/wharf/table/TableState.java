@@ -82,6 +82,11 @@ public final class TableState {
     return files.getFileCount();
   }
 
+  /** Returns the estimated heap bytes of the live files' descriptors. */
+  public long getDescriptorBytes() {
+    return files.getDescriptorBytes();
+  }
+
   public long getLiveRowCount() {
     return files.getLiveRowCount();
   }

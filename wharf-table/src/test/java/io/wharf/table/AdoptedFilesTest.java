@@ -114,8 +114,7 @@ class AdoptedFilesTest {
                 List.of(),
                 Map.of(102L, DeletionVector.of(RoaringBitmap.bitmapOf(0))))));
 
-    Snapshot checkpoint =
-        CheckpointCodec.decode("checkpoint", CheckpointCodec.encode(node.log.getLatest()));
+    Snapshot checkpoint = node.restoreCheckpoint();
     TableState restored = checkpoint.findTable(TestNode.TABLE_ID);
     assertThat(restored.findFile(101).file().adoption()).isEqualTo(adoption);
     assertThat(restored.findFile(102)).isNull();

@@ -73,8 +73,7 @@ class DistinctSketchesTest {
   }
 
   private TableState restoreTable() {
-    return CheckpointCodec.decode("checkpoint", CheckpointCodec.encode(node.log.getLatest()))
-        .findTable(TestNode.TABLE_ID);
+    return node.restoreCheckpoint().findTable(TestNode.TABLE_ID);
   }
 
   private void addFile(DistinctSketch sketch) throws IOException {

@@ -91,6 +91,8 @@ public enum FastPath {
   STORED_DELETION_VECTOR(Kind.REQUIRED, (32 << 10) + 1),
   /** Logs the files of a small write instead of storing them. */
   INLINE_FILE(Kind.OPTIONAL, 0),
+  /** Stores a table's files in parts beside the checkpoint, from this many bytes of descriptors. */
+  CHECKPOINT_PART(Kind.REQUIRED, 256 << 10),
   /** Starts another page of a Parquet file, at this many rows. */
   PAGE_BREAK(Kind.REQUIRED, 8192),
   /** Starts another row group of a Parquet file, at this many rows. */

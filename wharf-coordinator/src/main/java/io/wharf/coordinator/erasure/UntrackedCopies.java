@@ -8,6 +8,7 @@ import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
 import io.wharf.table.Snapshot;
 import io.wharf.table.gc.PublicationLease;
+import io.wharf.table.log.CheckpointParts;
 import io.wharf.table.log.LogStore;
 import io.wharf.table.log.SlotNames;
 import java.io.IOException;
@@ -84,6 +85,7 @@ final class UntrackedCopies {
       }
       store.deleteNoncurrentVersions(SlotNames.PREFIX);
       store.deleteNoncurrentVersions(LogStore.CHECKPOINT_PREFIX);
+      store.deleteNoncurrentVersions(CheckpointParts.PREFIX);
       store.deleteNoncurrentVersions(SegmentStore.PREFIX);
     } catch (IOException e) {
       throw createError(e);

@@ -6,9 +6,12 @@ import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
 import io.wharf.table.Snapshot;
 import io.wharf.table.format.Envelope;
+import io.wharf.table.format.Stored;
+import io.wharf.table.log.CheckpointParts;
 import io.wharf.table.log.CommitLog;
 import io.wharf.table.log.Corruption;
 import io.wharf.table.log.LogStore;
+import io.wharf.table.log.SlotNames;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -95,8 +98,15 @@ public final class Backup {
       ObjectStore source, ObjectStore target, Snapshot snapshot, Set<String> obsoleteNames)
       throws IOException {
     String snapshotName = StoreContent.SNAPSHOT_PREFIX + LogStore.pad(snapshot.getSequence());
-    target.put(
-        snapshotName, List.of(ByteBuffer.wrap(PortableSnapshots.encodeBackup(snapshot, source))));
+    CheckpointParts parts = new CheckpointParts(StoreContent.createEnvironment(target));
+    Stored.Checkpoint checkpoint =
+        parts
+            .writeParts(snapshot)
+            .setFollowsFormatOne(
+                StoreContent.hasFormatOneEntry(
+                    source, SlotNames.of(snapshot), snapshot.getSequence()))
+            .build();
+    target.put(snapshotName, List.of(ByteBuffer.wrap(Envelope.CHECKPOINT.wrap(checkpoint))));
     for (ObjectStore.ObjectInfo older : target.list(StoreContent.SNAPSHOT_PREFIX)) {
       if (older.name().compareTo(snapshotName) < 0) {
         target.delete(older.name());
@@ -104,9 +114,11 @@ public final class Backup {
     }
     StoreContent.createEnvironment(target)
         .runInParallel(List.copyOf(obsoleteNames), target::delete);
+    parts.deleteObsoleteParts(snapshot.getSequence(), snapshotName, () -> snapshot);
     target.removeAbandonedWrites(Duration.ZERO);
     // The deleted objects may hold rows that have been purged since.
     target.deleteNoncurrentVersions(ObjectNames.DATA_PREFIX);
+    target.deleteNoncurrentVersions(CheckpointParts.PREFIX);
     target.deleteNoncurrentVersions(StoreContent.SNAPSHOT_PREFIX);
   }
 }

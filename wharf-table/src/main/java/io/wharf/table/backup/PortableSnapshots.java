@@ -2,7 +2,6 @@ package io.wharf.table.backup;
 
 import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.ObjectNames;
-import io.wharf.storage.ObjectStore;
 import io.wharf.storage.file.FileVersion;
 import io.wharf.table.CheckpointCodec;
 import io.wharf.table.Snapshot;
@@ -12,13 +11,11 @@ import io.wharf.table.format.Envelope;
 import io.wharf.table.format.ErasureCodec;
 import io.wharf.table.format.Stored;
 import io.wharf.table.format.ValueCodec;
-import io.wharf.table.log.SlotNames;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.GcWatermark;
 import io.wharf.table.model.LocationAliases;
 import io.wharf.table.model.LogFormat;
 import io.wharf.table.model.ResidualCopy;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -143,13 +140,6 @@ final class PortableSnapshots {
             .setLastFlatSequence(0));
   }
 
-  /** Returns the snapshot object of a backup of {@code source}. */
-  static byte[] encodeBackup(Snapshot snapshot, ObjectStore source) throws IOException {
-    return StoreContent.hasFormatOneEntry(source, SlotNames.of(snapshot), snapshot.getSequence())
-        ? Envelope.CHECKPOINT.wrap(toBuilder(snapshot).setFollowsFormatOne(true).build())
-        : CheckpointCodec.encode(snapshot);
-  }
-
   /** Returns whether the first release may have written log entries after a backup's snapshot. */
   static boolean followsFormatOne(byte[] bytes) {
     return Envelope.getVersion(bytes) == 1
@@ -159,9 +149,7 @@ final class PortableSnapshots {
   }
 
   private static Stored.Checkpoint.Builder toBuilder(Snapshot snapshot) {
-    return Envelope.CHECKPOINT
-        .unwrap(OBJECT_NAME, CheckpointCodec.encode(snapshot), Stored.Checkpoint.parser())
-        .toBuilder();
+    return CheckpointCodec.encodeMessage(snapshot, Set.of());
   }
 
   private static Snapshot build(Stored.Checkpoint.Builder checkpoint) {
@@ -176,6 +164,7 @@ final class PortableSnapshots {
             Stored.Checkpoint.DroppedTables.newBuilder().addAllIdsAfterErasures(tableIds))
         .clearFences()
         .addFences(ChangeCodec.encodeWatermark(new Change.RaiseWatermark(null, watermark)));
-    return CheckpointCodec.decode(OBJECT_NAME, Envelope.CHECKPOINT.wrap(checkpoint.build()));
+    return CheckpointCodec.decodeMessage(
+        checkpoint.build(), Envelope.CHECKPOINT.getCurrentVersion(), Map.of());
   }
 }

@@ -4,12 +4,14 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.storage.ObjectStore;
 import io.wharf.storage.ObjectStores;
-import io.wharf.table.CheckpointCodec;
 import io.wharf.table.Environment;
 import io.wharf.table.Snapshot;
 import io.wharf.table.format.Envelope;
+import io.wharf.table.format.Stored;
 import io.wharf.table.format.ValueCodec;
+import io.wharf.table.log.CheckpointParts;
 import io.wharf.table.log.CommitLog;
+import io.wharf.table.log.Corruption;
 import io.wharf.table.log.LogAudit;
 import io.wharf.table.log.SlotNames;
 import java.io.IOException;
@@ -84,7 +86,22 @@ enum StoreContent {
       return null;
     }
     String name = snapshots.getLast().name();
-    return CheckpointCodec.decode(name, store.getExisting(name));
+    return new CheckpointParts(createEnvironment(store))
+        .readSnapshot(name, store.getExisting(name));
+  }
+
+  /** Returns the missing and damaged parts of a backup's snapshot. */
+  static List<Corruption> checkBackupParts(ObjectStore store) throws IOException {
+    List<ObjectStore.ObjectInfo> snapshots = store.list(SNAPSHOT_PREFIX);
+    if (snapshots.isEmpty()) {
+      return List.of();
+    }
+    String name = snapshots.getLast().name();
+    return new CheckpointParts(createEnvironment(store))
+        .checkParts(
+            CheckpointParts.listNames(
+                Envelope.CHECKPOINT.unwrap(
+                    name, store.getExisting(name), Stored.Checkpoint.parser())));
   }
 
   static Snapshot readBackupSnapshot(ObjectStore store) throws IOException {

@@ -34,7 +34,10 @@ public final class Verifier {
   public static Report verify(ObjectStore store, boolean includesHistory) throws IOException {
     StoreContent content = StoreContent.identify(store);
     if (content == StoreContent.BACKUP) {
-      return checkObjects(store, ReachableObjects.of(StoreContent.readBackupSnapshot(store)));
+      List<Corruption> corruptions = StoreContent.checkBackupParts(store);
+      return corruptions.isEmpty()
+          ? checkObjects(store, ReachableObjects.of(StoreContent.readBackupSnapshot(store)))
+          : new Report(0, 0, corruptions);
     }
     if (content == StoreContent.NOTHING && !store.list("log/").isEmpty()) {
       // Opening this log would create a new first entry.

@@ -19,6 +19,7 @@ import java.util.zip.CRC32C;
 public enum Envelope {
   ENTRY("WLOG", 5),
   CHECKPOINT("WCKP", 5),
+  CHECKPOINT_PART("WCKF", 1),
   MANIFEST("WMAN", 3),
   POSITION_MAP("WMAP", 1),
   KEY_SET("WKEY", 1),
@@ -57,6 +58,10 @@ public enum Envelope {
     return bytes;
   }
 
+  public int getCurrentVersion() {
+    return formatVersion;
+  }
+
   public boolean hasMagic(byte[] bytes) {
     return bytes.length >= Integer.BYTES && ByteBuffer.wrap(bytes).getInt() == magic;
   }
@@ -67,7 +72,8 @@ public enum Envelope {
   }
 
   /**
-   * The result shares {@code bytes} if it is a checkpoint or a manifest, whose copy would be large.
+   * The result shares {@code bytes} if it is a checkpoint, its part or a manifest, whose copy would
+   * be large.
    */
   public <T> T unwrap(String objectName, byte[] bytes, Parser<T> parser) {
     ByteBuffer buffer = ByteBuffer.wrap(bytes);
@@ -93,7 +99,7 @@ public enum Envelope {
     try {
       CodedInputStream input =
           UnsafeByteOperations.unsafeWrap(bytes, HEADER_BYTES, bodyLength).newCodedInput();
-      input.enableAliasing(this == CHECKPOINT || this == MANIFEST);
+      input.enableAliasing(this == CHECKPOINT || this == CHECKPOINT_PART || this == MANIFEST);
       T message = parser.parseFrom(input);
       input.checkLastTagWas(0);
       return message;

@@ -4,6 +4,7 @@ import static io.wharf.table.format.ValueCodec.convertAll;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Interner;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import io.wharf.error.SqlState;
@@ -66,9 +67,25 @@ public final class FileCodec {
         .setByteSize(file.byteSize())
         .setPartitionSpecId(file.partitionSpecId())
         .addAllPartitionValues(convertAll(file.partitionValues(), ValueCodec::encodeValue))
-        .setStatistics(PackedStatistics.pack(file.statistics()).getBytes())
+        .setStatistics(encodeStatistics(file.statistics()))
         .addAllIndexedFieldIds(file.indexedFieldIds())
         .build();
+  }
+
+  /** Removes what a descriptor holds of its rows' values, except for an adopted file's location. */
+  public static Stored.DataFile.Builder clearColumnValues(Stored.DataFile.Builder file) {
+    if (file.hasAdoption()) {
+      file.getAdoptionBuilder().clearConstants();
+    }
+    return file.clearStatistics().clearPartitionValues().clearInlineContent();
+  }
+
+  public static ByteString encodeStatistics(List<ColumnStatistics> statistics) {
+    return PackedStatistics.pack(statistics).getBytes();
+  }
+
+  public static List<ColumnStatistics> decodeStatistics(ByteString bytes) {
+    return new PackedStatistics(bytes.toByteArray());
   }
 
   /** Returns the bytes of {@link #encodeFile}'s message for each of {@code files}. */
@@ -95,7 +112,7 @@ public final class FileCodec {
             file.getPartitionSpecId(),
             PARTITION_VALUES.intern(
                 convertAll(file.getPartitionValuesList(), ValueCodec::decodeValue)),
-            new PackedStatistics(file.getStatistics().toByteArray()),
+            decodeStatistics(file.getStatistics()),
             FIELD_IDS.intern(List.copyOf(file.getIndexedFieldIdsList())),
             file.hasAdoption() ? decodeAdoption(file.getAdoption()) : null,
             file.hasInlineContent()

@@ -4,6 +4,7 @@ import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
 import io.wharf.storage.ObjectStore.ObjectInfo;
 import io.wharf.table.Snapshot;
+import io.wharf.table.log.CheckpointParts;
 import io.wharf.table.log.CommitLog;
 import io.wharf.table.log.LogRedactor;
 import io.wharf.table.log.LogStore;
@@ -27,6 +28,9 @@ import java.util.stream.Collectors;
  * and did not delete. Redaction changes the size of an object.
  */
 public final class LateObjectSweeper {
+  private static final List<String> CHECKPOINT_PREFIXES =
+      List.of(LogStore.CHECKPOINT_PREFIX, CheckpointParts.PREFIX);
+
   private final CommitLog log;
   private final LogSummaries summaries;
   private final ObjectStore store;
@@ -46,11 +50,13 @@ public final class LateObjectSweeper {
   public boolean sweepTables(Set<Long> tableIds, boolean skipsChecked) throws IOException {
     Snapshot snapshot = log.getLatest();
     Map<String, Set<ObjectInfo>> listings = new HashMap<>();
-    Set<ObjectInfo> checkpoints = Set.copyOf(store.list(LogStore.CHECKPOINT_PREFIX));
-    listings.put(LogStore.CHECKPOINT_PREFIX, checkpoints);
     Set<String> redactedNames = new HashSet<>();
-    selectUnchecked(LogStore.CHECKPOINT_PREFIX, checkpoints, skipsChecked)
-        .forEach(object -> redactedNames.add(object.name()));
+    for (String prefix : CHECKPOINT_PREFIXES) {
+      Set<ObjectInfo> objects = Set.copyOf(store.list(prefix));
+      listings.put(prefix, objects);
+      selectUnchecked(prefix, objects, skipsChecked)
+          .forEach(object -> redactedNames.add(object.name()));
+    }
     List<ObjectInfo> candidates = new ArrayList<>();
     for (long tableId : tableIds) {
       String prefix = ObjectNames.getTablePrefix(tableId);
@@ -80,7 +86,7 @@ public final class LateObjectSweeper {
 
   /** Frees the memory of the checks of all tables but {@code tableIds}. */
   public void retainTables(Set<Long> tableIds) {
-    Set<String> prefixes = new HashSet<>(Set.of(LogStore.CHECKPOINT_PREFIX));
+    Set<String> prefixes = new HashSet<>(CHECKPOINT_PREFIXES);
     tableIds.forEach(tableId -> prefixes.add(ObjectNames.getTablePrefix(tableId)));
     checkedObjectsByPrefix.keySet().retainAll(prefixes);
   }

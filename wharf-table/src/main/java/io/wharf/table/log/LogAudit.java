@@ -1,5 +1,7 @@
 package io.wharf.table.log;
 
+import static java.util.Objects.requireNonNull;
+
 import io.wharf.error.WharfException;
 import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
@@ -9,7 +11,9 @@ import io.wharf.table.format.Stored;
 import io.wharf.table.format.ValueCodec;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.UUID;
@@ -22,6 +26,7 @@ public final class LogAudit {
 
   private final ObjectStore store;
   private final SlotNames names;
+  private final Map<String, Long> lastSequencesByPart = new HashMap<>();
   private final Queue<Corruption> corruptions = new ConcurrentLinkedQueue<>();
 
   private LogAudit(ObjectStore store, SlotNames names) {
@@ -29,7 +34,7 @@ public final class LogAudit {
     this.store = store;
   }
 
-  /** Reads every slot below the last listed one, and every checkpoint. */
+  /** Reads every slot below the last listed one, and every checkpoint with its parts. */
   public static List<Corruption> findCorruption(Environment environment) throws IOException {
     List<SlotNames.ParsedName> slots = listAllSlots(environment.store());
     LogAudit audit = new LogAudit(environment.store(), findNames(environment.store(), slots));
@@ -55,6 +60,7 @@ public final class LogAudit {
     for (ObjectStore.ObjectInfo checkpoint : audit.store.list(LogStore.CHECKPOINT_PREFIX)) {
       audit.checkCheckpoint(checkpoint.name());
     }
+    audit.checkParts(environment);
     Corruption lostTail =
         findLostTail(
             audit.store,
@@ -168,11 +174,30 @@ public final class LogAudit {
     }
   }
 
+  /** A collector deletes a part only after it has expired the entry after its last checkpoint. */
+  private void checkParts(Environment environment) throws IOException {
+    for (Corruption corruption :
+        new CheckpointParts(environment).checkParts(lastSequencesByPart.keySet())) {
+      Stored.Entry next =
+          MaintenanceObjects.findIntact(
+              store,
+              names.getName(requireNonNull(lastSequencesByPart.get(corruption.objectName())) + 1),
+              Envelope.ENTRY,
+              Stored.Entry.parser());
+      if (next == null || !next.getExpired()) {
+        corruptions.add(corruption);
+      }
+    }
+  }
+
   private void checkCheckpoint(String name) {
     try {
       byte[] bytes = store.get(name);
       if (bytes != null) {
-        Envelope.CHECKPOINT.unwrap(name, bytes, Stored.Checkpoint.parser());
+        Stored.Checkpoint checkpoint =
+            Envelope.CHECKPOINT.unwrap(name, bytes, Stored.Checkpoint.parser());
+        CheckpointParts.listNames(checkpoint)
+            .forEach(part -> lastSequencesByPart.merge(part, checkpoint.getSequence(), Math::max));
       }
     } catch (IOException | WharfException e) {
       corruptions.add(Corruption.of(name, e));

@@ -14,6 +14,7 @@ import io.wharf.table.ResidualCopies;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.format.Envelope;
+import io.wharf.table.format.FileCodec;
 import io.wharf.table.format.Stored;
 import io.wharf.table.format.StoredMaintenance.LogSummary;
 import io.wharf.table.format.StoredMaintenance.RedactionProgress;
@@ -34,6 +35,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -159,11 +161,12 @@ public final class LogRedactor {
     redactor.redactEntries(
         summary -> summary.getAdoptionsList().stream().map(LogSummary.AddedFiles::getSequence));
     redactor.redactCheckpoints(redactor.logStore.listCheckpoints());
+    redactor.redactParts(_ -> true);
   }
 
   /**
-   * Redacts checkpoints and manifests whatever the recorded progress, since a delayed write can
-   * store one after a redaction. Returns whether it replaced an object.
+   * Redacts checkpoints, their parts and manifests whatever the recorded progress, since a delayed
+   * write can store one after a redaction. Returns whether it replaced an object.
    */
   public static boolean redactAgain(CommitLog log, LogSummaries summaries, Set<String> objectNames)
       throws IOException {
@@ -178,6 +181,10 @@ public final class LogRedactor {
     NavigableSet<Long> checkpoints = redactor.logStore.listCheckpoints();
     checkpoints.removeIf(sequence -> !objectNames.contains(LogStore.getCheckpointName(sequence)));
     redactor.redactCheckpoints(checkpoints);
+    if (objectNames.stream().anyMatch(name -> name.startsWith(CheckpointParts.PREFIX))) {
+      redactor.expireEntries();
+      redactor.redactParts(objectNames::contains);
+    }
     return redactor.hasReplacedObject;
   }
 
@@ -228,7 +235,9 @@ public final class LogRedactor {
     if (warehouseHorizon > 0) {
       logStore.ensureCheckpoint(warehouseHorizon);
       logStore.getSlots().expireEntries(warehouseHorizon);
-      logStore.deleteCheckpointsBefore(warehouseHorizon);
+      if (logStore.deleteCheckpointsBefore(warehouseHorizon)) {
+        hasReplacedObject = true;
+      }
     }
   }
 
@@ -275,6 +284,9 @@ public final class LogRedactor {
               .clearRunningHorizons()
               .putAllRunningHorizons(horizonSequences)
               .setRedactedSequence(redactedSequence));
+    }
+    if (lastSequence >= 0) {
+      redactParts(_ -> true);
     }
     // The next VACUUM of a table that this redaction did not cover resumes from its horizon.
     Map<Long, Long> completedHorizons = new TreeMap<>(progress.getCompletedHorizonsMap());
@@ -451,11 +463,43 @@ public final class LogRedactor {
         });
   }
 
+  /**
+   * A checkpoint names only parts whose files are all live, so no readable version loses a value.
+   */
+  private void redactParts(Predicate<String> nameFilter) throws IOException {
+    List<CheckpointParts.PartName> names =
+        new CheckpointParts(environment)
+            .listParts().stream()
+                .filter(
+                    part ->
+                        nameFilter.test(part.name())
+                            && part.hasDescriptors()
+                            && part.sequence() < horizonSequences.getOrDefault(part.tableId(), 0L))
+                .toList();
+    environment.runInParallel(
+        names,
+        name ->
+            updateObject(
+                name.name(),
+                Envelope.CHECKPOINT_PART,
+                Stored.CheckpointPart.parser(),
+                part -> {
+                  Stored.CheckpointPart.Builder redacted = part.toBuilder();
+                  redacted
+                      .getFilesBuilderList()
+                      .forEach(
+                          file ->
+                              redactFile(name.sequence(), name.tableId(), file.getFileBuilder()));
+                  return redacted.getFilesList().equals(part.getFilesList())
+                      ? part
+                      : redacted.clearStatistics().build();
+                }));
+  }
+
   private void redactFile(long sequence, long tableId, Stored.DataFile.Builder file) {
     if (hasEnded(horizons, sequence, tableId, file.getId())) {
-      file.clearStatistics().clearPartitionValues().clearInlineContent();
+      FileCodec.clearColumnValues(file);
       if (file.hasAdoption()) {
-        file.getAdoptionBuilder().clearConstants();
         file.setObjectName(redactLocation(tableId, file.getObjectName()));
       }
     }

@@ -2,10 +2,10 @@ package io.wharf.table.log;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.storage.ObjectStore;
-import io.wharf.table.CheckpointCodec;
 import io.wharf.table.Environment;
 import io.wharf.table.Snapshot;
 import io.wharf.table.format.ChangeCodec;
@@ -34,10 +34,12 @@ public final class LogStore {
   private final Snapshot genesis;
   private final LogSlots slots;
   private final EntryDecoder decoder;
+  private final CheckpointParts parts;
 
   /** Opens the log, and creates a warehouse with the schema "public" if there is none. */
   LogStore(Environment environment) throws IOException {
     this.store = environment.store();
+    parts = new CheckpointParts(environment);
     if (store.get(SlotNames.FIRST_NAME) == null) {
       store.putIfAbsent(
           SlotNames.FIRST_NAME, encodeFirstEntry(environment, environment.createId()));
@@ -67,10 +69,10 @@ public final class LogStore {
   /** Starts a log at {@code snapshot}, in a store that no node can open yet. */
   public static void createLog(Environment environment, Snapshot snapshot) throws IOException {
     ObjectStore store = environment.store();
-    for (ObjectStore.ObjectInfo checkpoint : store.list(CHECKPOINT_PREFIX)) {
-      store.delete(checkpoint.name());
+    for (String prefix : List.of(CHECKPOINT_PREFIX, CheckpointParts.PREFIX)) {
+      environment.runInParallel(store.list(prefix), object -> store.delete(object.name()));
     }
-    writeCheckpoint(store, snapshot);
+    writeCheckpoint(store, new CheckpointParts(environment), snapshot);
     Stored.Entry.Builder entry =
         SlotNames.parseFirstEntry(encodeFirstEntry(environment, snapshot.getWarehouseId()))
             .toBuilder()
@@ -141,7 +143,20 @@ public final class LogStore {
       // A collector deleted it after the listing.
       return loadCheckpoint(sequence);
     }
-    Snapshot snapshot = CheckpointCodec.decode(name, bytes);
+    Snapshot snapshot;
+    try {
+      snapshot = parts.readSnapshot(name, bytes);
+    } catch (NoSuchFileException e) {
+      if (!slots.hasStubsAfter(newest)) {
+        throw e;
+      }
+      // A collector has passed this checkpoint, and has written a later one.
+      Long later = listCheckpoints().floor(sequence);
+      if (later == null || later <= newest) {
+        throw createExpiredError(newest + 1);
+      }
+      return loadCheckpoint(sequence);
+    }
     slots.getNames().requireWarehouse(name, snapshot.getWarehouseId());
     return snapshot;
   }
@@ -158,19 +173,26 @@ public final class LogStore {
   }
 
   public void writeCheckpoint(Snapshot snapshot) throws IOException {
-    writeCheckpoint(store, snapshot);
+    writeCheckpoint(store, parts, snapshot);
   }
 
-  private static void writeCheckpoint(ObjectStore store, Snapshot snapshot) throws IOException {
+  private static void writeCheckpoint(ObjectStore store, CheckpointParts parts, Snapshot snapshot)
+      throws IOException {
     store.put(
         getCheckpointName(snapshot.getSequence()),
-        List.of(ByteBuffer.wrap(CheckpointCodec.encode(snapshot))));
+        List.of(ByteBuffer.wrap(Envelope.CHECKPOINT.wrap(parts.writeParts(snapshot).build()))));
   }
 
-  /** Deletes the checkpoints before {@code sequence}, whose entries must have expired. */
-  public void deleteCheckpointsBefore(long sequence) throws IOException {
+  /**
+   * Deletes the checkpoints before {@code sequence}, whose entries must have expired, and the parts
+   * that only they can name. Returns whether there was such a part.
+   */
+  @CanIgnoreReturnValue
+  public boolean deleteCheckpointsBefore(long sequence) throws IOException {
     store.deleteAll(
         listCheckpoints().headSet(sequence).stream().map(LogStore::getCheckpointName).toList());
+    return parts.deleteObsoleteParts(
+        sequence, getCheckpointName(sequence), () -> loadSnapshot(sequence));
   }
 
   /** Writes the checkpoint at {@code sequence} unless it exists. */

@@ -17,6 +17,7 @@ import io.wharf.table.backup.Restore;
 import io.wharf.table.backup.Verifier;
 import io.wharf.table.commit.CommitRequest;
 import io.wharf.table.commit.Submission;
+import io.wharf.table.format.Envelope;
 import io.wharf.table.format.IdempotencyCodec;
 import io.wharf.table.format.Stored;
 import io.wharf.table.log.Corruption;
@@ -36,6 +37,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -77,7 +79,10 @@ class KeyArchiveTest {
     assertThat(getKeys().getRuns()).extracting(KeyRun::level).containsExactly(2, 1, 0);
     assertThat(getKeys().getRuns().getFirst().partCount()).isGreaterThan(1);
     commitKeys(1);
-    assertThat(CheckpointCodec.encode(node.log.getLatest())).hasSizeLessThan(8000);
+    assertThat(
+            Envelope.CHECKPOINT.wrap(
+                CheckpointCodec.encodeMessage(node.log.getLatest(), Set.of()).build()))
+        .hasSizeLessThan(8000);
     node.collect(Duration.ZERO, false);
     assertThat(listStoredParts()).containsExactlyInAnyOrderElementsOf(getKeys().listObjectNames());
     assertThat(Verifier.verify(node.store, true).corruptions()).isEmpty();

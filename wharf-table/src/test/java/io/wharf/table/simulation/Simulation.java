@@ -16,6 +16,7 @@ import io.wharf.table.format.Envelope;
 import io.wharf.table.format.StoredMaintenance.LogSummary;
 import io.wharf.table.gc.GarbageCollector;
 import io.wharf.table.log.LogSummaries;
+import io.wharf.table.log.SlotNames;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.CommitOutcome;
 import io.wharf.table.model.Reservation;
@@ -274,7 +275,9 @@ final class Simulation {
       fibers.fail(new AssertionError("deleted object " + name + " is in a retained snapshot"));
     }
     Object result = call.run();
-    if (operation == Operation.PUT_IF_ABSENT && result.equals(true)) {
+    if (name.startsWith(SlotNames.PREFIX)
+        && operation == Operation.PUT_IF_ABSENT
+        && result.equals(true)) {
       try {
         oracle.handleSlotFilled(name);
         listReachableObjects()

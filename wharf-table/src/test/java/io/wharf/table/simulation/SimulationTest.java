@@ -3,6 +3,7 @@ package io.wharf.table.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.wharf.tuning.FastPath;
 import java.io.IOException;
 import java.util.Map;
 import java.util.TreeMap;
@@ -55,6 +56,18 @@ class SimulationTest {
               "Redaction",
               "Crash");
     }
+  }
+
+  @Test
+  void everyHistoryIsStrictlySerializableWithCheckpointsInParts() {
+    long useCount = FastPath.CHECKPOINT_PART.getUseCount();
+    FastPath.CHECKPOINT_PART.setThreshold(64);
+    try {
+      everyHistoryIsStrictlySerializable();
+    } finally {
+      FastPath.CHECKPOINT_PART.disable();
+    }
+    assertThat(FastPath.CHECKPOINT_PART.getUseCount()).isGreaterThan(useCount);
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.storage.MemoryObjectStore;
 import io.wharf.storage.ObjectStore;
+import io.wharf.table.CheckpointCodec;
 import io.wharf.table.Environment;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
@@ -16,6 +17,7 @@ import io.wharf.table.commit.Committer;
 import io.wharf.table.commit.Submission;
 import io.wharf.table.commit.Transaction;
 import io.wharf.table.commit.Validator;
+import io.wharf.table.format.Envelope;
 import io.wharf.table.gc.CollectionReport;
 import io.wharf.table.gc.GarbageCollector;
 import io.wharf.table.log.CommitLog;
@@ -26,7 +28,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -105,6 +109,14 @@ public final class TestNode {
   /** Starts another node on the same store, with nothing in memory. */
   public TestNode startPeer() throws IOException {
     return new TestNode(sharedStore, random.split(), clockMillis);
+  }
+
+  /** Returns the newest snapshot as its checkpoint restores it. */
+  public Snapshot restoreCheckpoint() {
+    return CheckpointCodec.decodeMessage(
+        CheckpointCodec.encodeMessage(log.getLatest(), Set.of()).build(),
+        Envelope.CHECKPOINT.getCurrentVersion(),
+        Map.of());
   }
 
   public List<Row> readRows() {

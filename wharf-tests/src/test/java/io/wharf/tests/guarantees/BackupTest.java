@@ -14,6 +14,7 @@ import io.wharf.table.backup.Backup;
 import io.wharf.table.backup.Restore;
 import io.wharf.table.backup.Verifier;
 import io.wharf.table.gc.RetainedObjects;
+import io.wharf.table.log.CheckpointParts;
 import io.wharf.table.log.CommitLog;
 import io.wharf.table.log.Corruption;
 import java.io.IOException;
@@ -34,6 +35,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Verification, backup and restore, beside a running cluster. */
@@ -139,6 +141,32 @@ class BackupTest {
       assertThat(copyClient.query(totalsQuery)).isEqualTo(expectedTotals);
       assertThat(Verifier.verify(restored, true).corruptions()).isEmpty();
       copy.reset();
+    }
+  }
+
+  @Test
+  @ExtendWith(DividedCheckpoints.class)
+  void replacesVerifiesAndRestoresThePartsOfItsSnapshot(@TempDir Path ownDirectory)
+      throws IOException {
+    Backup.run(source, backup, false);
+    List<ObjectStore.ObjectInfo> firstParts = backup.list(CheckpointParts.PREFIX);
+    client.execute("UPDATE shipments SET customer = 0", "DELETE FROM shipments WHERE id = 1");
+
+    Backup.run(source, backup, true);
+    Restore.run(backup, restored, null, false);
+
+    assertThat(backup.list(CheckpointParts.PREFIX))
+        .isNotEmpty()
+        .doesNotContainAnyElementsOf(firstParts);
+    try (InProcessCluster copy = new InProcessCluster(ownDirectory, restored)) {
+      String query = "SELECT count(*), sum(id), max(customer) FROM shipments";
+      assertThat(copy.connect(0).query(query)).isEqualTo(client.query(query));
+    }
+    for (ObjectStore store : List.of(backup, restored)) {
+      String name = store.list(CheckpointParts.PREFIX).getFirst().name();
+      store.delete(name);
+      assertThat(Verifier.verify(store, true).corruptions())
+          .contains(new Corruption(name, "missing"));
     }
   }
 

@@ -12,6 +12,8 @@ import io.wharf.table.gc.PurgedHistory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.Set;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -139,7 +141,7 @@ class PredecessorTablesTest extends InProcessClusterTest {
     int checksumOffset = bytes.limit() - Integer.BYTES;
     checksum.update(bytes.putInt(Integer.BYTES, 2).array(), 0, checksumOffset);
     bytes.putInt(checksumOffset, (int) checksum.getValue());
-    Snapshot opened = CheckpointCodec.decode("checkpoint", bytes.array());
+    Snapshot opened = decodeCheckpoint(bytes.array());
 
     assertThat(opened.precedesErasure(firstTableId)).isTrue();
     assertThat(PurgedHistory.planResidualTables(opened, getTableId("u"), opened.getSequence()))
@@ -188,13 +190,18 @@ class PredecessorTablesTest extends InProcessClusterTest {
   }
 
   private Stored.Checkpoint.Builder encodeCheckpoint() {
-    return Envelope.CHECKPOINT
-        .unwrap("checkpoint", CheckpointCodec.encode(getSnapshot()), Stored.Checkpoint.parser())
-        .toBuilder();
+    return CheckpointCodec.encodeMessage(getSnapshot(), Set.of());
   }
 
   private static Snapshot decodeCheckpoint(Stored.Checkpoint.Builder checkpoint) {
-    return CheckpointCodec.decode("checkpoint", Envelope.CHECKPOINT.wrap(checkpoint.build()));
+    return decodeCheckpoint(Envelope.CHECKPOINT.wrap(checkpoint.build()));
+  }
+
+  private static Snapshot decodeCheckpoint(byte[] bytes) {
+    return CheckpointCodec.decodeMessage(
+        Envelope.CHECKPOINT.unwrap("checkpoint", bytes, Stored.Checkpoint.parser()),
+        Envelope.getVersion(bytes),
+        Map.of());
   }
 
   private long getTableId(String name) {

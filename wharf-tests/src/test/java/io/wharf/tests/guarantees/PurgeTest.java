@@ -35,6 +35,7 @@ import io.wharf.table.TableState;
 import io.wharf.table.backup.Backup;
 import io.wharf.table.backup.Restore;
 import io.wharf.table.gc.PublicationLease;
+import io.wharf.table.log.CheckpointParts;
 import io.wharf.table.log.CommitLog;
 import io.wharf.table.log.LogStore;
 import io.wharf.table.model.Change;
@@ -72,6 +73,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -150,6 +152,41 @@ class PurgeTest {
     assertThat(client.query("SELECT count(*), max(customer) FROM t")).isEqualTo("19996 20000");
     assertThat(client.query("SELECT v FROM other FOR VERSION AS OF " + otherVersion))
         .isEqualTo("1");
+  }
+
+  /** Without a collection of the warehouse, the parts stay for the history of the other table. */
+  @ParameterizedTest
+  @ValueSource(strings = {"VACUUM t", "VACUUM RETAIN '0 seconds'"})
+  @ExtendWith(DividedCheckpoints.class)
+  void purgeLeavesNoTraceInCheckpointPartsThatArriveEarlyOrLate(String vacuum) throws IOException {
+    CommitLog log = StoreAudit.openLog(cluster.store);
+    Snapshot early = log.getLatest();
+    log.getLogStore().writeCheckpoint(early);
+    client.execute(
+        "INSERT INTO t VALUES (-1, %d, '%s', 1)".formatted(CUSTOMER, NAME),
+        "UPDATE other SET v = 3");
+    Snapshot late = log.readToTail();
+    assertThat(findTraces()).anyMatch(name -> name.startsWith(CheckpointParts.PREFIX));
+
+    client.execute("ERASE FROM t WHERE customer = " + CUSTOMER, "OPTIMIZE t PURGE", vacuum);
+
+    assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("purged");
+    assertThat(findTraces()).isEmpty();
+    new CheckpointParts(log.getEnvironment()).writeParts(late);
+    cluster
+        .getCommits()
+        .getMaintenance()
+        .createSweeper()
+        .sweepTables(Set.of(getTable().getDefinition().id()), false);
+    assertThat(findTraces()).isEmpty();
+    cluster.close();
+    cluster.restartNodes();
+    client = cluster.connect(1);
+    assertThat(client.query("SELECT count(*), max(customer) FROM t")).isEqualTo("19996 20000");
+    if (vacuum.equals("VACUUM t")) {
+      assertThat(client.query("SELECT v FROM other FOR VERSION AS OF " + early.getSequence()))
+          .isEqualTo("2");
+    }
   }
 
   /** The ERASE empties one input, so the rewrite's inputs alone would not stop it. */

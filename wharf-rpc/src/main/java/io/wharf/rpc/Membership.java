@@ -1,6 +1,7 @@
 package io.wharf.rpc;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.wharf.vector.Hashing;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -78,6 +79,7 @@ public final class Membership implements AutoCloseable {
       Member member, long rosterVersion, @Nullable Roster roster, Replication replication) {}
 
   private final Transport transport;
+  private final Clock clock;
 
   /** Null if every worker is admitted. */
   private final @Nullable AdmissionCheck admissionCheck;
@@ -85,7 +87,11 @@ public final class Membership implements AutoCloseable {
   private final Map<NodeAddress, WorkerState> workers = new ConcurrentHashMap<>();
   private volatile Roster roster = Roster.EMPTY;
   private volatile List<Member> reachableMembers = List.of();
+  private volatile List<Member> responsiveMembers = List.of();
   private volatile boolean closed;
+
+  @GuardedBy("this")
+  private final SlowWorkerDetector slowWorkers = new SlowWorkerDetector();
 
   @GuardedBy("this")
   private long tick;
@@ -97,6 +103,7 @@ public final class Membership implements AutoCloseable {
   public Membership(Transport transport, Clock clock, @Nullable AdmissionCheck admissionCheck) {
     this.admissionCheck = admissionCheck;
     this.transport = transport;
+    this.clock = clock;
     transport.registerNonBlocking(
         Announce.class,
         announce -> {
@@ -137,6 +144,17 @@ public final class Membership implements AutoCloseable {
   /** Returns the workers that answer and are not draining, in the order of their addresses. */
   public List<Member> getReachableMembers() {
     return reachableMembers;
+  }
+
+  /** Returns {@link #getReachableMembers} without the slow ones, unless there is no other. */
+  public List<Member> getResponsiveMembers() {
+    return responsiveMembers;
+  }
+
+  /** See {@link WorkerState#isSlow}. */
+  public boolean isSlow(NodeAddress address) {
+    WorkerState worker = workers.get(address);
+    return worker != null && worker.isSlow();
   }
 
   public List<MemberStatus> getStatuses() {
@@ -230,22 +248,36 @@ public final class Membership implements AutoCloseable {
         suspect(worker);
       }
       // Each worker has its own phase, so that probes do not leave in bursts.
-      if (Math.floorMod(tick + worker.getProcess().incarnation(), intervalTicks) == 0
-          || (roster.version() != previousVersion && workers.size() <= PROBES_PER_TICK)) {
+      if (roster.version() != previousVersion && workers.size() <= PROBES_PER_TICK) {
         createProbe(worker).ifPresent(probes::add);
+      } else if (Math.floorMod(tick + worker.getProcess().incarnation(), intervalTicks) == 0
+          || SlowWorkerDetector.needsFrequentProbes(worker)) {
+        scheduleProbe(worker);
       }
     }
+    slowWorkers.advanceTick(workers.values(), tick);
+    updateResponsiveMembers();
     return probes;
+  }
+
+  /** The delay varies, so that probes also meet the pauses of a worker that stops every 100 ms. */
+  @GuardedBy("this")
+  private void scheduleProbe(WorkerState worker) {
+    long hash = Hashing.mix(tick + worker.getProcess().incarnation());
+    clock.schedule(
+        Duration.ofMillis(Math.floorMod(hash, 1000 / TICKS_PER_SECOND)),
+        () -> createProbe(worker).ifPresent(Runnable::run));
   }
 
   /** Returns nothing if {@code worker} has yet to answer the last probe. */
   private synchronized Optional<Runnable> createProbe(WorkerState worker) {
-    if (worker.hasPendingProbe) {
+    if (worker.hasPendingProbe || closed) {
       return Optional.empty();
     }
     worker.hasPendingProbe = true;
-    long probeTick = tick;
-    worker.probeTick = probeTick;
+    worker.probeTick = tick;
+    long startNanos = clock.getNanos();
+    worker.probeStartNanos = startNanos;
     Probe probe =
         new Probe(transport.getAddress(), roster.version(), hasRoster(worker) ? null : roster);
     return Optional.of(
@@ -253,7 +285,7 @@ public final class Membership implements AutoCloseable {
           var _ =
               transport
                   .callNonBlocking(worker.getAddress(), probe)
-                  .whenComplete((reply, _) -> handleOutcome(worker, probeTick, reply));
+                  .whenComplete((reply, _) -> handleOutcome(worker, startNanos, reply));
         });
   }
 
@@ -269,11 +301,11 @@ public final class Membership implements AutoCloseable {
 
   /** {@code reply} is null if the probe failed. */
   private synchronized void handleOutcome(
-      WorkerState probed, long probeTick, @Nullable ProbeReply reply) {
+      WorkerState probed, long startNanos, @Nullable ProbeReply reply) {
     if (!probed.equals(workers.get(probed.getAddress()))) {
       return;
     }
-    boolean isLatest = probed.probeTick == probeTick;
+    boolean isLatest = probed.probeStartNanos == startNanos;
     probed.hasPendingProbe &= !isLatest;
     if (reply == null) {
       if (isLatest) {
@@ -288,6 +320,10 @@ public final class Membership implements AutoCloseable {
       workers.put(worker.getAddress(), worker);
     }
     MemberStatus previous = worker.getStatus();
+    if (isLatest && worker.lastReply != null) {
+      slowWorkers.recordProbe(worker, clock.getNanos() - startNanos);
+    }
+    worker.answeredProbeNanos = startNanos;
     worker.lastReply = reply;
     worker.suspected = !worker.isAdmitted;
     if (worker.isAdmitted) {
@@ -339,5 +375,13 @@ public final class Membership implements AutoCloseable {
             .map(MemberStatus::member)
             .sorted(Comparator.comparing(Member::address))
             .toList();
+    updateResponsiveMembers();
+  }
+
+  @GuardedBy("this")
+  private void updateResponsiveMembers() {
+    List<Member> members =
+        reachableMembers.stream().filter(member -> !isSlow(member.address())).toList();
+    responsiveMembers = members.isEmpty() ? reachableMembers : members;
   }
 }

@@ -40,7 +40,18 @@ public final class WorkerState {
   /** The tick at which the last probe was sent, and whether that is unanswered. */
   long probeTick;
 
+  long probeStartNanos;
   boolean hasPendingProbe;
+
+  /** When the last probe that it has answered was sent. */
+  volatile long answeredProbeNanos;
+
+  /** The state of the {@link SlowWorkerDetector}. */
+  long probeDurationNanos;
+
+  double delayScore;
+  boolean hasPersistentDelay;
+  volatile boolean slow;
 
   /** Whether the process may get tasks, and the tick of its next admission check. */
   boolean isAdmitted;
@@ -62,6 +73,16 @@ public final class WorkerState {
   /** Returns whether the worker has stopped answering. */
   public boolean isSuspected() {
     return suspected;
+  }
+
+  /** Returns whether the worker answers much later than others, so that work should avoid it. */
+  public boolean isSlow() {
+    return slow;
+  }
+
+  /** Returns whether the process has answered a probe that was sent after {@code nanos}. */
+  public boolean wasAliveAfter(long nanos) {
+    return lastReply != null && answeredProbeNanos - nanos > 0;
   }
 
   /** Returns whether the worker is probably still compiling, and connecting to its peers. */
@@ -97,7 +118,7 @@ public final class WorkerState {
 
   /** Returns 1 for a worker that is never a straggler, and more for a slow or disturbed one. */
   public double getRelativeCost() {
-    return 1 + MAX_EXTRA_COST * lateness;
+    return 1 + MAX_EXTRA_COST * (slow ? 1 : lateness);
   }
 
   /** Records whether a task took much longer than the others of its stage. */

@@ -64,7 +64,12 @@ final class PageServer {
         .readPages(request.firstPage(), request.endPage());
   }
 
-  private TaskOutput.Results readResults(FetchResults request) {
-    return attempts.get(request.attempt()).getResults().readNextPages(request.firstPage());
+  private FetchResults.Reply readResults(FetchResults request) {
+    try {
+      return new FetchResults.Pages(
+          attempts.get(request.attempt()).getResults().readNextPages(request.firstPage()));
+    } catch (ExchangeSource.InputLostException e) {
+      return new FetchResults.InputLost(e.getNode());
+    }
   }
 }

@@ -12,6 +12,7 @@ final class SpillQuotas {
   private static final long MAX_FREE_SPACE_FLOOR_BYTES = 4L << 30;
 
   private final SpillQuota nodeQuota;
+  private final SpillQuota spoolQuota;
 
   /** The spill files of a statement keep its quota alive. */
   private final Cache<UUID, SpillQuota> quotasByStatementId =
@@ -27,6 +28,12 @@ final class SpillQuotas {
     nodeQuota =
         SpillQuota.createForNode(
             usableBytes / 2, () -> directory.toFile().getUsableSpace() > floorBytes);
+    spoolQuota = nodeQuota.createForStatement(usableBytes / 4);
+  }
+
+  /** Spooled results share half of the node's quota, so that they leave space for operators. */
+  SpillQuota getSpoolQuota() {
+    return spoolQuota;
   }
 
   SpillQuota getQuota(StatementContext statement) {

@@ -395,6 +395,11 @@ public final class TaskService implements AutoCloseable {
     return replicator;
   }
 
+  /** Returns a file for rows that wait for a client. */
+  public SpillFile createSpoolFile() {
+    return new SpillFile(() -> spillDirectory, spillQuotas::getSpoolQuota);
+  }
+
   public MemoryPool getMemoryPool() {
     return operatorMemory;
   }

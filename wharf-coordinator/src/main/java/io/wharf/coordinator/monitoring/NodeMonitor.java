@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Lists the nodes with their reports. Thread-safe. */
 public final class NodeMonitor {
@@ -54,9 +55,9 @@ public final class NodeMonitor {
 
     List<NodeStatus> nodes = new ArrayList<>();
     for (NodeAddress address : coordinators) {
-      nodes.add(
-          new NodeStatus(
-              address, "coordinator", replies.containsKey(address), false, replies.get(address)));
+      NodeReport report = replies.get(address);
+      String zone = report == null ? null : toNullable(report.zone());
+      nodes.add(new NodeStatus(address, "coordinator", report != null, false, zone, false, report));
     }
     for (Membership.MemberStatus worker : workers) {
       NodeAddress address = worker.member().address();
@@ -66,8 +67,14 @@ public final class NodeMonitor {
               "worker",
               worker.reachable(),
               worker.member().draining(),
+              toNullable(worker.member().zone()),
+              membership.isSlow(address),
               reports.get(address)));
     }
     return nodes;
+  }
+
+  private static @Nullable String toNullable(String zone) {
+    return zone.isEmpty() ? null : zone;
   }
 }

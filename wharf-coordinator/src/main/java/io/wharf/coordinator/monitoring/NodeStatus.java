@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param role {@code coordinator} or {@code worker}
  * @param hasDrained whether a worker was draining when it last answered
+ * @param zone null if the node has none, or is a coordinator that did not answer
+ * @param slow whether the node is a worker that this coordinator avoids, because it answers late
  * @param report null if the node did not answer
  */
 public record NodeStatus(
@@ -16,4 +18,6 @@ public record NodeStatus(
     String role,
     boolean reachable,
     boolean hasDrained,
+    @Nullable String zone,
+    boolean slow,
     @Nullable NodeReport report) {}

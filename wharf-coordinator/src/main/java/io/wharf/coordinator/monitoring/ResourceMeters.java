@@ -28,6 +28,14 @@ final class ResourceMeters {
             Tags.empty(),
             _ -> true,
             node -> node.reachable() ? 1 : 0));
+    meters.add(
+        new Definition<>(
+            "wharf.node.slow",
+            "1 if this coordinator avoids the worker, because it answers late",
+            false,
+            Tags.empty(),
+            _ -> true,
+            node -> node.slow() ? 1 : 0));
     Collections.addAll(
         meters,
         defineNodeGauge(

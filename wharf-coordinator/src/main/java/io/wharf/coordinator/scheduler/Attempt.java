@@ -18,6 +18,9 @@ final class Attempt {
   /** The worker that passes on the request and the reply; null if they travel directly. */
   @Nullable NodeAddress relay;
 
+  /** Whether the relay has reported that the attempt still runs. A network thread sets it. */
+  volatile boolean isStraggler;
+
   /** When the attempt started, or was last asked to release splits. */
   long splitRequestNanos;
 

@@ -24,6 +24,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One run of a plan: drives its {@link QueryStateMachine}, and then holds its results. Confined to
@@ -38,6 +39,8 @@ public final class Execution implements AutoCloseable {
 
   private static final long MIN_SLOW_JOIN_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  private final Scheduler scheduler;
+  private final ScanAdmission.Ticket ticket;
   private final List<Stage> stages;
   private final Map<Integer, MergedKeySet> knownKeySets;
   private final KeySetMerger keySetMerger;
@@ -62,6 +65,9 @@ public final class Execution implements AutoCloseable {
   private long nextCheckNanos;
   private boolean hasPublishedRoundTrips;
 
+  /** Null unless {@link #openSpoolingCursor} has created one. */
+  private @Nullable SpoolingCursor spoolingCursor;
+
   Execution(
       Scheduler scheduler,
       List<Fragment> fragments,
@@ -69,6 +75,8 @@ public final class Execution implements AutoCloseable {
       StatementContext context,
       ScanAdmission.Ticket ticket,
       Cancellation cancellation) {
+    this.scheduler = scheduler;
+    this.ticket = ticket;
     this.clock = scheduler.getClock();
     this.transport = scheduler.getTransport();
     this.stages = Stage.createAll(fragments);
@@ -118,9 +126,24 @@ public final class Execution implements AutoCloseable {
         .toList();
   }
 
+  /**
+   * Like {@link #openCursor}, but the rows of a query survive the loss of workers. A result that
+   * came whole in the tasks' replies, or that needs no worker any more, is not spooled.
+   */
+  public ResultCursor openSpoolingCursor(SpoolOptions options) {
+    if (options.limitBytes() == 0
+        || !SpoolingCursor.dependsOnWorkers(stages.getLast(), scheduler.getNodes())
+        || stages.stream().filter(stage -> stage.consumers.isEmpty()).count() > 1) {
+      return openCursor();
+    }
+    spoolingCursor =
+        new SpoolingCursor(this, stateMachine, scheduler, stages, options, cancellation);
+    return spoolingCursor;
+  }
+
   /** Returns the rows for the client. They can be read once, until this execution is closed. */
   public ResultCursor openCursor() {
-    return new ResultCursor(
+    return new StreamingCursor(
         transport,
         listFinalResults().stream()
             .filter(result -> result.reply().output() instanceof TaskOutput.Results)
@@ -180,6 +203,10 @@ public final class Execution implements AutoCloseable {
   /** Cancels what still runs, and frees the output that nodes hold. */
   @Override
   public void close() {
+    if (spoolingCursor != null) {
+      spoolingCursor.close();
+      releaseAdmission();
+    }
     stateMachine.releaseAll();
     endAction.run();
   }
@@ -219,6 +246,28 @@ public final class Execution implements AutoCloseable {
       progress.publishEnd();
       return true;
     }
+    if (handleEvents(mayWait)) {
+      progress.publishIfDue();
+    }
+    return false;
+  }
+
+  boolean hasEvents() {
+    return !events.isEmpty();
+  }
+
+  /** Thread-safe. */
+  void addEvent(TaskEvent event) {
+    events.add(event);
+  }
+
+  /** Ends the admission that stages have acquired by starting again after {@link #run}. */
+  void releaseAdmission() {
+    ticket.close();
+  }
+
+  /** Handles the tasks' events, and returns whether their timeouts were due and checked too. */
+  boolean handleEvents(boolean mayWait) {
     for (TaskEvent event =
             mayWait ? clock.poll(events, nextCheckNanos - clock.getNanos()) : events.poll();
         event != null;
@@ -235,7 +284,7 @@ public final class Execution implements AutoCloseable {
                   MIN_CHECK_INTERVAL_NANOS,
                   MAX_CHECK_INTERVAL_NANOS);
       stateMachine.checkTimeouts();
-      progress.publishIfDue();
+      return true;
     }
     return false;
   }

@@ -7,6 +7,7 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.WorkerState;
 import io.wharf.sql.plan.Fragment;
+import io.wharf.sql.plan.PlanNode;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,6 +35,9 @@ final class HedgingPolicy {
   private static final int COLD_DELAY_FACTOR = 4;
   private static final long MIN_COLD_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final long NON_LOCAL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** An older attempt has done too much work to be repeated because its worker is slow. */
+  private static final long MAX_SLOW_WORKER_ATTEMPT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** A longer scan is divided by {@link SplitStealer} instead of being repeated. */
   private static final long MAX_WARM_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -109,14 +113,17 @@ final class HedgingPolicy {
         if (budget.tryAcquire(true)) {
           assignments = nodes.moveAssignment(stage, task.getAssignment(), Set.of());
         }
+      } else if (elapsedNanos < MAX_SLOW_WORKER_ATTEMPT_NANOS && hasFasterAlternative(attempt)) {
+        // Few workers can be slow, and they get no further tasks, so these hedges need no budget.
+        assignments = nodes.moveAssignment(stage, task.getAssignment(), listExcludedNodes(attempt));
       } else if (!attempt.node.equals(nodes.getCoordinator())) {
         double delayNanos = computeDelayNanos(task, times);
         if (elapsedNanos > delayNanos
+            && (elapsedNanos > MAX_WARM_DELAY_NANOS || hasOtherHolders(attempt))
             && budget.tryAcquire(elapsedNanos > URGENT_FACTOR * delayNanos)) {
-          Set<NodeAddress> excluded = new HashSet<>(task.failedNodes);
-          excluded.add(attempt.node);
           recordTask(attempt.node, true);
-          assignments = nodes.moveAssignment(stage, task.getAssignment(), excluded);
+          assignments =
+              nodes.moveAssignment(stage, task.getAssignment(), listExcludedNodes(attempt));
           task.hedgeCount += assignments.isEmpty() ? 1 : 0;
         }
       }
@@ -125,6 +132,43 @@ final class HedgingPolicy {
       }
     }
     return hedges;
+  }
+
+  /** Returns whether {@code attempt} is a hedge on a slow worker, or has a slow relay. */
+  boolean isBlockedBySlowWorker(Attempt attempt, long nowNanos) {
+    return nowNanos - attempt.startNanos < MAX_SLOW_WORKER_ATTEMPT_NANOS
+        && ((attempt.task.hedgedTask != null && nodes.isSlow(attempt.node))
+            || (attempt.relay != null && nodes.isSlow(attempt.relay)));
+  }
+
+  /** If a relay has not replied at all, it is the probable cause of its whole group's delay. */
+  private Set<NodeAddress> listExcludedNodes(Attempt attempt) {
+    Set<NodeAddress> excluded = new HashSet<>(attempt.task.failedNodes);
+    boolean awaitsRelay = attempt.relay != null && !attempt.isStraggler;
+    excluded.add(awaitsRelay && !nodes.isSlow(attempt.node) ? attempt.relay : attempt.node);
+    return excluded;
+  }
+
+  /** Returns false if a hedge would read the store, because a file's other holder is down. */
+  private boolean hasOtherHolders(Attempt attempt) {
+    PlanNode.Scan scan = attempt.task.stage.partitionedScan;
+    if (scan == null) {
+      return true;
+    }
+    Set<NodeAddress> excluded = listExcludedNodes(attempt);
+    return attempt.task.getAssignment().getFiles(scan).stream()
+        .allMatch(version -> nodes.getRouter().findHolder(version.file().id(), excluded) != null);
+  }
+
+  /** Returns whether the attempt's worker has become slow, and a new task would avoid it. */
+  private boolean hasFasterAlternative(Attempt attempt) {
+    if (!nodes.isSlow(attempt.node)) {
+      return false;
+    }
+    Long fileId = attempt.task.findPlacementId();
+    WorkerState worker =
+        fileId == null ? null : nodes.getRouter().findWorker(fileId, attempt.task.failedNodes);
+    return fileId == null || (worker != null && !worker.isSlow());
   }
 
   /**

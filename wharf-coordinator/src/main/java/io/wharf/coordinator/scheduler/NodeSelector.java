@@ -38,8 +38,18 @@ final class NodeSelector {
     return new WorkerGrid(membership.getRoster().listAddresses());
   }
 
+  /** Returns the workers that should get new tasks: those that answer, and are not slow. */
   List<Membership.Member> listWorkers() {
+    return membership.getResponsiveMembers();
+  }
+
+  /** Returns the workers that answer, including the slow ones. */
+  List<Membership.Member> listReachableWorkers() {
     return membership.getReachableMembers();
+  }
+
+  boolean isSlow(NodeAddress node) {
+    return membership.isSlow(node);
   }
 
   /**
@@ -78,10 +88,10 @@ final class NodeSelector {
     return node.equals(coordinator) || membership.isReachable(node);
   }
 
-  /** Returns whether {@code node} takes new tasks. */
+  /** Returns whether {@code node} takes new tasks, and is not slow. */
   boolean isAvailable(NodeAddress node) {
     WorkerState worker = membership.findWorker(node);
-    return worker == null ? node.equals(coordinator) : worker.isAvailable();
+    return worker == null ? node.equals(coordinator) : worker.isAvailable() && !worker.isSlow();
   }
 
   /** Returns whether {@code task} is a scan on a node that does not hold its first file. */
@@ -93,8 +103,14 @@ final class NodeSelector {
   /** Returns the holder of a file, then other workers, and at last the coordinator. */
   NodeAddress chooseNode(long fileId, Set<NodeAddress> failedNodes) {
     WorkerState worker =
-        failedNodes.size() < MAX_WORKERS_PER_TASK ? router.findWorker(fileId, failedNodes) : null;
+        mayTryAnotherWorker(failedNodes) ? router.findWorker(fileId, failedNodes) : null;
     return worker == null ? coordinator : worker.getAddress();
+  }
+
+  /** The failure of a worker that is down says nothing about the task. */
+  private boolean mayTryAnotherWorker(Set<NodeAddress> failedNodes) {
+    return failedNodes.size() < MAX_WORKERS_PER_TASK
+        || failedNodes.stream().filter(this::isReachable).count() < MAX_WORKERS_PER_TASK;
   }
 
   /**
@@ -104,7 +120,7 @@ final class NodeSelector {
    */
   List<SplitAssignment> moveAssignment(
       Stage stage, SplitAssignment assignment, Set<NodeAddress> excluded) {
-    if (excluded.size() >= MAX_WORKERS_PER_TASK) {
+    if (!mayTryAnotherWorker(excluded)) {
       return List.of();
     }
     if (!stage.bucketedScans.isEmpty()) {
@@ -123,7 +139,8 @@ final class NodeSelector {
         }
       }
       WorkerState worker =
-          router.findSubstitute(31L * assignment.node().hashCode() + stage.startNanos, excluded);
+          router.findReplacement(
+              assignment.node(), 31L * assignment.node().hashCode() + stage.startNanos, excluded);
       return worker == null ? List.of() : List.of(assignment.withNode(worker.getAddress()));
     }
     List<SplitAssignment> assignments = new ArrayList<>();

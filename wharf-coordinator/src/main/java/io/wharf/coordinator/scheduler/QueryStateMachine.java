@@ -94,6 +94,7 @@ final class QueryStateMachine {
       }
       case TaskEvent.Failed(Attempt attempt, WharfException failure) ->
           handleFailure(attempt, failure);
+      case TaskEvent.SpoolEnded _ -> {}
       case TaskEvent.RelayLost(Attempt attempt) -> abandonAttempt(attempt);
       case TaskEvent.SplitsReleased(Attempt attempt, Map<Long, Integer> positions) -> {
         if (attempt.isRunning()) {
@@ -101,6 +102,20 @@ final class QueryStateMachine {
         }
       }
     }
+  }
+
+  /**
+   * Handles {@code failure}, which the accepted attempt of {@code task} had after its first rows.
+   */
+  void revokeResult(Task task, TaskEvent failure) {
+    task.state = new Task.Running(requireNonNull(task.lastAttempt));
+    handleEvent(failure);
+  }
+
+  /** Cancels {@code task}, whose share the caller takes over. */
+  void removeTask(Task task) {
+    releaseTasks(List.of(task));
+    task.stage.tasks.remove(task);
   }
 
   /** Reacts to what sends no event: unresponsive nodes and slow attempts. */
@@ -160,13 +175,19 @@ final class QueryStateMachine {
       }
       List<Task> placed = retries.placeTask(task);
       stage.replaceTask(task, placed);
-      started.addAll(placed);
+      placed.stream().filter(retries::mayStart).forEach(started::add);
     }
     startAttempts(started);
     return false;
   }
 
   private void resetStage(Stage stage) {
+    if (stage.isDelivering) {
+      throw new IllegalStateException(
+          "fragment "
+              + stage.fragment.id()
+              + " cannot start again: the client has some of its rows");
+    }
     // The consumers of a stage without tasks have none either.
     if (stage.tasks.isEmpty()) {
       return;
@@ -239,6 +260,10 @@ final class QueryStateMachine {
     task.state =
         new Task.Result(attempt.node, attempt.getId(), reply, endNanos - attempt.startNanos);
     task.rejectedRows = reply.rejectedRows();
+    task.lastAttempt =
+        reply.output() instanceof TaskOutput.Results results && !results.finished()
+            ? attempt
+            : null;
     reply.output().encodedFiles().forEach(file -> encodedFileBytes += file.length);
     FileMetadataLimit.requireStatementFits(encodedFileBytes);
     if (reply.output() instanceof TaskOutput.Exchanged exchanged) {
@@ -248,7 +273,7 @@ final class QueryStateMachine {
     if (hedged != null && hedged.hedges.stream().allMatch(Task::isFinished)) {
       abandonAttempt(requireNonNull(hedged.findRunningAttempt()));
     }
-    if (task.stage.isComplete()) {
+    if (task.stage.isComplete() && !task.stage.isDelivering) {
       hedging.recordEnd(task.stage);
       StageReport.logIfSlow(task.stage, attempt.getId().statementId(), endNanos);
     }
@@ -286,7 +311,7 @@ final class QueryStateMachine {
     Task task = attempt.task;
     if (task.hedgedTask != null) {
       task.hedgedTask.failedNodes.add(attempt.node);
-      task.hedgedTask.exitCount = task.exitCount;
+      task.hedgedTask.exits = task.exits;
       cancelHedges(task.hedgedTask);
       return;
     }
@@ -313,6 +338,8 @@ final class QueryStateMachine {
         attempt.task.failedNodes.add(attempt.node);
         abandonAttempt(attempt);
       } else if (attempt.relay != null && retries.isLost(attempt.relay)) {
+        abandonAttempt(attempt);
+      } else if (hedging.isBlockedBySlowWorker(attempt, clock.getNanos())) {
         abandonAttempt(attempt);
       }
     }

@@ -5,6 +5,7 @@ import io.wharf.error.WharfException;
 import io.wharf.rpc.Clock;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.NodeUnreachableException;
+import io.wharf.rpc.WorkerState;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
 import java.util.EnumSet;
@@ -19,9 +20,12 @@ import java.util.concurrent.TimeUnit;
  * Decides for one execution whether and where a failed task runs again. Confined to the statement's
  * thread.
  *
- * <p>Invariant: a task that may itself make nodes exit is given to at most two workers, or three of
- * a large cluster, and a statement under which two workers have exited is never moved to the
- * coordinator.
+ * <p>A task that makes workers exit ends them one after another, whereas a lost rack takes them at
+ * once. So a further exit is attributed to a task only if that worker had outlived the first one by
+ * {@link #CORRELATION_NANOS}. After two exits, the task waits for a worker that has.
+ *
+ * <p>Invariant: a task is retried after at most two exits, and a statement under which two workers
+ * have exited is never moved to the coordinator.
  */
 final class RetryPolicy {
   private static final int MAX_ATTEMPTS_PER_TASK = 12;
@@ -29,10 +33,12 @@ final class RetryPolicy {
   /** One exit is taken for a failure of the machine. */
   private static final int MAX_EXIT_COUNT = 1;
 
-  /** Machines of a large cluster fail in groups, so a retry can meet another failed one. */
-  private static final int LARGE_CLUSTER_MAX_EXIT_COUNT = 2;
+  /** Applies to exits at about the same time, and in a large cluster, where failures are common. */
+  private static final int MAX_CORRELATED_EXIT_COUNT = 2;
 
   private static final int LARGE_CLUSTER_WORKER_COUNT = 20;
+
+  private static final long CORRELATION_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** A suspected node's work is kept for this fraction of the statement's age. */
   private static final int GRACE_PERIOD_RATIO = 6;
@@ -47,11 +53,17 @@ final class RetryPolicy {
           SqlState.DISK_FULL,
           SqlState.QUERY_CANCELED);
 
+  /** The workers that have exited while they ran one task, and when the first did. */
+  record Exits(int count, long firstNanos) {
+    static final Exits NONE = new Exits(0, 0);
+  }
+
   private final NodeSelector nodes;
   private final Clock clock;
   private final long startNanos;
   private final Map<NodeAddress, Long> suspicionStartNanos = new HashMap<>();
   private final Set<NodeAddress> exitedNodes = new LinkedHashSet<>();
+  private Exits requestExits = Exits.NONE;
 
   RetryPolicy(NodeSelector nodes, Clock clock) {
     this.nodes = nodes;
@@ -73,8 +85,8 @@ final class RetryPolicy {
     }
     task.failedNodes.add(attempt.node);
     if (recordExit(attempt.node, failure)) {
-      requireFewExits(++task.exitCount, getMaxTaskExitCount());
-      task.hedges.forEach(hedge -> hedge.exitCount = task.exitCount);
+      task.exits = addExit(task.exits, attempt.node);
+      task.hedges.forEach(hedge -> hedge.exits = task.exits);
     }
   }
 
@@ -82,8 +94,42 @@ final class RetryPolicy {
   void recordRequestFailure(NodeAddress node, WharfException failure) {
     requireRetryable(failure, isCoordinator(node));
     if (recordExit(node, failure)) {
-      requireFewExits(exitedNodes.size(), getMaxTaskExitCount());
+      requestExits = addExit(requestExits, node);
     }
+  }
+
+  /** Returns false while the pending {@code task} waits for its node to answer a probe. */
+  boolean mayStart(Task task) {
+    return mayRetry(task.exits, task.getAssignment().node());
+  }
+
+  /** Like {@link #mayStart}, for the only request of this policy's owner. */
+  boolean maySendRequest(NodeAddress node) {
+    if (isCoordinator(node)) {
+      requireFewExits(exitedNodes.size(), MAX_EXIT_COUNT);
+    }
+    return mayRetry(requestExits, node);
+  }
+
+  private boolean mayRetry(Exits exits, NodeAddress node) {
+    return exits.count() <= MAX_EXIT_COUNT || isCoordinator(node) || hasOutlived(node, exits);
+  }
+
+  private boolean hasOutlived(NodeAddress node, Exits exits) {
+    WorkerState worker = nodes.findWorker(node);
+    return worker != null && worker.wasAliveAfter(exits.firstNanos() + CORRELATION_NANOS);
+  }
+
+  /** Throws if the task may be the cause of {@code exits} and that of {@code node}. */
+  private Exits addExit(Exits exits, NodeAddress node) {
+    if (exits.count() == 0) {
+      return new Exits(1, clock.getNanos());
+    }
+    boolean isSmallCluster = nodes.listReachableWorkers().size() < LARGE_CLUSTER_WORKER_COUNT;
+    requireFewExits(
+        exits.count() + 1,
+        isSmallCluster || isCoordinator(node) ? MAX_EXIT_COUNT : MAX_CORRELATED_EXIT_COUNT);
+    return new Exits(exits.count() + 1, exits.firstNanos());
   }
 
   /** Returns the tasks that run the share of the pending {@code task}: itself, if its node can. */
@@ -149,12 +195,6 @@ final class RetryPolicy {
       exitedNodes.add(node);
     }
     return hasExited;
-  }
-
-  private int getMaxTaskExitCount() {
-    return nodes.listWorkers().size() >= LARGE_CLUSTER_WORKER_COUNT
-        ? LARGE_CLUSTER_MAX_EXIT_COUNT
-        : MAX_EXIT_COUNT;
   }
 
   private void requireFewExits(int exitCount, int maxExitCount) {

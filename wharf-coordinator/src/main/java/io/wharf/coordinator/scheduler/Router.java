@@ -118,7 +118,9 @@ final class Router implements AutoCloseable {
     for (FileVersion version : files) {
       Holders holders = getHolders(version.file().id());
       WorkerState secondary = selectIfEligible(holders.secondary(), Set.of());
-      if (secondary != null && selectIfEligible(holders.primary(), Set.of()) != null) {
+      if (secondary != null
+          && !secondary.isSlow()
+          && isResponsive(selectIfEligible(holders.primary(), Set.of()))) {
         assignments.computeIfAbsent(secondary.getAddress(), _ -> new ArrayList<>()).add(version);
       }
     }
@@ -126,18 +128,28 @@ final class Router implements AutoCloseable {
   }
 
   /**
-   * Returns the first available holder of a file that is not {@code excluded}, or else a stable
-   * choice among the other workers, or else null.
+   * Returns the first available holder of a file that is not {@code excluded}, a slow one last, or
+   * else a stable choice among the other workers, or else null.
    */
   @Nullable WorkerState findWorker(long fileId, Set<NodeAddress> excluded) {
     Holders holders = getHolders(fileId);
-    WorkerState worker = selectIfEligible(holders.primary(), excluded);
-    worker = worker != null ? worker : selectIfEligible(holders.secondary(), excluded);
+    WorkerState worker = findHolder(fileId, excluded);
     if (worker == null && holders.primary() != null) {
       // The holder's successor process is as cold as any other worker, and will get the shard.
       worker = selectIfEligible(membership.findWorker(holders.primary().getAddress()), excluded);
     }
     return worker != null ? worker : findSubstitute(ShardAssignment.getShard(fileId), excluded);
+  }
+
+  /** Like {@link #findWorker}, but returns null instead of a worker that is not a holder. */
+  @Nullable WorkerState findHolder(long fileId, Set<NodeAddress> excluded) {
+    Holders holders = getHolders(fileId);
+    WorkerState primary = selectIfEligible(holders.primary(), excluded);
+    if (isResponsive(primary)) {
+      return primary;
+    }
+    WorkerState secondary = selectIfEligible(holders.secondary(), excluded);
+    return primary == null || isResponsive(secondary) ? secondary : primary;
   }
 
   boolean isHolder(long fileId, NodeAddress node) {
@@ -150,6 +162,29 @@ final class Router implements AutoCloseable {
    * for {@code key} changes only if that worker becomes unavailable, or the roster changes.
    */
   @Nullable WorkerState findSubstitute(long key, Set<NodeAddress> excluded) {
+    WorkerState worker = findSubstitute(key, excluded, Router::isResponsive);
+    return worker != null ? worker : findSubstitute(key, excluded, _ -> true);
+  }
+
+  /** Like {@link #findSubstitute}, but outside the zone of {@code node} if possible. */
+  @Nullable WorkerState findReplacement(NodeAddress node, long key, Set<NodeAddress> excluded) {
+    WorkerState replaced = membership.findWorker(node);
+    WorkerState worker =
+        replaced == null
+            ? null
+            : findSubstitute(
+                key,
+                excluded,
+                other -> !other.isSlow() && !other.getProcess().mayFailWith(replaced.getProcess()));
+    return worker != null ? worker : findSubstitute(key, excluded);
+  }
+
+  private static boolean isResponsive(@Nullable WorkerState worker) {
+    return worker != null && !worker.isSlow();
+  }
+
+  private @Nullable WorkerState findSubstitute(
+      long key, Set<NodeAddress> excluded, Predicate<WorkerState> filter) {
     List<Membership.Member> reachable = membership.getReachableMembers();
     List<Roster.Entry> roster = membership.getRoster().workers();
     long hash = Hashing.mix(key + 1);
@@ -159,7 +194,7 @@ final class Router implements AutoCloseable {
               ? roster.get(Hashing.toBucket(Hashing.mix(hash + probe), roster.size())).address()
               : reachable.get(Math.floorMod(hash + probe, reachable.size())).address();
       WorkerState worker = selectIfEligible(membership.findWorker(address), excluded);
-      if (worker != null) {
+      if (worker != null && filter.test(worker)) {
         return worker;
       }
     }
@@ -234,6 +269,7 @@ final class Router implements AutoCloseable {
             long rowCount = units.rowCount.applyAsLong(unit);
             if (secondary == null
                 || secondary.equals(worker)
+                || secondary.isSlow()
                 || cost * load.rowCount <= maxRowCount
                 || !units.isReplicated.test(unit)) {
               return false;

@@ -56,6 +56,7 @@ public final class Scheduler implements AutoCloseable {
   private static final int HEAP_BYTES_PER_SCANNED_FILE = 2048;
 
   private static final Duration ADMISSION_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration RETRY_CHECK_INTERVAL = Duration.ofMillis(50);
 
   private volatile Supplier<@Nullable LogPosition> logPositionSource = () -> null;
   private final Transport transport;
@@ -110,12 +111,15 @@ public final class Scheduler implements AutoCloseable {
   }
 
   public int getWorkerCount() {
-    return nodes.listWorkers().size();
+    return nodes.listReachableWorkers().size();
   }
 
   /** Returns the smallest cache limit of the workers, or 0 if there is none. */
   public long getMinWorkerCacheBytes() {
-    return nodes.listWorkers().stream().mapToLong(Membership.Member::cacheBytes).min().orElse(0);
+    return nodes.listReachableWorkers().stream()
+        .mapToLong(Membership.Member::cacheBytes)
+        .min()
+        .orElse(0);
   }
 
   public StatementContext createContext(
@@ -306,6 +310,11 @@ public final class Scheduler implements AutoCloseable {
     RetryPolicy retries = new RetryPolicy(nodes, clock);
     while (true) {
       NodeAddress target = nodes.chooseNode(fileId, failedNodes);
+      if (!retries.maySendRequest(target)) {
+        cancellation.throwIfRequested();
+        clock.sleep(RETRY_CHECK_INTERVAL.toNanos());
+        continue;
+      }
       try {
         return cancellation.await(
             transport.call(target, request),
@@ -331,6 +340,10 @@ public final class Scheduler implements AutoCloseable {
         clock,
         task -> CompletableFuture.supplyAsync(() -> localRunner.apply(task, localInputs), executor),
         events);
+  }
+
+  Executor getExecutor() {
+    return executor;
   }
 
   Clock getClock() {

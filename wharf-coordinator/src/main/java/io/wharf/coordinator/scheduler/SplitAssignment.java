@@ -2,11 +2,14 @@ package io.wharf.coordinator.scheduler;
 
 import static java.util.Objects.requireNonNull;
 
+import io.wharf.exec.cache.CachedFile;
 import io.wharf.exec.scan.RowRange;
 import io.wharf.protocol.task.FileImport;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.storage.file.FileVersion;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +54,24 @@ record SplitAssignment(
     long getRowCount() {
       return (long) Math.min(range.end(), version.file().rowCount()) - range.start();
     }
+  }
+
+  /** Removes the first {@code rowCount} rows of {@code splits}, rounded up to whole segments. */
+  static List<Split> takeRows(Deque<Split> splits, long rowCount) {
+    List<Split> taken = new ArrayList<>();
+    for (long freeRowCount = rowCount; freeRowCount > 0 && !splits.isEmpty(); ) {
+      Split split = splits.removeFirst();
+      long takenRowCount =
+          Math.ceilDiv(freeRowCount, CachedFile.MAX_SEGMENT_ROWS) * CachedFile.MAX_SEGMENT_ROWS;
+      if (takenRowCount < split.getRowCount()) {
+        int position = (int) (split.range().start() + takenRowCount);
+        splits.addFirst(new Split(split.version(), new RowRange(position, split.range().end())));
+        split = new Split(split.version(), new RowRange(split.range().start(), position));
+      }
+      taken.add(split);
+      freeRowCount -= split.getRowCount();
+    }
+    return taken;
   }
 
   /** Returns all of a stage's input. */

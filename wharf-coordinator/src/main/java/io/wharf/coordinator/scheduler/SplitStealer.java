@@ -2,15 +2,16 @@ package io.wharf.coordinator.scheduler;
 
 import static java.util.Objects.requireNonNull;
 
-import io.wharf.exec.cache.CachedFile;
 import io.wharf.exec.scan.RowRange;
 import io.wharf.rpc.Membership;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.WorkerState;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.storage.file.FileVersion;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -166,30 +167,9 @@ final class SplitStealer {
     long rowCount = splits.stream().mapToLong(SplitAssignment.Split::getRowCount).sum();
     long rowsPerPart = Math.max(1, Math.ceilDiv(rowCount, partCount));
     List<List<SplitAssignment.Split>> parts = new ArrayList<>();
-    long freeRowCount = 0;
-    for (SplitAssignment.Split split : splits) {
-      SplitAssignment.Split rest = split;
-      while (rest != null) {
-        if (freeRowCount <= 0) {
-          parts.add(new ArrayList<>());
-          freeRowCount = rowsPerPart;
-        }
-        long takenRowCount =
-            Math.ceilDiv(freeRowCount, CachedFile.MAX_SEGMENT_ROWS) * CachedFile.MAX_SEGMENT_ROWS;
-        SplitAssignment.Split taken = rest;
-        if (takenRowCount < rest.getRowCount()) {
-          int position = (int) (rest.range().start() + takenRowCount);
-          taken =
-              new SplitAssignment.Split(
-                  rest.version(), new RowRange(rest.range().start(), position));
-          rest =
-              new SplitAssignment.Split(rest.version(), new RowRange(position, rest.range().end()));
-        } else {
-          rest = null;
-        }
-        parts.getLast().add(taken);
-        freeRowCount -= taken.getRowCount();
-      }
+    Deque<SplitAssignment.Split> remaining = new ArrayDeque<>(splits);
+    while (!remaining.isEmpty()) {
+      parts.add(SplitAssignment.takeRows(remaining, rowsPerPart));
     }
     return parts;
   }

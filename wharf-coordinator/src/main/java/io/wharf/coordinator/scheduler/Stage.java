@@ -60,6 +60,9 @@ final class Stage {
 
   int attemptCount;
 
+  /** Whether a {@link SpoolingCursor} removes the tasks whose rows go to the client. */
+  boolean isDelivering;
+
   /** The buckets of each output exchange that is not a broadcast. It is set with the tasks. */
   int bucketCount;
 
@@ -169,6 +172,11 @@ final class Stage {
 
   boolean isRunning() {
     return tasks.stream().anyMatch(task -> task.state instanceof Task.Running);
+  }
+
+  /** Returns whether a node holds output of this complete stage. */
+  boolean hasRetainedOutput() {
+    return tasks.stream().anyMatch(task -> task.getResult().reply().output().isRetained());
   }
 
   boolean hasCompleteInput() {

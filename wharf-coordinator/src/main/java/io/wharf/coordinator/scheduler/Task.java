@@ -64,12 +64,18 @@ final class Task {
    */
   int readerRow = -1;
 
+  /** Whether a {@link SpoolingCursor} divided this share from a scan. */
+  boolean isResultPart;
+
+  /** The accepted attempt if it has further rows for the client, and otherwise null. */
+  @Nullable Attempt lastAttempt;
+
   int attemptCount;
   int hedgeCount;
   int inputLossCount;
 
   /** The workers that have exited while they ran this share. */
-  int exitCount;
+  RetryPolicy.Exits exits = RetryPolicy.Exits.NONE;
 
   private SplitAssignment assignment;
   private long inputSize;
@@ -104,7 +110,7 @@ final class Task {
     subtask.readerRow = readerRow;
     subtask.attemptCount = attemptCount;
     subtask.inputLossCount = inputLossCount;
-    subtask.exitCount = exitCount;
+    subtask.exits = exits;
     return subtask;
   }
 

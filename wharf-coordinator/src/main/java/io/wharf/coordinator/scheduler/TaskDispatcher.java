@@ -208,6 +208,7 @@ final class TaskDispatcher implements TaskCommands {
   }
 
   private void awaitStraggler(Call relay, Call call) {
+    call.attempt.isStraggler = true;
     var _ =
         send(relay.worker, relay.attempt.node, new RunTaskGroup.AwaitTask(call.attempt.getId()))
             .whenComplete(

@@ -18,6 +18,9 @@ sealed interface TaskEvent {
   /** The attempt's relay failed, which says nothing about the attempt's own node. */
   record RelayLost(Attempt attempt) implements TaskEvent {}
 
+  /** A {@link ResultSpool} has an outcome. It only wakes the statement's thread. */
+  record SpoolEnded() implements TaskEvent {}
+
   /** The attempt will not read these files, by id, from these positions on. */
   record SplitsReleased(Attempt attempt, Map<Long, Integer> positions) implements TaskEvent {}
 }

@@ -77,6 +77,8 @@ public record Setting(
       new Setting("wharf.load_shedding", "on", false, Setting::normalizeBoolean);
   public static final Setting IGNORE_ERASURES =
       new Setting("wharf.ignore_erasures", "off", false, Setting::normalizeBoolean);
+  public static final Setting RESULT_SPOOL_LIMIT =
+      new Setting("wharf.result_spool_limit", "1GB", false, Setting::validateSizeLimit);
   public static final Setting RESULT_CACHE =
       new Setting("wharf.result_cache", "on", false, Setting::normalizeBoolean);
 
@@ -102,6 +104,7 @@ public record Setting(
           REPORT_VERSIONS,
           LOAD_SHEDDING,
           RESULT_CACHE,
+          RESULT_SPOOL_LIMIT,
           IGNORE_ERASURES,
           PROGRESS_INTERVAL,
           new Setting("application_name", "", true, text -> text),

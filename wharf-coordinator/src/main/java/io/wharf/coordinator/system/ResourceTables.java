@@ -35,7 +35,9 @@ final class ResourceTables {
             createColumn("query_memory_bytes", report -> report.usage().queryMemoryBytes()),
             createColumn("query_memory_limit_bytes", NodeReport::queryMemoryLimitBytes),
             createColumn("spilled_bytes", NodeReport::spilledBytes),
-            createColumn("system_task_count", report -> report.usage().systemTaskCount())));
+            createColumn("system_task_count", report -> report.usage().systemTaskCount()),
+            Column.ofText("zone", NodeStatus::zone),
+            Column.ofBoolean("slow", NodeStatus::slow)));
   }
 
   static SystemTable<TableStatus> createTables(TableMonitor monitor) {

@@ -48,7 +48,7 @@ class ResultCursorTest {
         new TaskReply.Succeeded(
             createReply(0), ScanStatistics.ZERO, List.of(), List.of(), Map.of(), 0);
     ResultCursor cursor =
-        new ResultCursor(
+        new StreamingCursor(
             transport,
             List.of(new Task.Result(WORKER, new AttemptId(new UUID(0, 0), 0), reply, 0)),
             new Cancellation(Duration.ZERO));
@@ -77,12 +77,13 @@ class ResultCursorTest {
     }
 
     @Override
-    @SuppressWarnings("unchecked") // The reply to FetchResults is TaskOutput.Results.
+    @SuppressWarnings("unchecked") // The reply to FetchResults is FetchResults.Reply.
     public <R> CompletableFuture<R> call(NodeAddress target, Request<R> request) {
       requestedPages.add(((FetchResults) request).firstPage());
       return disconnectedCalls.contains(requestedPages.size())
           ? CompletableFuture.failedFuture(new NodeUnreachableException(target, "reset", true))
-          : CompletableFuture.completedFuture((R) createReply(requestedPages.getLast()));
+          : CompletableFuture.completedFuture(
+              (R) new FetchResults.Pages(createReply(requestedPages.getLast())));
     }
 
     @Override

@@ -47,7 +47,7 @@ final class SchedulerScenario {
   SchedulerScenario(EventLoop loop, SchedulerBug bug, int workerCount) {
     this.loop = loop;
     random = loop.getRandom();
-    cluster = new SimulatedCluster(loop, bug, random.nextInt(1, 4), workerCount);
+    cluster = new SimulatedCluster(loop, bug, random.nextInt(1, 4), workerCount, workerCount % 4);
     cluster.hasWarmReplicas = loop.drawBoolean(0.8);
     permanentWorkers = new LinkedHashSet<>(cluster.workers.keySet());
     initialRosterVersion = drawCoordinator().membership.getRoster().version();

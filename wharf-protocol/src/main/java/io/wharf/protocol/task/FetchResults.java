@@ -1,5 +1,6 @@
 package io.wharf.protocol.task;
 
+import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.Request;
 
 /**
@@ -7,4 +8,12 @@ import io.wharf.rpc.Request;
  * the earlier pages. It may be repeated.
  */
 public record FetchResults(AttemptId attempt, long firstPage)
-    implements Request<TaskOutput.Results> {}
+    implements Request<FetchResults.Reply> {
+  /** Errors of the attempt itself are thrown instead. */
+  public sealed interface Reply {}
+
+  public record Pages(TaskOutput.Results results) implements Reply {}
+
+  /** The attempt has failed, because it could not read the exchange output on {@code producer}. */
+  public record InputLost(NodeAddress producer) implements Reply {}
+}

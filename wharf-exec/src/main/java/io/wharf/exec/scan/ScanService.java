@@ -24,7 +24,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import org.roaringbitmap.RoaringBitmap;
@@ -33,6 +35,9 @@ import org.roaringbitmap.RoaringBitmap;
 public final class ScanService {
 
   private static final int MAX_FILES_WARMED_BY_FIELD = 4;
+
+  /** A job that waits for the store keeps a thread and its buffers. */
+  private static final int MAX_WARMING_JOB_COUNT = 32;
 
   private final DataCache cache;
   private final LoadingCache<Long, HotFields> hotFieldsByTableId =
@@ -145,26 +150,42 @@ public final class ScanService {
   }
 
   /**
-   * Loads the footers, key indexes, deleted rows and {@code fields} of {@code files}, in one job
-   * per file, or per field if the files are few. Uncommitted files also enter the disk cache whole.
+   * Loads the footers, key indexes, deleted rows and {@code fields} of {@code files}, in a bounded
+   * number of jobs, or in one for each field if the files are few. Uncommitted files also enter the
+   * disk cache whole.
    */
   public CompletableFuture<Void> warm(
       List<FileVersion> files, List<Field> fields, Executor executor) {
-    List<List<Field>> fieldGroups =
-        files.size() > MAX_FILES_WARMED_BY_FIELD || fields.isEmpty()
-            ? List.of(fields)
-            : fields.stream().map(List::of).toList();
     List<CompletableFuture<Void>> jobs = new ArrayList<>();
-    for (FileVersion version : files) {
-      CompletableFuture<Void> copy =
-          version.firstRowId() == FileVersion.UNASSIGNED
-              ? CompletableFuture.runAsync(
-                  () -> cache.copyToDisk(version.file(), !fields.isEmpty()), executor)
-              : CompletableFuture.completedFuture(null);
-      fieldGroups.forEach(
-          group -> jobs.add(copy.thenRunAsync(() -> warmFile(version, group), executor)));
+    if (files.size() > MAX_FILES_WARMED_BY_FIELD || fields.isEmpty()) {
+      Queue<FileVersion> queue = new ConcurrentLinkedQueue<>(files);
+      while (jobs.size() < Math.min(files.size(), MAX_WARMING_JOB_COUNT)) {
+        jobs.add(CompletableFuture.runAsync(() -> warmQueuedFiles(queue, fields), executor));
+      }
+    } else {
+      for (FileVersion version : files) {
+        CompletableFuture<Void> copy =
+            CompletableFuture.runAsync(() -> copyNewFile(version, fields), executor);
+        for (Field field : fields) {
+          jobs.add(copy.thenRunAsync(() -> warmFile(version, List.of(field)), executor));
+        }
+      }
     }
     return CompletableFuture.allOf(jobs.toArray(CompletableFuture<?>[]::new));
+  }
+
+  private void warmQueuedFiles(Queue<FileVersion> queue, List<Field> fields) {
+    for (FileVersion version = queue.poll(); version != null; version = queue.poll()) {
+      MorselScheduler.yieldIfPreempted();
+      copyNewFile(version, fields);
+      warmFile(version, fields);
+    }
+  }
+
+  private void copyNewFile(FileVersion version, List<Field> hotFields) {
+    if (version.firstRowId() == FileVersion.UNASSIGNED) {
+      cache.copyToDisk(version.file(), !hotFields.isEmpty());
+    }
   }
 
   /** Returns the bytes of each hot field of a table of which a part of {@code file} is cached. */

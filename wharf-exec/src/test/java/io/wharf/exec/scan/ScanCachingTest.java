@@ -20,10 +20,14 @@ import io.wharf.type.Value;
 import io.wharf.vector.Hashing;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -145,6 +149,34 @@ final class ScanCachingTest {
     assertThat(TestWarehouse.readRows(scan)).isEqualTo(rows);
     assertThat(scan.getStatistics().storeBytes())
         .isLessThan(file.file().byteSize() + ParquetFooter.SMALL_FILE_BYTES);
+  }
+
+  @Test
+  void warmsManyFilesInFewJobs() {
+    List<FileVersion> files =
+        rows.stream()
+            .limit(100)
+            .map(row -> FileVersion.ofNewFile(warehouse.writeRows(List.of(row)).getFirst()))
+            .toList();
+    Set<String> readNames = new HashSet<>();
+    ObjectStore store =
+        new ForwardingObjectStore(warehouse.store) {
+          @Override
+          public void readRange(String name, long offset, int length, byte[] target)
+              throws IOException {
+            readNames.add(name);
+            super.readRange(name, offset, length, target);
+          }
+        };
+    List<Runnable> jobs = new ArrayList<>();
+
+    CompletableFuture<Void> warming =
+        new ScanService(StoreReader.ofLocalStore(store), 1 << 30).warm(files, FIELDS, jobs::add);
+
+    assertThat(jobs).hasSize(32);
+    jobs.forEach(Runnable::run);
+    assertThat(warming).isCompleted();
+    assertThat(readNames).hasSize(files.size());
   }
 
   @Test

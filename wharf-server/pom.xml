@@ -11,6 +11,11 @@
 
   <dependencies>
     <dependency>
+      <groupId>com.unboundid</groupId>
+      <artifactId>unboundid-ldapsdk</artifactId>
+      <version>7.0.6</version>
+    </dependency>
+    <dependency>
       <groupId>io.wharf</groupId>
       <artifactId>wharf-iceberg</artifactId>
     </dependency>

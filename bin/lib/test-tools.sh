@@ -12,6 +12,11 @@ if ! PATH=$PATH:/usr/sbin command -v pgbouncer >/dev/null; then
   exit 1
 fi
 
+if ! PATH=$PATH:/usr/sbin command -v slapd >/dev/null; then
+  echo "bin/test needs the OpenLDAP server. Install it (on Debian: apt-get install slapd)." >&2
+  exit 1
+fi
+
 if [[ -z ${WHARF_TOOLS:-} ]]; then
   export WHARF_TOOLS=$PWD/.tools
   # PostgreSQL refuses to run as root, so it runs as nobody, who cannot enter a home directory of mode 0700.

@@ -25,6 +25,7 @@ import io.wharf.coordinator.maintenance.RemovedFileEvictor;
 import io.wharf.coordinator.monitoring.Monitoring;
 import io.wharf.coordinator.scheduler.FileFinder;
 import io.wharf.coordinator.scheduler.Scheduler;
+import io.wharf.coordinator.session.DirectoryRoles;
 import io.wharf.coordinator.session.SessionFactory;
 import io.wharf.coordinator.statement.DeclaredViewPlanner;
 import io.wharf.coordinator.statement.DefinitionRunner;
@@ -253,6 +254,11 @@ public final class Coordinator implements SessionService, AutoCloseable {
         .join()
         .getAccess()
         .findRole(name);
+  }
+
+  @Override
+  public void synchronizeRole(String name, Map<String, Boolean> memberships, String clientAddress) {
+    new DirectoryRoles(commits, history).synchronizeRole(name, memberships, clientAddress);
   }
 
   @Override

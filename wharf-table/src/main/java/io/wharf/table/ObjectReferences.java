@@ -78,6 +78,7 @@ public final class ObjectReferences {
           Change.DropRole _,
           Change.SetOwner _,
           Change.SetComment _,
+          Change.SetRowSecurity _,
           Change.Grant _,
           Change.DropView _,
           Change.Truncate _,

@@ -340,6 +340,9 @@ public final class SnapshotEditor {
       case DATABASE -> true;
       case SCHEMA -> namespace.schemaNames().contains(object.schemaName());
       case TABLE, ERASE_DOMAIN -> tables.containsKey(object.tableId());
+      case COLUMN ->
+          tables.containsKey(object.tableId())
+              && getTable(object.tableId()).definition.hasField(Integer.parseInt(object.name()));
       case VIEW ->
           namespace
               .views()
@@ -533,6 +536,7 @@ public final class SnapshotEditor {
       namespace = namespace.removeTable(table.definition).addTable(definition);
     }
 
+    access = access.removeDroppedColumns(table.definition, definition);
     putTable(table.withDefinition(definition));
     addTombstoneTables(definition);
     if (TableKeys.findEraseKey(table.definition) == null

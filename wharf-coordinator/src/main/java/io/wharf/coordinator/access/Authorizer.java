@@ -3,8 +3,11 @@ package io.wharf.coordinator.access;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.EraseDomains;
+import io.wharf.schema.Field;
 import io.wharf.schema.HistoryTables;
 import io.wharf.schema.Privilege;
+import io.wharf.schema.RoleAttribute;
+import io.wharf.schema.RowPolicy;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.ViewDefinition;
 import io.wharf.sql.ast.AccessCommand;
@@ -18,8 +21,12 @@ import io.wharf.table.model.Change;
 import io.wharf.table.model.IdempotencyKey;
 import io.wharf.table.model.Role;
 import io.wharf.table.model.Securable;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one role may do.
@@ -44,10 +51,50 @@ public record Authorizer(
 
   @Override
   public void requirePrivilege(TableDefinition table, Privilege privilege) {
+    requireGrant(table, privilege, null);
+    // As in PostgreSQL, policies do not concern TRUNCATE.
+    if (privilege != Privilege.TRUNCATE
+        && privilege != Privilege.MAINTAIN
+        && findRowPolicies(table) != null) {
+      throw WharfException.format(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied for table %s: the statement needs %s on all rows, and row policies apply to role \"%s\"",
+          table.name(),
+          privilege,
+          role.name());
+    }
+  }
+
+  @Override
+  public void requireGrant(TableDefinition table, Privilege privilege, @Nullable Field column) {
     if (!isTemporary(table)) {
       requireOnSchema(table.schemaName(), Privilege.USAGE);
-      require(Securable.ofTable(table.id()), privilege, "table " + table.name());
+      require(
+          identifyColumn(table, column),
+          privilege,
+          (column == null ? "" : "column " + column.name() + " of ") + "table " + table.name());
     }
+  }
+
+  @Override
+  public boolean hasGrant(TableDefinition table, Privilege privilege, @Nullable Field column) {
+    return isTemporary(table)
+        || (getAccess().hasPrivilege(role, Securable.ofSchema(table.schemaName()), Privilege.USAGE)
+            && getAccess().hasPrivilege(role, identifyColumn(table, column), privilege));
+  }
+
+  @Override
+  public @Nullable List<RowPolicy> findRowPolicies(TableDefinition table) {
+    if (!role.isBuiltIn()) {
+      checkListener.accept(CatalogRead.RowPolicies.of(role, table.id(), snapshot));
+    }
+    return getAccess().findPolicies(role, table.id());
+  }
+
+  private static Securable identifyColumn(TableDefinition table, @Nullable Field column) {
+    return column == null
+        ? Securable.ofTable(table.id())
+        : Securable.ofColumn(table.id(), column.id());
   }
 
   @Override
@@ -71,7 +118,8 @@ public record Authorizer(
 
   @Override
   public boolean canSelect(TableDefinition table) {
-    return hasPrivilege(table, Privilege.SELECT);
+    return hasPrivilege(table, Privilege.SELECT)
+        && getAccess().findPolicies(role, table.id()) == null;
   }
 
   @Override
@@ -109,6 +157,12 @@ public record Authorizer(
   /** Returns whether the role may create a permanent table, or change the rows of one. */
   public boolean canWritePermanentTables() {
     return getAccess().hasPrivilege(role, Securable.DATABASE, Privilege.CREATE)
+        || getAccess().getStoredLists().keySet().stream()
+            .anyMatch(
+                object ->
+                    object.kind() == Securable.Kind.COLUMN
+                        && (getAccess().hasPrivilege(role, object, Privilege.INSERT)
+                            || getAccess().hasPrivilege(role, object, Privilege.UPDATE)))
         || snapshot.getSchemaNames().stream()
             .filter(name -> !TableDefinition.isTemporarySchema(name))
             .anyMatch(
@@ -128,9 +182,7 @@ public record Authorizer(
   }
 
   private boolean hasPrivilege(TableDefinition table, Privilege privilege) {
-    return isTemporary(table)
-        || (getAccess().hasPrivilege(role, Securable.ofSchema(table.schemaName()), Privilege.USAGE)
-            && getAccess().hasPrivilege(role, Securable.ofTable(table.id()), privilege));
+    return hasGrant(table, privilege, null);
   }
 
   /** Throws unless the role is an administrator, as it must be to {@code action}. */
@@ -138,6 +190,29 @@ public record Authorizer(
     if (!checkRequirement(new CatalogRead.Membership(role.name(), role.id(), null))) {
       throw WharfException.format(
           SqlState.INSUFFICIENT_PRIVILEGE, "permission denied: only a superuser may %s", action);
+    }
+  }
+
+  /**
+   * Throws unless the role has {@code attribute} and the admin option on {@code target}, as it must
+   * to {@code action}. Each is needed unless it is null.
+   */
+  void requireAuthority(@Nullable RoleAttribute attribute, @Nullable Role target, String action) {
+    if (target != null && target.isAdministrator()) {
+      requireAdministrator(action + ", which is a superuser");
+    }
+    if (!checkRequirement(
+        new CatalogRead.RoleAuthority(
+            role.name(), role.id(), attribute, target == null ? null : target.name()))) {
+      throw WharfException.format(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied to %s: role \"%s\" needs %s",
+          action,
+          role.name(),
+          Stream.of(attribute, target == null ? null : "the ADMIN OPTION on it")
+              .filter(Objects::nonNull)
+              .map(String::valueOf)
+              .collect(Collectors.joining(" and ")));
     }
   }
 

@@ -3,6 +3,7 @@ package io.wharf.coordinator.access;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.EraseDomains;
+import io.wharf.schema.Field;
 import io.wharf.schema.Privilege;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKind;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,23 +57,76 @@ public record PrivilegeCommands(Authorizer user) {
             .map(name -> name.equals(Role.PUBLIC) ? name : user.resolveRole(name).name())
             .toList();
     List<Change> changes = new ArrayList<>();
+    BiConsumer<Securable, Set<Privilege>> planner =
+        (object, privileges) ->
+            granteeNames.forEach(
+                name ->
+                    changes.add(new Change.Grant(object, name, privileges, command.isGranted())));
     for (Securable object : listOwnedObjects(command.target(), relations)) {
-      Set<Privilege> applicable = object.kind().listPrivileges();
-      for (Privilege privilege : command.privileges()) {
-        if (!applicable.contains(privilege)) {
-          throw WharfException.format(
-              SqlState.INVALID_GRANT_OPERATION,
-              "invalid privilege type %s for %s",
-              privilege,
-              object.kind().name().toLowerCase(Locale.ROOT).replace('_', ' '));
+      if (command.privileges() != null) {
+        Set<Privilege> privileges = resolvePrivileges(command.privileges(), object);
+        planner.accept(object, privileges);
+        if (!command.isGranted() && object.kind() == Securable.Kind.TABLE) {
+          // As in PostgreSQL, a revocation on a table covers its columns.
+          getTable(object).fields().stream()
+              .map(field -> Securable.ofColumn(object.tableId(), field.id()))
+              .filter(user.getAccess().getStoredLists()::containsKey)
+              .forEach(column -> planner.accept(column, privileges));
         }
       }
-      Set<Privilege> privileges =
-          command.privileges().isEmpty() ? applicable : command.privileges();
-      granteeNames.forEach(
-          name -> changes.add(new Change.Grant(object, name, privileges, command.isGranted())));
+      for (AccessCommand.ColumnPrivileges item : command.columnPrivileges()) {
+        for (String columnName : item.columnNames()) {
+          Securable column = identifyColumn(object, columnName);
+          planner.accept(column, resolvePrivileges(item.privileges(), column));
+        }
+      }
     }
     return changes;
+  }
+
+  /** {@code named} is empty for ALL. */
+  private static Set<Privilege> resolvePrivileges(Set<Privilege> named, Securable object) {
+    Set<Privilege> applicable = object.kind().listPrivileges();
+    for (Privilege privilege : named) {
+      if (!applicable.contains(privilege)) {
+        throw WharfException.format(
+            SqlState.INVALID_GRANT_OPERATION,
+            "invalid privilege type %s for %s",
+            privilege,
+            object.kind().name().toLowerCase(Locale.ROOT).replace('_', ' '));
+      }
+    }
+    return named.isEmpty() ? applicable : named;
+  }
+
+  private Securable identifyColumn(Securable object, String columnName) {
+    if (object.kind() != Securable.Kind.TABLE) {
+      throw new WharfException(
+          object.kind() == Securable.Kind.VIEW
+              ? SqlState.FEATURE_NOT_SUPPORTED
+              : SqlState.INVALID_GRANT_OPERATION,
+          "only the columns of a table can have privileges");
+    }
+    TableDefinition table = getTable(object);
+    Field field = table.findField(columnName);
+    if (field == null) {
+      throw WharfException.format(
+          SqlState.UNDEFINED_COLUMN,
+          "column \"%s\" of relation \"%s\" does not exist",
+          columnName,
+          table.name());
+    }
+    return Securable.ofColumn(table.id(), field.id());
+  }
+
+  private TableDefinition getTable(Securable object) {
+    TableState table = user.snapshot().findTable(object.tableId());
+    if (table == null) {
+      throw new WharfException(
+          SqlState.SERIALIZATION_FAILURE,
+          "could not serialize access: the table was dropped concurrently");
+    }
+    return table.getDefinition();
   }
 
   /** A view runs with its owner's privileges, so nobody may give one to a role they are not in. */
@@ -99,7 +154,7 @@ public record PrivilegeCommands(Authorizer user) {
   public List<Change> planDropOwned(AccessCommand.DropOwned command) {
     user.requireAdministrator("run DROP OWNED");
     List<String> names = resolveFormerOwners(command.names());
-    List<Change> revocations = new ArrayList<>();
+    List<Change> revocations = PolicyCommands.planRoleRemoval(names, user.getAccess());
     List<Change> drops = new ArrayList<>();
     user.getAccess()
         .getStoredLists()
@@ -123,7 +178,7 @@ public record PrivilegeCommands(Authorizer user) {
       case SCHEMA -> new Change.DropSchema(object.schemaName());
       case TABLE, ERASE_DOMAIN -> new Change.DropTable(object.tableId());
       case VIEW -> new Change.DropView(object.schemaName(), object.name());
-      case DATABASE, FUTURE_RELATIONS ->
+      case DATABASE, COLUMN, FUTURE_RELATIONS ->
           throw new IllegalArgumentException(object + " always belongs to the built-in role");
     };
   }
@@ -225,7 +280,7 @@ public record PrivilegeCommands(Authorizer user) {
     return Securable.ofTable(table.id());
   }
 
-  private static void requirePermanent(String schemaName, String name) {
+  static void requirePermanent(String schemaName, String name) {
     if (TableDefinition.isTemporarySchema(schemaName)) {
       throw WharfException.format(
           SqlState.FEATURE_NOT_SUPPORTED,

@@ -4,22 +4,27 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.schema.RoleAttribute;
 import io.wharf.sql.ast.AccessCommand;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.Role;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiConsumer;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Authorizes the statements on roles, and returns their changes. Any user may change their own
- * password and defaults; all else needs an administrator.
+ * password and defaults. As in PostgreSQL 16, a role with CREATEROLE manages the roles on which it
+ * has the admin option, which it gets on those that it creates.
  *
  * @param timestampParser returns the epoch milliseconds of VALID UNTIL
  */
@@ -30,15 +35,21 @@ public record RoleCommands(Authorizer user, ToLongFunction<String> timestampPars
   /** PostgreSQL's built-in objects have lower OIDs. */
   private static final long FIRST_ID = 16384;
 
-  public List<Change> planCreate(AccessCommand.CreateRole command) {
-    user.requireAdministrator("create roles");
-    String name = command.name();
+  /** Returns the id of a new role, or throws if no role may have this {@code name}. */
+  public static long allocateId(String name) {
     if (RESERVED_NAMES.contains(name) || name.startsWith("pg_")) {
       throw WharfException.format(SqlState.RESERVED_NAME, "role name \"%s\" is reserved", name);
     }
+    return ThreadLocalRandom.current().nextLong(FIRST_ID, Integer.MAX_VALUE);
+  }
+
+  public List<Change> planCreate(AccessCommand.CreateRole command) {
+    user.requireAuthority(RoleAttribute.CREATEROLE, null, "create a role");
+    String name = command.name();
+
     Role defaults =
         new Role(
-            ThreadLocalRandom.current().nextLong(FIRST_ID, Integer.MAX_VALUE),
+            allocateId(name),
             name,
             -1,
             false,
@@ -47,9 +58,11 @@ public record RoleCommands(Authorizer user, ToLongFunction<String> timestampPars
             Long.MAX_VALUE,
             Role.UNLIMITED,
             command.groupNames().stream()
-                .map(groupName -> user.resolveRole(groupName).name())
+                .map(groupName -> resolveGroup(groupName).name())
                 .collect(Collectors.toSet()),
-            Map.of());
+            Map.of(),
+            Set.of(),
+            user.role().isAdministrator() ? Set.of() : Set.of(user.role().name()));
     return List.of(applyOptions(defaults, command.options()));
   }
 
@@ -58,8 +71,8 @@ public record RoleCommands(Authorizer user, ToLongFunction<String> timestampPars
     AccessCommand.RoleOptions options = command.options();
     if (!isOwn(role)
         || !options.equals(
-            new AccessCommand.RoleOptions(null, null, options.password(), null, null))) {
-      user.requireAdministrator("alter roles, except for a user's own password and defaults");
+            new AccessCommand.RoleOptions(null, null, options.password(), null, null, Map.of()))) {
+      requireManagement(role, "alter");
     }
     return List.of(applyOptions(role, options));
   }
@@ -77,8 +90,10 @@ public record RoleCommands(Authorizer user, ToLongFunction<String> timestampPars
       @Nullable String value,
       Set<String> limitNames) {
     Role role = user.resolveRole(roleName);
-    if (!isOwn(role) || (settingName != null && limitNames.contains(settingName))) {
-      user.requireAdministrator("change limits, or the defaults of another role");
+    if (settingName != null && limitNames.contains(settingName)) {
+      user.requireAdministrator("change limits");
+    } else if (!isOwn(role)) {
+      requireManagement(role, "change the defaults of");
     }
     Map<String, String> settings = new HashMap<>(role.settings());
     if (settingName == null) {
@@ -90,13 +105,14 @@ public record RoleCommands(Authorizer user, ToLongFunction<String> timestampPars
   }
 
   public List<Change> planDrop(AccessCommand.DropRoles command) {
-    user.requireAdministrator("drop roles");
+    user.requireAuthority(RoleAttribute.CREATEROLE, null, "drop a role");
     List<Change> changes = new ArrayList<>();
     for (String name : command.names()) {
       if (!command.ifExists() || user.getAccess().findRole(name) != null) {
         if (isOwn(user.resolveRole(name))) {
           throw new WharfException(SqlState.OBJECT_IN_USE, "current user cannot be dropped");
         }
+        requireManagement(user.resolveRole(name), "drop");
         changes.add(new Change.DropRole(name));
       }
     }
@@ -104,16 +120,61 @@ public record RoleCommands(Authorizer user, ToLongFunction<String> timestampPars
   }
 
   public List<Change> planMembership(AccessCommand.GrantRoles command) {
-    user.requireAdministrator("grant and revoke roles");
+    List<Role> groups = command.groupNames().stream().map(this::resolveGroup).distinct().toList();
+    Map<String, Role> changedRoles = new HashMap<>();
     List<Change> changes = new ArrayList<>();
+    BiConsumer<Role, UnaryOperator<Role>> planner =
+        (role, update) -> {
+          Role changed = update.apply(changedRoles.getOrDefault(role.name(), role));
+          changedRoles.put(role.name(), changed);
+          changes.add(new Change.PutRole(changed));
+        };
     for (Role member : command.memberNames().stream().map(user::resolveRole).distinct().toList()) {
-      Role changed = member;
-      for (String groupName : command.groupNames()) {
-        changed = changed.withMembership(user.resolveRole(groupName).name(), command.isGranted());
-        changes.add(new Change.PutRole(changed));
+      for (Role group : groups) {
+        if (command.isGranted() || !command.namesAdminOption()) {
+          planner.accept(member, role -> role.withMembership(group.name(), command.isGranted()));
+        }
+        if (command.isGranted()
+            ? command.namesAdminOption()
+            : group.adminNames().contains(member.name())) {
+          planner.accept(group, role -> role.withAdmin(member.name(), command.isGranted()));
+        }
       }
     }
     return changes;
+  }
+
+  private Role resolveGroup(String name) {
+    Role group = user.resolveRole(name);
+    user.requireAuthority(null, group, "grant or revoke role \"" + group.name() + "\"");
+    return group;
+  }
+
+  private void requireManagement(Role role, String verb) {
+    user.requireAuthority(RoleAttribute.CREATEROLE, role, verb + " role \"" + role.name() + "\"");
+  }
+
+  /** Nobody gives a role more than they have. */
+  private Set<RoleAttribute> resolveAttributes(Role role, AccessCommand.RoleOptions options) {
+    if (options.isAdministrator() != null && options.isAdministrator() != role.isAdministrator()) {
+      user.requireAdministrator("change the SUPERUSER attribute");
+    }
+    Set<RoleAttribute> attributes = new HashSet<>(role.attributes());
+    options
+        .attributes()
+        .forEach(
+            (attribute, isOn) -> {
+              if (isOn ? attributes.add(attribute) : attributes.remove(attribute)) {
+                String action = "change the " + attribute + " attribute";
+                // The role's manager could otherwise take over the groups that the directory gives
+                // it.
+                if (attribute == RoleAttribute.LDAP) {
+                  user.requireAdministrator(action);
+                }
+                user.requireAuthority(attribute, null, action);
+              }
+            });
+    return attributes;
   }
 
   private boolean isOwn(Role role) {
@@ -131,6 +192,18 @@ public record RoleCommands(Authorizer user, ToLongFunction<String> timestampPars
       String text = options.password().text();
       verifier = text.isEmpty() ? null : ScramVerifier.fromArgument(text).format();
     }
+    Set<RoleAttribute> attributes = resolveAttributes(role, options);
+    if (attributes.contains(RoleAttribute.LDAP)) {
+      if (role.isBuiltIn() || (options.password() != null && verifier != null)) {
+        throw WharfException.format(
+            SqlState.INVALID_PARAMETER_VALUE,
+            role.isBuiltIn()
+                ? "role \"%s\" is built in, and must be able to log in without LDAP"
+                : "role \"%s\" logs in through LDAP, so it cannot have a password",
+            role.name());
+      }
+      verifier = null;
+    }
     return new Change.PutRole(
         new Role(
             role.id(),
@@ -144,6 +217,8 @@ public record RoleCommands(Authorizer user, ToLongFunction<String> timestampPars
                 : timestampParser.applyAsLong(options.validUntil()),
             connectionLimit,
             role.groupNames(),
-            role.settings()));
+            role.settings(),
+            attributes,
+            role.adminNames()));
   }
 }

@@ -35,7 +35,6 @@ public final class StatementPrivileges {
         if (copy.location() != null) {
           user.requireAdministrator(USE_LOCATIONS + " (COPY FROM STDIN and psql's \\copy work)");
         }
-        user.requirePrivilege(copy.modification().table(), Privilege.INSERT);
       }
       case BoundStatement.CopyTo copy -> {
         if (copy.location() != null) {

@@ -126,6 +126,7 @@ public record Monitoring(
           Change.DropRole _,
           Change.SetOwner _,
           Change.SetComment _,
+          Change.SetRowSecurity _,
           Change.Grant _,
           Change.DropView _,
           Change.Truncate _,

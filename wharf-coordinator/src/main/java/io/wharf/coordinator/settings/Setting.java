@@ -131,6 +131,7 @@ public record Setting(
           new Setting("max_index_keys", "32", false, null),
           new Setting("default_table_access_method", "wharf", false, null),
           new Setting("password_encryption", "scram-sha-256", false, choose("scram-sha-256")),
+          new Setting("row_security", "on", false, Setting::normalizeBoolean),
           new Setting("server_encoding", "UTF8", true, null),
           new Setting("server_version_num", "170000", false, null),
           new Setting("standard_conforming_strings", "on", true, choose("on")));

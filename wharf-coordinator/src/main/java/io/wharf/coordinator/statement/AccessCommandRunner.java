@@ -1,6 +1,7 @@
 package io.wharf.coordinator.statement;
 
 import io.wharf.coordinator.access.Authorizer;
+import io.wharf.coordinator.access.PolicyCommands;
 import io.wharf.coordinator.access.PrivilegeCommands;
 import io.wharf.coordinator.access.RoleCommands;
 import io.wharf.coordinator.settings.Setting;
@@ -51,6 +52,8 @@ final class AccessCommandRunner {
       case AccessCommand.SetOwner set -> privileges.planSetOwner(set, statement.relations());
       case AccessCommand.ReassignOwned reassign -> privileges.planReassign(reassign);
       case AccessCommand.DropOwned drop -> privileges.planDropOwned(drop);
+      case AccessCommand.OnPolicies change ->
+          new PolicyCommands(user, scope.binding()).planChange(change, statement.relations());
     };
   }
 

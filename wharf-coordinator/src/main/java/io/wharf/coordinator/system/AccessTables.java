@@ -8,6 +8,7 @@ import io.wharf.coordinator.workload.SessionDirectory;
 import io.wharf.protocol.admin.SessionMessages;
 import io.wharf.schema.EraseDomains;
 import io.wharf.schema.Privilege;
+import io.wharf.schema.RoleAttribute;
 import io.wharf.table.DomainIndex;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The system tables of roles, privileges and sessions. None shows a verifier or a cancel key. */
 final class AccessTables {
-  private record MemberRow(String groupName, Role member) {}
+  private record MemberRow(String groupName, Role member, boolean hasAdminOption) {}
 
   private record PrivilegeRow(
       Securable.Kind kind,
@@ -56,6 +57,16 @@ final class AccessTables {
           ownerName,
           access.getRole(ownerName).id(),
           list.grants().isEmpty() ? null : ArrayText.format(items));
+    }
+
+    /** Returns the text of a column's {@code aclitem[]}, or null if nothing is granted on it. */
+    @Nullable String formatColumnList(AccessList list) {
+      return list.grants().isEmpty()
+          ? null
+          : ArrayText.format(
+              list.grants().entrySet().stream()
+                  .map(grant -> formatItem(grant.getKey(), grant.getValue(), ownerName))
+                  .toList());
     }
 
     private static String formatItem(String granteeName, Set<Privilege> held, String ownerName) {
@@ -92,7 +103,18 @@ final class AccessTables {
                         : ArrayText.format(
                             role.settings().entrySet().stream()
                                 .map(entry -> entry.getKey() + "=" + entry.getValue())
-                                .toList()))));
+                                .toList())),
+            Column.ofBoolean(
+                "create_role", role -> role.attributes().contains(RoleAttribute.CREATEROLE)),
+            Column.ofBoolean(
+                "bypass_rls", role -> role.attributes().contains(RoleAttribute.BYPASSRLS)),
+            Column.ofBoolean("ldap", role -> role.attributes().contains(RoleAttribute.LDAP)),
+            Column.ofText(
+                "admins",
+                role ->
+                    role.adminNames().isEmpty()
+                        ? null
+                        : ArrayText.format(List.copyOf(role.adminNames())))));
   }
 
   /** Each role is also an indirect member of itself. */
@@ -105,14 +127,19 @@ final class AccessTables {
               .flatMap(
                   role ->
                       access.listInheritedRoles(role).stream()
-                          .map(name -> new MemberRow(name, role)))
+                          .map(
+                              name ->
+                                  new MemberRow(
+                                      name,
+                                      role,
+                                      access.getRole(name).adminNames().contains(role.name()))))
               .toList();
         },
         List.of(
             Column.ofText("role_name", MemberRow::groupName),
             Column.ofText("member_name", row -> row.member().name()),
-            Column.ofBoolean(
-                "direct", row -> row.member().groupNames().contains(row.groupName()))));
+            Column.ofBoolean("direct", row -> row.member().groupNames().contains(row.groupName())),
+            Column.ofBoolean("admin_option", MemberRow::hasAdminOption)));
   }
 
   static SystemTable<?> createPrivileges() {

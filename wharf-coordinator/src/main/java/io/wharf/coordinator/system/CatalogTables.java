@@ -4,6 +4,8 @@ import io.wharf.coordinator.access.Authorizer;
 import io.wharf.coordinator.system.AccessTables.Ownership;
 import io.wharf.coordinator.system.SystemTable.Column;
 import io.wharf.schema.Field;
+import io.wharf.schema.Privilege;
+import io.wharf.schema.RowPolicy;
 import io.wharf.schema.StoredViews;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableIndex;
@@ -18,7 +20,12 @@ import io.wharf.sql.binder.HistoryViews;
 import io.wharf.sql.binder.ResultColumn;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
+import io.wharf.table.access.AccessControl;
+import io.wharf.table.access.AccessList;
+import io.wharf.table.model.Role;
+import io.wharf.table.model.RowSecurity;
 import io.wharf.table.model.Securable;
+import io.wharf.text.ArrayText;
 import io.wharf.type.PostgresType;
 import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
@@ -60,7 +67,14 @@ final class CatalogTables {
       long rowCount,
       Ownership ownership,
       boolean visible,
-      Map<String, String> comments) {
+      Map<String, String> comments,
+      AccessControl access) {
+    RowSecurity getRowSecurity() {
+      return relation instanceof Catalog.Table(TableDefinition table)
+          ? access.getRowSecurity(table.id())
+          : RowSecurity.INITIAL;
+    }
+
     @Nullable String findQueryText() {
       ViewDefinition view = findView();
       return view == null ? null : view.queryText();
@@ -85,7 +99,17 @@ final class CatalogTables {
     }
   }
 
+  private record PolicyRow(RelationRow relation, RowPolicy policy, long oid) {}
+
+  private record ColumnGrantRow(ColumnRow column, String granteeName, Privilege privilege) {}
+
   private record ColumnRow(RelationRow relation, int position, Field field) {
+    AccessList getGrants() {
+      return relation.relation() instanceof Catalog.Table(TableDefinition table)
+          ? relation.access().getList(Securable.ofColumn(table.id(), field.id()))
+          : new AccessList("", Map.of());
+    }
+
     @Nullable String findComment() {
       return relation
           .comments()
@@ -168,7 +192,34 @@ final class CatalogTables {
                     "populated",
                     row ->
                         !(row.relation() instanceof Catalog.Table(TableDefinition table))
-                            || StoredViews.isPopulated(table)))),
+                            || StoredViews.isPopulated(table)),
+                Column.ofBoolean("row_security", row -> row.getRowSecurity().isEnabled()),
+                Column.ofBoolean("force_row_security", row -> row.getRowSecurity().isForced()))),
+        new SystemTable<>(
+            "system.policies",
+            this::listPolicies,
+            List.of(
+                Column.ofBigint("oid", PolicyRow::oid),
+                Column.ofBigint("relation_oid", row -> row.relation().oid()),
+                Column.ofText("schema_name", row -> row.relation().schema().name()),
+                Column.ofText("table_name", row -> row.relation().name()),
+                Column.ofText("name", row -> row.policy().name()),
+                Column.ofBoolean("permissive", row -> row.policy().isPermissive()),
+                Column.ofText("command", row -> Objects.toString(row.policy().command(), "ALL")),
+                Column.ofText("roles", row -> ArrayText.format(row.policy().roleNames())),
+                Column.ofText("role_oids", CatalogTables::formatRoleIds),
+                Column.ofText("using_condition", row -> findText(row.policy().using())),
+                Column.ofText("check_condition", row -> findText(row.policy().check())))),
+        new SystemTable<>(
+            "system.column_privileges",
+            this::listColumnGrants,
+            List.of(
+                Column.ofBigint("relation_oid", row -> row.column().relation().oid()),
+                Column.ofText("schema_name", row -> row.column().relation().schema().name()),
+                Column.ofText("table_name", row -> row.column().relation().name()),
+                Column.ofText("column_name", row -> row.column().field().name()),
+                Column.ofText("grantee", ColumnGrantRow::granteeName),
+                Column.ofText("privilege", ColumnGrantRow::privilege))),
         new SystemTable<>(
             "system.columns",
             this::listColumns,
@@ -182,7 +233,10 @@ final class CatalogTables {
                     "type_modifier", row -> PostgresType.getModifier(row.field().type())),
                 Column.ofBoolean("nullable", row -> row.field().nullable()),
                 Column.ofText("default_expression", row -> row.field().defaultExpression()),
-                Column.ofText("comment", ColumnRow::findComment))),
+                Column.ofText("comment", ColumnRow::findComment),
+                Column.ofText(
+                    "access_list",
+                    row -> row.relation().ownership().formatColumnList(row.getGrants())))),
         new SystemTable<>(
             "system.index_columns",
             this::listIndexColumns,
@@ -303,7 +357,8 @@ final class CatalogTables {
                                   : 0,
                               Ownership.of(object, schemaName, user),
                               schemaName.equals(visibleSchemas.get(name)),
-                              getComments(session, object)));
+                              getComments(session, object),
+                              user.getAccess()));
                     }));
     return rows;
   }
@@ -325,6 +380,56 @@ final class CatalogTables {
           };
       for (int index = 0; index < fields.size(); index++) {
         rows.add(new ColumnRow(relation, index + 1, fields.get(index)));
+      }
+    }
+    return rows;
+  }
+
+  private List<PolicyRow> listPolicies(SessionView session) {
+    Set<Long> usedOids = new HashSet<>();
+    return listRelations(session).stream()
+        .flatMap(
+            relation ->
+                relation.getRowSecurity().policies().stream()
+                    .map(
+                        policy ->
+                            new PolicyRow(
+                                relation,
+                                policy,
+                                allocateOid(relation.oid() + "." + policy.name(), usedOids))))
+        .toList();
+  }
+
+  /** PUBLIC has the OID 0. */
+  private static String formatRoleIds(PolicyRow row) {
+    return ArrayText.format(
+        row.policy().roleNames().stream()
+            .map(
+                name ->
+                    name.equals(Role.PUBLIC)
+                        ? "0"
+                        : Long.toString(row.relation().access().getRole(name).id()))
+            .toList());
+  }
+
+  private static @Nullable String findText(RowPolicy.@Nullable Condition condition) {
+    return condition == null ? null : condition.text().queryText();
+  }
+
+  private List<ColumnGrantRow> listColumnGrants(SessionView session) {
+    List<ColumnGrantRow> rows = new ArrayList<>();
+    for (RelationRow relation : listRelations(session)) {
+      if (relation.relation() instanceof Catalog.Table(TableDefinition table)) {
+        for (int index = 0; index < table.fields().size(); index++) {
+          ColumnRow column = new ColumnRow(relation, index + 1, table.fields().get(index));
+          column
+              .getGrants()
+              .grants()
+              .forEach(
+                  (name, held) ->
+                      held.forEach(
+                          privilege -> rows.add(new ColumnGrantRow(column, name, privilege))));
+        }
       }
     }
     return rows;

@@ -5,6 +5,8 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.wharf.coordinator.workload.AdmissionLimits;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.server.ldap.LdapConfiguration;
+import io.wharf.server.ldap.LdapDirectory;
 import io.wharf.server.protocol.ServerOptions;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -46,6 +48,8 @@ final class ClientOptions {
       paramLabel = "FILE",
       description = "The certificate's private key, in PKCS #8 PEM.")
   Optional<Path> keyFile = Optional.empty();
+
+  Optional<Path> ldapFile = Optional.empty();
 
   @Option(
       names = "--max-connections",
@@ -97,6 +101,19 @@ final class ClientOptions {
         ignoresStoredPassword,
         createTlsContext(),
         maxConnections);
+  }
+
+  /** Returns null if LDAP is not configured. */
+  @Nullable LdapDirectory openDirectory() throws IOException {
+    if (ldapFile.isEmpty()) {
+      return null;
+    }
+    if (certificateFile.isEmpty()) {
+      throw new WharfException(
+          SqlState.CONFIG_FILE_ERROR,
+          "--ldap-file needs --tls-certificate, because clients then send their passwords");
+    }
+    return new LdapDirectory(LdapConfiguration.read(ldapFile.get()));
   }
 
   /** Returns null if TLS is not configured. */

@@ -10,6 +10,7 @@ import io.wharf.iceberg.RestCatalog;
 import io.wharf.server.http.HttpReply;
 import io.wharf.server.http.HttpServer;
 import io.wharf.server.http.Route;
+import io.wharf.server.ldap.LdapDirectory;
 import io.wharf.server.monitoring.MonitoringRoutes;
 import io.wharf.server.protocol.PostgresServer;
 import io.wharf.server.protocol.ServerOptions;
@@ -77,6 +78,7 @@ final class CoordinatorCommand extends NodeCommand {
           address);
     }
     ServerOptions serverOptions = clientOptions.toServerOptions(port);
+    LdapDirectory directory = clientOptions.openDirectory();
     AdmissionLimits admissionLimits = clientOptions.toAdmissionLimits();
     NodeConfiguration configuration = createConfiguration(DEFAULT_CACHE_PERCENT);
     if (onlyChecks) {
@@ -95,11 +97,12 @@ final class CoordinatorCommand extends NodeCommand {
                     new IcebergImporter(),
                     admissionLimits));
     // /ready must not answer before the SQL port does.
-    PostgresServer server = new PostgresServer(serverOptions, coordinator);
+    PostgresServer server = new PostgresServer(serverOptions, coordinator, directory);
     HttpServer httpServer =
         new HttpServer(
             clientOptions.toServerOptions(httpPort.orElse(port + HTTP_PORT_OFFSET)),
             coordinator,
+            directory,
             listRoutes(coordinator));
     coordinator.getHistoryMaintenance().start();
     LOG.info("coordinator {} accepts clients on {}:{}", address, clientOptions.host, port);

@@ -76,11 +76,15 @@ final class HttpRouter {
           authenticator.authenticate(
               new Authenticator.Client(
                   credentials.user(), clientAddress, true, !credentials.password().isEmpty()),
-              verifier -> PasswordChecker.checkPassword(verifier, credentials.password()));
+              verifier -> PasswordChecker.checkPassword(verifier, credentials.password()),
+              credentials::password);
     } catch (RejectedExecutionException _) {
       return HttpReply.ofText(
           503, "too many logins with a high SCRAM iteration count are waiting: retry later");
     } catch (WharfException e) {
+      if (!e.getSqlState().getCode().startsWith("28")) {
+        return HttpReply.ofText(503, String.valueOf(e.getMessage()));
+      }
       if (!credentials.password().isEmpty()) {
         LOGGER.warn("HTTP authentication failed with SQLSTATE {}", e.getSqlState().getCode());
       }

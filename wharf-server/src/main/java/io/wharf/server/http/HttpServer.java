@@ -18,6 +18,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.wharf.coordinator.client.LoginService;
+import io.wharf.server.ldap.LdapDirectory;
 import io.wharf.server.protocol.Authenticator;
 import io.wharf.server.protocol.ServerOptions;
 import io.wharf.server.protocol.SocketListener;
@@ -42,8 +43,17 @@ public final class HttpServer implements AutoCloseable {
 
   /** Starts to accept requests. The first matching route handles each. */
   public HttpServer(ServerOptions options, LoginService logins, List<Route> routes) {
+    this(options, logins, null, routes);
+  }
+
+  /** Starts to accept requests. {@code directory} is null without LDAP. */
+  public HttpServer(
+      ServerOptions options,
+      LoginService logins,
+      @Nullable LdapDirectory directory,
+      List<Route> routes) {
     this.options = options;
-    router = new HttpRouter(new Authenticator(options, logins), routes);
+    router = new HttpRouter(new Authenticator(options, logins, directory), routes);
     socketPermits = new Semaphore(options.maxConnections());
     listener = new SocketListener("http-io", 1, options.bindAddress(), this::acceptClient);
   }

@@ -7,6 +7,8 @@ import io.wharf.coordinator.access.ScramVerifier;
 import io.wharf.coordinator.client.LoginService;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.schema.RoleAttribute;
+import io.wharf.server.ldap.LdapDirectory;
 import io.wharf.table.model.Role;
 import java.net.InetSocketAddress;
 import java.security.MessageDigest;
@@ -14,6 +16,7 @@ import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A role with a password must prove it. The built-in administrator has the configured one until
  * it stores another. Any other role is trusted if no password is configured, which is possible only
- * on loopback, and refused otherwise.
+ * on loopback, and refused otherwise. A role with the attribute LDAP is never trusted. The
+ * directory checks it, and also every name that has no role.
  */
 public final class Authenticator {
   /**
@@ -39,7 +43,15 @@ public final class Authenticator {
   /** Null if no password is configured. */
   private final @Nullable ScramVerifier configuredVerifier;
 
-  public Authenticator(ServerOptions options, LoginService logins) {
+  /** Null unless a directory is configured. */
+  private final @Nullable LdapLogins ldapLogins;
+
+  public Authenticator(
+      ServerOptions options, LoginService logins, @Nullable LdapDirectory directory) {
+    if (directory != null && options.tlsContext() == null) {
+      throw new IllegalArgumentException("LDAP passwords need TLS");
+    }
+    this.ldapLogins = directory == null ? null : new LdapLogins(directory, logins);
     this.logins = logins;
     this.ignoresStoredPassword = options.ignoresStoredPassword();
     this.configuredVerifier =
@@ -60,51 +72,77 @@ public final class Authenticator {
    * Returns the role of {@code client}, or throws 28P01 or 28000.
    *
    * @param passwordCheck returns whether the client knows the password of a verifier
+   * @param passwordReader asks the client for the password itself
    */
-  public Role authenticate(Client client, Predicate<ScramVerifier> passwordCheck) {
+  public Role authenticate(
+      Client client, Predicate<ScramVerifier> passwordCheck, Supplier<String> passwordReader) {
     Role role = logins.findRole(client.user());
+    LoginService.Method method = chooseMethod(role);
     try {
-      Role proven = checkLogin(client.user(), role, passwordCheck);
-      recordLogin(client, role, null);
-      return proven;
+      if (method == LoginService.Method.LDAP) {
+        role = checkDirectory(client, role, passwordReader);
+      } else if (method != LoginService.Method.TRUST) {
+        checkPassword(client.user(), role, passwordCheck);
+      }
+      if (role == null || !role.canLogin()) {
+        throw WharfException.format(
+            SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+            "role \"%s\" %s",
+            client.user(),
+            role == null ? "does not exist" : "is not permitted to log in");
+      }
     } catch (WharfException e) {
       if (client.isAttempt() && e.getSqlState().getCode().startsWith("28")) {
-        recordLogin(client, role, e.getSqlState());
+        logins.recordLogin(
+            new LoginService.Login(
+                role, client.address(), client.isHttp(), method, e.getSqlState()));
       }
       throw e;
     }
-  }
-
-  private void recordLogin(Client client, @Nullable Role role, @Nullable SqlState failure) {
-    LoginService.Method method = LoginService.Method.PASSWORD;
-    if (trustsClients() && (role == null || findVerifier(role) == null)) {
-      method = LoginService.Method.TRUST;
-    } else if (role != null && isOverridden(role)) {
-      method = LoginService.Method.PASSWORD_OVERRIDE;
-    }
     logins.recordLogin(
-        new LoginService.Login(role, client.address(), client.isHttp(), method, failure));
+        new LoginService.Login(role, client.address(), client.isHttp(), method, null));
+    return role;
   }
 
-  private Role checkLogin(
-      String user, @Nullable Role role, Predicate<ScramVerifier> passwordCheck) {
-    ScramVerifier verifier = role == null ? null : findVerifier(role);
-    if (verifier != null || !trustsClients()) {
-      // The exchange runs for a missing role too, so that a client cannot tell which ones exist.
-      boolean isProven = passwordCheck.test(verifier != null ? verifier : createMockVerifier(user));
-      if (!isProven || role == null || verifier == null || hasExpiredPassword(role)) {
-        throw WharfException.format(
-            SqlState.INVALID_PASSWORD, "password authentication failed for user \"%s\"", user);
-      }
+  static WharfException createPasswordError(String user) {
+    return WharfException.format(
+        SqlState.INVALID_PASSWORD, "password authentication failed for user \"%s\"", user);
+  }
+
+  private LoginService.Method chooseMethod(@Nullable Role role) {
+    if (role == null ? ldapLogins != null : role.attributes().contains(RoleAttribute.LDAP)) {
+      return LoginService.Method.LDAP;
     }
-    if (role == null || !role.canLogin()) {
+    if (trustsClients() && (role == null || findVerifier(role) == null)) {
+      return LoginService.Method.TRUST;
+    }
+    return role != null && isOverridden(role)
+        ? LoginService.Method.PASSWORD_OVERRIDE
+        : LoginService.Method.PASSWORD;
+  }
+
+  private Role checkDirectory(Client client, @Nullable Role role, Supplier<String> passwordReader) {
+    if (ldapLogins == null) {
       throw WharfException.format(
           SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
-          "role \"%s\" %s",
-          user,
-          role == null ? "does not exist" : "is not permitted to log in");
+          "role \"%s\" logs in through LDAP, and this coordinator has no --ldap-file",
+          client.user());
     }
-    return role;
+    Role proven = ldapLogins.authenticate(client, role, passwordReader.get());
+    if (hasExpiredPassword(proven)) {
+      throw createPasswordError(client.user());
+    }
+    return proven;
+  }
+
+  /** The exchange runs for a missing role too, so that a client cannot tell which ones exist. */
+  private void checkPassword(
+      String user, @Nullable Role role, Predicate<ScramVerifier> passwordCheck) {
+    ScramVerifier verifier = role == null ? null : findVerifier(role);
+    boolean isProven = passwordCheck.test(verifier != null ? verifier : createMockVerifier(user));
+    if (!isProven || role == null || verifier == null || hasExpiredPassword(role)) {
+      throw createPasswordError(user);
+    }
   }
 
   private @Nullable ScramVerifier findVerifier(Role role) {

@@ -21,6 +21,7 @@ final class ClientConnection {
   private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
   private static final int PROTOCOL_VERSION = 3 << 16;
   private static final int STARTUP_TIMEOUT_SECONDS = 60;
+  private static final int CLEARTEXT_PASSWORD = 3;
 
   private final Channel channel;
   private final FrameDecoder decoder;
@@ -126,7 +127,8 @@ final class ClientConnection {
     Role role =
         authenticator.authenticate(
             new Authenticator.Client(user, Authenticator.getClientAddress(channel), false, true),
-            verifier -> ScramAuthenticator.runExchange(verifier, queue::take, writer));
+            verifier -> ScramAuthenticator.runExchange(verifier, queue::take, writer),
+            this::readPassword);
     memory.setUser(user);
     decoder.markAuthenticated();
     startupTimeout.cancel(false);
@@ -137,6 +139,18 @@ final class ClientConnection {
     } finally {
       sessionLimit.releasePermit();
     }
+  }
+
+  private String readPassword() {
+    writer.writeAuthentication(CLEARTEXT_PASSWORD, "");
+    writer.flush();
+    FrontendMessage response = queue.take();
+    if (response.getType() != 'p') {
+      throw new WharfException(SqlState.PROTOCOL_VIOLATION, "expected a password message");
+    }
+    String password = response.readString();
+    response.requireEnd();
+    return password;
   }
 
   private void runSession(String user, Map<String, String> parameters) {

@@ -2,8 +2,10 @@ package io.wharf.server.protocol;
 
 import io.netty.channel.Channel;
 import io.wharf.coordinator.client.SessionService;
+import io.wharf.server.ldap.LdapDirectory;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 
 /** Accepts clients, and runs each on a virtual thread. */
 public final class PostgresServer implements AutoCloseable {
@@ -21,12 +23,18 @@ public final class PostgresServer implements AutoCloseable {
   private final Semaphore socketPermits;
   private final SocketListener listener;
 
-  /** Starts to accept clients. */
+  /** Starts to accept clients, without LDAP. */
   public PostgresServer(ServerOptions options, SessionService sessions) {
+    this(options, sessions, null);
+  }
+
+  /** Starts to accept clients. {@code directory} is null without LDAP. */
+  public PostgresServer(
+      ServerOptions options, SessionService sessions, @Nullable LdapDirectory directory) {
     this.options = options;
     this.sessions = sessions;
     sessionLimit = new SessionLimit(options.maxConnections());
-    authenticator = new Authenticator(options, sessions);
+    authenticator = new Authenticator(options, sessions, directory);
     socketPermits = new Semaphore(options.maxConnections() + SPARE_SOCKET_COUNT);
     listener =
         new SocketListener(

@@ -74,7 +74,9 @@ class HttpServerTest {
             Long.MAX_VALUE,
             -1,
             Set.of(),
-            Map.of());
+            Map.of(),
+            Set.of(),
+            Set.of());
     String login =
         "Authorization: Basic " + Base64.getEncoder().encodeToString("eve:x".getBytes(UTF_8));
     try (HttpServer server =

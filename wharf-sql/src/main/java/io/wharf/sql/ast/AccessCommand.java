@@ -1,7 +1,9 @@
 package io.wharf.sql.ast;
 
 import io.wharf.schema.Privilege;
+import io.wharf.schema.RoleAttribute;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -20,13 +22,16 @@ public sealed interface AccessCommand extends Statement {
     }
   }
 
-  /** The options of CREATE ROLE or ALTER ROLE. Each is null unless the statement names it. */
+  /**
+   * The options of CREATE ROLE or ALTER ROLE. Each is null or absent unless the statement names it.
+   */
   record RoleOptions(
       @Nullable Boolean isAdministrator,
       @Nullable Boolean canLogin,
       @Nullable Password password,
       @Nullable String validUntil,
-      @Nullable Integer connectionLimit) {}
+      @Nullable Integer connectionLimit,
+      Map<RoleAttribute, Boolean> attributes) {}
 
   /** A statement with the options of one role. */
   sealed interface RoleDefinition extends AccessCommand {
@@ -74,8 +79,15 @@ public sealed interface AccessCommand extends Statement {
     }
   }
 
-  /** GRANT or REVOKE of roles. */
-  record GrantRoles(boolean isGranted, List<String> groupNames, List<String> memberNames)
+  /**
+   * GRANT or REVOKE of roles. {@code namesAdminOption} stands for WITH ADMIN OPTION or ADMIN OPTION
+   * FOR.
+   */
+  record GrantRoles(
+      boolean isGranted,
+      List<String> groupNames,
+      List<String> memberNames,
+      boolean namesAdminOption)
       implements AccessCommand {
     @Override
     public String commandTag() {
@@ -86,10 +98,14 @@ public sealed interface AccessCommand extends Statement {
   /**
    * GRANT, REVOKE or ALTER DEFAULT PRIVILEGES.
    *
-   * @param privileges empty for ALL
+   * @param privileges those on whole objects: empty for ALL, and null if each has a column list
    */
   record GrantPrivileges(
-      boolean isGranted, Set<Privilege> privileges, Target target, List<String> granteeNames)
+      boolean isGranted,
+      @Nullable Set<Privilege> privileges,
+      List<ColumnPrivileges> columnPrivileges,
+      Target target,
+      List<String> granteeNames)
       implements AccessCommand {
     @Override
     public String commandTag() {
@@ -97,6 +113,58 @@ public sealed interface AccessCommand extends Statement {
         return "ALTER DEFAULT PRIVILEGES";
       }
       return isGranted ? "GRANT" : "REVOKE";
+    }
+  }
+
+  /** Privileges with a column list. {@code privileges} is empty for ALL. */
+  record ColumnPrivileges(Set<Privilege> privileges, List<String> columnNames) {}
+
+  /** A statement on the row policies of one table. */
+  sealed interface OnPolicies extends AccessCommand {
+    Relations table();
+  }
+
+  /** ALTER TABLE with ROW LEVEL SECURITY. Each flag is null unless the statement names it. */
+  record SetRowSecurity(Relations table, @Nullable Boolean isEnabled, @Nullable Boolean isForced)
+      implements OnPolicies {
+    @Override
+    public String commandTag() {
+      return "ALTER TABLE";
+    }
+  }
+
+  /** The clauses TO, USING and WITH CHECK. Each is null unless the statement has it. */
+  record PolicyClauses(
+      @Nullable List<String> roleNames, @Nullable String usingText, @Nullable String checkText) {}
+
+  /** CREATE POLICY. {@code command} is null for ALL. */
+  record CreatePolicy(
+      String name,
+      Relations table,
+      boolean isPermissive,
+      @Nullable Privilege command,
+      PolicyClauses clauses)
+      implements OnPolicies {
+    @Override
+    public String commandTag() {
+      return "CREATE POLICY";
+    }
+  }
+
+  /** ALTER POLICY. {@code newName} is null without RENAME TO. */
+  record AlterPolicy(String name, Relations table, @Nullable String newName, PolicyClauses clauses)
+      implements OnPolicies {
+    @Override
+    public String commandTag() {
+      return "ALTER POLICY";
+    }
+  }
+
+  /** DROP POLICY. Its IF EXISTS is that of {@code table}. */
+  record DropPolicy(String name, Relations table) implements OnPolicies {
+    @Override
+    public String commandTag() {
+      return "DROP POLICY";
     }
   }
 

@@ -1,25 +1,48 @@
 package io.wharf.sql.binder;
 
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.schema.Field;
 import io.wharf.schema.Privilege;
+import io.wharf.schema.RowPolicy;
 import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TableKeys;
 import io.wharf.schema.ViewDefinition;
 import io.wharf.sql.ast.DataChange;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Variable;
+import io.wharf.type.Type;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks the privileges on the tables and views that one statement's text names. The scans that the
  * binder adds by itself, such as those of key checks, need none. Not thread-safe.
+ *
+ * <p>Invariant: a role under row policies passes only {@link #restrictRead}, {@link #requireChange}
+ * and {@link #requireCopy}, each of which puts them into the plan. All else refuses that role.
  */
 final class AccessChecker {
-  private final Map<Expression, TableDefinition> targetsByColumn = new HashMap<>();
+  private record Guard(TableDefinition table, Field field) {}
+
+  private record PolicyUse(AccessPolicy role, long tableId) {}
+
+  private final Map<Expression, Guard> guardsByColumn = new HashMap<>();
+
+  /** The policies that are being bound. */
+  private final Set<PolicyUse> expansions = new HashSet<>();
+
   private final AccessPolicy userPolicy;
   private AccessPolicy policy;
   private int hiddenReadCount;
+  private @Nullable RowPolicies targetPolicies;
+  private boolean readsTarget;
 
   AccessChecker(AccessPolicy policy) {
     this.userPolicy = policy;
@@ -36,7 +59,7 @@ final class AccessChecker {
     }
   }
 
-  /** Requires SELECT on {@code table}, which a FROM entry reads. */
+  /** Requires SELECT on all columns and rows of {@code table}. */
   void requireRead(TableDefinition table) {
     require(table, Privilege.SELECT);
     hiddenReadCount += userPolicy.canSelect(table) ? 0 : 1;
@@ -47,38 +70,153 @@ final class AccessChecker {
     return hiddenReadCount;
   }
 
-  /** A MERGE needs the privilege of each clause, whether or not a row reaches it. */
-  void requireChange(TableDefinition table, DataChange change) {
-    switch (change) {
-      case DataChange.Insert insert -> {
-        require(table, Privilege.INSERT);
-        DataChange.OnConflict clause = insert.onConflict();
-        if (clause != null && clause.updatesRow()) {
-          require(table, Privilege.UPDATE);
-        }
-        if (clause != null && clause.hasTarget()) {
-          require(table, Privilege.SELECT);
-        }
+  /**
+   * Requires SELECT on a column of {@code table}, and returns what the role may see of {@code
+   * relation}, whose plan's first outputs are the table's fields. It has only the rows that the
+   * policies admit. A forbidden column is replaced by a placeholder, which fails when it is used.
+   */
+  BoundQuery restrictRead(TableDefinition table, BoundQuery relation, BindState state) {
+    if (policy.canSelect(table)) {
+      requireRead(table);
+      return relation;
+    }
+    requireSomeColumn(table, Privilege.SELECT);
+    hiddenReadCount += userPolicy.canSelect(table) ? 0 : 1;
+    List<Variable> row = relation.plan().outputs().subList(0, table.fields().size());
+    Map<Expression, Expression> placeholders = new HashMap<>();
+    for (int index = 0; index < row.size(); index++) {
+      Field field = table.fields().get(index);
+      if (policy.hasGrant(table, Privilege.SELECT, field)) {
+        policy.requireGrant(table, Privilege.SELECT, field);
+      } else {
+        placeholders.put(
+            row.get(index),
+            new Expression.Fail(
+                SqlState.INSUFFICIENT_PRIVILEGE,
+                "permission denied for column %s of table %s".formatted(field.name(), table.name()),
+                Type.UNKNOWN));
       }
-      case DataChange.Update _ -> require(table, Privilege.UPDATE);
-      case DataChange.Delete _ -> require(table, Privilege.DELETE);
-      case DataChange.Merge merge ->
-          merge.clauses().forEach(clause -> require(table, getPrivilege(clause.action())));
+    }
+    RowPolicies policies = findPolicies(table, state);
+    return new BoundQuery(
+        policies == null
+            ? relation.plan()
+            : policies.filterRows(relation.plan(), row, List.of(Privilege.SELECT)),
+        Lists.mapAll(
+            relation.columns(),
+            column ->
+                new NamedValue(
+                    column.name(), placeholders.getOrDefault(column.value(), column.value()))));
+  }
+
+  /**
+   * Starts the checks of a statement that changes {@code table}. A MERGE needs the privilege of
+   * each clause, whether or not a row reaches it. {@link #requireColumns} checks the assigned
+   * columns.
+   */
+  void requireChange(TableDefinition table, DataChange change, BindState state) {
+    List<Privilege> privileges =
+        switch (change) {
+          case DataChange.Insert insert ->
+              insert.onConflict() != null && insert.onConflict().updatesRow()
+                  ? List.of(Privilege.INSERT, Privilege.UPDATE)
+                  : List.of(Privilege.INSERT);
+          case DataChange.Update _ -> List.of(Privilege.UPDATE);
+          case DataChange.Delete _ -> List.of(Privilege.DELETE);
+          case DataChange.Merge merge ->
+              Lists.mapAll(merge.clauses(), clause -> getPrivilege(clause.action()));
+        };
+    privileges.forEach(privilege -> requireSomeColumn(table, privilege));
+    targetPolicies = findPolicies(table, state);
+    readsTarget = privileges.contains(Privilege.SELECT) || !change.returning().isEmpty();
+    if (change instanceof DataChange.Insert insert
+        && insert.onConflict() != null
+        && insert.onConflict().hasTarget()) {
+      requireColumns(table, Privilege.SELECT, TableKeys.getUniqueKey(table));
+      readsTarget = true;
     }
   }
 
-  /** Declares columns of a statement's target, which need SELECT only if the statement uses one. */
-  void guardColumns(TableDefinition target, List<? extends Expression> columns) {
-    columns.forEach(column -> targetsByColumn.put(column, target));
+  /** Starts the checks of a COPY into {@code fields}. */
+  void requireCopy(TableDefinition table, List<Field> fields, BindState state) {
+    requireColumns(table, Privilege.INSERT, fields);
+    targetPolicies = findPolicies(table, state);
+  }
+
+  /** Requires {@code privilege} on {@code fields}, whatever the row policies are. */
+  void requireColumns(TableDefinition table, Privilege privilege, List<Field> fields) {
+    if (policy.hasGrant(table, privilege, null)) {
+      policy.requireGrant(table, privilege, null);
+    } else {
+      fields.forEach(field -> policy.requireGrant(table, privilege, field));
+    }
+  }
+
+  /** Returns null unless row policies restrict the statement's changes. */
+  @Nullable RowPolicies findTargetPolicies() {
+    return targetPolicies;
+  }
+
+  /** Returns whether the text that has been bound uses a column of the target, or has RETURNING. */
+  boolean readsTarget() {
+    return readsTarget;
+  }
+
+  /**
+   * Declares a row of a statement's target, whose columns need SELECT only if the statement uses
+   * them.
+   */
+  void guardColumns(TableDefinition target, List<? extends Expression> row) {
+    for (int index = 0; index < target.fields().size(); index++) {
+      guardsByColumn.put(row.get(index), new Guard(target, target.fields().get(index)));
+    }
   }
 
   /** Returns {@code column}, which the statement's text refers to. */
   Expression checkColumn(Expression column) {
-    TableDefinition target = column instanceof Variable ? targetsByColumn.get(column) : null;
-    if (target != null) {
-      require(target, Privilege.SELECT);
+    Guard guard = column instanceof Variable ? guardsByColumn.get(column) : null;
+    if (guard != null && expansions.isEmpty()) {
+      requireColumns(guard.table(), Privilege.SELECT, List.of(guard.field()));
+      readsTarget = true;
     }
     return column;
+  }
+
+  /** Runs {@code binder} on a policy of {@code table}, whose own columns need no privilege. */
+  <T> T bindInPolicy(TableDefinition table, Supplier<T> binder) {
+    PolicyUse expansion = new PolicyUse(policy, table.id());
+    if (!expansions.add(expansion)) {
+      throw WharfException.format(
+          SqlState.INVALID_OBJECT_DEFINITION,
+          "infinite recursion detected in policy for relation \"%s\"",
+          table.name());
+    }
+    try {
+      return binder.get();
+    } finally {
+      expansions.remove(expansion);
+    }
+  }
+
+  private @Nullable RowPolicies findPolicies(TableDefinition table, BindState state) {
+    List<RowPolicy> policies = policy.findRowPolicies(table);
+    return policies == null ? null : new RowPolicies(table, policies, state);
+  }
+
+  /**
+   * Requires {@code privilege} on the table or on one of its columns, whatever the row policies
+   * are.
+   */
+  void requireSomeColumn(TableDefinition table, Privilege privilege) {
+    policy.requireGrant(
+        table,
+        privilege,
+        policy.hasGrant(table, privilege, null)
+            ? null
+            : table.fields().stream()
+                .filter(field -> policy.hasGrant(table, privilege, field))
+                .findFirst()
+                .orElse(null));
   }
 
   /** Requires SELECT on {@code view}, and runs {@code binder} with its owner's privileges. */

@@ -15,6 +15,7 @@ final class AccessCommandBinder {
         switch (command) {
           case AccessCommand.GrantPrivileges grant -> resolveTarget(grant.target(), state);
           case AccessCommand.SetOwner change -> resolveTarget(change.target(), state);
+          case AccessCommand.OnPolicies change -> resolveTarget(change.table(), state);
           case AccessCommand.RoleDefinition _,
               AccessCommand.SetRoleSetting _,
               AccessCommand.DropRoles _,

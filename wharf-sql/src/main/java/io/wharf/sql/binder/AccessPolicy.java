@@ -1,8 +1,12 @@
 package io.wharf.sql.binder;
 
+import io.wharf.schema.Field;
 import io.wharf.schema.Privilege;
+import io.wharf.schema.RowPolicy;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.ViewDefinition;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Decides which rows one role may read and change. A refusal is an error with SQLSTATE 42501. */
 public interface AccessPolicy {
@@ -15,6 +19,21 @@ public interface AccessPolicy {
         @Override
         public boolean canSelect(TableDefinition table) {
           return true;
+        }
+
+        @Override
+        public void requireGrant(
+            TableDefinition table, Privilege privilege, @Nullable Field column) {}
+
+        @Override
+        public boolean hasGrant(
+            TableDefinition table, Privilege privilege, @Nullable Field column) {
+          return true;
+        }
+
+        @Override
+        public @Nullable List<RowPolicy> findRowPolicies(TableDefinition table) {
+          return null;
         }
 
         @Override
@@ -31,9 +50,30 @@ public interface AccessPolicy {
         }
       };
 
+  /**
+   * Requires {@code privilege} on all columns and rows, so it refuses a role under row policies.
+   */
   void requirePrivilege(TableDefinition table, Privilege privilege);
 
-  /** Returns whether the role may see the rows of {@code table}, and statistics about them. */
+  /**
+   * Requires {@code privilege} on {@code column}, or on the table if that is null. The caller must
+   * apply the {@link #findRowPolicies row policies}.
+   */
+  void requireGrant(TableDefinition table, Privilege privilege, @Nullable Field column);
+
+  /** Returns whether {@link #requireGrant} would succeed. */
+  boolean hasGrant(TableDefinition table, Privilege privilege, @Nullable Field column);
+
+  /**
+   * Returns the policies that apply to the role now, in every version of the table, or null if it
+   * is exempt.
+   */
+  @Nullable List<RowPolicy> findRowPolicies(TableDefinition table);
+
+  /**
+   * Returns whether the role may see all columns and rows of {@code table}, and statistics about
+   * them.
+   */
   boolean canSelect(TableDefinition table);
 
   /**

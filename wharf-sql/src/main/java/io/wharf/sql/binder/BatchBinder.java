@@ -72,7 +72,7 @@ public final class BatchBinder {
     outer = Scope.createRoot(state);
     table = state.getRelations().resolveTable(statement.target().name());
     columns = new TargetColumns(table, state);
-    state.getAccess().requireChange(table, statement);
+    state.getAccess().requireChange(table, statement, state);
     List<Variable> parameterColumns =
         Lists.mapAll(parameters.types(), type -> state.allocateVariable("parameter", type));
     state.getParameters().replaceWithColumns(parameterColumns);
@@ -121,6 +121,10 @@ public final class BatchBinder {
   }
 
   private @Nullable BoundBatch bindStatement() {
+    // An execution that a later one overwrites would escape its check.
+    if (state.getAccess().findTargetPolicies() != null) {
+      return null;
+    }
     return switch (statement) {
       case DataChange.Insert insert -> bindInsert(insert);
       case DataChange.Update update ->

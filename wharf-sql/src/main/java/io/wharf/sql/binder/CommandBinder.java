@@ -89,6 +89,7 @@ final class CommandBinder {
     TableDefinition table = state.getRelations().resolveTable(copy.table());
     TargetColumns columns = new TargetColumns(table, state);
     List<Field> fields = columns.resolveFields(copy.columnNames());
+    state.getAccess().requireCopy(table, fields, state);
     boolean distributed = copy.location() != null;
     PlanNode input =
         RelationBinder.createExternalInput(

@@ -3,6 +3,7 @@ package io.wharf.sql.binder;
 import static io.wharf.sql.optimizer.Plans.containsVolatileCall;
 
 import io.wharf.schema.Field;
+import io.wharf.schema.Privilege;
 import io.wharf.schema.TableDefinition;
 import io.wharf.sql.ast.DataChange;
 import io.wharf.sql.ast.Expr;
@@ -37,7 +38,7 @@ final class DataChangeBinder {
     this.outer = QueryBinder.bindWithClause(statement.with(), Scope.createRoot(state));
     this.table = state.getRelations().resolveTable(statement.target().name());
     this.columns = new TargetColumns(table, state);
-    state.getAccess().requireChange(table, statement);
+    state.getAccess().requireChange(table, statement, state);
   }
 
   BoundStatement bind() {
@@ -120,10 +121,13 @@ final class DataChangeBinder {
     Expression condition = outer.createChild(names, Clause.WHERE).bindCondition(where, "WHERE");
     List<Expression> row =
         columns.bindAssignments(assignments, target.row(), outer.createChild(names, Clause.UPDATE));
+    PlanNode targetRows =
+        target.selectRows(
+            List.of(operation == RowOperation.UPDATE ? Privilege.UPDATE : Privilege.DELETE), state);
     PlanNode matches = PlanBuilders.createFilter(source.plan(), condition, state);
     PlanNode plan;
     if (from.isEmpty()) {
-      plan = PlanBuilders.createFilter(target.scan(), condition, state);
+      plan = PlanBuilders.createFilter(targetRows, condition, state);
     } else if (statement.returning().isEmpty()
         && !mayUseSource(row, source.namespace())
         && !containsVolatileCall(matches)) {
@@ -132,11 +136,11 @@ final class DataChangeBinder {
 
       plan =
           new PlanNode.Filter(
-              target.scan(),
+              targetRows,
               new Expression.Subquery(Expression.SubqueryKind.EXISTS, matches, null, Type.BOOLEAN));
     } else {
       PlanNode product =
-          PlanBuilders.createJoin(JoinKind.INNER, target.scan(), source.plan(), Expression.TRUE);
+          PlanBuilders.createJoin(JoinKind.INNER, targetRows, source.plan(), Expression.TRUE);
       plan =
           PlanBuilders.keepFirstRows(
               PlanBuilders.createFilter(product, condition, state),

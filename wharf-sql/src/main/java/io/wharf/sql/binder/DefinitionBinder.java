@@ -121,7 +121,7 @@ final class DefinitionBinder {
       return new BoundStatement.NoOperation("CREATE TABLE");
     }
     TableDefinition source = relations.resolveTableOrStoredView(create.source());
-    state.getAccess().require(source, Privilege.SELECT);
+    state.getAccess().requireColumns(source, Privilege.SELECT, source.fields());
     for (Field field : source.fields()) {
       definition.addColumn(field.name(), field.type(), field.nullable());
       if (create.copiesDefaults()) {

@@ -60,7 +60,7 @@ final class HistoryBinder {
         instanceof Catalog.Table(TableDefinition table))) {
       throw WharfException.format(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a table", name);
     }
-    state.getAccess().requireRead(table);
+    state.getAccess().requireSomeColumn(table, Privilege.SELECT);
     Catalog.Relation earlier =
         state
             .getContext()
@@ -83,9 +83,14 @@ final class HistoryBinder {
     PlanNode added =
         describeChanges(table, comparison.selectAddedRows(), "insert", "update_postimage", state);
     List<Variable> outputs = state.copyVariables(added.outputs());
-    return new BoundQuery(
-        new PlanNode.UnionAll(List.of(removed, added), outputs),
-        Lists.mapAll(outputs, output -> new NamedValue(output.name(), output)));
+    return state
+        .getAccess()
+        .restrictRead(
+            table,
+            new BoundQuery(
+                new PlanNode.UnionAll(List.of(removed, added), outputs),
+                Lists.mapAll(outputs, output -> new NamedValue(output.name(), output))),
+            state);
   }
 
   /**

@@ -60,8 +60,10 @@ final class MergeBinder {
     List<BoundClause> clauses = Lists.mapAll(merge.clauses(), this::bindClause);
     MergeBuilder.Result result =
         new MergeBuilder(table, target, source.plan(), !merge.returning().isEmpty(), state)
-            .build(condition, clauses, UnaryOperator.identity());
+            .build(
+                target.selectRows(List.of(), state), condition, clauses, UnaryOperator.identity());
     ModificationBuilder builder = result.modification();
+    builder.declareMerge(!merge.returning().isEmpty());
     clauses.stream()
         .filter(clause -> clause.operation() == RowOperation.UPDATE)
         .forEach(clause -> builder.declareUpdate(target.row(), clause.row()));

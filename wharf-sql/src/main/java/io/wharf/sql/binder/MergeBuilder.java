@@ -63,9 +63,15 @@ final class MergeBuilder {
     this.state = state;
   }
 
-  /** {@code joinFilter} may drop joined rows before their clause is selected. */
+  /**
+   * Joins {@code targetRows}. {@code joinFilter} may drop joined rows before their clause is
+   * selected.
+   */
   Result build(
-      Expression condition, List<BoundClause> clauses, UnaryOperator<PlanNode> joinFilter) {
+      PlanNode targetRows,
+      Expression condition,
+      List<BoundClause> clauses,
+      UnaryOperator<PlanNode> joinFilter) {
     boolean keepsTarget = hasAction(clauses, MatchKind.NOT_MATCHED_BY_SOURCE);
     boolean keepsSource = hasAction(clauses, MatchKind.NOT_MATCHED_BY_TARGET);
 
@@ -78,7 +84,7 @@ final class MergeBuilder {
         joinFilter.apply(
             PlanBuilders.createJoin(
                 getJoinKind(keepsTarget, keepsSource),
-                target.scan(),
+                targetRows,
                 sourceColumns.build(),
                 condition,
                 state));

@@ -2,6 +2,7 @@ package io.wharf.sql.binder;
 
 import io.wharf.schema.Field;
 import io.wharf.schema.PartitionField;
+import io.wharf.schema.Privilege;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
 import io.wharf.schema.TombstoneSet;
@@ -40,6 +41,7 @@ final class ModificationBuilder {
   private final PlanNode plan;
   private final Set<Field> assignedFields = new HashSet<>();
   private boolean insertsAbsentKeys;
+  private boolean hidesInsertedRows;
 
   /** Null unless the erase keys that the statement may set are known before it runs. */
   private @Nullable BoundQuery candidateEraseKeys;
@@ -107,6 +109,11 @@ final class ModificationBuilder {
     candidateEraseKeys = keys;
   }
 
+  /** Declares a MERGE, whose inserted rows need not be visible unless it {@code returnsRows}. */
+  void declareMerge(boolean returnsRows) {
+    hidesInsertedRows = !returnsRows;
+  }
+
   /** Declares that the statement inserts only unique keys that no other row has. */
   void declareAbsentKeys() {
     insertsAbsentKeys = true;
@@ -123,7 +130,9 @@ final class ModificationBuilder {
    * @param target null if the statement only inserts
    */
   Modification build(@Nullable TargetScan target, List<NamedValue> returning) {
-    Projection projection = new Projection(plan, state);
+    RowPolicies policies = state.getAccess().findTargetPolicies();
+    Projection projection =
+        new Projection(policies == null ? plan : checkPolicies(policies, target), state);
     Variable operationColumn = projection.define(operation);
     PositionDeleteColumns positionDeletes =
         target == null
@@ -183,6 +192,32 @@ final class ModificationBuilder {
         uniqueCheck,
         eraseGuard,
         state.getNextVariableId());
+  }
+
+  /** Only a statement with WHEN clauses reaches rows that its operation may not change. */
+  private PlanNode checkPolicies(RowPolicies policies, @Nullable TargetScan target) {
+    List<Expression.When> violations = new ArrayList<>();
+    for (RowOperation checked :
+        List.of(RowOperation.INSERT, RowOperation.UPDATE, RowOperation.DELETE)) {
+      if (!operations.contains(checked)) {
+        continue;
+      }
+      Privilege command = Privilege.valueOf(checked.name());
+      Expression applies = testOperation(checked);
+      if (target != null
+          && checked != RowOperation.INSERT
+          && operations.contains(RowOperation.NONE)) {
+        violations.add(policies.requireExistingRow(applies, command, target.row()));
+      }
+      if (checked != RowOperation.DELETE) {
+        violations.add(policies.requireNewRow(applies, command, row));
+        if (state.getAccess().readsTarget()
+            && !(checked == RowOperation.INSERT && hidesInsertedRows)) {
+          violations.add(policies.requireNewRow(applies, Privilege.SELECT, row));
+        }
+      }
+    }
+    return violations.isEmpty() ? plan : policies.checkRows(plan, violations);
   }
 
   /** An update that leaves the key as it is needs no check, since no live row has an erased key. */

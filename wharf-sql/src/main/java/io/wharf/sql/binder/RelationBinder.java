@@ -3,6 +3,7 @@ package io.wharf.sql.binder;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
+import io.wharf.schema.Privilege;
 import io.wharf.schema.StoredViews;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.ViewDefinition;
@@ -49,7 +50,7 @@ final class RelationBinder {
     BoundQuery relation =
         switch (match.relation()) {
           case Catalog.Table(TableDefinition table) -> {
-            state.getAccess().requireRead(table);
+            state.getAccess().requireSomeColumn(table, Privilege.SELECT);
             if (state.executes() && !StoredViews.isPopulated(table)) {
               throw WharfException.format(
                   SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -70,14 +71,12 @@ final class RelationBinder {
           case Catalog.External(String sourceName, List<ResultColumn> columns, long rowCount) ->
               exposeOutputs(createExternalInput(sourceName, columns, false, rowCount, state));
         };
+    TableDefinition table =
+        match.relation() instanceof Catalog.Table(TableDefinition definition) ? definition : null;
+    BoundQuery visible =
+        state.getRelations().selectVisibleColumns(name.position(), name.name(), table, relation);
     return createSource(
-        state
-            .getRelations()
-            .selectVisibleColumns(
-                name.position(),
-                name.name(),
-                match.relation() instanceof Catalog.Table(TableDefinition table) ? table : null,
-                relation),
+        table == null ? visible : state.getAccess().restrictRead(table, visible, state),
         match.schemaName(),
         reference);
   }

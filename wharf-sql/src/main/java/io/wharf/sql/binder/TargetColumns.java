@@ -3,6 +3,7 @@ package io.wharf.sql.binder;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
+import io.wharf.schema.Privilege;
 import io.wharf.schema.TableDefinition;
 import io.wharf.sql.ast.DataChange;
 import io.wharf.sql.ast.Expr;
@@ -92,6 +93,7 @@ final class TargetColumns {
       throw new WharfException(
           SqlState.SYNTAX_ERROR, "INSERT has more target columns than expressions");
     }
+    state.getAccess().requireColumns(table, Privilege.INSERT, fields.subList(0, valueCount));
     return fields.subList(0, valueCount);
   }
 
@@ -142,6 +144,7 @@ final class TargetColumns {
     Map<Field, Integer> positionsByField = new LinkedHashMap<>();
     for (DataChange.SetClause clause : clauses) {
       List<Field> fields = Lists.mapAll(clause.columnNames(), name -> resolveField(table, name));
+      state.getAccess().requireColumns(table, Privilege.UPDATE, fields);
       List<Expression> values = bindAssignedValues(clause, fields, scope);
       for (int index = 0; index < fields.size(); index++) {
         Field field = fields.get(index);

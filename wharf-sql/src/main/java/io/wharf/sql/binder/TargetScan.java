@@ -1,7 +1,9 @@
 package io.wharf.sql.binder;
 
 import io.wharf.schema.Field;
+import io.wharf.schema.Privilege;
 import io.wharf.schema.TableDefinition;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.Variable;
@@ -30,5 +32,22 @@ record TargetScan(
         outputs.get(fieldCount),
         outputs.get(fieldCount + 1),
         outputs.get(fieldCount + 2));
+  }
+
+  /**
+   * Returns the rows that the statement may see, once its text has been bound.
+   *
+   * @param commands those whose policies omit a row, besides SELECT if the statement reads columns
+   */
+  PlanNode selectRows(List<Privilege> commands, BindState state) {
+    RowPolicies policies = state.getAccess().findTargetPolicies();
+    return policies == null
+        ? scan
+        : policies.filterRows(
+            scan,
+            row,
+            state.getAccess().readsTarget()
+                ? Lists.concatenate(commands, List.of(Privilege.SELECT))
+                : commands);
   }
 }

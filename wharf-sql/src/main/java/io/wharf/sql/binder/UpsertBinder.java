@@ -3,6 +3,7 @@ package io.wharf.sql.binder;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
+import io.wharf.schema.Privilege;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableIndex;
 import io.wharf.schema.TableKeys;
@@ -82,6 +83,7 @@ final class UpsertBinder {
     for (Field field : table.fields()) {
       proposedRow.add(proposal.append(field.name(), values.get(proposedRow.size())));
     }
+    state.getAccess().guardColumns(table, proposedRow);
     Namespace excluded =
         Namespace.of(
             null,
@@ -158,7 +160,8 @@ final class UpsertBinder {
    * @param hasDistinctKeys whether no two proposed rows can have one key
    */
   ModificationBuilder build(boolean hasDistinctKeys) {
-    PlanNode rows = checkNotNull(proposal.build());
+    RowPolicies policies = state.getAccess().findTargetPolicies();
+    PlanNode rows = checkNotNull(policies == null ? proposal.build() : checkProposedRows(policies));
     UnaryOperator<PlanNode> joinFilter = UnaryOperator.identity();
     if (!hasDistinctKeys) {
       Variable rank = state.allocateVariable("rank", Type.BIGINT);
@@ -195,7 +198,11 @@ final class UpsertBinder {
                 index -> KeyLookups.equate(target.row().get(index), proposedRow.get(index))));
     ModificationBuilder builder =
         new MergeBuilder(table, target, rows, !insert.returning().isEmpty(), state)
-            .build(condition, clauses, joinFilter)
+            .build(
+                target.scan(),
+                condition,
+                clauses,
+                policies == null ? joinFilter : addConflictCheck(joinFilter, policies))
             .modification();
     List<Expression> effectiveRow = new ArrayList<>(updatedRow);
     for (int index : keyIndexes) {
@@ -206,6 +213,35 @@ final class UpsertBinder {
     builder.declareUpdate(target.row(), effectiveRow);
     builder.declareAbsentKeys();
     return builder;
+  }
+
+  /** As in PostgreSQL, a proposed row must satisfy the policies even if it is not inserted. */
+  private PlanNode checkProposedRows(RowPolicies policies) {
+    return policies.checkRows(
+        proposal.build(),
+        Lists.mapAll(
+            state.getAccess().readsTarget()
+                ? List.of(Privilege.INSERT, Privilege.SELECT)
+                : List.of(Privilege.INSERT),
+            command -> policies.requireNewRow(Expression.TRUE, command, proposedRow)));
+  }
+
+  /**
+   * A key conflicts with hidden rows too. DO UPDATE fails for such a row before its WHERE condition
+   * sees it, whereas PostgreSQL lets that condition test the row's values.
+   */
+  private UnaryOperator<PlanNode> addConflictCheck(
+      UnaryOperator<PlanNode> joinFilter, RowPolicies policies) {
+    if (!clause.updatesRow()) {
+      return join -> policies.hideRows(joinFilter.apply(join));
+    }
+    When violation =
+        policies.requireExistingRow(
+            new Expression.Not(new Expression.IsNull(target.fileId())),
+            Privilege.SELECT,
+            target.row());
+    return join ->
+        joinFilter.apply(policies.hideRows(policies.checkRows(join, List.of(violation))));
   }
 
   private boolean copiesProposedValue(int index) {

@@ -2,14 +2,17 @@ package io.wharf.sql.parser;
 
 import io.wharf.error.SqlState;
 import io.wharf.schema.Privilege;
+import io.wharf.schema.RoleAttribute;
 import io.wharf.sql.ast.AccessCommand;
 import io.wharf.sql.ast.SessionCommand;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -24,10 +27,11 @@ final class AccessParser {
 
   /** Each states what holds for every role. */
   private static final Set<String> IMPLIED_OPTIONS =
-      Keywords.splitWords("inherit nocreatedb nocreaterole noreplication nobypassrls");
+      Keywords.splitWords("inherit nocreatedb noreplication");
 
   private static final Set<String> UNSUPPORTED_OPTIONS =
-      Keywords.splitWords("noinherit createdb createrole replication bypassrls role admin rename");
+      Keywords.splitWords(
+          "noinherit createdb createrole replication bypassrls ldap role admin rename");
   private static final Set<String> UNSUPPORTED_OBJECTS =
       Keywords.splitWords(
           "domain foreign function language large parameter procedure routine sequence tablespace type");
@@ -129,6 +133,7 @@ final class AccessParser {
     AccessCommand.Password password = null;
     String validUntil = null;
     Integer connectionLimit = null;
+    Map<RoleAttribute, Boolean> attributes = new EnumMap<>(RoleAttribute.class);
     Set<String> seenOptions = new HashSet<>();
     tokens.accept("with");
     while (!tokens.isAtStatementEnd()) {
@@ -142,6 +147,12 @@ final class AccessParser {
         isAdministrator = option.is("superuser");
       } else if (tokens.acceptEither("login", "nologin")) {
         canLogin = option.is("login");
+      } else if (tokens.acceptEither("bypassrls", "nobypassrls")) {
+        attributes.put(RoleAttribute.BYPASSRLS, option.is("bypassrls"));
+      } else if (tokens.acceptEither("createrole", "nocreaterole")) {
+        attributes.put(RoleAttribute.CREATEROLE, option.is("createrole"));
+      } else if (tokens.acceptEither("ldap", "noldap")) {
+        attributes.put(RoleAttribute.LDAP, option.is("ldap"));
       } else if (tokens.accept("password")) {
         password =
             new AccessCommand.Password(
@@ -156,12 +167,12 @@ final class AccessParser {
       } else {
         requireOption(
             option.isKeywordIn(IMPLIED_OPTIONS),
-            "[NO]SUPERUSER, [NO]LOGIN, PASSWORD, VALID UNTIL or CONNECTION LIMIT");
+            "[NO]SUPERUSER, [NO]LOGIN, [NO]CREATEROLE, [NO]BYPASSRLS, [NO]LDAP, PASSWORD, VALID UNTIL or CONNECTION LIMIT");
         tokens.next();
       }
     }
     return new AccessCommand.RoleOptions(
-        isAdministrator, canLogin, password, validUntil, connectionLimit);
+        isAdministrator, canLogin, password, validUntil, connectionLimit, attributes);
   }
 
   private String parseString(String expected) {
@@ -190,7 +201,7 @@ final class AccessParser {
       }
     }
     boolean isGranted = parseIsGranted();
-    Set<Privilege> privileges = resolvePrivileges(parseGrantedNames());
+    Set<Privilege> privileges = resolvePrivileges(parseGrantedNames(new ArrayList<>(), false));
     tokens.expect("on");
     if (!tokens.accept("tables")) {
       throw tokens.createUnsupportedError("ALTER DEFAULT PRIVILEGES on other objects than TABLES");
@@ -198,41 +209,72 @@ final class AccessParser {
     return new AccessCommand.GrantPrivileges(
         isGranted,
         privileges,
+        List.of(),
         new AccessCommand.FutureRelations(creatorNames, schemaNames),
         parseGrantees(isGranted));
   }
 
   private AccessCommand parseGrant() {
     boolean isGranted = parseIsGranted();
-    List<String> names = parseGrantedNames();
-    if (!names.isEmpty() && !tokens.isAt("on")) {
-      return new AccessCommand.GrantRoles(isGranted, names, parseGrantees(isGranted));
+    boolean revokesAdminOption = !isGranted && tokens.accept("admin", "option");
+    if (revokesAdminOption) {
+      tokens.expect("for");
     }
-    Set<Privilege> privileges = resolvePrivileges(names);
+    boolean isAll = tokens.isAt("all");
+    List<AccessCommand.ColumnPrivileges> columnPrivileges = new ArrayList<>();
+    List<String> names = parseGrantedNames(columnPrivileges, true);
+    if (!isAll && columnPrivileges.isEmpty() && !tokens.isAt("on")) {
+      List<String> memberNames = parseGrantees(isGranted);
+      tokens.refuse("with", "an ADMIN OPTION");
+      boolean grantsAdminOption = isGranted && tokens.accept("with");
+      if (grantsAdminOption
+          && !tokens.accept("admin", "option")
+          && !tokens.accept("admin", "true")) {
+        throw tokens.createUnsupportedError("an option of a membership other than ADMIN OPTION");
+      }
+      return new AccessCommand.GrantRoles(
+          isGranted, names, memberNames, grantsAdminOption || revokesAdminOption);
+    }
+
+    tokens.require(!revokesAdminOption);
+    Set<Privilege> privileges =
+        names.isEmpty() && !columnPrivileges.isEmpty() ? null : resolvePrivileges(names);
     tokens.expect("on");
     AccessCommand.Target target = parseTarget();
     return new AccessCommand.GrantPrivileges(
-        isGranted, privileges, target, parseGrantees(isGranted));
+        isGranted, privileges, columnPrivileges, target, parseGrantees(isGranted));
   }
 
   private boolean parseIsGranted() {
     boolean isGranted = tokens.isAt("grant");
     tokens.require(tokens.acceptEither("grant", "revoke"));
-    if (tokens.peek(1).is("option")) {
-      throw tokens.createUnsupportedError("a GRANT OPTION or ADMIN OPTION");
+    if (tokens.isAt("grant", "option")) {
+      throw tokens.createUnsupportedError("a GRANT OPTION");
     }
     return isGranted;
   }
 
-  /** Returns the names of privileges or roles, and none for ALL. */
-  private List<String> parseGrantedNames() {
-    List<String> names = List.of();
-    if (tokens.accept("all")) {
+  /**
+   * Returns the names of privileges or roles, and none for ALL. Adds those with a column list to
+   * {@code columnPrivileges} instead.
+   */
+  private List<String> parseGrantedNames(
+      List<AccessCommand.ColumnPrivileges> columnPrivileges, boolean allowsColumns) {
+    List<String> names = new ArrayList<>();
+    boolean isAll = tokens.accept("all");
+    if (isAll) {
       tokens.accept("privileges");
-    } else {
-      names = tokens.parseList(tokens::expectLabel);
     }
-    tokens.refuse("(", "a privilege on columns (grant SELECT on a view)");
+    do {
+      List<String> item = isAll ? List.of() : List.of(tokens.expectLabel());
+      tokens.refuse("(", "a privilege on columns (grant SELECT on a view)");
+      if (allowsColumns && tokens.isAt("(")) {
+        columnPrivileges.add(
+            new AccessCommand.ColumnPrivileges(resolvePrivileges(item), tokens.parseColumnNames()));
+      } else {
+        names.addAll(item);
+      }
+    } while (!isAll && tokens.accept(","));
     return names;
   }
 
@@ -280,7 +322,9 @@ final class AccessParser {
     tokens.expect(isGranted ? "to" : "from");
     tokens.accept("group");
     List<String> names = parseRoleNames();
-    tokens.refuse("with", "a GRANT OPTION or ADMIN OPTION");
+    if (tokens.isAt("with", "grant")) {
+      throw tokens.createUnsupportedError("a GRANT OPTION");
+    }
     if (!isGranted) {
       tokens.acceptEither("cascade", "restrict");
     }

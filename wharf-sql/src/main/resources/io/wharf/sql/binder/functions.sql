@@ -120,15 +120,21 @@ CREATE FUNCTION has_schema_privilege(object regnamespace, privileges text) RETUR
   has_schema_privilege(current_user, object, privileges);
 CREATE FUNCTION has_table_privilege(object regclass, privileges text) RETURN
   has_table_privilege(current_user, object, privileges);
--- Privileges are granted on whole tables.
+-- An empty column name stands for any column.
+CREATE FUNCTION wharf_has_column_grant(login name, object oid, attribute text, privileges text) RETURN
+  login || '/' || object || '/' || attribute IN (
+    SELECT m.member_name || '/' || p.relation_oid || '/' || CASE WHEN is_named THEN p.column_name ELSE '' END
+    FROM system.column_privileges p
+      JOIN system.role_members m ON p.grantee IN (m.role_name, 'public'), (VALUES (true), (false)) v (is_named)
+    WHERE p.privilege = ANY (string_to_array(replace(upper(privileges), ' ', ''), ',')));
 CREATE FUNCTION has_any_column_privilege(login name, object regclass, privileges text) RETURN
-  has_table_privilege(login, object, privileges);
+  has_table_privilege(login, object, privileges) OR wharf_has_column_grant(login, object, '', privileges);
 CREATE FUNCTION has_any_column_privilege(object regclass, privileges text) RETURN
-  has_table_privilege(object, privileges);
+  has_any_column_privilege(current_user, object, privileges);
 CREATE FUNCTION has_column_privilege(login name, object regclass, attribute text, privileges text) RETURN
-  has_table_privilege(login, object, privileges);
+  has_table_privilege(login, object, privileges) OR wharf_has_column_grant(login, object, attribute, privileges);
 CREATE FUNCTION has_column_privilege(object regclass, attribute text, privileges text) RETURN
-  has_table_privilege(object, privileges);
+  has_column_privilege(current_user, object, attribute, privileges);
 CREATE FUNCTION pg_has_role(login name, group_name name, privileges text) RETURN
   login IN (SELECT name FROM system.roles WHERE superuser)
   OR EXISTS (SELECT FROM system.role_members m JOIN system.roles r ON r.name = m.role_name

@@ -24,12 +24,14 @@ SELECT oid, name AS relname, schema_oid AS relnamespace, 0::oid AS reltype, 0::o
   oid IN (SELECT relation_oid FROM system.index_columns) AS relhasindex, false AS relisshared,
   CASE WHEN temporary THEN 't' ELSE 'p' END AS relpersistence, kind AS relkind,
   0::int2 AS relchecks, false AS relhasrules, false AS relhastriggers, false AS relhassubclass,
-  false AS relrowsecurity, false AS relforcerowsecurity, populated AS relispopulated,
+  row_security AS relrowsecurity, force_row_security AS relforcerowsecurity, populated AS relispopulated,
   'd' AS relreplident, false AS relispartition, access_list::text[] AS relacl,
   options::text[] AS reloptions, NULL::text AS relpartbound
-FROM (SELECT oid, name, schema_oid, owner_oid, temporary, row_count, access_list, options, relation_kind AS kind, populated
+FROM (SELECT oid, name, schema_oid, owner_oid, temporary, row_count, access_list, options, relation_kind AS kind, populated,
+      row_security, force_row_security
     FROM system.relations
-    UNION ALL SELECT oid, name, schema_oid, owner_oid, temporary, 0, NULL, NULL, 'i', true FROM pg_catalog.wharf_indexes) r;
+    UNION ALL SELECT oid, name, schema_oid, owner_oid, temporary, 0, NULL, NULL, 'i', true, false, false
+    FROM pg_catalog.wharf_indexes) r;
 
 CREATE VIEW pg_index AS
 SELECT oid AS indexrelid, relation_oid AS indrelid, column_count AS indnatts, column_count AS indnkeyatts,
@@ -82,10 +84,10 @@ SELECT c.relation_oid AS attrelid, c.name AS attname, c.type_oid AS atttypid,
   (t.element_oid <> 0)::int::int2 AS attndims, 'p' AS attstorage, '' AS attcompression, NOT c.nullable AS attnotnull,
   c.default_expression IS NOT NULL AS atthasdef, '' AS attidentity, '' AS attgenerated,
   false AS attisdropped, true AS attislocal, 0::int2 AS attinhcount, 0::oid AS attcollation,
-  NULL::int2 AS attstattarget, NULL::text[] AS attacl, NULL::text[] AS attoptions,
+  NULL::int2 AS attstattarget, c.access_list::text[] AS attacl, NULL::text[] AS attoptions,
   NULL::text[] AS attfdwoptions
-FROM (SELECT relation_oid, position, name, type_oid, type_modifier, nullable, default_expression FROM system.columns
-    UNION ALL SELECT index_oid, key_position, name, type_oid, type_modifier, true, NULL
+FROM (SELECT relation_oid, position, name, type_oid, type_modifier, nullable, default_expression, access_list FROM system.columns
+    UNION ALL SELECT index_oid, key_position, name, type_oid, type_modifier, true, NULL, NULL
     FROM system.index_columns i
       JOIN system.columns c ON (c.relation_oid, c.position) = (i.relation_oid, i.column_position)) c
   JOIN system.types t ON t.oid = c.type_oid;
@@ -128,14 +130,14 @@ SELECT 1::oid AS oid, current_database() AS datname, 10::oid AS datdba, 6 AS enc
   NULL::text AS daticurules, NULL::text[] AS datacl;
 
 CREATE VIEW pg_roles AS
-SELECT name AS rolname, superuser AS rolsuper, true AS rolinherit, false AS rolcreaterole,
+SELECT name AS rolname, superuser AS rolsuper, true AS rolinherit, create_role AS rolcreaterole,
   false AS rolcreatedb, can_login AS rolcanlogin, false AS rolreplication,
   connection_limit::int AS rolconnlimit, '********' AS rolpassword, valid_until AS rolvaliduntil,
-  false AS rolbypassrls, settings::text[] AS rolconfig, oid
+  bypass_rls AS rolbypassrls, settings::text[] AS rolconfig, oid
 FROM system.roles;
 
 CREATE VIEW pg_auth_members AS
-SELECT g.oid AS roleid, u.oid AS member, 10::oid AS grantor, false AS admin_option,
+SELECT g.oid AS roleid, u.oid AS member, 10::oid AS grantor, m.admin_option,
   true AS inherit_option, true AS set_option
 FROM system.role_members m
   JOIN system.roles g ON g.name = m.role_name JOIN system.roles u ON u.name = m.member_name
@@ -175,7 +177,7 @@ CREATE VIEW pg_settings AS SELECT name, value AS setting FROM system.settings;
 CREATE VIEW pg_tables AS
 SELECT schema_name AS schemaname, name AS tablename, owner AS tableowner,
   NULL::name AS tablespace, oid IN (SELECT relation_oid FROM system.index_columns) AS hasindexes,
-  false AS hasrules, false AS hastriggers, false AS rowsecurity
+  false AS hasrules, false AS hastriggers, row_security AS rowsecurity
 FROM system.relations WHERE view_query IS NULL;
 
 CREATE VIEW pg_views AS
@@ -202,13 +204,22 @@ CREATE TABLE pg_event_trigger (oid oid, evtname name);
 CREATE TABLE pg_extension (oid oid, extname name, extowner oid, extnamespace oid, extrelocatable bool,
   extversion text, extconfig oid[], extcondition text[]);
 CREATE TABLE pg_foreign_data_wrapper (oid oid, fdwname name, fdwhandler oid);
+CREATE VIEW pg_policies AS
+SELECT schema_name AS schemaname, table_name AS tablename, name AS policyname,
+  CASE WHEN permissive THEN 'PERMISSIVE' ELSE 'RESTRICTIVE' END AS permissive, roles::text[] AS roles, command AS cmd,
+  using_condition AS qual, check_condition AS with_check
+FROM system.policies;
+
+CREATE VIEW pg_policy AS
+SELECT oid, name AS polname, relation_oid AS polrelid,
+  CASE command WHEN 'SELECT' THEN 'r' WHEN 'INSERT' THEN 'a' WHEN 'UPDATE' THEN 'w' WHEN 'DELETE' THEN 'd' ELSE '*' END AS polcmd,
+  permissive AS polpermissive, role_oids::oid[] AS polroles, using_condition AS polqual, check_condition AS polwithcheck
+FROM system.policies;
+
 CREATE TABLE pg_foreign_server (oid oid, srvname name);
 CREATE TABLE pg_foreign_table (ftrelid oid, ftserver oid, ftoptions text[]);
 CREATE TABLE pg_inherits (inhrelid oid, inhparent oid, inhseqno int, inhdetachpending bool);
 CREATE TABLE pg_language (oid oid, lanname name);
-CREATE TABLE pg_policies (schemaname name, tablename name, policyname name);
-CREATE TABLE pg_policy (oid oid, polname name, polrelid oid, polcmd "char", polpermissive bool,
-  polroles oid[], polqual text, polwithcheck text);
 CREATE TABLE pg_publication (oid oid, pubname name, puballtables bool);
 CREATE TABLE pg_publication_namespace (oid oid, pnpubid oid, pnnspid oid);
 CREATE TABLE pg_publication_rel (oid oid, prpubid oid, prrelid oid, prqual text, prattrs int2[]);

@@ -2,13 +2,19 @@ package io.wharf.table.access;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.schema.Field;
 import io.wharf.schema.Privilege;
+import io.wharf.schema.RoleAttribute;
+import io.wharf.schema.RowPolicy;
+import io.wharf.schema.TableDefinition;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.Role;
+import io.wharf.table.model.RowSecurity;
 import io.wharf.table.model.Securable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -20,7 +26,7 @@ import org.pcollections.PMap;
 import org.pcollections.TreePMap;
 
 /**
- * The roles, access lists and comments of a snapshot. Immutable and thread-safe.
+ * The roles, access lists, row policies and comments of a snapshot. Immutable and thread-safe.
  *
  * <p>Invariant: every owner, grantee and group is an existing role, and memberships have no cycle.
  * So a new role never inherits anything from a dropped one of the same name.
@@ -31,7 +37,8 @@ public final class AccessControl {
           TreePMap.singleton(Role.BUILT_IN.name(), Role.BUILT_IN)
               .plus(Role.MONITOR.name(), Role.MONITOR),
           TreePMap.empty(),
-          Comments.EMPTY);
+          Comments.EMPTY,
+          TreePMap.empty());
 
   private final PMap<String, Role> rolesByName;
 
@@ -40,8 +47,15 @@ public final class AccessControl {
 
   private final Comments comments;
 
+  /** By table id, for the tables that have ever had any. */
+  private final PMap<Long, RowSecurity> rowSecurity;
+
   private AccessControl(
-      PMap<String, Role> rolesByName, PMap<Securable, AccessList> lists, Comments comments) {
+      PMap<String, Role> rolesByName,
+      PMap<Securable, AccessList> lists,
+      Comments comments,
+      PMap<Long, RowSecurity> rowSecurity) {
+    this.rowSecurity = rowSecurity;
     this.rolesByName = rolesByName;
     this.lists = lists;
     this.comments = comments;
@@ -54,8 +68,13 @@ public final class AccessControl {
       access =
           change instanceof Change.PutRole(Role role)
               ? new AccessControl(
-                  access.rolesByName.plus(role.name(), role), access.lists, access.comments)
-              : access.apply(change, _ -> true);
+                  access.rolesByName.plus(role.name(), role),
+                  access.lists,
+                  access.comments,
+                  access.rowSecurity)
+              : change instanceof Change.SetRowSecurity(long tableId, RowSecurity security)
+                  ? access.withRowSecurity(access.rowSecurity.plus(tableId, security))
+                  : access.apply(change, _ -> true);
     }
     return access;
   }
@@ -76,6 +95,8 @@ public final class AccessControl {
               .forEach((name, held) -> changes.add(new Change.Grant(object, name, held, true)));
         });
     changes.addAll(comments.describeAsChanges());
+    rowSecurity.forEach(
+        (tableId, security) -> changes.add(new Change.SetRowSecurity(tableId, security)));
     return changes;
   }
 
@@ -127,16 +148,84 @@ public final class AccessControl {
     if (role.isAdministrator()) {
       return true;
     }
+    boolean isColumn = object.kind() == Securable.Kind.COLUMN;
+    if (isColumn && hasPrivilege(role, Securable.ofTable(object.tableId()), privilege)) {
+      return true;
+    }
     AccessList list = getList(object);
     if (list.getPrivileges(Role.PUBLIC).contains(privilege)) {
       return true;
     }
     for (String name : listInheritedRoles(role)) {
-      if (name.equals(list.ownerName()) || list.getPrivileges(name).contains(privilege)) {
+      if ((!isColumn && name.equals(list.ownerName()))
+          || list.getPrivileges(name).contains(privilege)) {
         return true;
       }
     }
     return false;
+  }
+
+  /** Returns whether {@code role} may grant and revoke {@code target}. */
+  public boolean hasAdminOption(Role role, Role target) {
+    return role.isAdministrator()
+        || (!target.isAdministrator()
+            && !Collections.disjoint(target.adminNames(), listInheritedRoles(role)));
+  }
+
+  public RowSecurity getRowSecurity(long tableId) {
+    return rowSecurity.getOrDefault(tableId, RowSecurity.INITIAL);
+  }
+
+  /** Returns the row security by table id, without that of tables that never had any. */
+  public Map<Long, RowSecurity> getStoredRowSecurity() {
+    return rowSecurity;
+  }
+
+  /**
+   * Returns the policies of a table that apply to {@code role}, or null if it is exempt from all.
+   */
+  public @Nullable List<RowPolicy> findPolicies(Role role, long tableId) {
+    RowSecurity security = getRowSecurity(tableId);
+    if (!security.isEnabled()
+        || role.isAdministrator()
+        || role.attributes().contains(RoleAttribute.BYPASSRLS)
+        || (!security.isForced() && isOwner(role, Securable.ofTable(tableId)))) {
+      return null;
+    }
+    Set<String> roleNames = listInheritedRoles(role);
+    return security.policies().stream()
+        .filter(
+            policy ->
+                policy.roleNames().stream()
+                    .anyMatch(name -> name.equals(Role.PUBLIC) || roleNames.contains(name)))
+        .toList();
+  }
+
+  /**
+   * Forgets the privileges on the columns that {@code next} lacks, or throws 2BP01 if a policy uses
+   * one.
+   */
+  public AccessControl removeDroppedColumns(TableDefinition previous, TableDefinition next) {
+    AccessControl access = this;
+    for (Field field : previous.fields()) {
+      if (next.hasField(field.id())) {
+        continue;
+      }
+      for (RowPolicy policy : getRowSecurity(next.id()).policies()) {
+        if (policy
+            .streamConditions()
+            .anyMatch(condition -> condition.fieldIds().contains(field.id()))) {
+          throw WharfException.format(
+              SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+              "cannot drop column \"%s\" of table \"%s\", because policy \"%s\" uses it",
+              field.name(),
+              previous.name(),
+              policy.name());
+        }
+      }
+      access = access.removeObject(Securable.ofColumn(next.id(), field.id()));
+    }
+    return access;
   }
 
   /** Returns the state after {@code change}, or throws its error. */
@@ -148,6 +237,10 @@ public final class AccessControl {
         yield withComments(comments.apply(comment));
       }
       case Change.DropRole(String name) -> dropRole(getRole(name));
+      case Change.SetRowSecurity(long tableId, RowSecurity next) -> {
+        requireObject(Securable.ofTable(tableId), objectExists);
+        yield putRowSecurity(tableId, next);
+      }
       case Change.SetOwner(Securable object, String ownerName) -> {
         requireObject(object, objectExists);
         yield putList(object, new AccessList(getRole(ownerName).name(), getList(object).grants()));
@@ -166,12 +259,21 @@ public final class AccessControl {
     };
   }
 
-  /** Forgets a dropped object. A schema takes its default privileges with it. */
+  /**
+   * Forgets a dropped object. A schema takes its default privileges with it, and a table its
+   * policies and column privileges.
+   */
   public AccessControl removeObject(Securable object) {
     AccessControl withoutLists =
         object.kind() == Securable.Kind.SCHEMA
             ? removeLists(other -> other.schemaName().equals(object.schemaName()))
             : putList(object, AccessList.getDefault(object));
+    if (object.kind() == Securable.Kind.TABLE) {
+      withoutLists =
+          withoutLists
+              .removeLists(other -> other.tableId() == object.tableId())
+              .withRowSecurity(rowSecurity.minus(object.tableId()));
+    }
     return withoutLists.withComments(comments.removeObject(object));
   }
 
@@ -188,7 +290,24 @@ public final class AccessControl {
   }
 
   private AccessControl withComments(Comments newComments) {
-    return new AccessControl(rolesByName, lists, newComments);
+    return new AccessControl(rolesByName, lists, newComments, rowSecurity);
+  }
+
+  private AccessControl withRowSecurity(PMap<Long, RowSecurity> newRowSecurity) {
+    return new AccessControl(rolesByName, lists, comments, newRowSecurity);
+  }
+
+  private AccessControl putRowSecurity(long tableId, RowSecurity next) {
+    if (next.version() != getRowSecurity(tableId).version() + 1) {
+      throw new WharfException(
+          SqlState.SERIALIZATION_FAILURE,
+          "could not serialize access: the row policies of a table were changed concurrently");
+    }
+    next.policies().stream()
+        .flatMap(policy -> policy.roleNames().stream())
+        .filter(name -> !name.equals(Role.PUBLIC))
+        .forEach(this::getRole);
+    return withRowSecurity(rowSecurity.plus(tableId, next));
   }
 
   private AccessControl putRole(Role role) {
@@ -210,6 +329,7 @@ public final class AccessControl {
         || (role.isBuiltIn() && !(role.isAdministrator() && role.canLogin()))) {
       throw createBuiltInError(role);
     }
+    role.adminNames().forEach(this::getRole);
     for (String groupName : role.groupNames()) {
       if (listInheritedRoles(getRole(groupName)).contains(role.name())) {
         throw WharfException.format(
@@ -219,7 +339,7 @@ public final class AccessControl {
             role.name());
       }
     }
-    return new AccessControl(rolesByName.plus(role.name(), role), lists, comments);
+    return new AccessControl(rolesByName.plus(role.name(), role), lists, comments, rowSecurity);
   }
 
   private AccessControl dropRole(Role role) {
@@ -228,20 +348,24 @@ public final class AccessControl {
     }
     String name = role.name();
     if (lists.values().stream()
-        .anyMatch(list -> list.ownerName().equals(name) || list.grants().containsKey(name))) {
+            .anyMatch(list -> list.ownerName().equals(name) || list.grants().containsKey(name))
+        || rowSecurity.values().stream().anyMatch(security -> security.namesRole(name))) {
       throw WharfException.format(
           SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-          "role \"%s\" cannot be dropped because it owns objects or has privileges: see"
+          "role \"%s\" cannot be dropped because it owns objects, or has privileges or policies: see"
               + " system.privileges, or run REASSIGN OWNED and then DROP OWNED",
           name);
     }
     PMap<String, Role> remainingRoles = rolesByName.minus(name);
     for (Role member : getRoles()) {
-      if (member.groupNames().contains(name)) {
-        remainingRoles = remainingRoles.plus(member.name(), member.withMembership(name, false));
+      Role changed =
+          member.groupNames().contains(name) ? member.withMembership(name, false) : member;
+      changed = member.adminNames().contains(name) ? changed.withAdmin(name, false) : changed;
+      if (!changed.equals(member) && !member.name().equals(name)) {
+        remainingRoles = remainingRoles.plus(member.name(), changed);
       }
     }
-    return new AccessControl(remainingRoles, lists, comments)
+    return new AccessControl(remainingRoles, lists, comments, rowSecurity)
         .removeLists(
             object ->
                 object.kind() == Securable.Kind.FUTURE_RELATIONS && object.name().equals(name));
@@ -254,12 +378,16 @@ public final class AccessControl {
     return new AccessControl(
         rolesByName,
         list.equals(AccessList.getDefault(object)) ? lists.minus(object) : lists.plus(object, list),
-        comments);
+        comments,
+        rowSecurity);
   }
 
   private AccessControl removeLists(Predicate<Securable> filter) {
     return new AccessControl(
-        rolesByName, lists.minusAll(lists.keySet().stream().filter(filter).toList()), comments);
+        rolesByName,
+        lists.minusAll(lists.keySet().stream().filter(filter).toList()),
+        comments,
+        rowSecurity);
   }
 
   private static void requireObject(Securable object, Predicate<Securable> objectExists) {

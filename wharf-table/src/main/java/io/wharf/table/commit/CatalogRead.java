@@ -3,6 +3,8 @@ package io.wharf.table.commit;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Privilege;
+import io.wharf.schema.RoleAttribute;
+import io.wharf.schema.RowPolicy;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableIndex;
 import io.wharf.schema.TableKind;
@@ -269,6 +271,66 @@ public sealed interface CatalogRead {
               roleName,
               privilege == null ? "the ownership of" : privilege + " on",
               object.kind().name().toLowerCase(Locale.ROOT));
+    }
+  }
+
+  /**
+   * Which row policies of a table apply to the role {@code roleId}.
+   *
+   * @param identity empty if the role is exempt
+   */
+  record RowPolicies(String roleName, long roleId, long tableId, String identity)
+      implements CatalogRead {
+    public static RowPolicies of(Role role, long tableId, Snapshot snapshot) {
+      List<RowPolicy> policies = snapshot.getAccess().findPolicies(role, tableId);
+      return new RowPolicies(
+          role.name(),
+          role.id(),
+          tableId,
+          policies == null
+              ? ""
+              : snapshot.getAccess().getRowSecurity(tableId).version()
+                  + " "
+                  + policies.stream().map(RowPolicy::name).toList());
+    }
+
+    @Override
+    public boolean holdsIn(Snapshot snapshot) {
+      Role role = findRole(roleName, roleId, snapshot);
+      return role != null && equals(of(role, tableId, snapshot));
+    }
+
+    @Override
+    public String describeViolation() {
+      return "the row policies of role \"%s\" were changed".formatted(roleName);
+    }
+  }
+
+  /**
+   * The role {@code roleId} has {@code attribute} and the admin option on {@code targetName}, each
+   * unless it is null.
+   */
+  record RoleAuthority(
+      String roleName, long roleId, @Nullable RoleAttribute attribute, @Nullable String targetName)
+      implements CatalogRead {
+    @Override
+    public boolean holdsIn(Snapshot snapshot) {
+      Role role = findRole(roleName, roleId, snapshot);
+      if (role == null || role.isAdministrator()) {
+        return role != null;
+      }
+      Role target = targetName == null ? null : snapshot.getAccess().findRole(targetName);
+      return (attribute == null || role.attributes().contains(attribute))
+          && (targetName == null
+              || (target != null && snapshot.getAccess().hasAdminOption(role, target)));
+    }
+
+    @Override
+    public String describeViolation() {
+      return "role \"%s\" lost %s"
+          .formatted(
+              roleName,
+              targetName == null ? attribute : "its authority over \"" + targetName + "\"");
     }
   }
 

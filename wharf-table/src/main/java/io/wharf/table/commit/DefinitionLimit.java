@@ -3,6 +3,7 @@ package io.wharf.table.commit;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
+import io.wharf.schema.RowPolicy;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.ViewDefinition;
 import io.wharf.table.Snapshot;
@@ -85,6 +86,11 @@ final class DefinitionLimit {
       case Change.CreateView create -> measureView(create.definition());
       case Change.ReplaceView replace -> measureView(replace.definition());
       case Change.SetComment comment -> comment.text().length();
+      case Change.SetRowSecurity set ->
+          set.next().policies().stream()
+              .flatMap(RowPolicy::streamConditions)
+              .mapToLong(condition -> condition.text().queryText().length())
+              .sum();
       case Change.PutRole(Role role) ->
           measureTexts(List.of(role.name(), Objects.toString(role.verifier(), "")))
               + measureEntries(role.settings());

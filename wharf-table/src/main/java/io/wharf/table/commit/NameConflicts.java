@@ -1,6 +1,7 @@
 package io.wharf.table.commit;
 
 import io.wharf.table.model.Change;
+import io.wharf.table.model.Role;
 import io.wharf.table.model.Securable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,9 @@ final class NameConflicts {
       return changes.stream().anyMatch(change -> namesRole(change, name));
     }
     Securable target =
-        committed instanceof Change.Grant || committed instanceof Change.SetComment
+        committed instanceof Change.Grant
+                || committed instanceof Change.SetComment
+                || committed instanceof Change.SetRowSecurity
             ? null
             : findTarget(committed);
     return target != null && changes.stream().anyMatch(change -> target.equals(findTarget(change)));
@@ -30,7 +33,9 @@ final class NameConflicts {
       case Change.DropRole(String name) -> name.equals(roleName);
       case Change.SetOwner set -> set.ownerName().equals(roleName);
       case Change.Grant grant -> grant.granteeName().equals(roleName);
-      case Change.PutRole put -> put.role().groupNames().contains(roleName);
+      case Change.PutRole(Role role) ->
+          role.groupNames().contains(roleName) || role.adminNames().contains(roleName);
+      case Change.SetRowSecurity set -> set.next().namesRole(roleName);
       case Change.CreateSchema _,
           Change.DropSchema _,
           Change.SetComment _,
@@ -72,6 +77,7 @@ final class NameConflicts {
       case Change.SetOwner set -> set.object();
       case Change.Grant grant -> grant.object();
       case Change.SetComment comment -> comment.object();
+      case Change.SetRowSecurity set -> Securable.ofTable(set.tableId());
       case Change.CreateSchema _,
           Change.CreateTable _,
           Change.AlterTable _,

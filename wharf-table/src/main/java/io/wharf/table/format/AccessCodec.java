@@ -3,8 +3,10 @@ package io.wharf.table.format;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Privilege;
+import io.wharf.schema.RoleAttribute;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.Role;
+import io.wharf.table.model.RowSecurity;
 import io.wharf.table.model.Securable;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -20,6 +22,10 @@ public final class AccessCodec {
           case Change.DropRole(String name) -> stored.setDropRole(name);
           case Change.SetOwner(Securable object, String ownerName) ->
               stored.setObject(encodeObject(object)).setSetOwner(ownerName);
+          case Change.SetRowSecurity(long tableId, RowSecurity next) ->
+              stored
+                  .setObject(encodeObject(Securable.ofTable(tableId)))
+                  .setSetRowSecurity(RowSecurityCodec.encode(next));
           case Change.SetComment comment ->
               stored
                   .setObject(encodeObject(comment.object()))
@@ -45,6 +51,9 @@ public final class AccessCodec {
       case PUT_ROLE -> new Change.PutRole(decodeRole(stored.getPutRole()));
       case DROP_ROLE -> new Change.DropRole(stored.getDropRole());
       case SET_OWNER -> new Change.SetOwner(decodeObject(stored.getObject()), stored.getSetOwner());
+      case SET_ROW_SECURITY ->
+          new Change.SetRowSecurity(
+              stored.getObject().getTableId(), RowSecurityCodec.decode(stored.getSetRowSecurity()));
       case SET_COMMENT ->
           new Change.SetComment(
               decodeObject(stored.getObject()),
@@ -76,7 +85,9 @@ public final class AccessCodec {
             .setValidUntilMillis(role.validUntilMillis())
             .setConnectionLimit(role.connectionLimit())
             .addAllGroupNames(role.groupNames())
-            .putAllSettings(role.settings());
+            .putAllSettings(role.settings())
+            .addAllAttributes(role.attributes().stream().map(RoleAttribute::name).toList())
+            .addAllAdminNames(role.adminNames());
     if (role.verifier() != null) {
       stored.setVerifier(role.verifier());
     }
@@ -94,7 +105,9 @@ public final class AccessCodec {
         stored.getValidUntilMillis(),
         stored.getConnectionLimit(),
         Set.copyOf(stored.getGroupNamesList()),
-        stored.getSettingsMap());
+        stored.getSettingsMap(),
+        stored.getAttributesList().stream().map(RoleAttribute::valueOf).collect(Collectors.toSet()),
+        Set.copyOf(stored.getAdminNamesList()));
   }
 
   private static Stored.Securable encodeObject(Securable object) {

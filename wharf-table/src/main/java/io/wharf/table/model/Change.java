@@ -70,6 +70,11 @@ public sealed interface Change {
    */
   record SetComment(Securable object, String columnKey, String text) implements AccessChange {}
 
+  /**
+   * Replaces the row security of a table, which must have the version before that of {@code next}.
+   */
+  record SetRowSecurity(long tableId, RowSecurity next) implements AccessChange {}
+
   /** Drops a view. */
   record DropView(String schemaName, String name) implements Change {}
 

@@ -1,5 +1,6 @@
 package io.wharf.table.model;
 
+import io.wharf.schema.RoleAttribute;
 import java.util.Collections;
 import java.util.Map;
 import java.util.Set;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param connectionLimit {@link #UNLIMITED}, or the most sessions on all coordinators together
  * @param groupNames the roles whose privileges this role inherits directly
  * @param settings the values of ALTER ROLE ... SET, by parameter name
+ * @param adminNames the roles that have the admin option on this one
  */
 public record Role(
     long id,
@@ -28,7 +30,9 @@ public record Role(
     long validUntilMillis,
     int connectionLimit,
     Set<String> groupNames,
-    Map<String, String> settings) {
+    Map<String, String> settings,
+    Set<RoleAttribute> attributes,
+    Set<String> adminNames) {
   public static final int UNLIMITED = -1;
 
   /** The grantee that stands for every role. */
@@ -36,16 +40,41 @@ public record Role(
 
   /** Exists in every warehouse, and is always an administrator that can log in. */
   public static final Role BUILT_IN =
-      new Role(10, "wharf", 0, true, true, null, Long.MAX_VALUE, UNLIMITED, Set.of(), Map.of());
+      new Role(
+          10,
+          "wharf",
+          0,
+          true,
+          true,
+          null,
+          Long.MAX_VALUE,
+          UNLIMITED,
+          Set.of(),
+          Map.of(),
+          Set.of(),
+          Set.of());
 
   /** Exists in every warehouse. Its members see all statements and all statistics, but no rows. */
   public static final Role MONITOR =
       new Role(
-          3373, "pg_monitor", 0, false, false, null, Long.MAX_VALUE, UNLIMITED, Set.of(), Map.of());
+          3373,
+          "pg_monitor",
+          0,
+          false,
+          false,
+          null,
+          Long.MAX_VALUE,
+          UNLIMITED,
+          Set.of(),
+          Map.of(),
+          Set.of(),
+          Set.of());
 
   public Role {
     groupNames = Collections.unmodifiableSet(new TreeSet<>(groupNames));
     settings = Collections.unmodifiableMap(new TreeMap<>(settings));
+    attributes = Collections.unmodifiableSet(new TreeSet<>(attributes));
+    adminNames = Collections.unmodifiableSet(new TreeSet<>(adminNames));
   }
 
   public boolean isBuiltIn() {
@@ -64,18 +93,44 @@ public record Role(
         validUntilMillis,
         connectionLimit,
         newGroupNames,
-        newSettings);
+        newSettings,
+        attributes,
+        adminNames);
+  }
+
+  /**
+   * Returns the next version of this role, on which {@code adminName} has the admin option if
+   * {@code isAdmin}.
+   */
+  public Role withAdmin(String adminName, boolean isAdmin) {
+    return new Role(
+        id,
+        name,
+        version + 1,
+        isAdministrator,
+        canLogin,
+        verifier,
+        validUntilMillis,
+        connectionLimit,
+        groupNames,
+        settings,
+        attributes,
+        updateNames(adminNames, adminName, isAdmin));
   }
 
   /** Returns the next version of this role, which is in {@code groupName} if {@code isMember}. */
   public Role withMembership(String groupName, boolean isMember) {
-    Set<String> names = new TreeSet<>(groupNames);
-    if (isMember) {
-      names.add(groupName);
+    return withGroupsAndSettings(updateNames(groupNames, groupName, isMember), settings);
+  }
+
+  private static Set<String> updateNames(Set<String> names, String name, boolean isIncluded) {
+    Set<String> updated = new TreeSet<>(names);
+    if (isIncluded) {
+      updated.add(name);
     } else {
-      names.remove(groupName);
+      updated.remove(name);
     }
-    return withGroupsAndSettings(names, settings);
+    return updated;
   }
 
   /** Omits the verifier. */

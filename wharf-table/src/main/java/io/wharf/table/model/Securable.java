@@ -28,6 +28,9 @@ public record Securable(Kind kind, long tableId, String schemaName, String name)
     /** The tables and views that one role will create: ALTER DEFAULT PRIVILEGES. */
     FUTURE_RELATIONS,
 
+    /** A column of a table, whose name is its field id. It has the owner of its table. */
+    COLUMN,
+
     /** An erase domain, whose id is a table id. */
     ERASE_DOMAIN;
 
@@ -36,6 +39,7 @@ public record Securable(Kind kind, long tableId, String schemaName, String name)
       return switch (this) {
         case DATABASE -> EnumSet.of(Privilege.CREATE, Privilege.TEMPORARY, Privilege.CONNECT);
         case ERASE_DOMAIN -> EnumSet.of(Privilege.USAGE, Privilege.ERASE);
+        case COLUMN -> EnumSet.of(Privilege.INSERT, Privilege.SELECT, Privilege.UPDATE);
         case SCHEMA -> EnumSet.of(Privilege.USAGE, Privilege.CREATE);
         case TABLE, VIEW, FUTURE_RELATIONS -> EnumSet.range(Privilege.INSERT, Privilege.ERASE);
       };
@@ -48,6 +52,10 @@ public record Securable(Kind kind, long tableId, String schemaName, String name)
 
   public static Securable ofTable(long tableId) {
     return new Securable(Kind.TABLE, tableId, "", "");
+  }
+
+  public static Securable ofColumn(long tableId, int fieldId) {
+    return new Securable(Kind.COLUMN, tableId, "", Integer.toString(fieldId));
   }
 
   public static Securable ofDomain(long domainId) {

@@ -1,0 +1,43 @@
+package io.wharf.schema;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A rule of CREATE POLICY.
+ *
+ * @param isPermissive false if rows must satisfy it besides one of the permissive policies
+ * @param command SELECT, INSERT, UPDATE or DELETE, or null for all of them
+ * @param roleNames may hold "public"
+ * @param using the condition on existing rows, or null
+ * @param check the condition on new rows; if it is null, {@code using} applies to them
+ */
+public record RowPolicy(
+    String name,
+    boolean isPermissive,
+    @Nullable Privilege command,
+    List<String> roleNames,
+    @Nullable Condition using,
+    @Nullable Condition check) {
+  /**
+   * An expression, which is bound again at each use, like a view.
+   *
+   * @param text has the expression as its query, and the names that the table and the columns that
+   *     it uses had at its creation
+   * @param fieldIds one for each of those columns
+   */
+  public record Condition(ViewDefinition text, List<Integer> fieldIds) {}
+
+  public boolean appliesTo(Privilege statement) {
+    return command == null || command == statement;
+  }
+
+  public Stream<Condition> streamConditions() {
+    return Stream.concat(Stream.ofNullable(using), Stream.ofNullable(check));
+  }
+
+  public RowPolicy withRoleNames(List<String> newRoleNames) {
+    return new RowPolicy(name, isPermissive, command, newRoleNames, using, check);
+  }
+}

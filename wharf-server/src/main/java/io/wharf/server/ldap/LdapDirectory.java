@@ -1,5 +1,7 @@
 package io.wharf.server.ldap;
 
+import static java.util.Objects.requireNonNull;
+
 import com.unboundid.ldap.sdk.DN;
 import com.unboundid.ldap.sdk.ExtendedResult;
 import com.unboundid.ldap.sdk.Filter;
@@ -114,12 +116,12 @@ public final class LdapDirectory {
     options.setSSLSocketVerifier(
         new HostNameSSLSocketVerifier(
             /* allowWildcards= */ true, /* checkCNWhenSubjectAltNameIsPresent= */ false));
+    String host = requireNonNull(url.getHost());
     if (url.getScheme().equals("ldaps")) {
-      return new LDAPConnection(
-          tlsContext.getSocketFactory(), options, url.getHost(), url.getPort());
+      return new LDAPConnection(tlsContext.getSocketFactory(), options, host, url.getPort());
     }
 
-    LDAPConnection connection = new LDAPConnection(options, url.getHost(), url.getPort());
+    LDAPConnection connection = new LDAPConnection(options, host, url.getPort());
     try {
       ExtendedResult result =
           connection.processExtendedOperation(new StartTLSExtendedRequest(tlsContext));
@@ -178,7 +180,10 @@ public final class LdapDirectory {
                     Filter.createEqualityFilter(attribute, user), configuration.userFilter()),
                 attribute)
             .getSearchEntries();
-    String[] names = entries.size() == 1 ? entries.getFirst().getAttributeValues(attribute) : null;
+    if (entries == null || entries.size() != 1) {
+      return null;
+    }
+    String[] names = entries.getFirst().getAttributeValues(attribute);
     return names != null && names.length == 1 && names[0].toLowerCase(Locale.ROOT).equals(user)
         ? entries.getFirst().getDN()
         : null;

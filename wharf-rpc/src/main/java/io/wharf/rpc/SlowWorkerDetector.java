@@ -64,8 +64,10 @@ final class SlowWorkerDetector {
         LOGGER.info("worker {} {}", worker, isDelayed ? "is slow" : "is no longer slow");
       }
     }
-    if (2 * workers.stream().filter(worker -> isLate(worker, tick)).count() > workers.size()) {
-      LOGGER.debug("most workers answer late");
+    boolean isMinority =
+        2 * workers.stream().filter(worker -> isLate(worker, tick)).count() <= workers.size();
+    for (WorkerState worker : allWorkers) {
+      worker.slow = isMinority && worker.isAvailable() && isLate(worker, tick);
     }
   }
 

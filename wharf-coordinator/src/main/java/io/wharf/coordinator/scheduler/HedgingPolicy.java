@@ -104,7 +104,7 @@ final class HedgingPolicy {
     StageTimes times = StageTimes.measure(stage);
     for (Task task : stage.tasks) {
       Attempt attempt = task.findRunningAttempt();
-      if (attempt == null || !task.hedges.isEmpty() || task.hedgeCount >= MAX_HEDGES_PER_TASK) {
+      if (attempt == null || !task.hedges.isEmpty() || task.hedgeCount >= MAX_HEDGES_PER_TASK || task.exits.count() > 1) {
         continue;
       }
       long elapsedNanos = nowNanos - attempt.startNanos;
@@ -149,7 +149,7 @@ final class HedgingPolicy {
     return excluded;
   }
 
-  /** Returns false if a hedge would read the store, because a file's other holder is down. */
+  /** Returns false if a hedge would read the store, because a file's other holder is down or slow. */
   private boolean hasOtherHolders(Attempt attempt) {
     PlanNode.Scan scan = attempt.task.stage.partitionedScan;
     if (scan == null) {
@@ -157,18 +157,15 @@ final class HedgingPolicy {
     }
     Set<NodeAddress> excluded = listExcludedNodes(attempt);
     return attempt.task.getAssignment().getFiles(scan).stream()
-        .allMatch(version -> nodes.getRouter().findHolder(version.file().id(), excluded) != null);
+        .map(version -> nodes.getRouter().findHolder(version.file().id(), excluded))
+        .allMatch(holder -> holder != null && !holder.isSlow());
   }
 
-  /** Returns whether the attempt's worker has become slow, and a new task would avoid it. */
+  /** Returns whether the attempt only reads, its worker has become slow, and others need not be. */
   private boolean hasFasterAlternative(Attempt attempt) {
-    if (!nodes.isSlow(attempt.node)) {
-      return false;
-    }
-    Long fileId = attempt.task.findPlacementId();
-    WorkerState worker =
-        fileId == null ? null : nodes.getRouter().findWorker(fileId, attempt.task.failedNodes);
-    return fileId == null || (worker != null && !worker.isSlow());
+    return nodes.isSlow(attempt.node)
+        && !attempt.task.stage.fragment.writesTable()
+        && hasOtherHolders(attempt);
   }
 
   /**

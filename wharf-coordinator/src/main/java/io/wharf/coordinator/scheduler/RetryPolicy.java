@@ -125,10 +125,16 @@ final class RetryPolicy {
     if (exits.count() == 0) {
       return new Exits(1, clock.getNanos());
     }
-    boolean isSmallCluster = nodes.listReachableWorkers().size() < LARGE_CLUSTER_WORKER_COUNT;
+    long remainingCount =
+        nodes.listReachableWorkers().stream()
+            .filter(worker -> !exitedNodes.contains(worker.address()))
+            .count();
+    // A further attempt must not risk the last worker.
+    boolean mayBeCorrelated =
+        remainingCount + exitedNodes.size() >= LARGE_CLUSTER_WORKER_COUNT
+            || (remainingCount > 1 && !hasOutlived(node, exits));
     requireFewExits(
-        exits.count() + 1,
-        isSmallCluster || isCoordinator(node) ? MAX_EXIT_COUNT : MAX_CORRELATED_EXIT_COUNT);
+        exits.count() + 1, mayBeCorrelated ? MAX_CORRELATED_EXIT_COUNT : MAX_EXIT_COUNT);
     return new Exits(exits.count() + 1, exits.firstNanos());
   }
 

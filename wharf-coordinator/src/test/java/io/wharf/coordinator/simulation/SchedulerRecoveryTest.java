@@ -150,10 +150,21 @@ class SchedulerRecoveryTest {
         });
   }
 
+  /** Each attempt ends its worker after {@code runMillis}, until {@code maxExitCount} have. */
   @ParameterizedTest
-  @CsvSource({"10, 1,", "10, 2, IO_ERROR", "30, 2,", "30, 3, IO_ERROR"})
-  void largerClusterToleratesMoreExitsUnderOneTask(
-      int workerCount, int exitCount, SqlState expectedState) {
+  @CsvSource({
+    "3, 0, 99, 2, IO_ERROR",
+    "4, 0, 2, 2,",
+    "10, 1500, 1, 1,",
+    "10, 1500, 99, 2, IO_ERROR",
+    "10, 0, 2, 2,",
+    "10, 0, 99, 3, IO_ERROR",
+    "30, 1500, 2, 2,",
+    "30, 1500, 99, 3, IO_ERROR",
+    "30, 0, 99, 3, IO_ERROR"
+  })
+  void stopsTaskThatMakesWorkersExit(
+      int workerCount, int runMillis, int maxExitCount, int exitCount, SqlState expectedState) {
     loop.runScenario(
         () -> {
           SimulatedCluster cluster = new SimulatedCluster(loop, SchedulerBug.NONE, 1, workerCount);
@@ -166,15 +177,28 @@ class SchedulerRecoveryTest {
               .process
               .getTransport()
               .setInterceptor(
-                  (target, request, sender) ->
-                      request instanceof RunTask && attemptCount.incrementAndGet() <= exitCount
-                          ? CompletableFuture.failedFuture(
-                              new NodeUnreachableException(target, "connection reset", true))
-                          : sender.apply(request));
+                  (target, request, sender) -> {
+                    if (!(request instanceof RunTask)
+                        || attemptCount.incrementAndGet() > maxExitCount) {
+                      return sender.apply(request);
+                    }
+                    CompletableFuture<?> reply = new CompletableFuture<>();
+                    loop.schedule(
+                        MILLISECONDS.toNanos(runMillis),
+                        () -> {
+                          cluster.workers.get(target).process.crash();
+                          reply.completeExceptionally(
+                              new NodeUnreachableException(target, "connection reset", true));
+                        });
+                    return reply;
+                  });
 
           WharfException failure = runQuery(cluster, PlanGenerator.createShuffle(loop), 1);
 
           assertThat(failure == null ? null : failure.getSqlState()).isEqualTo(expectedState);
+          assertThat(cluster.workers.values())
+              .filteredOn(worker -> !worker.process.isAlive())
+              .hasSize(exitCount);
         });
   }
 

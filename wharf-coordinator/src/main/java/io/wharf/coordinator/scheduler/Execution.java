@@ -145,6 +145,7 @@ public final class Execution implements AutoCloseable {
   public ResultCursor openCursor() {
     return new StreamingCursor(
         transport,
+        clock,
         listFinalResults().stream()
             .filter(result -> result.reply().output() instanceof TaskOutput.Results)
             .toList(),

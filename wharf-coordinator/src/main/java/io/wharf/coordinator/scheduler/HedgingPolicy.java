@@ -104,7 +104,10 @@ final class HedgingPolicy {
     StageTimes times = StageTimes.measure(stage);
     for (Task task : stage.tasks) {
       Attempt attempt = task.findRunningAttempt();
-      if (attempt == null || !task.hedges.isEmpty() || task.hedgeCount >= MAX_HEDGES_PER_TASK || task.exits.count() > 1) {
+      if (attempt == null
+          || !task.hedges.isEmpty()
+          || task.hedgeCount >= MAX_HEDGES_PER_TASK
+          || task.exits.count() > 1) {
         continue;
       }
       long elapsedNanos = nowNanos - attempt.startNanos;
@@ -149,7 +152,9 @@ final class HedgingPolicy {
     return excluded;
   }
 
-  /** Returns false if a hedge would read the store, because a file's other holder is down or slow. */
+  /**
+   * Returns false if a hedge would read the store, because a file's other holder is down or slow.
+   */
   private boolean hasOtherHolders(Attempt attempt) {
     PlanNode.Scan scan = attempt.task.stage.partitionedScan;
     if (scan == null) {

@@ -137,7 +137,8 @@ final class QueryStateMachine {
    * stage needs stays lost.
    */
   private boolean advanceStage(Stage stage, Set<Stage> visited) {
-    if (stage.isComplete()) {
+    // A stage that has lost its tasks to the client's cursor must not create them again.
+    if (stage.isComplete() || (stage.isDelivering && stage.tasks.isEmpty())) {
       return true;
     }
     // A chain of shared plans has exponentially many paths to its first stage.

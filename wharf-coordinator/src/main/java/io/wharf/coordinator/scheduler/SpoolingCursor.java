@@ -156,7 +156,9 @@ final class SpoolingCursor implements ResultCursor {
       if (page != null) {
         return page;
       }
-      remainder = new StreamingCursor(scheduler.getTransport(), List.of(), cancellation);
+      remainder =
+          new StreamingCursor(
+              scheduler.getTransport(), scheduler.getClock(), List.of(), cancellation);
       remainder.startReading(spool.source, spool.getStop().firstPage(), spool.getStop().results());
     }
     return remainder.nextPage();
@@ -187,9 +189,7 @@ final class SpoolingCursor implements ResultCursor {
         && stage.tasks.size() + publishedSpools.size() <= READ_AHEAD_TASK_COUNT) {
       stage.tasks.add(takePart());
     }
-    if (!isExhausted()) {
-      boolean _ = stateMachine.advance();
-    }
+    boolean _ = stateMachine.advance();
   }
 
   /** Discards the spools of failed and replaced attempts, and divides the parts that overflow. */

@@ -4,6 +4,7 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.protocol.task.FetchResults;
 import io.wharf.protocol.task.TaskOutput;
+import io.wharf.rpc.Clock;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.NodeUnreachableException;
 import io.wharf.rpc.Transport;
@@ -11,6 +12,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +21,10 @@ import org.jspecify.annotations.Nullable;
  * with 58030.
  */
 final class StreamingCursor implements ResultCursor {
+  private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
   private final Transport rpc;
+  private final Clock clock;
   private final Iterator<Task.Result> remainingResults;
   private final Cancellation cancellation;
   private final long maxRetainedBytes;
@@ -34,8 +39,10 @@ final class StreamingCursor implements ResultCursor {
   private record Fetch(
       Task.Result source, long firstPage, CompletableFuture<FetchResults.Reply> reply) {}
 
-  StreamingCursor(Transport rpc, List<Task.Result> results, Cancellation cancellation) {
+  StreamingCursor(
+      Transport rpc, Clock clock, List<Task.Result> results, Cancellation cancellation) {
     this.rpc = rpc;
+    this.clock = clock;
     this.remainingResults = results.iterator();
     this.cancellation = cancellation;
     this.maxRetainedBytes =
@@ -58,11 +65,13 @@ final class StreamingCursor implements ResultCursor {
   public byte @Nullable [] nextPage() {
     while (!pages.hasNext()) {
       if (pendingFetch != null) {
-        cancellation.throwIfRequested();
+        do {
+          cancellation.throwIfRequested();
+        } while (!clock.awaitCompletion(pendingFetch.reply(), POLL_INTERVAL_NANOS));
         startReading(
             pendingFetch.source(),
             pendingFetch.firstPage(),
-            requirePages(cancellation.await(pendingFetch.reply())));
+            requirePages(clock.join(pendingFetch.reply())));
       } else if (remainingResults.hasNext()) {
         Task.Result result = remainingResults.next();
         startReading(result, 0, (TaskOutput.Results) result.reply().output());

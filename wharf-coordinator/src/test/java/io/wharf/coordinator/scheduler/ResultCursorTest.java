@@ -12,6 +12,7 @@ import io.wharf.protocol.task.TaskReply;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.NodeUnreachableException;
 import io.wharf.rpc.Request;
+import io.wharf.rpc.SystemClock;
 import io.wharf.rpc.Transport;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchCodec;
@@ -50,6 +51,7 @@ class ResultCursorTest {
     ResultCursor cursor =
         new StreamingCursor(
             transport,
+            SystemClock.INSTANCE,
             List.of(new Task.Result(WORKER, new AttemptId(new UUID(0, 0), 0), reply, 0)),
             new Cancellation(Duration.ZERO));
     List<Integer> rowCounts = new ArrayList<>();

@@ -65,7 +65,12 @@ class DegradedClusterTest {
   /** One worker runs for a tenth of each period. */
   @ParameterizedTest
   @CsvSource({
-    "12, 100, false", "12, 100, true", "12, 500, false", "12, 500, true", "48, 100, true", "48, 500, true"
+    "12, 100, false",
+    "12, 100, true",
+    "12, 500, false",
+    "12, 500, true",
+    "48, 100, true",
+    "48, 500, true"
   })
   void queriesAvoidThrottledWorkerUntilItRecovers(
       int workerCount, int periodMillis, boolean shuffles) {

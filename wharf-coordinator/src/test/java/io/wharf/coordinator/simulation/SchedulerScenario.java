@@ -6,12 +6,16 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.wharf.coordinator.scheduler.Cancellation;
+import io.wharf.coordinator.scheduler.SpoolOptions;
 import io.wharf.error.SqlState;
+import io.wharf.exec.spill.SpillFile;
+import io.wharf.exec.spill.SpillQuota;
 import io.wharf.rpc.Membership;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.Roster;
 import io.wharf.rpc.ShardAssignment;
 import io.wharf.storage.file.FileVersion;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -64,6 +68,16 @@ final class SchedulerScenario {
     return loop.drawBoolean(0.7)
         ? loop.getRandom().nextInt(3, 13)
         : loop.getRandom().nextInt(36, 64);
+  }
+
+  /** Makes tasks stream the client's rows, which the coordinators spool in {@code directory}. */
+  SchedulerScenario withSpooledResults(Path directory) {
+    cluster.spoolOptions =
+        new SpoolOptions(
+            loop.drawBoolean(0.8) ? Long.MAX_VALUE : 1L << random.nextInt(5, 10),
+            1L << random.nextInt(4, 10),
+            () -> new SpillFile(() -> directory, () -> SpillQuota.UNLIMITED));
+    return this;
   }
 
   void run() {

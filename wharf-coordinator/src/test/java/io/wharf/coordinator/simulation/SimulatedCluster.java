@@ -5,14 +5,15 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.wharf.coordinator.scheduler.Cancellation;
 import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.coordinator.scheduler.PlanInputs;
+import io.wharf.coordinator.scheduler.ResultCursor;
 import io.wharf.coordinator.scheduler.Scheduler;
+import io.wharf.coordinator.scheduler.SpoolOptions;
 import io.wharf.error.WharfException;
 import io.wharf.exec.morsel.Priority;
 import io.wharf.protocol.task.AttemptId;
 import io.wharf.protocol.task.ReleaseAttempts;
 import io.wharf.protocol.task.RunTask;
 import io.wharf.protocol.task.StatementContext;
-import io.wharf.protocol.task.TaskOutput;
 import io.wharf.protocol.task.TaskReply;
 import io.wharf.rpc.Acknowledgement;
 import io.wharf.rpc.Membership;
@@ -26,6 +27,7 @@ import io.wharf.text.DateOrder;
 import io.wharf.worker.LocalInputs;
 import java.time.Duration;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -59,6 +61,10 @@ final class SimulatedCluster {
   double taskFaultProbability;
 
   boolean hasWarmReplicas = true;
+
+  /** Null if a task returns all of the client's rows in its reply. */
+  SpoolOptions spoolOptions;
+
   long scannedSegmentCount;
   private final Map<UUID, Statement> statements = new HashMap<>();
   private final Set<Release> sentReleases = new HashSet<>();
@@ -178,18 +184,29 @@ final class SimulatedCluster {
             WharfException failure = null;
             try (Execution execution =
                 scheduler.execute(query.plan().fragments(), inputs, context, cancellation)) {
-              query.checkResult(
-                  loop,
-                  Row.decodePages(
-                      execution.getOutputs(TaskOutput.Results.class).stream()
-                          .flatMap(results -> results.pages().stream())
-                          .toList()));
+              query.checkResult(loop, Row.decodePages(readPages(execution)));
             } catch (WharfException e) {
               failure = e;
             }
             runningQueryCount--;
             onEnd.accept(failure);
           });
+    }
+
+    /** The client sometimes stops reading, so that faults also meet an idle cursor. */
+    private List<byte[]> readPages(Execution execution) {
+      ResultCursor cursor =
+          spoolOptions == null
+              ? execution.openCursor()
+              : execution.openSpoolingCursor(spoolOptions);
+      List<byte[]> pages = new ArrayList<>();
+      for (byte[] page = cursor.nextPage(); page != null; page = cursor.nextPage()) {
+        pages.add(page);
+        if (spoolOptions != null && loop.drawBoolean(0.05)) {
+          process.sleep(loop.drawNanos(1000, SECONDS.toNanos(2)));
+        }
+      }
+      return pages;
     }
 
     CompletableFuture<?> recordRelease(

@@ -11,6 +11,7 @@ import io.wharf.protocol.task.AbandonProducer;
 import io.wharf.protocol.task.AttemptId;
 import io.wharf.protocol.task.ExchangeOutput;
 import io.wharf.protocol.task.FetchPages;
+import io.wharf.protocol.task.FetchResults;
 import io.wharf.protocol.task.FileList;
 import io.wharf.protocol.task.FindEndedStatements;
 import io.wharf.protocol.task.ReleaseAttempts;
@@ -28,6 +29,7 @@ import io.wharf.worker.TaskRelay;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -44,6 +46,8 @@ import java.util.concurrent.CompletableFuture;
 final class SimulatedTaskService {
   private static final Duration EXPIRY_INTERVAL = Duration.ofSeconds(5);
   private static final double MEDIAN_STORE_READ_NANOS = 150e6;
+
+  private static final int RESULT_WINDOW_ROW_COUNT = 2;
 
   private record Segment(long fileId, int index) {}
 
@@ -81,6 +85,11 @@ final class SimulatedTaskService {
                 .pages
                 .get(request.exchangeId())
                 .subList(request.firstPage(), request.endPage()));
+    transport.registerAsync(
+        FetchResults.class,
+        request ->
+            CompletableFuture.completedFuture(request.attempt())
+                .thenCompose(id -> getAttempt(id).fetchResults(request.firstPage())));
     transport.registerNonBlocking(
         AbandonProducer.class,
         request -> {
@@ -189,6 +198,7 @@ final class SimulatedTaskService {
     final SimulatedQuery query;
     final CompletableFuture<TaskReply> reply = new CompletableFuture<>();
     final Map<Integer, List<byte[]>> pages = new HashMap<>();
+    private final List<byte[]> resultPages = new ArrayList<>();
     private final List<byte[]> inputPages = new ArrayList<>();
     private final List<NodeAddress> pendingProducers = new ArrayList<>();
     private final Deque<Segment> unreadSegments = new ArrayDeque<>();
@@ -232,6 +242,34 @@ final class SimulatedTaskService {
       if (pendingProducers.isEmpty()) {
         processInput();
       }
+    }
+
+    /** A task that streams its rows is still reading its input, which may be lost. */
+    CompletableFuture<FetchResults.Reply> fetchResults(long firstPage) {
+      loop.countEvent("ResultFetch");
+      FetchResults.Reply fetched =
+          task.inputs().values().stream()
+              .flatMap(input -> input.nodes().stream())
+              .filter(node -> cluster.workers.containsKey(node))
+              .filter(node -> !cluster.workers.get(node).process.isAlive())
+              .findFirst()
+              .<FetchResults.Reply>map(FetchResults.InputLost::new)
+              .orElseGet(() -> new FetchResults.Pages(selectResults((int) firstPage)));
+      if (fetched instanceof FetchResults.InputLost) {
+        loop.countEvent("StreamInputLost");
+      }
+      CompletableFuture<FetchResults.Reply> sent = new CompletableFuture<>();
+      process.schedule(
+          loop.drawNanos(1000, MILLISECONDS.toNanos(200)), () -> sent.complete(fetched));
+      return sent;
+    }
+
+    private TaskOutput.Results selectResults(int firstPage) {
+      int endPage = Math.min(resultPages.size(), firstPage + RESULT_WINDOW_ROW_COUNT);
+      return new TaskOutput.Results(
+          List.copyOf(resultPages.subList(firstPage, endPage)),
+          endPage == resultPages.size(),
+          endPage - firstPage);
     }
 
     void abandonProducer(NodeAddress producer) {
@@ -359,7 +397,13 @@ final class SimulatedTaskService {
 
     TaskOutput writeOutput(List<Row> rows) {
       if (!(task.fragment().destination() instanceof Fragment.ToExchanges destination)) {
-        return new TaskOutput.Results(List.of(Row.encodePage(rows)), true, rows.size());
+        if (cluster.spoolOptions == null) {
+          return new TaskOutput.Results(List.of(Row.encodePage(rows)), true, rows.size());
+        }
+        // Each attempt has its own order, so a rerun cannot be resumed by position.
+        rows.forEach(row -> resultPages.add(Row.encodePage(List.of(row))));
+        Collections.shuffle(resultPages, loop.getRandom());
+        return selectResults(0);
       }
       Map<Integer, ExchangeOutput> outputs = new HashMap<>();
       for (Exchange exchange : destination.exchanges()) {

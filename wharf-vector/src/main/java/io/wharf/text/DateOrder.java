@@ -18,6 +18,12 @@ public enum DateOrder {
    * Returns whether the order may decide the value of {@code text}, a date or an array of dates.
    */
   public static boolean affects(String text) {
-    return SHORT_FIRST_FIELD.matcher(text).find();
+    boolean startsWithYear =
+        text.length() > 2
+            && Character.isDigit(text.charAt(0))
+            && Character.isDigit(text.charAt(1))
+            && Character.isDigit(text.charAt(2));
+    return (!startsWithYear || text.indexOf(',') >= 0 || text.indexOf('{') >= 0)
+        && SHORT_FIRST_FIELD.matcher(text).find();
   }
 }

@@ -81,7 +81,7 @@ final class InexactPlanRewriter {
     List<? extends Expression> values =
         node instanceof Aggregate || node instanceof Window
             ? node.outputs()
-            : PlanNodes.getExpressions(node);
+            : PlanNodes.getRepresentativeExpressions(node);
     return values.stream()
         .anyMatch(value -> Expressions.containsMatch(value, part -> part.type().isInexact()));
   }

@@ -80,7 +80,7 @@ final class PlanValidator {
           checkRepresentation(checkExpression(assignment.expression()), assignment.variable());
         }
       }
-      case Values values -> checkRows(values.rows(), outputs);
+      case Values values -> checkRows(values.getRepresentativeRows(), outputs);
       case Expand expand -> {
         addAvailable(inputs.getFirst());
         checkRows(expand.projections(), outputs);
@@ -149,22 +149,9 @@ final class PlanValidator {
 
   private void checkRows(List<List<Expression>> rows, List<Variable> outputs) {
     for (List<Expression> row : rows) {
-      if (!hasOnlyConstants(row, outputs)) {
-        row.forEach(this::checkExpression);
-        checkColumns(row, outputs);
-      }
+      row.forEach(this::checkExpression);
+      checkColumns(row, outputs);
     }
-  }
-
-  /** The rows of a batch are most of its plan, and have exactly the types of their columns. */
-  private static boolean hasOnlyConstants(List<Expression> row, List<Variable> outputs) {
-    int index = 0;
-    while (index < Math.min(row.size(), outputs.size())
-        && row.get(index) instanceof Constant constant
-        && constant.type().equals(outputs.get(index).type())) {
-      index++;
-    }
-    return index == row.size() && index == outputs.size();
   }
 
   private void checkColumns(List<? extends Expression> values, List<Variable> outputs) {

@@ -40,7 +40,7 @@ public final class PlanVariables {
    */
   public static Set<Variable> collectUsed(PlanNode node) {
     Set<Variable> used = new LinkedHashSet<>();
-    for (Expression expression : PlanNodes.getExpressions(node)) {
+    for (Expression expression : PlanNodes.getRepresentativeExpressions(node)) {
       if (!(expression instanceof Constant)) {
         used.addAll(collectVariables(expression));
       }
@@ -123,7 +123,8 @@ public final class PlanVariables {
   static List<PlanNode> getSubplans(PlanNode node) {
     List<PlanNode> subplans = new ArrayList<>(PlanNodes.getChildren(node));
     if (node instanceof Filter || node instanceof Project || node instanceof Join) {
-      PlanNodes.getExpressions(node).forEach(expression -> addSubqueryPlans(expression, subplans));
+      PlanNodes.getRepresentativeExpressions(node)
+          .forEach(expression -> addSubqueryPlans(expression, subplans));
     }
     return subplans;
   }

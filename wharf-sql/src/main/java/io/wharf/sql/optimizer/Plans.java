@@ -231,7 +231,7 @@ public final class Plans {
 
   /** Returns whether an expression of {@code node} itself satisfies {@code predicate}. */
   static boolean hasExpression(PlanNode node, Predicate<Expression> predicate) {
-    return PlanNodes.getExpressions(node).stream().anyMatch(predicate);
+    return PlanNodes.getRepresentativeExpressions(node).stream().anyMatch(predicate);
   }
 
   static boolean containsPartialExpression(PlanNode root) {

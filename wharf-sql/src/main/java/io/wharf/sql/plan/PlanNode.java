@@ -128,7 +128,18 @@ public sealed interface PlanNode {
       implements PlanNode {}
 
   /** Rows of expressions. One row without columns is the input of a SELECT without FROM. */
-  record Values(List<List<Expression>> rows, List<Variable> outputs) implements PlanNode {}
+  record Values(List<List<Expression>> rows, List<Variable> outputs) implements PlanNode {
+    public Values {
+      rows = ConstantRows.markIfConstant(rows, outputs);
+    }
+
+    /**
+     * Returns the rows, or only the first if the others differ from it only in constants' values.
+     */
+    public List<List<Expression>> getRepresentativeRows() {
+      return rows instanceof ConstantRows ? rows.subList(0, 1) : rows;
+    }
+  }
 
   /**
    * {@code generate_series}: each input row, repeated for each value of its series.

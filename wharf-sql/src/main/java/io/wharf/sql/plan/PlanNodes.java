@@ -116,12 +116,23 @@ public final class PlanNodes {
     };
   }
 
-  /** Returns {@code node} with {@code mapper} applied to each of {@link #getExpressions}. */
+  /**
+   * Like {@link #getExpressions}, for an analysis that does not depend on the values of constants.
+   */
+  public static List<Expression> getRepresentativeExpressions(PlanNode node) {
+    return node instanceof Values values
+        ? flatten(values.getRepresentativeRows())
+        : getExpressions(node);
+  }
+
+  /** Replaces each of {@link #getExpressions}. {@code mapper} must keep a constant as it is. */
   public static PlanNode mapExpressions(PlanNode node, UnaryOperator<Expression> mapper) {
     return switch (node) {
       case Scan scan -> scan.withFilter(mapper.apply(scan.filter()));
       case Values(var rows, var outputs) ->
-          new Values(mapAll(rows, row -> mapAll(row, mapper)), outputs);
+          rows instanceof ConstantRows
+              ? node
+              : new Values(mapAll(rows, row -> mapAll(row, mapper)), outputs);
       case Filter(var input, var predicate) -> new Filter(input, mapper.apply(predicate));
       case Project(var input, var assignments) ->
           new Project(

@@ -45,7 +45,7 @@ public final class CpuAccount {
     return userName;
   }
 
-  /** Moves a short statement to the first level of the long lane. */
+  /** Moves a short statement to the first level of the bulk lane. */
   public void demote() {
     firstLevel = Math.max(getLevel(), 1);
   }

@@ -7,6 +7,7 @@ import io.wharf.thread.BackgroundThreads;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -21,12 +22,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * The node's CPU pool. Thread-safe.
  *
- * <p>Jobs of short statements and of long ones have separate slots, so a short query never waits
- * for a long job, not even for one that is slow to reach {@link #yieldIfPreempted}. While short
- * statements arrive beside bulk work, long jobs get fewer slots, which leaves cores for the network
- * threads, the JIT compiler and the short statements themselves. If both lanes together still have
- * more jobs than one has slots, as on a machine with one core, long jobs pause. Each lane is shared
- * fairly among users.
+ * <p>Short statements, medium ones and {@link CpuAccount#isBulk bulk} work have separate lanes of
+ * slots, so no job waits for a longer one, not even for one that is slow to reach {@link
+ * #yieldIfPreempted}. While short statements arrive, the bulk lane has fewer slots, which leaves
+ * cores for the network threads, the JIT compiler and the statements themselves. A job pauses while
+ * its lane and the earlier ones have more jobs than there are cores. Each lane is shared fairly
+ * among users.
  *
  * <p>Invariant: at most {@code slotCount} threads of each lane compute at a time. A thread that
  * blocks ({@link #callBlocking}) or is preempted passes its slot to another thread and queues to
@@ -54,7 +55,7 @@ public final class MorselScheduler implements AutoCloseable {
   private static final long MIN_RUN_NANOS = 4_000_000;
   private static final long MAX_CHARGE_NANOS = 10_000_000;
   private static final long CONTENTION_NANOS = 300_000_000;
-  private static final long BULK_NANOS = 50_000_000;
+
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final long STACK_BYTES = 8L << 20;
   private static final int MAX_PREEMPTED_THREADS_PER_SLOT = 4;
@@ -70,21 +71,16 @@ public final class MorselScheduler implements AutoCloseable {
   private final int contendedSlotCount;
   private final StoreThrottle storeThrottle;
   private final ReentrantLock lock = new ReentrantLock();
-  private final Condition slotReleased = lock.newCondition();
-  private final Lane shortLane = new Lane();
-  private final Lane longLane = new Lane();
+
+  private final Lane shortLane = new Lane(null);
+  private final Lane mediumLane = new Lane(shortLane);
+  private final Lane bulkLane = new Lane(mediumLane);
 
   private int nextThreadId;
 
-  /** The long jobs that wait in {@link #awaitFreeCore}. Changed only under the lock. */
-  private final AtomicInteger pausedCount = new AtomicInteger();
-
   private volatile long contentionEndNanos = System.nanoTime();
 
-  /** Until then, a {@link CpuAccount#isBulk bulk} statement counts as running. */
-  private volatile long bulkEndNanos = System.nanoTime();
-
-  /** The last one that ended beside long jobs; null before the first. */
+  /** The last one that ended beside bulk jobs; null before the first. */
   private volatile @Nullable ShortStatement lastShortStatement;
 
   private volatile boolean closed;
@@ -97,17 +93,36 @@ public final class MorselScheduler implements AutoCloseable {
   private record ShortStatement(UUID id, long endNanos) {}
 
   /** Changed only under the lock. */
-  private static final class Lane {
+  private final class Lane {
+    /** The lane whose jobs take precedence, or null. */
+    final @Nullable Lane previous;
+
     final FairShareQueue<Entry> queue = new FairShareQueue<>();
     final AtomicInteger runningCount = new AtomicInteger();
     volatile boolean hasEntries;
 
+    /** The running jobs that wait in {@link #awaitFreeCore}. */
+    final AtomicInteger pausedCount = new AtomicInteger();
+
+    final Condition coreReleased = lock.newCondition();
+
     /** A thread that has run a long job may have a lower priority, and runs no short one again. */
     final ArrayDeque<PoolThread> idleThreads = new ArrayDeque<>();
+
+    Lane(@Nullable Lane previous) {
+      this.previous = previous;
+    }
+
+    /** Returns the jobs that compute in this lane and in the earlier ones. */
+    int countComputingJobs() {
+      return runningCount.get()
+          - pausedCount.get()
+          + (previous == null ? 0 : previous.countComputingJobs());
+    }
   }
 
   /**
-   * Creates a pool whose long jobs have {@code contendedSlotCount} slots beside short statements.
+   * Creates a pool whose bulk jobs have {@code contendedSlotCount} slots beside short statements.
    */
   public MorselScheduler(int slotCount, int contendedSlotCount) {
     if (slotCount < 1 || contendedSlotCount < 1) {
@@ -134,16 +149,16 @@ public final class MorselScheduler implements AutoCloseable {
 
   /** Returns false if all long statements are blocked, for example by a store outage. */
   public boolean isRunningLongJobs() {
-    return longLane.runningCount.get() > 0;
+    return mediumLane.runningCount.get() + bulkLane.runningCount.get() > 0;
   }
 
   /**
-   * Reports the end of a short task. It takes two statements to restrict long jobs, so that one
+   * Reports the end of a short task. It takes two statements to restrict bulk jobs, so that one
    * client's statements never slow each other.
    */
   public void recordShortTask(UUID statementId) {
     storeThrottle.recordShortTask();
-    if (longLane.runningCount.get() == 0) {
+    if (bulkLane.runningCount.get() == 0) {
       return;
     }
     long nowNanos = System.nanoTime();
@@ -202,8 +217,8 @@ public final class MorselScheduler implements AutoCloseable {
     closed = true;
     lock.lock();
     try {
-      shortLane.idleThreads.forEach(LockSupport::unpark);
-      longLane.idleThreads.forEach(LockSupport::unpark);
+      List.of(shortLane, mediumLane, bulkLane)
+          .forEach(lane -> lane.idleThreads.forEach(LockSupport::unpark));
     } finally {
       lock.unlock();
     }
@@ -215,7 +230,7 @@ public final class MorselScheduler implements AutoCloseable {
    */
   public boolean isSaturated(CpuAccount account) {
     int level = account.getLevel();
-    Lane lane = getLane(level);
+    Lane lane = getLane(account, level);
     if (!lane.hasEntries) {
       return false;
     }
@@ -242,55 +257,56 @@ public final class MorselScheduler implements AutoCloseable {
     return Thread.currentThread() instanceof PoolThread thread ? thread.findStoreThrottle() : null;
   }
 
-  private Lane getLane(int level) {
-    return level == 0 ? shortLane : longLane;
+  private Lane getLane(CpuAccount account, int level) {
+    return level == 0 ? shortLane : account.isBulk() ? bulkLane : mediumLane;
   }
 
   private int getSlotLimit(Lane lane) {
-    return lane.equals(longLane) && isContended(System.nanoTime()) ? contendedSlotCount : slotCount;
+    return isContended(lane) ? contendedSlotCount : slotCount;
   }
 
-  /** Returns the jobs that compute beyond one for each core. */
-  private int countExcessJobs() {
-    return shortLane.runningCount.get()
-        + longLane.runningCount.get()
-        - pausedCount.get()
-        - slotCount;
+  /** Returns the jobs that compute beyond one for each core that {@code lane} may fill. */
+  private int countExcessJobs(Lane lane) {
+    // The workers of one machine divide their contended slots, which are half of its cores.
+    return lane.countComputingJobs()
+        - (isContended(lane) ? Math.min(slotCount, 2 * contendedSlotCount) : slotCount);
   }
 
   /** Pauses a long job, which keeps its slot. Returns false if no core became free in time. */
-  private boolean awaitFreeCore() {
+  private boolean awaitFreeCore(Lane lane) {
     lock.lock();
     try {
-      pausedCount.incrementAndGet();
+      lane.pausedCount.incrementAndGet();
       long remainingNanos = MAX_PAUSE_NANOS;
-      while (countExcessJobs() >= 0 && remainingNanos > 0) {
-        remainingNanos = slotReleased.awaitNanos(remainingNanos);
+      while (countExcessJobs(lane) >= 0 && remainingNanos > 0) {
+        remainingNanos = lane.coreReleased.awaitNanos(remainingNanos);
       }
       return remainingNanos > 0;
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       return false;
     } finally {
-      pausedCount.decrementAndGet();
+      lane.pausedCount.decrementAndGet();
       lock.unlock();
     }
   }
 
-  private boolean isContended(long nowNanos) {
-    return nowNanos - contentionEndNanos < 0 && nowNanos - bulkEndNanos < 0;
+  private boolean isContended(Lane lane) {
+    return lane.equals(bulkLane) && System.nanoTime() - contentionEndNanos < 0;
   }
 
-  private void recordActivity(CpuAccount account) {
-    if (account.isBulk()) {
-      bulkEndNanos = System.nanoTime() + BULK_NANOS;
+  /** Wakes a paused job for which a core is free. */
+  private void signalFreeCore() {
+    Lane lane = mediumLane.pausedCount.get() > 0 ? mediumLane : bulkLane;
+    if (lane.pausedCount.get() > 0 && countExcessJobs(lane) < 0) {
+      lane.coreReleased.signal();
     }
   }
 
   private void enqueue(Job job, @Nullable PoolThread thread, boolean goesFirst) {
-    recordActivity(job.account());
+
     int level = job.account().getLevel();
-    Lane lane = getLane(level);
+    Lane lane = getLane(job.account(), level);
     PoolThread assignee;
     lock.lock();
     try {
@@ -314,9 +330,7 @@ public final class MorselScheduler implements AutoCloseable {
     Entry entry = lane.runningCount.get() < getSlotLimit(lane) ? lane.queue.poll() : null;
     lane.hasEntries = !lane.queue.isEmpty();
     if (entry == null) {
-      if (countExcessJobs() < 0) {
-        slotReleased.signal();
-      }
+      signalFreeCore();
       return null;
     }
     lane.runningCount.incrementAndGet();
@@ -326,7 +340,7 @@ public final class MorselScheduler implements AutoCloseable {
       thread = new PoolThread(nextThreadId++);
       BackgroundThreads.startAtNormalPriority(thread);
     }
-    thread.assignJob(entry.job(), entry.level());
+    thread.assignJob(entry.job(), lane, entry.level());
     return thread;
   }
 
@@ -334,6 +348,7 @@ public final class MorselScheduler implements AutoCloseable {
     /** The job that the thread holds a slot for, or null if it holds none. */
     private volatile @Nullable Job job;
 
+    private Lane lane = shortLane;
     private int level;
     private long startNanos;
     private long checkpointNanos;
@@ -421,13 +436,14 @@ public final class MorselScheduler implements AutoCloseable {
     private boolean tryRetire() {
       lock.lock();
       try {
-        return getLane(level).idleThreads.remove(this);
+        return lane.idleThreads.remove(this);
       } finally {
         lock.unlock();
       }
     }
 
-    void assignJob(Job assigned, int assignedLevel) {
+    void assignJob(Job assigned, Lane assignedLane, int assignedLevel) {
+      lane = assignedLane;
       level = assignedLevel;
       job = assigned;
     }
@@ -437,7 +453,7 @@ public final class MorselScheduler implements AutoCloseable {
     }
 
     boolean hasCompetitors() {
-      Lane lane = getLane(level);
+
       return lane.hasEntries || lane.runningCount.get() > getSlotLimit(lane);
     }
 
@@ -454,7 +470,7 @@ public final class MorselScheduler implements AutoCloseable {
         resume(suspend(), false);
       } else if (isDisplaced(current, nowNanos - startNanos)) {
         resume(suspend(), true);
-      } else if (level > 0 && countExcessJobs() > 0 && nowNanos - nextPauseNanos >= 0) {
+      } else if (level > 0 && countExcessJobs(lane) > 0 && nowNanos - nextPauseNanos >= 0) {
         pause(nowNanos);
       } else if (level > 0) {
         Thread.yield();
@@ -464,7 +480,7 @@ public final class MorselScheduler implements AutoCloseable {
 
     /** The pause counts toward neither the job's slice nor its turn. */
     private void pause(long pauseStartNanos) {
-      boolean hasFreeCore = awaitFreeCore();
+      boolean hasFreeCore = awaitFreeCore(lane);
       long nowNanos = System.nanoTime();
       nextPauseNanos = hasFreeCore ? nowNanos : nowNanos + MIN_RUN_NANOS;
       startNanos += nowNanos - pauseStartNanos;
@@ -476,8 +492,8 @@ public final class MorselScheduler implements AutoCloseable {
      * statement.
      */
     private boolean isDisplaced(Job current, long elapsedNanos) {
-      Lane lane = getLane(level);
-      if (!lane.equals(getLane(current.account().getLevel()))
+
+      if (!lane.equals(getLane(current.account(), current.account().getLevel()))
           || lane.runningCount.get() > getSlotLimit(lane)) {
         return true;
       }
@@ -494,7 +510,7 @@ public final class MorselScheduler implements AutoCloseable {
 
     /** Each job that takes turns needs a thread, so a statement's other jobs wait above a limit. */
     private boolean hasUsedItsTurn(Job current) {
-      return getLane(level).hasEntries
+      return lane.hasEntries
           && turnNanos >= MAX_CHARGE_NANOS
           && current.account().suspendedThreadCount.get()
               < MAX_PREEMPTED_THREADS_PER_SLOT * slotCount;
@@ -505,7 +521,7 @@ public final class MorselScheduler implements AutoCloseable {
       turnNanos += nowNanos - chargedNanos;
       long cpuNanos = THREADS.getCurrentThreadCpuTime();
       current.account().charge(cpuNanos - chargedCpuNanos);
-      recordActivity(current.account());
+
       chargedCpuNanos = cpuNanos;
       chargedNanos = nowNanos;
     }
@@ -546,22 +562,22 @@ public final class MorselScheduler implements AutoCloseable {
       Job current = requireNonNull(job);
       chargeAccount(current, nowNanos);
       job = null;
-      Lane lane = getLane(level);
+      Lane releasedLane = lane;
       PoolThread assignee;
       PoolThread secondAssignee;
       lock.lock();
       try {
-        lane.queue.charge(
+        releasedLane.queue.charge(
             current.account().getUserName(),
             level,
             Math.min(nowNanos - startNanos, MAX_CHARGE_NANOS));
-        lane.runningCount.decrementAndGet();
+        releasedLane.runningCount.decrementAndGet();
         if (finished) {
-          lane.idleThreads.addFirst(this);
+          releasedLane.idleThreads.addFirst(this);
         }
-        assignee = assignSlot(lane);
+        assignee = assignSlot(releasedLane);
         // The end of a contention frees slots without an event of its own.
-        secondAssignee = assignSlot(lane);
+        secondAssignee = assignSlot(releasedLane);
       } finally {
         lock.unlock();
       }

@@ -19,6 +19,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 public class MorselSchedulerTest {
@@ -64,8 +66,11 @@ public class MorselSchedulerTest {
     assertThat(background.join()).isTrue();
   }
 
-  @Test
-  void longJobPausesBesideShortJobWithoutStarving() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100})
+  void bulkJobPausesBesideShorterJobWithoutStarving(int usedMillis) {
+    CpuAccount account = new CpuAccount("dashboard", Priority.INTERACTIVE);
+    account.charge(TimeUnit.MILLISECONDS.toNanos(usedMillis));
     AtomicInteger checkpointCount = new AtomicInteger();
     AtomicBoolean stopped = new AtomicBoolean();
     CompletableFuture<Thread> longThread = new CompletableFuture<>();
@@ -82,7 +87,7 @@ public class MorselSchedulerTest {
             });
     Thread thread = longThread.join();
     scheduler
-        .createExecutor(Priority.INTERACTIVE)
+        .createExecutor(account)
         .execute(
             () -> {
               while (thread.getState() != Thread.State.TIMED_WAITING) {
@@ -152,6 +157,33 @@ public class MorselSchedulerTest {
       }
 
       assertThat(wide.isSaturated(account)).isFalse();
+      released.countDown();
+    }
+  }
+
+  @Test
+  void mediumStatementGetsAllSlotsBesideRestrictedBulkJobs() {
+    try (MorselScheduler wide = new MorselScheduler(3, 1)) {
+      CountDownLatch released = new CountDownLatch(1);
+      CpuAccount bulk = new CpuAccount(CpuAccount.SYSTEM_USER, Priority.BACKGROUND);
+      while (!wide.isSaturated(bulk)) {
+        wide.schedule(bulk, () -> awaitLatch(released));
+        wide.recordShortTask(UUID.randomUUID());
+        wide.recordShortTask(UUID.randomUUID());
+      }
+      CpuAccount medium = new CpuAccount("dashboard", Priority.INTERACTIVE);
+      medium.charge(TimeUnit.MILLISECONDS.toNanos(100));
+      CountDownLatch started = new CountDownLatch(3);
+      for (int i = 0; i < 3; i++) {
+        wide.schedule(
+            medium,
+            () -> {
+              started.countDown();
+              awaitLatch(released);
+            });
+      }
+
+      awaitLatch(started);
       released.countDown();
     }
   }

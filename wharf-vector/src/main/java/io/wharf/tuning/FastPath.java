@@ -61,6 +61,8 @@ public enum FastPath {
   SHUFFLED_AGGREGATION(Kind.REQUIRED, 100_001),
   /** Runs a stage on workers instead of the coordinator, from this many input bytes. */
   REMOTE_EXCHANGE(Kind.REQUIRED, (2 << 20) + 1),
+  /** Streams a task's rows for the client instead of returning them, from this many bytes. */
+  STREAMED_RESULT(Kind.REQUIRED, 1 << 20),
   /** Starts a stage's tasks through relays, from this many tasks. */
   TASK_RELAY(Kind.OPTIONAL, 33),
   /** Probes an index that spans files, from this many files for each key. */

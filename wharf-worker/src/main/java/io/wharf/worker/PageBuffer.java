@@ -7,6 +7,7 @@ import io.wharf.exec.morsel.MorselScheduler;
 import io.wharf.protocol.task.ExchangeOutput;
 import io.wharf.protocol.task.TaskOutput;
 import io.wharf.sql.collection.Lists;
+import io.wharf.tuning.FastPath;
 import io.wharf.vector.BatchCodec;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -29,7 +30,6 @@ import org.jspecify.annotations.Nullable;
  * client's rows have one reader, which follows the producer with {@link #readNextPages}.
  */
 final class PageBuffer {
-  private static final int RESULT_WINDOW_BYTES = 1 << 20;
 
   /** The bytes of a page, in memory or on disk. */
   interface Content {
@@ -74,7 +74,7 @@ final class PageBuffer {
 
   /** A slow client slows the producer, so the buffer holds at most two windows and never spills. */
   static PageBuffer createForClient() {
-    return new PageBuffer(bytes -> () -> bytes, RESULT_WINDOW_BYTES);
+    return new PageBuffer(bytes -> () -> bytes, FastPath.STREAMED_RESULT.getThreshold());
   }
 
   /** The readers start after the producer has finished, so it never blocks. */

@@ -8,6 +8,7 @@ import io.wharf.protocol.task.RunTask;
 import io.wharf.protocol.task.TaskOutput;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.Transport;
+import io.wharf.tuning.FastPath;
 import java.util.List;
 
 /** Sends the pages of this node's {@link PageBuffer}s to their readers. Thread-safe. */
@@ -65,6 +66,7 @@ final class PageServer {
   }
 
   private FetchResults.Reply readResults(FetchResults request) {
+    FastPath.STREAMED_RESULT.recordUse();
     try {
       return new FetchResults.Pages(
           attempts.get(request.attempt()).getResults().readNextPages(request.firstPage()));

@@ -13,6 +13,11 @@ public final class Cancellation {
   private final long timeoutNanos;
   private final Runnable parentCheck;
   private volatile long startNanos = System.nanoTime();
+
+  /** A role's limit, which unlike the timeout counts all of a cursor's fetches together. */
+  private volatile long maxRunNanos = Long.MAX_VALUE;
+
+  private volatile long earlierRunNanos;
   private volatile boolean requested;
   private volatile boolean preempted;
 
@@ -28,6 +33,19 @@ public final class Cancellation {
   public Cancellation(Duration timeout, Runnable parentCheck) {
     this.parentCheck = parentCheck;
     this.timeoutNanos = timeout.isZero() ? Long.MAX_VALUE : timeout.toNanos();
+  }
+
+  /** Also ends the statement once it has run for {@code limit}, unless that is zero. */
+  public Cancellation limitRunTime(Duration limit) {
+    maxRunNanos = limit.isZero() ? Long.MAX_VALUE : limit.toNanos();
+    return this;
+  }
+
+  /** Ends a period of the run time. {@link #restartTimeout} starts the next. */
+  public synchronized void suspend() {
+    long nowNanos = System.nanoTime();
+    earlierRunNanos += nowNanos - startNanos;
+    startNanos = nowNanos;
   }
 
   /** Makes the timeout count from now. */
@@ -65,7 +83,14 @@ public final class Cancellation {
     if (requested) {
       throw new WharfException(SqlState.QUERY_CANCELED, "canceling statement due to user request");
     }
-    if (System.nanoTime() - startNanos > timeoutNanos) {
+    long elapsedNanos = System.nanoTime() - startNanos;
+    if (earlierRunNanos + elapsedNanos > maxRunNanos) {
+      throw WharfException.format(
+          SqlState.QUERY_CANCELED,
+          "canceling statement because it exceeded the role's wharf.max_run_time of %d ms",
+          Duration.ofNanos(maxRunNanos).toMillis());
+    }
+    if (elapsedNanos > timeoutNanos) {
       throw new WharfException(
           SqlState.QUERY_CANCELED, "canceling statement due to statement timeout");
     }

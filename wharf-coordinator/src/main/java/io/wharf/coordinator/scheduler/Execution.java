@@ -23,6 +23,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -130,10 +131,13 @@ public final class Execution implements AutoCloseable {
    * Like {@link #openCursor}, but the rows of a query survive the loss of workers. A result that
    * came whole in the tasks' replies, or that needs no worker any more, is not spooled.
    */
-  public ResultCursor openSpoolingCursor(SpoolOptions options) {
-    if (options.limitBytes() == 0
-        || !SpoolingCursor.dependsOnWorkers(stages.getLast(), scheduler.getNodes())
+  public ResultCursor openSpoolingCursor(Supplier<SpoolOptions> optionsSupplier) {
+    if (!SpoolingCursor.dependsOnWorkers(stages.getLast(), scheduler.getNodes())
         || stages.stream().filter(stage -> stage.consumers.isEmpty()).count() > 1) {
+      return openCursor();
+    }
+    SpoolOptions options = optionsSupplier.get();
+    if (options.limitBytes() == 0) {
       return openCursor();
     }
     spoolingCursor =

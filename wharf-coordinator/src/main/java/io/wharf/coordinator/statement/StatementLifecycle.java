@@ -15,6 +15,7 @@ import io.wharf.coordinator.transaction.TransactionController;
 import io.wharf.coordinator.transaction.WriteIntent;
 import io.wharf.coordinator.transaction.WriteResult;
 import io.wharf.coordinator.workload.AdmissionQueue;
+import io.wharf.coordinator.workload.RoleLimits;
 import io.wharf.coordinator.workload.SessionAdmission;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
@@ -106,7 +107,8 @@ public final class StatementLifecycle {
    */
   public @Nullable BoundStatement describeStatement(
       SourceStatement source, List<Type> declaredTypes) {
-    cancellation = new Cancellation(session.getSettings().statementTimeout);
+    cancellation =
+        new Cancellation(session.getSettings().statementTimeout).limitRunTime(getMaxRunTime());
     session.transactions().getTransaction().setCancellationCheck(cancellation::throwIfRequested);
     try (MemoryAccount _ = session.objects().getStatementMemory()) {
       Supplier<StatementBinder.Bound> binding =
@@ -159,7 +161,11 @@ public final class StatementLifecycle {
       Results results = isRepeatable ? session.transactions().callWithRedo(attempt) : attempt.get();
       // A cancel request between two fetches must not end the query.
       return results
-          .onSuspend(() -> cancellation = createCancellation())
+          .onSuspend(
+              () -> {
+                own.suspend();
+                cancellation = createCancellation();
+              })
           .onResume(
               () -> {
                 own.restartTimeout();
@@ -382,7 +388,12 @@ public final class StatementLifecycle {
 
   private Cancellation createCancellation() {
     return new Cancellation(
-        session.getSettings().statementTimeout, StatementProgress.getCancellationCheck());
+            session.getSettings().statementTimeout, StatementProgress.getCancellationCheck())
+        .limitRunTime(getMaxRunTime());
+  }
+
+  private Duration getMaxRunTime() {
+    return RoleLimits.getMaxRunTime(session.user().getRole());
   }
 
   /** A statement that has waited is bound again, because its snapshot is stale. */
@@ -533,6 +544,8 @@ public final class StatementLifecycle {
     if (expectedColumns != null) {
       ResultColumn.requireUnchanged(expectedColumns, statement.resultColumns());
     }
+    // Binding has loaded the role's newest limits.
+    cancellation.limitRunTime(getMaxRunTime());
     StatementPrivileges.check(statement, session.user().getAuthorizer());
     return bound;
   }

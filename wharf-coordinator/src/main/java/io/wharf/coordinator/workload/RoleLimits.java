@@ -5,6 +5,7 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.protocol.task.MemoryQuota;
 import io.wharf.table.model.Role;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -16,11 +17,12 @@ public final class RoleLimits {
   static final String MAX_RUNNING_STATEMENTS = "wharf.max_running_statements";
   private static final String MAX_MEMORY = "wharf.max_memory";
 
+  private static final String MAX_RUN_TIME = "wharf.max_run_time";
   public static final Set<String> NAMES = Set.of(MAX_RUNNING_STATEMENTS, MAX_MEMORY);
 
   /** The role settings that only a superuser may change. */
   public static final Set<String> PROTECTED_NAMES =
-      Set.of(MAX_RUNNING_STATEMENTS, MAX_MEMORY, Setting.TEMP_FILE_LIMIT.name());
+      Set.of(MAX_RUNNING_STATEMENTS, MAX_MEMORY, MAX_RUN_TIME, Setting.TEMP_FILE_LIMIT.name());
 
   private static final List<String> MEMORY_UNITS = List.of("MB", "GB", "TB");
   private static final Pattern MEMORY_SIZE = Pattern.compile("([1-9]\\d{0,5}) *([MGT]B)");
@@ -29,6 +31,10 @@ public final class RoleLimits {
 
   /** Throws 22023 unless {@code text} is a value of the limit {@code name}. */
   public static void validate(String name, String text) {
+    if (name.equals(MAX_RUN_TIME)) {
+      validateRunTime(text);
+      return;
+    }
     boolean isMemory = name.equals(MAX_MEMORY);
     if (isMemory ? !MEMORY_SIZE.matcher(text).matches() : !text.matches("[1-9]\\d{0,5}")) {
       throw WharfException.format(
@@ -38,6 +44,23 @@ public final class RoleLimits {
           text,
           isMemory ? " with the unit MB, GB or TB" : "");
     }
+  }
+
+  private static void validateRunTime(String text) {
+    try {
+      String _ = Setting.STATEMENT_TIMEOUT.normalize(text);
+    } catch (WharfException e) {
+      throw new WharfException(
+          e.getSqlState(),
+          String.valueOf(e.getMessage()).replace(Setting.STATEMENT_TIMEOUT.name(), MAX_RUN_TIME),
+          e);
+    }
+  }
+
+  /** Returns zero if the role's statements may run for any time. */
+  public static Duration getMaxRunTime(Role role) {
+    String text = role.settings().get(MAX_RUN_TIME);
+    return text == null ? Duration.ZERO : Setting.parseDuration(text);
   }
 
   /** Throws 42501 if {@code value} exceeds the default of a {@code role} that is no superuser. */

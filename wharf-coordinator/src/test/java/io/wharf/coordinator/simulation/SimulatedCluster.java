@@ -198,7 +198,7 @@ final class SimulatedCluster {
       ResultCursor cursor =
           spoolOptions == null
               ? execution.openCursor()
-              : execution.openSpoolingCursor(spoolOptions);
+              : execution.openSpoolingCursor(() -> spoolOptions);
       List<byte[]> pages = new ArrayList<>();
       for (byte[] page = cursor.nextPage(); page != null; page = cursor.nextPage()) {
         pages.add(page);

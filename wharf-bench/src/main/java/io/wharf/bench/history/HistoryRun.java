@@ -1,5 +1,6 @@
 package io.wharf.bench.history;
 
+import java.util.Locale;
 import io.wharf.bench.driver.Session.Endpoints;
 import io.wharf.bench.workload.Dataset;
 import java.io.IOException;
@@ -72,6 +73,9 @@ public final class HistoryRun implements AutoCloseable {
             new KeysWorkload(recorder),
             new EvolutionWorkload(recorder),
             new ViewWorkload(recorder),
+            new StreamWorkload(recorder),
+ new BucketWorkload(recorder),
+ new DomainWorkload(recorder),
             new BatchWorkload(recorder),
             new LongUpdateWorkload(recorder),
             mixedWorkload,
@@ -107,9 +111,9 @@ public final class HistoryRun implements AutoCloseable {
         .count();
   }
 
-  /** Returns whether every kind of call that was tried has had its intended result. */
+  /** Returns whether every kind of call that was tried has had its intended result, and every {@link Mechanism} was used. */
   public boolean isEveryKindExercised() {
-    return CallChecker.findUnexercisedKinds(recorder.calls).isEmpty();
+    return CallChecker.findUnexercisedKinds(recorder.calls).isEmpty() && recorder.findUnusedMechanisms().isEmpty();
   }
 
   /**
@@ -122,8 +126,13 @@ public final class HistoryRun implements AutoCloseable {
     List<Violation> violations = new ArrayList<>(checkWorkloads(workloads, recorder));
     violations.addAll(recorder.violations);
     violations.addAll(CallChecker.checkOutcomes(recorder.calls));
+    recorder.findUnusedMechanisms().forEach(mechanism -> violations.add(new Violation(Violation.Promise.COMPLETE_CHECK, "no client saw a use of " + mechanism)));
     violations.sort(Comparator.comparing(Violation::promise));
-    return new Result(violations, CallChecker.computeMetrics(recorder.calls, startNanos, endNanos));
+    Map<String, Object> metrics = CallChecker.computeMetrics(recorder.calls, startNanos, endNanos);
+    for (Mechanism mechanism : Mechanism.values()) {
+      metrics.put("uses_of_" + mechanism.name().toLowerCase(Locale.ROOT), recorder.getUseCount(mechanism));
+    }
+    return new Result(violations, metrics);
   }
 
   /** Writes the instant from which times count, and then one line for each call. */

@@ -65,7 +65,7 @@ final class ListReader {
       }
     }
     for (ListKey key : keys) {
-      if (lists.putIfAbsent(key, List.of()) == null && key.table() != ListTable.ENTRIES) {
+      if (lists.putIfAbsent(key, List.of()) == null && !key.table().startsWithoutRows()) {
         violations.accept(new Violation(Promise.P6, key + " has no rows"));
       }
     }

@@ -22,6 +22,8 @@ enum ListTable {
    * index.
    */
   ENTRIES(20_000, 0, "sorted_by = 'list_key'"),
+  /** A list has no row until the first {@code INSERT ... ON CONFLICT} of its key. */
+  UPSERTED(20_000, 1, "unique_key = 'list_key', partitioning = 'bucket(list_key, 4)'"),
   /** Large enough for statements to run on several workers. */
   BULK(2, 150_000, "sorted_by = 'row_index', target_file_rows = 40000");
 
@@ -46,9 +48,16 @@ enum ListTable {
     session.replaceTable(
         getName(),
         "(list_key bigint, row_index bigint, ids text, digest bigint) WITH (" + options + ")");
+    if (startsWithoutRows()) {
+      return;
+    }
     session.execute(
         "INSERT INTO %s SELECT k, r, '', 0 FROM generate_series(0, %d) keys (k), generate_series(0, %d) indexes (r)"
             .formatted(getName(), keyCount - 1, rowsPerKey - 1));
+  }
+
+  boolean startsWithoutRows() {
+    return this == ENTRIES || this == UPSERTED;
   }
 
   /** Returns a query with one row per key: the table, the key, the list, and four sums. */
@@ -75,6 +84,12 @@ enum ListTable {
             .formatted(getName(), key, writeId)
         : "UPDATE %s SET %s WHERE list_key = %d"
             .formatted(getName(), formatAssignments(writeId), key);
+  }
+
+  /** Returns an append to {@link #UPSERTED}. The arguments are SQL expressions. */
+  static String formatUpsert(String key, String writeId) {
+    return "INSERT INTO %s AS t VALUES (%s, 0, ' ' || %s, %3$s %% %5$d) ON CONFLICT (list_key) DO UPDATE SET ids = t.ids || excluded.ids, digest = (t.digest * %d + excluded.digest) %% %d"
+        .formatted(UPSERTED.getName(), key, writeId, DIGEST_MULTIPLIER, DIGEST_MODULUS);
   }
 
   long getAppendRowCount() {

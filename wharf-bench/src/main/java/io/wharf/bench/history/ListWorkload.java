@@ -72,6 +72,8 @@ final class ListWorkload implements Workload {
         Actor.of(200, this::runReadThenAppend),
         Actor.of(300, this::runDeleteAndInsert),
         Actor.of(300, this::runIdempotentAppend),
+        Actor.of(150, this::runUpsert),
+        Actor.of(300, this::runUpsertBatch),
         Actor.of(3000, this::runBulkAppend),
         Actor.of(50, session -> runRead(session, LIST_READ, Category.FRESH_READ, getHotKeys())),
         Actor.of(
@@ -158,6 +160,31 @@ final class ListWorkload implements Workload {
                               "transaction " + writeId + " read its own " + key + " as " + ids));
                     }
                   });
+          session.commit("COMMIT");
+        });
+  }
+
+  private void runUpsert(RecordingSession session) {
+    ListKey key = drawKey(ListTable.UPSERTED);
+    runWrite(session, "upsert", Set.of(key), (writeId, _) -> requireRowCount(writeId, 1,
+        session.commit(ListTable.formatUpsert(Integer.toString(key.value()), Integer.toString(writeId)))));
+  }
+
+  /** After a conflict, the coordinator runs the batch and the other append again. */
+  private void runUpsertBatch(RecordingSession session) {
+    List<ListKey> upsertedKeys = Stream.generate(() -> drawKey(ListTable.UPSERTED)).distinct().limit(3).toList();
+    ListKey otherKey = drawKey(drawSmallTable());
+    runWrite(
+        session,
+        "upsert batch",
+        Stream.concat(upsertedKeys.stream(), Stream.of(otherKey)).collect(Collectors.toSet()),
+        (writeId, _) -> {
+          session.begin("READ COMMITTED");
+          for (int rowCount : session.executeBatch(ListTable.formatUpsert("?", "?"),
+              upsertedKeys.stream().map(key -> List.of((long) key.value(), (long) writeId, (long) writeId)).toList())) {
+            requireRowCount(writeId, 1, rowCount);
+          }
+          requireRowCount(writeId, otherKey.table().getAppendRowCount(), session.execute(otherKey.table().formatAppend(otherKey.value(), writeId)));
           session.commit("COMMIT");
         });
   }
@@ -379,7 +406,7 @@ final class ListWorkload implements Workload {
   }
 
   private List<ListKey> getHotKeys() {
-    return SMALL_TABLES.stream()
+    return Stream.concat(SMALL_TABLES.stream(), Stream.of(ListTable.UPSERTED))
         .flatMap(
             table ->
                 IntStream.range(-1, HOT_KEY_COUNT).mapToObj(offset -> getHotKey(table, offset)))

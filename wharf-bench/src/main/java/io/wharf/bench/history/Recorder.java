@@ -1,5 +1,9 @@
 package io.wharf.bench.history;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import io.wharf.bench.driver.Session.Endpoints;
 import java.time.Instant;
 import java.util.Queue;
@@ -11,6 +15,7 @@ final class Recorder {
   final Instant startTime = Instant.now();
   final Queue<Call> calls = new ConcurrentLinkedQueue<>();
   final Queue<Violation> violations = new ConcurrentLinkedQueue<>();
+  private final Map<Mechanism, Long> useCounts = new ConcurrentHashMap<>();
   private final long startNanos = System.nanoTime();
 
   Recorder(Endpoints endpoints) {
@@ -19,6 +24,20 @@ final class Recorder {
 
   long getElapsedNanos() {
     return System.nanoTime() - startNanos;
+  }
+
+  void recordUseIf(Mechanism mechanism, boolean isUsed) {
+    if (isUsed) {
+      useCounts.merge(mechanism, 1L, Long::sum);
+    }
+  }
+
+  long getUseCount(Mechanism mechanism) {
+    return useCounts.getOrDefault(mechanism, 0L);
+  }
+
+  List<Mechanism> findUnusedMechanisms() {
+    return Arrays.stream(Mechanism.values()).filter(mechanism -> getUseCount(mechanism) == 0).toList();
   }
 
   int getCoordinatorCount() {

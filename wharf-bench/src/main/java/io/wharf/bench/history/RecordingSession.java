@@ -112,6 +112,19 @@ final class RecordingSession implements AutoCloseable {
     }
   }
 
+  /** Sends {@code sql} as one batch of the driver, and returns the row count of each execution. */
+  int[] executeBatch(String sql, List<List<Long>> parametersByExecution) throws SQLException {
+    try (PreparedStatement statement = session.getConnection().prepareStatement(sql)) {
+      for (List<Long> parameters : parametersByExecution) {
+        for (int index = 0; index < parameters.size(); index++) {
+          statement.setLong(index + 1, parameters.get(index));
+        }
+        statement.addBatch();
+      }
+      return statement.executeBatch();
+    }
+  }
+
   void begin(String isolationLevel) throws SQLException {
     execute("BEGIN ISOLATION LEVEL " + isolationLevel);
     isInTransaction = true;
@@ -138,7 +151,7 @@ final class RecordingSession implements AutoCloseable {
 
   /** Replaces the table {@code name}. {@code definition} follows the name in CREATE TABLE. */
   void replaceTable(String name, String definition) throws SQLException {
-    execute("DROP TABLE IF EXISTS " + name);
+    execute("SET LOCAL wharf.ignore_erasures = on; DROP TABLE IF EXISTS " + name);
     execute("CREATE TABLE " + name + " " + definition);
   }
 

@@ -1,5 +1,7 @@
 package io.wharf.bench.history;
 
+import java.util.regex.Pattern;
+import java.util.ArrayList;
 import io.wharf.bench.history.Call.Category;
 import io.wharf.bench.history.Violation.Promise;
 import java.sql.SQLException;
@@ -18,11 +20,16 @@ final class ViewWorkload implements Workload {
           "SELECT kind, count(*), sum(amount), max(amount) FROM history_events GROUP BY 1",
           "SELECT label, count(*), sum(amount) FROM history_events JOIN history_kinds USING (kind) GROUP BY 1");
 
+  /** The last one gets an automatic view, of a table that {@link BucketWorkload} changes. */
   private static final List<String> QUERIES =
       List.of(
           "SELECT kind, count(*), sum(amount), max(amount) FROM history_events GROUP BY 1 ORDER BY 1",
           "SELECT day, sum(amount) FROM history_events WHERE kind > 1 GROUP BY 1 ORDER BY 1",
-          "SELECT * FROM history_view_1 ORDER BY 1");
+          "SELECT * FROM history_view_1 ORDER BY 1",
+   "SELECT side, count(*), sum(amount), sum(revision), max(amount) FROM history_postings GROUP BY 1 ORDER BY 1");
+
+  private static final Pattern DECLARED_VIEW_USE = Pattern.compile("materialized view public\\S+ covers [1-9]");
+  private static final Pattern AUTOMATIC_VIEW_USE = Pattern.compile("materialized view automatic\\S+ covers [1-9]");
 
   private final Recorder recorder;
 
@@ -32,6 +39,9 @@ final class ViewWorkload implements Workload {
 
   @Override
   public void createTables(RecordingSession session) throws SQLException {
+    for (int index = 0; index < DEFINITIONS.size(); index++) {
+      session.execute("DROP MATERIALIZED VIEW IF EXISTS history_view_" + index);
+    }
     session.replaceTable(
         "history_events",
         "WITH (partitioning = 'day') AS SELECT id, id %% 4 AS day, id %% 5 AS kind, id AS amount FROM generate_series(1, %d) ids (id)"
@@ -40,7 +50,6 @@ final class ViewWorkload implements Workload {
         "history_kinds",
         "AS SELECT kind, kind % 2 AS label FROM generate_series(0, 4) kinds (kind)");
     for (int index = 0; index < DEFINITIONS.size(); index++) {
-      session.execute("DROP MATERIALIZED VIEW IF EXISTS history_view_" + index);
       session.execute(
           "CREATE MATERIALIZED VIEW history_view_%d WITH (incremental = true) AS %s"
               .formatted(index, DEFINITIONS.get(index)));
@@ -60,17 +69,27 @@ final class ViewWorkload implements Workload {
                 session.call(
                     "view audit",
                     Category.OTHER,
-                    () -> recorder.violations.addAll(check(session)))));
+                    () -> recorder.violations.addAll(compareWithTables(session, QUERIES.get(ThreadLocalRandom.current().nextInt(QUERIES.size())))))));
   }
 
   @Override
   public List<Violation> check(RecordingSession session) throws SQLException {
-    String query = QUERIES.get(ThreadLocalRandom.current().nextInt(QUERIES.size()));
+    List<Violation> violations = new ArrayList<>();
+    for (String query : QUERIES) {
+      violations.addAll(compareWithTables(session, query));
+    }
+    return violations;
+  }
+
+  private List<Violation> compareWithTables(RecordingSession session, String query) throws SQLException {
     session.begin("REPEATABLE READ");
+    String plan = session.query("EXPLAIN " + query).toString();
     List<List<String>> rewritten = session.query(query);
     session.execute("SET LOCAL wharf.result_cache = off");
     List<List<String>> direct = session.query(query);
     session.commit("COMMIT");
+    recorder.recordUseIf(Mechanism.DECLARED_VIEW, DECLARED_VIEW_USE.matcher(plan).find());
+    recorder.recordUseIf(Mechanism.AUTOMATIC_VIEW, AUTOMATIC_VIEW_USE.matcher(plan).find());
     return rewritten.equals(direct)
         ? List.of()
         : List.of(

@@ -1,5 +1,6 @@
 package io.wharf.bench.history;
 
+import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.bench.driver.Session.Endpoints;
@@ -94,6 +95,48 @@ final class PlantedHistoryTest {
             KeysWorkload.checkRows(List.of(rows.getFirst(), new KeysWorkload.Row(1, 8)), Set.of()))
         .map(Violation::promise)
         .containsExactly(Promise.UNIQUE_KEY);
+  }
+
+  @Test
+  void reportsAStateThatIsStaleRefusedOrWasNeverWritten() {
+    StateSequence sequence = new StateSequence("stream", List.of("a"));
+    sequence.beginWrite(List.of("b"));
+    sequence.endWrite(Outcome.SUCCEEDED);
+    sequence.beginWrite(List.of("c"));
+    sequence.endWrite(Outcome.FAILED);
+    sequence.beginWrite(List.of("d"));
+    sequence.endWrite(Outcome.UNKNOWN);
+    assertPromises(sequence.checkRead("q", 0, List.of("a"))).isEmpty();
+    assertPromises(sequence.checkRead("q", sequence.getMinIndex(), List.of("a"))).containsExactly(Promise.P1);
+    assertPromises(sequence.checkRead("q", sequence.getMinIndex(), List.of("b"))).isEmpty();
+    assertPromises(sequence.checkRead("q", sequence.getMinIndex(), List.of("x"))).containsExactly(Promise.P3);
+    assertPromises(sequence.checkRead("q", sequence.getMinIndex(), List.of("d"))).isEmpty();
+    assertPromises(sequence.checkRead("q", sequence.getMinIndex(), List.of("b"))).containsExactly(Promise.P1);
+    assertPromises(sequence.checkRefusedWrites()).isEmpty();
+    sequence.checkRead("q", 1, List.of("c"));
+    assertPromises(sequence.checkRefusedWrites()).containsExactly(Promise.P2);
+  }
+
+  @Test
+  void reportsACustomerThatIsSplitBetweenBuckets() {
+    assertPromises(BucketWorkload.checkCounts("q", List.of("120000", "120000"))).isEmpty();
+    assertPromises(BucketWorkload.checkCounts("q", List.of("119999", "120001"))).containsExactly(Promise.P6);
+  }
+
+  @Test
+  void reportsAnErasureThatMissesAMemberOrHitsAnotherCustomer() {
+    Map<String, Set<Long>> valid = Map.of("orders", Set.of(1L), "tickets", Set.of(1L), "view", Set.of(1L));
+    assertPromises(DomainWorkload.checkErased(valid, Set.of(2L))).isEmpty();
+    assertPromises(DomainWorkload.checkErased(valid, Set.of(1L))).hasSize(3);
+    assertPromises(DomainWorkload.checkMembersAgree(valid, Set.of(1L))).isEmpty();
+    assertPromises(DomainWorkload.checkMembersAgree(valid, Set.of(2L))).containsExactly(Promise.ERASE);
+    assertPromises(DomainWorkload.checkDirectory(Set.of(1L, 3L), Set.of(2L))).isEmpty();
+    assertPromises(DomainWorkload.checkDirectory(Set.of(1L, 3L), Set.of())).containsExactly(Promise.ERASE);
+    for (String source : List.of("orders", "tickets", "view", "copy")) {
+      Map<String, Set<Long>> planted = new HashMap<>(valid);
+      planted.put(source, Set.of(1L, 2L));
+      assertPromises(DomainWorkload.checkMembersAgree(planted, Set.of())).contains(Promise.ERASE);
+    }
   }
 
   @Test

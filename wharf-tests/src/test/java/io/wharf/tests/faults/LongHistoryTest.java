@@ -1,5 +1,6 @@
 package io.wharf.tests.faults;
 
+import static org.assertj.core.api.Assertions.fail;
 import static io.wharf.tests.faults.PartitionableCluster.COORDINATORS;
 import static io.wharf.tests.faults.PartitionableCluster.STORE;
 import static io.wharf.tests.faults.PartitionableCluster.deleteDirectory;
@@ -36,7 +37,8 @@ final class LongHistoryTest {
   /** The time that is left for the nodes of the last fault to start before the final checks. */
   private static final int RESTART_SECONDS = 45;
 
-  private static final StoreFaults STORE_FAULTS = new StoreFaults(2, 2, 0.2, 0.2, 0.01, 2000);
+  private static final StoreFaults STORE_FAULTS =
+      new StoreFaults(Long.getLong("wharf.history.readMillis", 2), Long.getLong("wharf.history.writeMillis", 2), 0.2, 0.2, 0.01, 2000);
 
   private final Random random = new Random(Long.getLong("wharf.history.seed", 1));
 
@@ -92,7 +94,7 @@ final class LongHistoryTest {
   private Process startChecker(int durationSeconds, Path outputFile) throws IOException {
     return new ProcessBuilder(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-            "-Xmx8g",
+            "-Xmx" + System.getProperty("wharf.history.checkerHeap", "8g"),
             "-XX:+UseZGC",
             "--enable-native-access=ALL-UNNAMED",
             "-cp",
@@ -208,9 +210,10 @@ final class LongHistoryTest {
   private void waitUntil(String description, Callable<Boolean> condition) throws Exception {
     Instant deadline = Instant.now().plus(START_TIMEOUT);
     while (!condition.call()) {
-      assertThat(Instant.now())
-          .as("%s (logs are in %s)", description, directory)
-          .isBefore(deadline);
+      if (!Instant.now().isBefore(deadline)) {
+        cluster.dumpThreads();
+        fail("timeout before: %s (logs and thread dumps are in %s)", description, directory);
+      }
       Thread.sleep(100);
     }
   }

@@ -51,7 +51,8 @@ final class StreamWorkload implements Workload {
 
   private enum Operation {
     OVERWRITE_ROW(UPSERT.formatted("VALUES (?, ?, ?, ?)", OVERWRITE)),
-    ADD_TO_ROW(UPSERT.formatted("VALUES (?, ?, ?, ?)", "amount = t.amount + excluded.amount")),
+    /** Its result depends on the order of one item's executions. */
+    COMBINE_WITH_ROW(UPSERT.formatted("VALUES (?, ?, ?, ?)", "amount = t.amount / 2 + excluded.amount")),
     INSERT_IF_ABSENT("INSERT INTO history_streams VALUES (?, ?, ?, ?) ON CONFLICT DO NOTHING"),
     DELETE_ROW("DELETE FROM history_streams WHERE stream = ? AND item = ?");
 
@@ -68,8 +69,8 @@ final class StreamWorkload implements Workload {
           amountsByItem.put(item, amount);
           yield 1;
         }
-        case ADD_TO_ROW -> {
-          amountsByItem.merge(item, amount, Long::sum);
+        case COMBINE_WITH_ROW -> {
+          amountsByItem.merge(item, amount, (old, added) -> old / 2 + added);
           yield 1;
         }
         case INSERT_IF_ABSENT -> amountsByItem.putIfAbsent(item, amount) == null ? 1 : 0;

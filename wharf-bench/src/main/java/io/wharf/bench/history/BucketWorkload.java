@@ -72,7 +72,8 @@ final class BucketWorkload implements Workload {
         ? List.of()
         : List.of(
             new Violation(
-                Promise.P6, "%s returned %s, expected %s twice".formatted(query, counts, expected)));
+                Promise.P6,
+                "%s returned %s, expected %s twice".formatted(query, counts, expected)));
   }
 
   private void runAudit(RecordingSession session) {
@@ -107,9 +108,7 @@ final class BucketWorkload implements Workload {
                   "UPDATE history_postings SET revision = revision + 1%s AND side = 1"
                       .formatted(condition));
           case 1 ->
-              List.of(
-                  "UPDATE history_postings" + exchange,
-                  "UPDATE history_customers" + exchange);
+              List.of("UPDATE history_postings" + exchange, "UPDATE history_customers" + exchange);
           default ->
               List.of(
                   "UPDATE history_customers SET amount = amount + 1" + condition,

@@ -1,6 +1,5 @@
 package io.wharf.bench.history;
 
-import java.util.stream.LongStream;
 import io.wharf.bench.history.Call.Category;
 import io.wharf.bench.history.Violation.Promise;
 import java.sql.SQLException;
@@ -14,6 +13,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /**
  * Races {@code ERASE FROM DOMAIN} with transactions that write a customer to two members, with the
@@ -96,7 +96,8 @@ final class DomainWorkload implements Workload {
     retainedCustomers.removeAll(sentErasures);
     List<Violation> violations = checkErased(customersBySource, earlierErasures);
     violations.addAll(checkMembersAgree(customersBySource, retainedCustomers));
-    violations.addAll(checkDirectory(customersBySource.getOrDefault("directory", Set.of()), sentErasures));
+    violations.addAll(
+        checkDirectory(customersBySource.getOrDefault("directory", Set.of()), sentErasures));
     return violations;
   }
 
@@ -104,8 +105,17 @@ final class DomainWorkload implements Workload {
   static List<Violation> checkDirectory(Set<Long> customers, Set<Long> sentErasures) {
     long first = customers.stream().min(Long::compare).orElse(0L);
     long last = customers.stream().max(Long::compare).orElse(0L);
-    List<Long> missing = LongStream.rangeClosed(first, last).boxed().filter(customer -> !customers.contains(customer) && !sentErasures.contains(customer)).toList();
-    return missing.isEmpty() ? List.of() : List.of(new Violation(Promise.ERASE, "directory lacks the customers " + missing + ", which were not erased"));
+    List<Long> missing =
+        LongStream.rangeClosed(first, last)
+            .boxed()
+            .filter(customer -> !customers.contains(customer) && !sentErasures.contains(customer))
+            .toList();
+    return missing.isEmpty()
+        ? List.of()
+        : List.of(
+            new Violation(
+                Promise.ERASE,
+                "directory lacks the customers " + missing + ", which were not erased"));
   }
 
   /** {@code erasedCustomers} were acknowledged before the query was sent. */

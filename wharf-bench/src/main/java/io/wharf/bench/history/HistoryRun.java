@@ -1,6 +1,5 @@
 package io.wharf.bench.history;
 
-import java.util.Locale;
 import io.wharf.bench.driver.Session.Endpoints;
 import io.wharf.bench.workload.Dataset;
 import java.io.IOException;
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
@@ -74,8 +74,8 @@ public final class HistoryRun implements AutoCloseable {
             new EvolutionWorkload(recorder),
             new ViewWorkload(recorder),
             new StreamWorkload(recorder),
- new BucketWorkload(recorder),
- new DomainWorkload(recorder),
+            new BucketWorkload(recorder),
+            new DomainWorkload(recorder),
             new BatchWorkload(recorder),
             new LongUpdateWorkload(recorder),
             mixedWorkload,
@@ -111,9 +111,13 @@ public final class HistoryRun implements AutoCloseable {
         .count();
   }
 
-  /** Returns whether every kind of call that was tried has had its intended result, and every {@link Mechanism} was used. */
+  /**
+   * Returns whether every kind of call that was tried has had its intended result, and every {@link
+   * Mechanism} was used.
+   */
   public boolean isEveryKindExercised() {
-    return CallChecker.findUnexercisedKinds(recorder.calls).isEmpty() && recorder.findUnusedMechanisms().isEmpty();
+    return CallChecker.findUnexercisedKinds(recorder.calls).isEmpty()
+        && recorder.findUnusedMechanisms().isEmpty();
   }
 
   /**
@@ -126,11 +130,18 @@ public final class HistoryRun implements AutoCloseable {
     List<Violation> violations = new ArrayList<>(checkWorkloads(workloads, recorder));
     violations.addAll(recorder.violations);
     violations.addAll(CallChecker.checkOutcomes(recorder.calls));
-    recorder.findUnusedMechanisms().forEach(mechanism -> violations.add(new Violation(Violation.Promise.COMPLETE_CHECK, "no client saw a use of " + mechanism)));
+    recorder
+        .findUnusedMechanisms()
+        .forEach(
+            mechanism ->
+                violations.add(
+                    new Violation(
+                        Violation.Promise.COMPLETE_CHECK, "no client saw a use of " + mechanism)));
     violations.sort(Comparator.comparing(Violation::promise));
     Map<String, Object> metrics = CallChecker.computeMetrics(recorder.calls, startNanos, endNanos);
     for (Mechanism mechanism : Mechanism.values()) {
-      metrics.put("uses_of_" + mechanism.name().toLowerCase(Locale.ROOT), recorder.getUseCount(mechanism));
+      metrics.put(
+          "uses_of_" + mechanism.name().toLowerCase(Locale.ROOT), recorder.getUseCount(mechanism));
     }
     return new Result(violations, metrics);
   }

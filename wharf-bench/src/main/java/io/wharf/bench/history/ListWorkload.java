@@ -166,13 +166,23 @@ final class ListWorkload implements Workload {
 
   private void runUpsert(RecordingSession session) {
     ListKey key = drawKey(ListTable.UPSERTED);
-    runWrite(session, "upsert", Set.of(key), (writeId, _) -> requireRowCount(writeId, 1,
-        session.commit(ListTable.formatUpsert(Integer.toString(key.value()), Integer.toString(writeId)))));
+    runWrite(
+        session,
+        "upsert",
+        Set.of(key),
+        (writeId, _) ->
+            requireRowCount(
+                writeId,
+                1,
+                session.commit(
+                    ListTable.formatUpsert(
+                        Integer.toString(key.value()), Integer.toString(writeId)))));
   }
 
   /** After a conflict, the coordinator runs the batch and the other append again. */
   private void runUpsertBatch(RecordingSession session) {
-    List<ListKey> upsertedKeys = Stream.generate(() -> drawKey(ListTable.UPSERTED)).distinct().limit(3).toList();
+    List<ListKey> upsertedKeys =
+        Stream.generate(() -> drawKey(ListTable.UPSERTED)).distinct().limit(3).toList();
     ListKey otherKey = drawKey(drawSmallTable());
     runWrite(
         session,
@@ -180,11 +190,18 @@ final class ListWorkload implements Workload {
         Stream.concat(upsertedKeys.stream(), Stream.of(otherKey)).collect(Collectors.toSet()),
         (writeId, _) -> {
           session.begin("READ COMMITTED");
-          for (int rowCount : session.executeBatch(ListTable.formatUpsert("?", "?"),
-              upsertedKeys.stream().map(key -> List.of((long) key.value(), (long) writeId, (long) writeId)).toList())) {
+          for (int rowCount :
+              session.executeBatch(
+                  ListTable.formatUpsert("?", "?"),
+                  upsertedKeys.stream()
+                      .map(key -> List.of((long) key.value(), (long) writeId, (long) writeId))
+                      .toList())) {
             requireRowCount(writeId, 1, rowCount);
           }
-          requireRowCount(writeId, otherKey.table().getAppendRowCount(), session.execute(otherKey.table().formatAppend(otherKey.value(), writeId)));
+          requireRowCount(
+              writeId,
+              otherKey.table().getAppendRowCount(),
+              session.execute(otherKey.table().formatAppend(otherKey.value(), writeId)));
           session.commit("COMMIT");
         });
   }

@@ -1,12 +1,12 @@
 package io.wharf.bench.history;
 
-import java.util.concurrent.ConcurrentHashMap;
+import io.wharf.bench.driver.Session.Endpoints;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import io.wharf.bench.driver.Session.Endpoints;
-import java.time.Instant;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** The clock, the calls and the immediately visible violations of one run. Thread-safe. */
@@ -37,7 +37,9 @@ final class Recorder {
   }
 
   List<Mechanism> findUnusedMechanisms() {
-    return Arrays.stream(Mechanism.values()).filter(mechanism -> getUseCount(mechanism) == 0).toList();
+    return Arrays.stream(Mechanism.values())
+        .filter(mechanism -> getUseCount(mechanism) == 0)
+        .toList();
   }
 
   int getCoordinatorCount() {

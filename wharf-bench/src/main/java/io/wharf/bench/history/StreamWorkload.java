@@ -52,7 +52,8 @@ final class StreamWorkload implements Workload {
   private enum Operation {
     OVERWRITE_ROW(UPSERT.formatted("VALUES (?, ?, ?, ?)", OVERWRITE)),
     /** Its result depends on the order of one item's executions. */
-    COMBINE_WITH_ROW(UPSERT.formatted("VALUES (?, ?, ?, ?)", "amount = t.amount / 2 + excluded.amount")),
+    COMBINE_WITH_ROW(
+        UPSERT.formatted("VALUES (?, ?, ?, ?)", "amount = t.amount / 2 + excluded.amount")),
     INSERT_IF_ABSENT("INSERT INTO history_streams VALUES (?, ?, ?, ?) ON CONFLICT DO NOTHING"),
     DELETE_ROW("DELETE FROM history_streams WHERE stream = ? AND item = ?");
 
@@ -137,9 +138,7 @@ final class StreamWorkload implements Workload {
             : drawUpsert(session, writer.streamId(), choice == 0 ? ITEM_COUNT : 1, amountsByItem);
     writer.sequence().beginWrite(computeState(amountsByItem));
     Outcome outcome =
-        session
-            .call(isBatched ? "stream batch" : "stream upsert", Category.OTHER, write)
-            .outcome();
+        session.call(isBatched ? "stream batch" : "stream upsert", Category.OTHER, write).outcome();
     writer.sequence().endWrite(outcome);
     switch (outcome) {
       case SUCCEEDED -> {

@@ -1,12 +1,12 @@
 package io.wharf.bench.history;
 
-import java.util.regex.Pattern;
-import java.util.ArrayList;
 import io.wharf.bench.history.Call.Category;
 import io.wharf.bench.history.Violation.Promise;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Pattern;
 
 /**
  * Changes the tables of two materialized views. In every snapshot, a query through a view must
@@ -26,10 +26,12 @@ final class ViewWorkload implements Workload {
           "SELECT kind, count(*), sum(amount), max(amount) FROM history_events GROUP BY 1 ORDER BY 1",
           "SELECT day, sum(amount) FROM history_events WHERE kind > 1 GROUP BY 1 ORDER BY 1",
           "SELECT * FROM history_view_1 ORDER BY 1",
-   "SELECT side, count(*), sum(amount), sum(revision), max(amount) FROM history_postings GROUP BY 1 ORDER BY 1");
+          "SELECT side, count(*), sum(amount), sum(revision), max(amount) FROM history_postings GROUP BY 1 ORDER BY 1");
 
-  private static final Pattern DECLARED_VIEW_USE = Pattern.compile("materialized view public\\S+ covers [1-9]");
-  private static final Pattern AUTOMATIC_VIEW_USE = Pattern.compile("materialized view automatic\\S+ covers [1-9]");
+  private static final Pattern DECLARED_VIEW_USE =
+      Pattern.compile("materialized view public\\S+ covers [1-9]");
+  private static final Pattern AUTOMATIC_VIEW_USE =
+      Pattern.compile("materialized view automatic\\S+ covers [1-9]");
 
   private final Recorder recorder;
 
@@ -69,7 +71,12 @@ final class ViewWorkload implements Workload {
                 session.call(
                     "view audit",
                     Category.OTHER,
-                    () -> recorder.violations.addAll(compareWithTables(session, QUERIES.get(ThreadLocalRandom.current().nextInt(QUERIES.size())))))));
+                    () ->
+                        recorder.violations.addAll(
+                            compareWithTables(
+                                session,
+                                QUERIES.get(
+                                    ThreadLocalRandom.current().nextInt(QUERIES.size())))))));
   }
 
   @Override
@@ -81,7 +88,8 @@ final class ViewWorkload implements Workload {
     return violations;
   }
 
-  private List<Violation> compareWithTables(RecordingSession session, String query) throws SQLException {
+  private List<Violation> compareWithTables(RecordingSession session, String query)
+      throws SQLException {
     session.begin("REPEATABLE READ");
     String plan = session.query("EXPLAIN " + query).toString();
     List<List<String>> rewritten = session.query(query);

@@ -1,6 +1,5 @@
 package io.wharf.bench.history;
 
-import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.bench.driver.Session.Endpoints;
@@ -11,6 +10,7 @@ import io.wharf.bench.history.Violation.Promise;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -107,11 +107,14 @@ final class PlantedHistoryTest {
     sequence.beginWrite(List.of("d"));
     sequence.endWrite(Outcome.UNKNOWN);
     assertPromises(sequence.checkRead("q", 0, List.of("a"))).isEmpty();
-    assertPromises(sequence.checkRead("q", sequence.getMinIndex(), List.of("a"))).containsExactly(Promise.P1);
+    assertPromises(sequence.checkRead("q", sequence.getMinIndex(), List.of("a")))
+        .containsExactly(Promise.P1);
     assertPromises(sequence.checkRead("q", sequence.getMinIndex(), List.of("b"))).isEmpty();
-    assertPromises(sequence.checkRead("q", sequence.getMinIndex(), List.of("x"))).containsExactly(Promise.P3);
+    assertPromises(sequence.checkRead("q", sequence.getMinIndex(), List.of("x")))
+        .containsExactly(Promise.P3);
     assertPromises(sequence.checkRead("q", sequence.getMinIndex(), List.of("d"))).isEmpty();
-    assertPromises(sequence.checkRead("q", sequence.getMinIndex(), List.of("b"))).containsExactly(Promise.P1);
+    assertPromises(sequence.checkRead("q", sequence.getMinIndex(), List.of("b")))
+        .containsExactly(Promise.P1);
     assertPromises(sequence.checkRefusedWrites()).isEmpty();
     sequence.checkRead("q", 1, List.of("c"));
     assertPromises(sequence.checkRefusedWrites()).containsExactly(Promise.P2);
@@ -120,18 +123,22 @@ final class PlantedHistoryTest {
   @Test
   void reportsACustomerThatIsSplitBetweenBuckets() {
     assertPromises(BucketWorkload.checkCounts("q", List.of("120000", "120000"))).isEmpty();
-    assertPromises(BucketWorkload.checkCounts("q", List.of("119999", "120001"))).containsExactly(Promise.P6);
+    assertPromises(BucketWorkload.checkCounts("q", List.of("119999", "120001")))
+        .containsExactly(Promise.P6);
   }
 
   @Test
   void reportsAnErasureThatMissesAMemberOrHitsAnotherCustomer() {
-    Map<String, Set<Long>> valid = Map.of("orders", Set.of(1L), "tickets", Set.of(1L), "view", Set.of(1L));
+    Map<String, Set<Long>> valid =
+        Map.of("orders", Set.of(1L), "tickets", Set.of(1L), "view", Set.of(1L));
     assertPromises(DomainWorkload.checkErased(valid, Set.of(2L))).isEmpty();
     assertPromises(DomainWorkload.checkErased(valid, Set.of(1L))).hasSize(3);
     assertPromises(DomainWorkload.checkMembersAgree(valid, Set.of(1L))).isEmpty();
-    assertPromises(DomainWorkload.checkMembersAgree(valid, Set.of(2L))).containsExactly(Promise.ERASE);
+    assertPromises(DomainWorkload.checkMembersAgree(valid, Set.of(2L)))
+        .containsExactly(Promise.ERASE);
     assertPromises(DomainWorkload.checkDirectory(Set.of(1L, 3L), Set.of(2L))).isEmpty();
-    assertPromises(DomainWorkload.checkDirectory(Set.of(1L, 3L), Set.of())).containsExactly(Promise.ERASE);
+    assertPromises(DomainWorkload.checkDirectory(Set.of(1L, 3L), Set.of()))
+        .containsExactly(Promise.ERASE);
     for (String source : List.of("orders", "tickets", "view", "copy")) {
       Map<String, Set<Long>> planted = new HashMap<>(valid);
       planted.put(source, Set.of(1L, 2L));

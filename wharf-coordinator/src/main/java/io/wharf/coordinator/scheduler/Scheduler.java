@@ -137,7 +137,7 @@ public final class Scheduler implements AutoCloseable {
         CpuAccount.SYSTEM_USER,
         null,
         Long.MAX_VALUE,
-        FileMetadataLimit.PERMANENT_LIMIT_BYTES,
+        FileMetadataLimit.STATEMENT_LIMIT_BYTES,
         0,
         logPositionSource.get());
   }

@@ -14,9 +14,10 @@ import java.util.Map;
 import java.util.function.Predicate;
 
 /**
- * Bounds the metadata of tables' files. Every coordinator holds all of it, and several copies while
- * it writes or loads a checkpoint. Temporary tables, which any user may create, have separate
- * limits. The absolute maxima here and in {@link DefinitionLimit} keep a checkpoint below 2 GiB.
+ * Bounds the metadata of tables' files. Every coordinator holds all of it, and a second copy while
+ * it loads a past version. Temporary tables, which any user may create, have separate limits. The
+ * absolute maxima here and in {@link DefinitionLimit} keep a checkpoint without its parts below 2
+ * GiB.
  *
  * <p>Invariant: only new commits that add rows to a user's table and enlarge the metadata are
  * refused, never the log's replay, a deletion, an erasure or a compaction.
@@ -24,8 +25,11 @@ import java.util.function.Predicate;
 public final class FileMetadataLimit {
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
-  /** The limit of all permanent tables together, and of one statement's new files. */
-  public static final long PERMANENT_LIMIT_BYTES = Math.min(HEAP_BYTES / 8, 1280L << 20);
+  /** The limit of one statement's new files, whose change manifest is one message. */
+  public static final long STATEMENT_LIMIT_BYTES = Math.min(HEAP_BYTES / 8, 1280L << 20);
+
+  /** The limit of all permanent tables together. */
+  private static final long PERMANENT_LIMIT_BYTES = Math.min(HEAP_BYTES / 8, 8L << 30);
 
   private static final long TEMPORARY_LIMIT_BYTES = Math.min(HEAP_BYTES / 8, 256L << 20);
   private static final long SESSION_LIMIT_BYTES = TEMPORARY_LIMIT_BYTES / 3 * 2;
@@ -39,7 +43,7 @@ public final class FileMetadataLimit {
 
   /** Throws 54000 if one statement's new files, of {@code byteCount} bytes, can never commit. */
   public static void requireStatementFits(long byteCount) {
-    requireAtMost("the statement", byteCount, PERMANENT_LIMIT_BYTES);
+    requireAtMost("the statement", byteCount, STATEMENT_LIMIT_BYTES);
   }
 
   /** Returns how many more files than it reads a compaction of {@code table} may write. */

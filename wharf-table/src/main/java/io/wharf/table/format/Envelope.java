@@ -18,7 +18,7 @@ import java.util.zip.CRC32C;
 /** The frame of every stored message: magic, format version, message, CRC-32C of all before it. */
 public enum Envelope {
   ENTRY("WLOG", 5),
-  CHECKPOINT("WCKP", 5),
+  CHECKPOINT("WCKP", 6),
   CHECKPOINT_PART("WCKF", 1),
   MANIFEST("WMAN", 3),
   POSITION_MAP("WMAP", 1),
@@ -66,6 +66,13 @@ public enum Envelope {
     return bytes.length >= Integer.BYTES && ByteBuffer.wrap(bytes).getInt() == magic;
   }
 
+  /** Returns whether {@code bytes} have this magic number and their checksum. */
+  public boolean isIntact(byte[] bytes) {
+    return bytes.length >= HEADER_BYTES + CHECKSUM_BYTES
+        && hasMagic(bytes)
+        && ByteBuffer.wrap(bytes).getInt(bytes.length - CHECKSUM_BYTES) == computeChecksum(bytes);
+  }
+
   /** Returns the format version of {@code bytes}, which {@link #unwrap} has accepted. */
   public static int getVersion(byte[] bytes) {
     return ByteBuffer.wrap(bytes).getInt(Integer.BYTES);
@@ -76,11 +83,8 @@ public enum Envelope {
    * be large.
    */
   public <T> T unwrap(String objectName, byte[] bytes, Parser<T> parser) {
-    ByteBuffer buffer = ByteBuffer.wrap(bytes);
     int bodyLength = bytes.length - HEADER_BYTES - CHECKSUM_BYTES;
-    if (bodyLength < 0
-        || !hasMagic(bytes)
-        || buffer.getInt(HEADER_BYTES + bodyLength) != computeChecksum(bytes)) {
+    if (!isIntact(bytes)) {
       throw WharfException.format(
           SqlState.DATA_CORRUPTED,
           "object \"%s\" (%d bytes) has a wrong magic number or checksum",

@@ -91,14 +91,17 @@ public final class CheckpointParts {
     }
   }
 
-  private record NewPart(String name, FileGroup group, Kind kind) {}
+  private record PlannedPart(String name, boolean isListed, FileGroup group, Kind kind) {}
 
   public CheckpointParts(Environment environment) {
     this.environment = environment;
     store = environment.store();
   }
 
-  /** Stores the parts of {@code snapshot} that are absent, and returns the checkpoint of them. */
+  /**
+   * Stores the parts of {@code snapshot} that are absent or damaged, and returns the checkpoint of
+   * them.
+   */
   public Stored.Checkpoint.Builder writeParts(Snapshot snapshot) throws IOException {
     Set<Long> dividedIds = selectDividedTables(snapshot);
     Stored.Checkpoint.Builder checkpoint = CheckpointCodec.encodeMessage(snapshot, dividedIds);
@@ -107,7 +110,7 @@ public final class CheckpointParts {
     }
     Map<String, String> namesByStem = new HashMap<>();
     listParts().forEach(part -> namesByStem.putIfAbsent(part.stem(), part.name()));
-    List<NewPart> newParts = new ArrayList<>();
+    List<PlannedPart> parts = new ArrayList<>();
     for (Stored.Checkpoint.Table.Builder stored : checkpoint.getTablesBuilderList()) {
       TableState table = snapshot.findTable(stored.getDefinition().getId());
       if (table == null || !dividedIds.contains(table.getDefinition().id())) {
@@ -115,28 +118,21 @@ public final class CheckpointParts {
       }
       for (FileGroup group : FileGroup.divideTable(table)) {
         Function<Kind, String> nameOfKind =
-            kind ->
-                namesByStem.computeIfAbsent(
-                    formatStem(group, kind),
-                    stem -> {
-                      newParts.add(new NewPart(stem + "-" + snapshot.getSequence(), group, kind));
-                      return newParts.getLast().name();
-                    });
+            kind -> {
+              String stem = formatStem(group, kind);
+              String name = namesByStem.getOrDefault(stem, stem + "-" + snapshot.getSequence());
+              parts.add(new PlannedPart(name, namesByStem.containsKey(stem), group, kind));
+              return name;
+            };
         stored
             .addFileGroupsBuilder()
             .setDescriptorsName(nameOfKind.apply(Kind.DESCRIPTORS))
             .setPositionsName(group.hasDeletedRows() ? nameOfKind.apply(Kind.POSITIONS) : "");
       }
     }
-    for (List<NewPart> window :
-        newParts.stream().gather(Gatherers.windowFixed(PARALLEL_WRITES)).toList()) {
-      // An unconditional write could replace a redacted part.
-      runAll(
-          window,
-          part ->
-              store.putIfAbsent(
-                  part.name(),
-                  Envelope.CHECKPOINT_PART.wrap(part.group().encodePart(part.kind()))));
+    for (List<PlannedPart> window :
+        parts.stream().gather(Gatherers.windowFixed(PARALLEL_WRITES)).toList()) {
+      runAll(window, this::writeUnlessIntact);
     }
     return checkpoint;
   }
@@ -232,12 +228,23 @@ public final class CheckpointParts {
         .toList();
   }
 
+  /** A damaged part would spoil every later checkpoint, so its content is replaced. */
+  private void writeUnlessIntact(PlannedPart part) throws IOException {
+    byte[] stored = part.isListed() ? store.get(part.name()) : null;
+    if (stored != null && Envelope.CHECKPOINT_PART.isIntact(stored)) {
+      return;
+    }
+    byte[] content = Envelope.CHECKPOINT_PART.wrap(part.group().encodePart(part.kind()));
+    // An unconditional write could replace a redacted part.
+    if (stored == null) {
+      store.putIfAbsent(part.name(), content);
+    } else {
+      store.replaceIfEqual(part.name(), stored, content);
+    }
+  }
+
   private static Set<Long> selectDividedTables(Snapshot snapshot) {
     Set<Long> tableIds = new HashSet<>();
-    // Only tests lower the threshold. The default takes effect once parts have been reviewed.
-    if (FastPath.CHECKPOINT_PART.getThreshold() == FastPath.CHECKPOINT_PART.getDefaultThreshold()) {
-      return tableIds;
-    }
     long embeddedBytes = 0;
     for (TableState table : snapshot.getTables()) {
       long byteCount = table.getDescriptorBytes();

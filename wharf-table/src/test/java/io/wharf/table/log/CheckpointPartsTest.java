@@ -144,7 +144,7 @@ class CheckpointPartsTest {
   }
 
   @Test
-  void namesMissingAndDamagedPartsAndWritesAMissingOneAgain() throws IOException {
+  void namesMissingAndDamagedPartsAndWritesThemAgain() throws IOException {
     List<String> names = listParts().stream().sorted().limit(2).toList();
     node.store.delete(names.getFirst());
     assertThatThrownBy(node::startPeer).hasMessageContaining(names.getFirst());
@@ -153,7 +153,6 @@ class CheckpointPartsTest {
         .map(Corruption::objectName)
         .isEqualTo(names);
 
-    node.store.delete(names.getLast());
     node.commitOrThrow(node.prepareDelete(Filter.ofId(1)));
     writeCheckpoint();
 

@@ -1,10 +1,10 @@
 package io.wharf.tests.faults;
 
-import static org.assertj.core.api.Assertions.fail;
 import static io.wharf.tests.faults.PartitionableCluster.COORDINATORS;
 import static io.wharf.tests.faults.PartitionableCluster.STORE;
 import static io.wharf.tests.faults.PartitionableCluster.deleteDirectory;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import io.wharf.bench.BenchCommand;
 import io.wharf.simulator.StoreFaults;
@@ -38,7 +38,13 @@ final class LongHistoryTest {
   private static final int RESTART_SECONDS = 45;
 
   private static final StoreFaults STORE_FAULTS =
-      new StoreFaults(Long.getLong("wharf.history.readMillis", 2), Long.getLong("wharf.history.writeMillis", 2), 0.2, 0.2, 0.01, 2000);
+      new StoreFaults(
+          Long.getLong("wharf.history.readMillis", 2),
+          Long.getLong("wharf.history.writeMillis", 2),
+          0.2,
+          0.2,
+          0.01,
+          2000);
 
   private final Random random = new Random(Long.getLong("wharf.history.seed", 1));
 

@@ -1,6 +1,5 @@
 package io.wharf.tests.faults;
 
-import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +17,7 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -170,13 +170,21 @@ final class PartitionableCluster implements AutoCloseable {
     TestCluster.sendSignal(requireNonNull(processes.get(node)).pid(), signal);
   }
 
-  /** Appends the stacks of each running node's platform and virtual threads to a file by its log. */
+  /**
+   * Appends the stacks of each running node's platform and virtual threads to a file by its log.
+   */
   void dumpThreads() throws IOException, InterruptedException {
     for (Map.Entry<String, Process> node : processes.entrySet()) {
       Path file = directory.resolve(node.getKey() + ".threads");
       for (String command : List.of("Thread.dump_to_file -overwrite " + file, "Thread.print")) {
-        Process jcmd = new ProcessBuilder(Path.of(System.getProperty("java.home"), "bin", "jcmd").toString(), Long.toString(node.getValue().pid()), command)
-            .redirectErrorStream(true).redirectOutput(ProcessBuilder.Redirect.appendTo(file.toFile())).start();
+        Process jcmd =
+            new ProcessBuilder(
+                    Path.of(System.getProperty("java.home"), "bin", "jcmd").toString(),
+                    Long.toString(node.getValue().pid()),
+                    command)
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(file.toFile()))
+                .start();
         if (!jcmd.waitFor(Duration.ofSeconds(20))) {
           jcmd.destroyForcibly();
         }

@@ -35,10 +35,6 @@ final class DomainWorkload implements Workload {
 
   private static final String COPY = "AS SELECT customer AS buyer FROM history_orders";
 
-  /** It joins the domain with rows of erased customers, which its commit must delete. */
-  private static final String DIRECTORY =
-      "WITH (erase_key = 'customer', erase_domain = 'history_customer') AS SELECT customer FROM generate_series(%d, %d) customers (customer)";
-
   private final Recorder recorder;
   private final Set<Long> writtenCustomers = ConcurrentHashMap.newKeySet();
   private final Set<Long> sentErasures = ConcurrentHashMap.newKeySet();
@@ -242,9 +238,10 @@ final class DomainWorkload implements Workload {
         });
   }
 
+  /** The table joins the domain with rows of erased customers, which its commit must delete. */
   private String formatDirectory() {
     long lastCustomer = drawCustomer() + DIRECTORY_CUSTOMER_COUNT / 2;
-    return DIRECTORY.formatted(lastCustomer - DIRECTORY_CUSTOMER_COUNT + 1, lastCustomer);
+    return "WITH (erase_key = 'customer', erase_domain = 'history_customer') AS SELECT customer FROM generate_series(%d, %d) customers (customer)".formatted(lastCustomer - DIRECTORY_CUSTOMER_COUNT + 1, lastCustomer);
   }
 
   private long drawCustomer() {

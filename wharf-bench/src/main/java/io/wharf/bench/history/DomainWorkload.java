@@ -241,7 +241,8 @@ final class DomainWorkload implements Workload {
   /** The table joins the domain with rows of erased customers, which its commit must delete. */
   private String formatDirectory() {
     long lastCustomer = drawCustomer() + DIRECTORY_CUSTOMER_COUNT / 2;
-    return "WITH (erase_key = 'customer', erase_domain = 'history_customer') AS SELECT customer FROM generate_series(%d, %d) customers (customer)".formatted(lastCustomer - DIRECTORY_CUSTOMER_COUNT + 1, lastCustomer);
+    return "WITH (erase_key = 'customer', erase_domain = 'history_customer') AS SELECT customer FROM generate_series(%d, %d) customers (customer)"
+        .formatted(lastCustomer - DIRECTORY_CUSTOMER_COUNT + 1, lastCustomer);
   }
 
   private long drawCustomer() {

@@ -36,6 +36,20 @@ public final class AdoptionTransfers {
   }
 
   /**
+   * Returns the changes that add the set that the table had in {@code version} to its present one.
+   * They must follow rows that come back from that version.
+   */
+  public static List<Change> planReinsertion(Snapshot version, Snapshot current, long tableId) {
+    return Change.EditAdoptions.planAddition(
+        tableId,
+        version
+            .fileLedger
+            .getLoads(tableId)
+            .digests()
+            .listDifference(current.fileLedger.getLoads(tableId).digests()));
+  }
+
+  /**
    * Returns what must follow a transaction's {@code changes} at its commit. A table with written
    * rows that takes the name of the table that it was created LIKE also takes that table's set, so
    * the rows that it lacks count as deleted.

@@ -25,7 +25,9 @@ import io.wharf.table.DomainIndex;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.commit.CatalogRead;
+import io.wharf.table.log.AppliedEntry;
 import io.wharf.table.model.Change;
+import io.wharf.table.model.CommitRecord;
 import io.wharf.table.model.ErasureBatch;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -48,6 +50,7 @@ public final class SnapshotCatalog implements Catalog, Statistics {
   private @Nullable Snapshot erasureSnapshot;
 
   private final Map<Long, Snapshot> pastSnapshots = new HashMap<>();
+  private final Map<ScanVersion.WithinEntry, Snapshot> snapshotsWithinEntries = new HashMap<>();
   private final Map<Selection, TableState> selections = new HashMap<>();
 
   /** What the statement has changed so far; {@link #snapshot} includes it. */
@@ -250,6 +253,54 @@ public final class SnapshotCatalog implements Catalog, Statistics {
   }
 
   @Override
+  public List<TableCommit> listCommits(long tableId, long sequence) {
+    if (sequence > snapshot.getSequence()) {
+      throw WharfException.format(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "version %d does not exist in this transaction, whose version is %d",
+          sequence,
+          snapshot.getSequence());
+    }
+    if (sequence == 0) {
+      return List.of();
+    }
+    services.commits().getLastKnownSnapshot().requireRetained(tableId, sequence - 1);
+    List<TableCommit> commits = new ArrayList<>();
+    for (CommitRecord commit : replayCommits(sequence, Integer.MAX_VALUE).commits()) {
+      boolean changesRows = false;
+      boolean changesDefinition = false;
+      boolean erases = false;
+      for (Change change : commit.changes()) {
+        changesRows |=
+            (change instanceof Change.WriteRows write && write.tableId() == tableId)
+                || change.equals(new Change.Truncate(tableId));
+        changesDefinition |=
+            (change instanceof Change.AlterTable alter && alter.tableId() == tableId)
+                || (change instanceof Change.CreateTable create
+                    && create.definition().id() == tableId);
+        erases |= change instanceof Change.Erase erase && erase.tableId() == tableId;
+      }
+      if (changesRows || changesDefinition || erases) {
+        commits.add(
+            new TableCommit(
+                commit.position(),
+                commit.summary().id(),
+                commit.summary().commandTag(),
+                changesDefinition,
+                erases));
+      }
+    }
+    return commits;
+  }
+
+  private AppliedEntry replayCommits(long sequence, int maxCommitCount) {
+    return services
+        .commits()
+        .getHistory()
+        .replayCommits(getPastSnapshot(sequence - 1), maxCommitCount);
+  }
+
+  @Override
   public long getSequenceAt(long epochMicroseconds) {
     long epochMillis = Math.floorDiv(epochMicroseconds, 1000);
     Snapshot committed = lookups.committed;
@@ -302,7 +353,10 @@ public final class SnapshotCatalog implements Catalog, Statistics {
   public TableState getTable(PlanNode.Scan scan) {
     long tableId = scan.tableId();
     return switch (scan.version()) {
-      case ScanVersion.Current _, ScanVersion.Unvalidated _, ScanVersion.Past _ ->
+      case ScanVersion.Current _,
+          ScanVersion.Unvalidated _,
+          ScanVersion.Past _,
+          ScanVersion.WithinEntry _ ->
           requireNonNull(findTable(tableId, scan.version()));
       case ScanVersion.Written written ->
           selections.computeIfAbsent(
@@ -310,6 +364,14 @@ public final class SnapshotCatalog implements Catalog, Statistics {
       case ScanVersion.Reassigned reassigned ->
           selections.computeIfAbsent(
               new Selection(tableId, reassigned), _ -> selectReassignedRows(tableId, reassigned));
+      case ScanVersion.Reinserted reinserted ->
+          selections.computeIfAbsent(
+              new Selection(tableId, reinserted),
+              _ ->
+                  selectReassigningWrites(
+                      tableId,
+                      new ScanVersion.Reassigned(
+                          reinserted.start(), new ScanVersion.Unvalidated())));
       case ScanVersion.Difference difference ->
           selections.computeIfAbsent(
               new Selection(tableId, difference), _ -> subtractRows(tableId, difference));
@@ -342,20 +404,31 @@ public final class SnapshotCatalog implements Catalog, Statistics {
     if (version instanceof ScanVersion.Past(long sequence)) {
       services.commits().getLastKnownSnapshot().requireRetained(tableId, sequence);
     }
+    if (version instanceof ScanVersion.WithinEntry within) {
+      services.commits().getLastKnownSnapshot().requireRetained(tableId, within.sequence() - 1);
+    }
     return resolveSnapshot(version).findTable(tableId);
   }
 
   private Snapshot resolveSnapshot(ScanVersion version) {
+    if (version instanceof ScanVersion.WithinEntry within) {
+      return snapshotsWithinEntries.computeIfAbsent(
+          within, _ -> replayCommits(within.sequence(), within.commitCount()).snapshot());
+    }
     return version instanceof ScanVersion.Past(long sequence)
         ? getPastSnapshot(sequence)
         : snapshot;
   }
 
   private TableState selectReassignedRows(long tableId, ScanVersion.Reassigned range) {
+    return countTombstones(tableId, range.start()) == countTombstones(tableId, range.end())
+        ? requireNonNull(findTable(tableId, range.end())).selectFiles(List.of())
+        : selectReassigningWrites(tableId, range);
+  }
+
+  /** Returns all rows of the commits in {@code range} that reassigned a key or reinserted a row. */
+  private TableState selectReassigningWrites(long tableId, ScanVersion.Reassigned range) {
     TableState table = requireNonNull(findTable(tableId, range.end()));
-    if (countTombstones(tableId, range.start()) == countTombstones(tableId, range.end())) {
-      return table.selectFiles(List.of());
-    }
     List<Long> sequences =
         resolveSnapshot(range.end())
             .getKeyReassignments(tableId, range.start().sequence())

@@ -6,6 +6,7 @@ import io.wharf.memory.ManagedCache;
 import io.wharf.storage.file.DataFile;
 import io.wharf.table.HeapSizes;
 import io.wharf.table.Snapshot;
+import io.wharf.table.log.AppliedEntry;
 import io.wharf.table.log.CommitLog;
 import io.wharf.table.log.LogSummaries;
 import io.wharf.table.model.Change;
@@ -95,6 +96,11 @@ public final class PastVersions implements ManagedCache {
   /** See {@link CommitLog#readChanges}. */
   public List<Change> readChanges(long sequence) {
     return StoreCalls.call(() -> log.readChanges(sequence)).changes();
+  }
+
+  /** See {@link CommitLog#replayCommits}. */
+  public AppliedEntry replayCommits(Snapshot previous, int maxCommitCount) {
+    return StoreCalls.call(() -> log.replayCommits(previous, maxCommitCount));
   }
 
   /** See {@link CommitLog#readWrittenFiles}. */

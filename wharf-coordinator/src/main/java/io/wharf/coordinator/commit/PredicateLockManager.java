@@ -51,6 +51,10 @@ final class PredicateLockManager {
 
   private final Map<UUID, Integer> ticksSinceRenewal = new ConcurrentHashMap<>();
   private final Map<UUID, Integer> idleTicks = new ConcurrentHashMap<>();
+
+  /** By owner, the total idle time during which its reservation is still renewed. */
+  private final Map<UUID, Long> heldIdleTicks = new ConcurrentHashMap<>();
+
   private final Map<UUID, BooleanSupplier> stallChecks = new ConcurrentHashMap<>();
 
   PredicateLockManager(
@@ -104,7 +108,13 @@ final class PredicateLockManager {
     stallChecks.compute(ownerId, (_, _) -> isStalled);
   }
 
+  void setIdleTimeout(UUID ownerId, Duration timeout) {
+    heldIdleTicks.compute(
+        ownerId, (_, _) -> timeout.isZero() ? null : timeout.dividedBy(TICK_INTERVAL));
+  }
+
   void release(UUID ownerId) {
+    heldIdleTicks.remove(ownerId);
     renewedOwnerIds.remove(ownerId);
     router.releaseReservation(ownerId);
   }
@@ -122,6 +132,12 @@ final class PredicateLockManager {
     activeOwnerIds.removeIf(
         ownerId -> stallChecks.getOrDefault(ownerId, () -> false).getAsBoolean());
     activeOwnerIds.removeAll(countIdleTicks(known));
+    heldIdleTicks.forEach(
+        (ownerId, tickCount) -> {
+          if (idleTicks.getOrDefault(ownerId, 0) < tickCount) {
+            activeOwnerIds.add(ownerId);
+          }
+        });
     RenewReservations renewal = new RenewReservations(List.copyOf(activeOwnerIds));
     if (!renewal.ownerIds().isEmpty()) {
       handleRenewal(renewal);

@@ -1,5 +1,6 @@
 package io.wharf.coordinator.commit;
 
+import java.time.Duration;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 
@@ -16,6 +17,11 @@ public final class ReservationLease implements AutoCloseable {
   /** An idle owner's reservation is not renewed, so it expires after a few seconds. */
   public void setIdle(boolean idle) {
     keeper.setRenewed(ownerId, !idle);
+  }
+
+  /** Renews the reservation until its owner has been idle for {@code timeout} in total. */
+  public void setIdleTimeout(Duration timeout) {
+    keeper.setIdleTimeout(ownerId, timeout);
   }
 
   /** Treats the owner as idle while {@code isStalled}, which any thread may call, is true. */

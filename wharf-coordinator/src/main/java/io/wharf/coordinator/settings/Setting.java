@@ -85,6 +85,14 @@ public record Setting(
   public static final Setting PROGRESS_INTERVAL =
       new Setting("wharf.progress_interval", "0", false, Setting::validateDuration);
 
+  /**
+   * Lets a transaction review a long write before its COMMIT, without a conflict. It is zero by
+   * default, because other writers of the reserved rows wait meanwhile. See journal/revert.md.
+   */
+  public static final Setting RESERVATION_IDLE_TIMEOUT =
+      new Setting(
+          "wharf.reservation_idle_timeout", "0", false, Setting::validateReservationTimeout);
+
   public static final List<Setting> ALL =
       List.of(
           SERVER_VERSION,
@@ -267,6 +275,13 @@ public record Setting(
 
   private static String validateSizeLimit(String text) {
     long _ = parseSizeLimit(text);
+    return text;
+  }
+
+  private static String validateReservationTimeout(String text) {
+    if (parseDuration(text).compareTo(Duration.ofHours(1)) > 0) {
+      throw new IllegalArgumentException("expected at most 1h");
+    }
     return text;
   }
 

@@ -29,6 +29,7 @@ public final class Settings {
   public final Duration statementTimeout;
   public final Duration lockTimeout;
   public final Duration idleInTransactionTimeout;
+  public final Duration reservationIdleTimeout;
 
   /** Zero if the client gets no progress notices. */
   public final Duration progressInterval;
@@ -46,6 +47,7 @@ public final class Settings {
     this.statementTimeout = Setting.parseDuration(get(Setting.STATEMENT_TIMEOUT));
     this.lockTimeout = Setting.parseDuration(get(Setting.LOCK_TIMEOUT));
     this.idleInTransactionTimeout = Setting.parseDuration(get(Setting.IDLE_IN_TRANSACTION_TIMEOUT));
+    this.reservationIdleTimeout = Setting.parseDuration(get(Setting.RESERVATION_IDLE_TIMEOUT));
     this.progressInterval =
         Set.of("warning", "error").contains(get(Setting.get("client_min_messages")))
             ? Duration.ZERO

@@ -48,13 +48,15 @@ final class EraseGuards {
     StatementScope scope = write.scope();
     TableDefinition table = write.table();
     EraseGuard guard = write.kind().modification().eraseGuard();
-    boolean isRestore = write.kind() instanceof ModificationKind.Restore;
+    boolean isUndo = write.kind() instanceof UndoModification;
     Predicate<Fragment> countsKeys =
         fragment ->
             guard != null && fragment.root().outputs().equals(guard.listKeyHashes().subList(0, 1));
-    // RESTORE inserts rows under their old row ids.
+
     if (write.execution().sumRowCounts(countsKeys) > 0
-        || (guard != null && isRestore && !write.rows().files().isEmpty())) {
+        || (write.kind() instanceof UndoModification undo
+            && undo.mayReinsertRows()
+            && !write.rows().files().isEmpty())) {
       scope
           .transactions()
           .getTransaction()
@@ -65,7 +67,7 @@ final class EraseGuards {
       return;
     }
     Field key = requireNonNull(TableKeys.findEraseKey(table));
-    if (isRestore && !key.initialDefault().isNull()) {
+    if (isUndo && !key.initialDefault().isNull()) {
       // Skipping them would delete rows that are live with another key.
       throw WharfException.format(
           SqlState.CHECK_VIOLATION,

@@ -12,10 +12,7 @@ import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.plan.LogicalStatement.Modification;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
-import io.wharf.sql.plan.ScanVersion;
 import io.wharf.storage.ExternalFiles;
-import io.wharf.table.AdoptionTransfers;
-import io.wharf.table.Snapshot;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.ScanRead;
 import java.util.List;
@@ -25,8 +22,7 @@ interface ModificationKind {
   static ModificationKind of(
       BoundStatement statement, SessionContext session, ExternalFiles externalFiles) {
     return switch (statement) {
-      case BoundStatement.Modify modify when modify.kind() == BoundStatement.ModifyKind.RESTORE ->
-          new Restore(modify.modification());
+      case BoundStatement.Undo undo -> new UndoModification(undo);
       case BoundStatement.Modify modify ->
           new Plain(modify.modification(), modify.kind(), modify.reservesReads());
       case BoundStatement.CreateTableAs create -> new CreateTableAs(create.modification());
@@ -61,6 +57,9 @@ interface ModificationKind {
   default List<Change> planLedgerChanges(StatementScope scope, Scheduler scheduler) {
     return List.of();
   }
+
+  /** Checks the statement on its final snapshot, before it writes anything. */
+  default void checkSnapshot(StatementScope scope, StatementExecutor executor) {}
 
   /** Returns the plan's inputs, given those of a plan that reads only tables. */
   default PlanInputs createInputs(PlanInputs tableInputs) {
@@ -163,42 +162,6 @@ interface ModificationKind {
                                   table.name(),
                                   source.name(),
                                   EraseDomains.getDomainName(source))));
-    }
-  }
-
-  /** A RESTORE scans only what has changed, but its result depends on the whole table. */
-  record Restore(Modification modification) implements ModificationKind {
-    @Override
-    public String commandName() {
-      return "RESTORE";
-    }
-
-    @Override
-    public List<Change> planLedgerChanges(StatementScope scope, Scheduler scheduler) {
-      Snapshot current = scope.catalog().getSnapshot();
-      long restoredSequence = current.getSequence();
-      for (PlanNode.Scan scan : PlanNodes.collect(modification.root(), PlanNode.Scan.class)) {
-        ScanVersion version =
-            scan.version() instanceof ScanVersion.Difference difference
-                ? difference.included()
-                : scan.version();
-        if (version instanceof ScanVersion.Past past) {
-          restoredSequence = Math.min(restoredSequence, past.sequence());
-        }
-      }
-      long tableId = modification.table().id();
-      return AdoptionTransfers.planRestore(
-          scope.catalog().getPastSnapshot(restoredSequence), tableId, current, tableId);
-    }
-
-    @Override
-    public boolean alwaysReserves() {
-      return true;
-    }
-
-    @Override
-    public List<ScanRead> listImplicitReads() {
-      return List.of(ScanRead.ofWholeTable(modification.table()));
     }
   }
 }

@@ -140,6 +140,7 @@ public final class ModificationRunner {
       BiConsumer<DistributedPlan, Execution> observer) {
     StatementScope scope = write.scope();
     ModificationKind kind = write.kind();
+    kind.checkSnapshot(scope, executor);
     PlanInputs inputs = kind.createInputs(executor.createInputs(scope));
     RowCapture capture = isLong ? null : caches.planCapture(write);
     List<Fragment> fragments = capture == null ? write.plan().fragments() : capture.getFragments();

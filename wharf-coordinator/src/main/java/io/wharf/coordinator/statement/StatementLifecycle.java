@@ -320,7 +320,6 @@ public final class StatementLifecycle {
     RedoLog log = session.transactions().getRedoLog();
     SourceStatement source = bound.scope().source();
     if (!(getExecutedStatement(bound) instanceof BoundStatement.Modify modify)
-        || modify.kind() == BoundStatement.ModifyKind.RESTORE
         || !modify.resultColumns().isEmpty()) {
       log.discardWrites();
       return;

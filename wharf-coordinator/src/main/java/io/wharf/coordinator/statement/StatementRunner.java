@@ -87,7 +87,10 @@ public final class StatementRunner {
   private Results dispatch(StatementScope scope, BoundStatement statement) {
     return switch (statement) {
       case BoundStatement.Select select -> queries.runSelect(scope, select);
-      case BoundStatement.Modify _, BoundStatement.CreateTableAs _, BoundStatement.CopyFrom _ ->
+      case BoundStatement.Modify _,
+          BoundStatement.Undo _,
+          BoundStatement.CreateTableAs _,
+          BoundStatement.CopyFrom _ ->
           modifications.run(scope, statement);
       case BoundStatement.SetConfig set -> queries.runSetConfig(scope, set);
       case BoundStatement.SignalSessions signal ->

@@ -33,6 +33,7 @@ final class WriteIntents {
           Command.EraseLike _,
           Command.OnDomain _,
           Command.Restore _,
+          Command.Revert _,
           Command.Analyze _ ->
           statement;
       case Command.Explain explain ->
@@ -107,6 +108,7 @@ final class WriteIntents {
   private static @Nullable List<TableDefinition> listTargets(BoundStatement statement) {
     return switch (statement) {
       case BoundStatement.Modify modify -> List.of(modify.modification().table());
+      case BoundStatement.Undo undo -> List.of(undo.modification().table());
       case BoundStatement.CreateTableAs create -> List.of(create.modification().table());
       case BoundStatement.CopyFrom copy -> List.of(copy.modification().table());
       case BoundStatement.RestoreDropped restore -> List.of(restore.getTable());

@@ -30,6 +30,7 @@ import io.wharf.table.model.IdempotencyKey;
 import io.wharf.table.model.Reservation;
 import io.wharf.table.model.ScanRead;
 import io.wharf.table.model.StoredWrites.Effect;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -319,6 +320,11 @@ public final class TransactionController {
   /** The reservation of a transaction that stays idle expires. */
   public void setIdle(boolean idle) {
     if (lease != null) {
+      // A failed transaction has nothing left to review.
+      lease.setIdleTimeout(
+          status == TransactionStatus.FAILED
+              ? Duration.ZERO
+              : getSettings().reservationIdleTimeout);
       lease.setIdle(idle);
     }
   }
@@ -465,6 +471,7 @@ public final class TransactionController {
     beginImplicit();
     if (isExplicit()) {
       status = TransactionStatus.FAILED;
+      setIdle(true);
       keyScope.markWriteAttempted();
     } else {
       rollBack();

@@ -71,6 +71,10 @@ public sealed interface Command extends Statement {
   record EraseFromDomain(String domainName, Expr condition, @Nullable Expr requestId)
       implements OnDomain {}
 
+  /** REVERT TABLE. */
+  record Revert(QualifiedName table, Expr version, Map<String, String> options)
+      implements Command {}
+
   /** RESTORE TABLE. */
   record Restore(QualifiedName table, FromItem.AsOf asOf) implements Command {}
 

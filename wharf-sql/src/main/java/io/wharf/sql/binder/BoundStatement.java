@@ -102,8 +102,7 @@ public sealed interface BoundStatement {
     UPSERT,
     UPDATE,
     DELETE,
-    MERGE,
-    RESTORE
+    MERGE
   }
 
   /**
@@ -186,6 +185,20 @@ public sealed interface BoundStatement {
 
   /** DROP MATERIALIZED VIEW, with those of its stored and incremental views that exist. */
   record DropMaterializedViews(List<TableDefinition> tables, List<ViewDefinition> views)
+      implements BoundStatement {}
+
+  /**
+   * RESTORE of an existing table, or REVERT.
+   *
+   * @param rowCounts has a row for each {@link UndoneRow} that occurs: its ordinal and its count
+   * @param restoredSequence the version from which rows come back
+   * @param revertOptions null for RESTORE
+   */
+  record Undo(
+      LogicalStatement.Modification modification,
+      LogicalStatement.Query rowCounts,
+      long restoredSequence,
+      @Nullable RevertOptions revertOptions)
       implements BoundStatement {}
 
   /** RESTORE of a dropped table, which creates a copy of {@code source} as of {@code sequence}. */

@@ -5,6 +5,7 @@ import io.wharf.schema.TombstoneSet;
 import io.wharf.schema.ViewDefinition;
 import io.wharf.sql.plan.ScanVersion;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** The schemas and relations of one snapshot, with the system tables. */
@@ -72,6 +73,21 @@ public interface Catalog {
 
   /** Returns whether a row of the table in {@code version} may have NULL in a NOT NULL column. */
   boolean mayViolateNotNull(long tableId, ScanVersion version);
+
+  /**
+   * A transaction that changed a table.
+   *
+   * @param position the index of the commit in its log entry
+   */
+  record TableCommit(
+      int position,
+      UUID statementId,
+      String commandTag,
+      boolean changesDefinition,
+      boolean erases) {}
+
+  /** Returns the commits of version {@code sequence} that changed the table, except maintenance. */
+  List<TableCommit> listCommits(long tableId, long sequence);
 
   /** Returns the sequence of the newest snapshot at {@code epochMicroseconds}, or throws. */
   long getSequenceAt(long epochMicroseconds);

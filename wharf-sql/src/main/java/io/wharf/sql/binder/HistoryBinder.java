@@ -14,8 +14,11 @@ import io.wharf.sql.ast.FromItem;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.binder.VersionComparison.Side;
 import io.wharf.sql.collection.Lists;
+import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.parser.Parser;
+import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.RowOperation;
 import io.wharf.sql.plan.ScanVersion;
@@ -120,7 +123,8 @@ final class HistoryBinder {
         new VersionComparison(table, version, new ScanVersion.Unvalidated(), state);
     Side added = comparison.selectAddedRows();
     PlanNode deletions = tagRows(added, RowOperation.DELETE, state);
-    PlanNode insertions = tagRows(comparison.selectRemovedRows(), RowOperation.INSERT, state);
+    Side removed = comparison.selectRemovedRows();
+    PlanNode insertions = tagRows(removed, RowOperation.INSERT, state);
     List<Variable> outputs = state.copyVariables(deletions.outputs());
     int fieldCount = table.fields().size();
     List<Variable> lineage = outputs.subList(fieldCount, outputs.size());
@@ -139,12 +143,34 @@ final class HistoryBinder {
             outputs.getLast(),
             target.row(),
             state);
-    return new BoundStatement.Modify(
-        BoundStatement.ModifyKind.RESTORE,
+    return new BoundStatement.Undo(
         builder.build(target, List.of()),
-        List.of(),
-        false,
-        false);
+        countRows(
+            new PlanNode.Filter(removed.rows(), removed.isUnpaired()),
+            UndoneRow.DELETED.createCode(),
+            state),
+        version.sequence(),
+        null);
+  }
+
+  /** Returns the query for each value of {@code code} in {@code rows}, and its row count. */
+  static LogicalStatement.Query countRows(PlanNode rows, Expression code, BindState state) {
+    Projection projection = new Projection(rows, state);
+    Variable key = projection.append("kind", code);
+    AggregateCall count =
+        new AggregateCall(
+            state.allocateVariable("count", Type.BIGINT),
+            AggregateFunction.COUNT,
+            List.of(),
+            List.of(),
+            false,
+            null,
+            List.of());
+    return new LogicalStatement.Query(
+        new PlanNode.Aggregate(
+            projection.build(), List.of(key), List.of(count), PlanNode.Step.SINGLE),
+        List.of("kind", "count"),
+        state.getNextVariableId());
   }
 
   /**

@@ -136,7 +136,7 @@ final class VersionComparison {
   }
 
   /** Also distinguishes equal values that print differently, such as 1 month and 30 days. */
-  private static Expression testDistinct(Variable left, Variable right) {
+  static Expression testDistinct(Variable left, Variable right) {
     Type type = left.type().hasUnequalEquivalents() ? Type.TEXT : left.type();
     return new Expression.Not(
         new Expression.Comparison(

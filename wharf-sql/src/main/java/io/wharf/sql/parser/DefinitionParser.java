@@ -262,7 +262,7 @@ final class DefinitionParser {
     return options;
   }
 
-  private Map<String, String> parseOptions() {
+  Map<String, String> parseOptions() {
     Map<String, String> options = new LinkedHashMap<>();
     tokens.expect("(");
     do {

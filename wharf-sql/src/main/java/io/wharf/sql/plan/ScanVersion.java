@@ -37,6 +37,25 @@ public sealed interface ScanVersion {
     }
   }
 
+  /** The state after the first {@code commitCount} commits of the log entry {@code sequence}. */
+  record WithinEntry(long sequence, int commitCount) implements ScanVersion {
+    @Override
+    public String toString() {
+      return "version " + sequence + " after " + commitCount + " commits";
+    }
+  }
+
+  /**
+   * A superset of the row versions that RESTORE and REVERT have inserted under their old row ids,
+   * from {@code start} to the statement's snapshot. Some may have been deleted since.
+   */
+  record Reinserted(Past start) implements ScanVersion {
+    @Override
+    public String toString() {
+      return "rows reinserted after " + start;
+    }
+  }
+
   /** The files that the statement has written, in the checks that follow it. */
   record Written() implements ScanVersion {
     @Override

@@ -247,4 +247,9 @@ public final class FakeSession implements BindContext, Catalog {
         .filter(table -> table.schemaName().equals(schemaName))
         .toList();
   }
+
+  @Override
+  public List<TableCommit> listCommits(long tableId, long sequence) {
+    return List.of();
+  }
 }

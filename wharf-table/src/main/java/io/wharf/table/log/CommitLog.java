@@ -342,6 +342,14 @@ public final class CommitLog {
   }
 
   /**
+   * Applies the first {@code maxCommitCount} commits of the entry after {@code previous}. Throws
+   * 72000 if that entry has expired.
+   */
+  public AppliedEntry replayCommits(Snapshot previous, int maxCommitCount) throws IOException {
+    return decoder.replayCommits(previous, maxCommitCount);
+  }
+
+  /**
    * Returns the files that Wharf wrote for the table's statements in the entries {@code sequences}.
    */
   public List<DataFile> readWrittenFiles(long tableId, List<Long> sequences) {

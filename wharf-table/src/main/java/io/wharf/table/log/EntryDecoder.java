@@ -87,6 +87,22 @@ public final class EntryDecoder {
     return new AppliedEntry(editor.build(), commits, manifestNames, bytes);
   }
 
+  /** See {@link CommitLog#replayCommits}. */
+  AppliedEntry replayCommits(Snapshot previous, int maxCommitCount) throws IOException {
+    long sequence = previous.getSequence() + 1;
+    byte[] bytes = slots.readFilledSlot(sequence);
+    Stored.Entry entry = slots.getNames().parseEntry(sequence, bytes);
+    List<Stored.Statement> prefix =
+        entry.getStatementsList().stream().limit(maxCommitCount).toList();
+    AppliedEntry applied =
+        applyEntry(
+            previous, entry.toBuilder().clearStatements().addAllStatements(prefix).build(), bytes);
+    if (applied == null) {
+      throw LogStore.createExpiredError(sequence);
+    }
+    return applied;
+  }
+
   /** Reads a manifest before its entry arrives, and keeps it until that entry is applied. */
   public void prefetchManifest(String name) throws IOException {
     manifests.put(name, readManifest(name));

@@ -249,7 +249,10 @@ public sealed interface Change {
    */
   record ArchiveKeys(KeyRun added, List<Long> replacedIds) implements Change {}
 
-  /** Declares that the statement has given an existing row of a table another erase key. */
+  /**
+   * Declares that the statement has given an existing row of a table another erase key, or has
+   * inserted a row under its old row id.
+   */
   record ReassignEraseKey(long tableId) implements Change {}
 
   /** Declares that the clock of the next entry is right, even if it is behind the log. */

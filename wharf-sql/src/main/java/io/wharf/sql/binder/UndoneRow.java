@@ -1,0 +1,27 @@
+package io.wharf.sql.binder;
+
+import io.wharf.sql.plan.Expression;
+
+/** What has happened to a row that RESTORE or REVERT considers. */
+public enum UndoneRow {
+  /** It needs no change: it has its old values again, or it was erased. */
+  UNAFFECTED,
+  /** The commit inserted it. */
+  INSERTED,
+  /** The commit updated it, and kept its erase key. */
+  UPDATED,
+  /** The commit changed its erase key. */
+  REASSIGNED,
+  /** The commit changed its erase key, and its old version was erased since. */
+  REASSIGNED_FROM_ERASED,
+  /** The undone commits deleted it. */
+  DELETED,
+  /** A later commit updated it. */
+  UPDATED_LATER,
+  /** A later commit deleted it. */
+  DELETED_LATER;
+
+  Expression createCode() {
+    return PlanBuilders.createInteger(ordinal());
+  }
+}

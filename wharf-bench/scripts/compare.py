@@ -16,7 +16,7 @@ import statistics
 import subprocess
 import threading
 import time
-from datetime import datetime, timezone
+from datetime import datetime
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -90,7 +90,7 @@ def start_cloud_store(options, directory, port):
 
 
 class Cluster:
-    """The coordinators and two workers of the checkout at `root`, on the engine's cores."""
+    """The coordinators and workers of the checkout at `root`, on the engine's cores."""
 
     def __init__(self, options, name, root, port):
         self.options = options
@@ -112,9 +112,10 @@ class Cluster:
             arguments += f" --store s3://lake/wharf --s3-endpoint http://127.0.0.1:{store_port}"
             arguments += " --s3-region simulated --s3-path-style"
         heaps = f"--worker-heap {self.options.worker_heap} --coordinator-heap {self.options.coordinator_heap}"
+        counts = f"--coordinators {self.options.coordinators} --workers {self.options.workers}"
         subprocess.run(
             ["taskset", "-c", self.options.engine_cores, *self.command, "start", f"--directory={self.directory}"]
-            + f"--port {self.port} --coordinators {self.options.coordinators} --workers 2 {heaps} {arguments}".split(),
+            + f"--port {self.port} {counts} {heaps} {arguments}".split(),
             env={**os.environ, **STORE_CREDENTIALS},
             check=True,
             stdout=subprocess.DEVNULL,
@@ -140,8 +141,11 @@ class Cluster:
         return [int(file.read_text().split()[0]) for file in self.directory.glob(f"nodes/{pattern}/pid")]
 
 
-def run_driver(options, cores, arguments, result_file, killed_pids=(), root=ROOT):
-    """Returns the metrics, with the driver's peak memory before the oracle runs."""
+def run_driver(options, cores, arguments, result_file, inject_fault=None, root=ROOT):
+    """Returns the metrics, with the driver's peak memory before the oracle runs.
+
+    Another thread calls `inject_fault` with the time of the run's second 0, or when the driver asks for a fault.
+    """
     command = ["taskset", "-c", cores, str(root / "bin/wharf"), "bench", *arguments]
     command += [f"--scale={options.scale}", f"--data-directory={options.data_directory}", f"--json={result_file}"]
     environment = {**os.environ, "WHARF_JAVA_OPTIONS": f"-Xmx{options.driver_heap}"}
@@ -157,10 +161,11 @@ def run_driver(options, cores, arguments, result_file, killed_pids=(), root=ROOT
             log.write(f"{datetime.now():%T} {last_line}")
             if last_line.startswith("reading the final table") and not peak_kib:
                 peak_kib = read_status_kib(driver.pid, "VmHWM")
-            if last_line.startswith("second 0 is at"):
-                delay = datetime.fromisoformat(last_line.split()[-1]) - datetime.now(timezone.utc)
-                for pid in killed_pids:
-                    threading.Timer(delay.total_seconds() + KILL_SECOND, os.kill, (pid, signal.SIGKILL)).start()
+            if inject_fault and last_line.startswith("second 0 is at"):
+                start_time = datetime.fromisoformat(last_line.split()[-1]).timestamp()
+                threading.Thread(target=inject_fault, args=[start_time]).start()
+            elif inject_fault and last_line.endswith("inject faults now\n"):
+                threading.Thread(target=inject_fault, args=[time.time()]).start()
         timeout.cancel()
     if not result_file.exists():
         return {"errors": [f"exit code {driver.returncode} after: {last_line.strip()}"]}
@@ -195,7 +200,13 @@ def run_wharf(options, cluster, case, result_file):
     killed_pids = cluster.find_pids(KILLED_NODES[case]) if case in KILLED_NODES else []
     if case in RATE_SOURCES:
         arguments.append(f"--rate={find_rate(options, case):.0f}")
-    metrics = run_driver(options, options.driver_cores, arguments, result_file, killed_pids)
+
+    def kill_nodes(start_time):
+        time.sleep(max(0, start_time + KILL_SECOND - time.time()))
+        for pid in killed_pids:
+            os.kill(pid, signal.SIGKILL)
+
+    metrics = run_driver(options, options.driver_cores, arguments, result_file, kill_nodes)
     if killed_pids and "timeline" in metrics:
         metrics["kill_second"] = KILL_SECOND
         metrics["recovery_seconds"] = compute_recovery_seconds(metrics["timeline"])
@@ -257,6 +268,7 @@ def parse_options():
     )
     parser.add_argument("--cloud", action="store_true", help="puts Wharf's tables on the simulated cloud store")
     parser.add_argument("--coordinators", type=int, default=2, help="of each cluster")
+    parser.add_argument("--workers", type=int, default=2, help="of each cluster")
     parser.add_argument("--scale", default="standard", help="of the data")
     parser.add_argument("--engine-cores", default="0-15", help="in taskset's syntax")
     parser.add_argument("--driver-cores", default="16-31", help="in taskset's syntax")

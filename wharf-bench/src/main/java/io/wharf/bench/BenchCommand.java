@@ -31,6 +31,7 @@ public final class BenchCommand implements Callable<Integer> {
     HISTORY,
     OVERLOAD,
     SCAN,
+    STREAM,
     CHECK,
     QUERIES
   }
@@ -38,7 +39,7 @@ public final class BenchCommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "SCENARIO",
       description =
-          "generate, load, mixed, capacity, debris, writers, merge, upserts, history, overload, queries, scan or check.")
+          "generate, load, mixed, capacity, debris, writers, merge, upserts, history, overload, queries, scan, stream or check.")
   Scenario scenario = Scenario.MIXED;
 
   @Option(names = "--json", paramLabel = "FILE", description = "Also writes the results to FILE.")
@@ -97,6 +98,7 @@ public final class BenchCommand implements Callable<Integer> {
         case HISTORY -> scenarios.runHistory();
         case OVERLOAD -> scenarios.runOverload();
         case SCAN -> scenarios.runScan();
+        case STREAM -> scenarios.runStream();
         case CHECK -> scenarios.checkRecords();
         case QUERIES -> scenarios.runQueries();
       }

@@ -212,6 +212,9 @@ final class Options {
           "Frees the replaced tables' storage in Wharf, and discards the history of every table.")
   boolean vacuums;
 
+  @Option(names = "--result-rows", description = "The rows of stream. Default: ${DEFAULT-VALUE}")
+  int resultRowCount = 50_000_000;
+
   @Option(names = "--no-load", description = "The tables are freshly loaded: skip the first load.")
   boolean skipsFirstLoad;
 
@@ -267,6 +270,7 @@ final class Options {
     requirePositive("--upsert-connections", upsertConnectionCount);
     requirePositive("--batch-size", batchSize);
     requirePositive("--upsert-days", upsertDayCount);
+    requirePositive("--result-rows", resultRowCount);
     requirePositive("--buckets", bucketCount);
     if (dashboardKinds.isEmpty() || !dashboardKinds.stream().allMatch(Kind::isDashboard)) {
       throw new IllegalArgumentException("--queries takes only D1 to D7, got " + dashboardKinds);

@@ -6,6 +6,7 @@ import io.wharf.bench.driver.Latencies;
 import io.wharf.bench.driver.LoadProfile;
 import io.wharf.bench.driver.OpenLoopRun.Result;
 import io.wharf.bench.driver.Session;
+import io.wharf.bench.driver.StreamRun;
 import io.wharf.bench.driver.UpsertRun;
 import io.wharf.bench.history.HistoryRun;
 import io.wharf.bench.oracle.HistoryFile;
@@ -359,6 +360,32 @@ final class Scenarios {
             * (double) options.getDataset().rowCount()
             / getSecondsSince(startNanos));
     trial.verifyAnswers(report);
+  }
+
+  /** Reads one result twice. A fault belongs into the second pass, which must equal the first. */
+  void runStream() throws IOException, SQLException {
+    Trial _ = startTrial(true);
+    int rowCount = (int) Math.min(options.resultRowCount, options.getDataset().rowCount());
+    StreamRun.Pass first =
+        StreamRun.readShipments(adminSession.getConnection(), rowCount, () -> {});
+    StreamRun.Pass second =
+        StreamRun.readShipments(
+            adminSession.getConnection(),
+            rowCount,
+            () -> System.out.println("a quarter of the rows has arrived: inject faults now"));
+    report.metrics.put("result_rows", second.rowCount());
+    report.metrics.put("first_row_seconds", first.firstRowSeconds());
+    report.metrics.put("first_pass_seconds", first.seconds());
+    report.metrics.put("second_pass_seconds", second.seconds());
+    for (StreamRun.Pass pass : List.of(first, second)) {
+      if (pass.rowCount() != rowCount
+          || pass.distinctIdCount() != rowCount
+          || pass.checksum() != first.checksum()) {
+        report.errors.add(
+            "expected %d distinct rows with checksum %d, got %s"
+                .formatted(rowCount, first.checksum(), pass));
+      }
+    }
   }
 
   void checkRecords() throws IOException {

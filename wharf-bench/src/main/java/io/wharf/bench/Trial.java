@@ -53,8 +53,10 @@ final class Trial {
       warmUp();
     }
     try (SessionPool readers = new SessionPool(options.getEndpoints(), options.connectionCount);
-        SessionPool writers = new SessionPool(options.getEndpoints(), options.writerCount)) {
-      return new OpenLoopRun(client, generator, readers, writers, profile).run();
+        SessionPool writers = new SessionPool(options.getEndpoints(), options.writerCount);
+        // The MERGE uses the first URL, so that a benchmark of faults can spare its coordinator.
+        SessionPool mergers = new SessionPool(options.getEndpoints(), 1)) {
+      return new OpenLoopRun(client, generator, readers, writers, mergers, profile).run();
     }
   }
 

@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
@@ -47,6 +48,8 @@ public final class OpenLoopRun {
   private final StatementGenerator generator;
   private final SessionPool readers;
   private final SessionPool writers;
+  private final SessionPool mergers;
+  private final EndpointSamples endpointSamples = new EndpointSamples();
   private final LoadProfile profile;
   private final RunSamples samples;
   private final List<CompletableFuture<?>> tasks = new ArrayList<>();
@@ -72,12 +75,14 @@ public final class OpenLoopRun {
       StatementGenerator generator,
       SessionPool readers,
       SessionPool writers,
+      SessionPool mergers,
       LoadProfile profile) {
     this.profile = profile;
     this.client = client;
     this.generator = generator;
     this.readers = readers;
     this.writers = writers;
+    this.mergers = mergers;
     samples = new RunSamples(profile);
   }
 
@@ -181,6 +186,7 @@ public final class OpenLoopRun {
     metrics.put("commits_per_second", (double) timelyCommitCount * SECOND / (double) durationNanos);
     metrics.put("failed_reads", failedReadCount.sum());
     metrics.put("failed_writes", failedWriteCount.sum());
+    metrics.put("endpoint_timeline", endpointSamples.summarize());
     metrics.put("start_epoch_ms", startEpochMillis);
     metrics.put("run_seconds", (double) durationNanos / SECOND);
     if (isOverloaded) {
@@ -214,7 +220,12 @@ public final class OpenLoopRun {
               if (isOverloaded) {
                 return;
               }
-              if (!client.read(session, query, error -> recordIfRefusal(error, arrivalNanos))) {
+              if (!measure(
+                  session,
+                  query.kind().isDashboard() ? "dashboard" : "report",
+                  arrivalNanos,
+                  () ->
+                      client.read(session, query, error -> recordIfRefusal(error, arrivalNanos)))) {
                 failedReadCount.increment();
                 samples.recordFailedRead(arrivalNanos - startNanos, System.nanoTime() - startNanos);
               } else if (arrivalNanos >= startNanos) {
@@ -222,6 +233,16 @@ public final class OpenLoopRun {
                     query.kind(), arrivalNanos - startNanos, System.nanoTime() - startNanos);
               }
             }));
+  }
+
+  /** Runs {@code statement}, and returns whether it succeeded. */
+  private boolean measure(
+      Session session, String name, long arrivalNanos, BooleanSupplier statement) {
+    int urlIndex = session.getConnectedUrlIndex();
+    boolean hasSucceeded = statement.getAsBoolean();
+    endpointSamples.recordStatement(
+        urlIndex, name, hasSucceeded, arrivalNanos - startNanos, System.nanoTime() - startNanos);
+    return hasSucceeded;
   }
 
   /** A refusal for overload invalidates only this run, because {@code capacity} provokes it. */
@@ -243,7 +264,9 @@ public final class OpenLoopRun {
     tasks.add(
         writers.submit(
             session -> {
-              if (isPastDrainTimeout() || !client.write(session, write)) {
+              if (isPastDrainTimeout()
+                  || !measure(
+                      session, "commit", arrivalNanos, () -> client.write(session, write))) {
                 failedWriteCount.increment();
               } else if (arrivalNanos >= startNanos) {
                 samples.recordCommit(
@@ -261,10 +284,10 @@ public final class OpenLoopRun {
     samples.mergeStartNanos = arrivalNanos - startNanos;
     isMergeRunning = true;
     tasks.add(
-        writers
+        mergers
             .submit(
                 session -> {
-                  if (client.write(session, MERGE)) {
+                  if (measure(session, "merge", arrivalNanos, () -> client.write(session, MERGE))) {
                     samples.mergeEndNanos = System.nanoTime() - startNanos;
                   } else {
                     failedWriteCount.increment();

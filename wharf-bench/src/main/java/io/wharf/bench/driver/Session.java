@@ -19,6 +19,7 @@ public final class Session implements AutoCloseable {
   private final Endpoints endpoints;
   private final Map<String, PreparedStatement> statementsBySql = new HashMap<>();
   private int urlIndex;
+  private int connectedUrlIndex;
   private long validatedErrorCount;
 
   /** Null while disconnected. */
@@ -48,11 +49,18 @@ public final class Session implements AutoCloseable {
     return connection;
   }
 
+  /** Returns the index of the URL of the current or the last connection. */
+  int getConnectedUrlIndex() {
+    return connectedUrlIndex;
+  }
+
   private Connection connectToNextLiveUrl() throws SQLException {
     for (int attempt = 1; ; attempt++) {
       try {
-        return DriverManager.getConnection(
-            endpoints.urls().get(urlIndex++ % endpoints.urls().size()));
+        int index = urlIndex++ % endpoints.urls().size();
+        Connection opened = DriverManager.getConnection(endpoints.urls().get(index));
+        connectedUrlIndex = index;
+        return opened;
       } catch (SQLException e) {
         if (attempt == endpoints.urls().size()) {
           throw e;

@@ -3,6 +3,7 @@ package io.wharf.storage;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
@@ -11,6 +12,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.ResponseBytes;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
@@ -204,27 +207,37 @@ public final class S3ObjectStore implements ObjectStore {
 
   @Override
   public byte[] getRange(String name, long offset, int length) throws IOException {
-    return length == 0 ? new byte[0] : fetchRange(name, offset, length).asByteArrayUnsafe();
+    byte[] content = new byte[length];
+    readRange(name, offset, length, content);
+    return content;
+  }
+
+  @Override
+  public void readRange(String name, long offset, int length, byte[] target) throws IOException {
+    if (length > 0) {
+      GetObjectResponse _ = fetchRange(name, offset, length, target);
+    }
   }
 
   SingleVersionReader.Version readVersionedRange(
       String name, long offset, int length, byte[] target) throws IOException {
-    ResponseBytes<GetObjectResponse> content = fetchRange(name, offset, length);
-    content.asByteBuffer().get(target, 0, length);
-    Matcher range = CONTENT_RANGE.matcher(String.valueOf(content.response().contentRange()));
+    GetObjectResponse response = fetchRange(name, offset, length, target);
+    Matcher range = CONTENT_RANGE.matcher(String.valueOf(response.contentRange()));
     return new SingleVersionReader.Version(
-        String.valueOf(content.response().eTag()),
-        range.matches() ? Long.valueOf(range.group(1)) : null);
+        String.valueOf(response.eTag()), range.matches() ? Long.valueOf(range.group(1)) : null);
   }
 
-  private ResponseBytes<GetObjectResponse> fetchRange(String name, long offset, int length)
+  private GetObjectResponse fetchRange(String name, long offset, int length, byte[] target)
       throws IOException {
     String range = "bytes=" + offset + "-" + (offset + length - 1);
     try {
-      ResponseBytes<GetObjectResponse> content =
-          client.getObjectAsBytes(describeGet(name).range(range).build());
-      if (content.asByteArrayUnsafe().length == length) {
-        return content;
+      Optional<GetObjectResponse> result =
+          client.getObject(
+              describeGet(name).range(range).build(),
+              (response, body) ->
+                  tryReadBody(body, length, target) ? Optional.of(response) : Optional.empty());
+      if (result.isPresent()) {
+        return result.get();
       }
     } catch (NoSuchKeyException _) {
       throw new NoSuchFileException(name);
@@ -234,6 +247,18 @@ public final class S3ObjectStore implements ObjectStore {
       }
     }
     throw Ranges.createPastEndError(name, offset, length);
+  }
+
+  /**
+   * Returns false unless {@code body} has exactly {@code length} bytes. The SDK's own reader copies
+   * a body through a buffer that it keeps doubling.
+   */
+  private static boolean tryReadBody(InputStream body, int length, byte[] target) {
+    try {
+      return body.readNBytes(target, 0, length) == length && body.read() < 0;
+    } catch (IOException e) {
+      throw RetryableException.create("could not read the body of the response", e);
+    }
   }
 
   @Override

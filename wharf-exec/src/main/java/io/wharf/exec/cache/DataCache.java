@@ -70,6 +70,12 @@ public final class DataCache implements ManagedCache {
   /** Whole small files get one in this many bytes: they serve only until columns are cached. */
   private static final int CONTENT_SHARE_RATIO = 32;
 
+  /**
+   * Key indexes that are also on a local disk get one in this many bytes. A probe reads little of
+   * one, but so often that they would displace the columns.
+   */
+  private static final int LOCAL_INDEX_SHARE_RATIO = 8;
+
   /** Bundles may keep descriptors alive that are this part of the cache's size. */
   private static final int BUNDLED_FILE_RATIO = 8;
 
@@ -81,6 +87,7 @@ public final class DataCache implements ManagedCache {
   private final StoreReader store;
   private final @Nullable DiskColumns diskColumns;
   private final ByteBoundedCache contents;
+  private final ByteBoundedCache localIndexes;
   private final FileBundler bundler;
   private final ByteBoundedCache cache;
   private final ByteBoundedCache results;
@@ -220,7 +227,11 @@ public final class DataCache implements ManagedCache {
     long resultBytes = maxBytes / RESULT_SHARE_RATIO;
     long contentBytes = maxBytes / CONTENT_SHARE_RATIO;
     long joinTableBytes = maxBytes / JOIN_TABLE_SHARE_RATIO;
-    this.cache = new ByteBoundedCache(maxBytes - resultBytes - contentBytes - joinTableBytes, null);
+    long indexBytes = maxBytes / LOCAL_INDEX_SHARE_RATIO;
+    this.cache =
+        new ByteBoundedCache(
+            maxBytes - resultBytes - contentBytes - joinTableBytes - indexBytes, null);
+    this.localIndexes = new ByteBoundedCache(indexBytes, cache);
     this.results = new ByteBoundedCache(resultBytes, cache);
     this.contents = new ByteBoundedCache(contentBytes, cache);
     this.joinTables = new ByteBoundedCache(joinTableBytes, cache);
@@ -236,6 +247,7 @@ public final class DataCache implements ManagedCache {
   public long getRetainedBytes() {
     return cache.getRetainedBytes()
         + contents.getRetainedBytes()
+        + localIndexes.getRetainedBytes()
         + results.getRetainedBytes()
         + joinTables.getRetainedBytes();
   }
@@ -262,6 +274,7 @@ public final class DataCache implements ManagedCache {
     bundler.dissolveAll();
     cache.retainFiles(isLive, isUnaffectedTable);
     contents.retainFiles(isLive, isUnaffectedTable);
+    localIndexes.retainFiles(isLive, isUnaffectedTable);
     results.retainFiles(isLive, isUnaffectedTable);
     joinTables.retainFiles(isLive, isUnaffectedTable);
   }
@@ -272,7 +285,7 @@ public final class DataCache implements ManagedCache {
   @Override
   public long shrinkLimit(long bytes) {
     long evictedBytes = 0;
-    for (ByteBoundedCache part : List.of(cache, contents, joinTables)) {
+    for (ByteBoundedCache part : List.of(cache, contents, localIndexes, joinTables)) {
       if (evictedBytes < bytes) {
         evictedBytes += part.shrinkLimit(bytes - evictedBytes);
       }
@@ -282,7 +295,12 @@ public final class DataCache implements ManagedCache {
 
   @Override
   public void growLimit(long bytes) {
-    List.of(cache, contents, joinTables).forEach(part -> part.growLimit(bytes));
+    List.of(cache, contents, localIndexes, joinTables).forEach(part -> part.growLimit(bytes));
+  }
+
+  /** See {@link StoreReader#recordScan}. */
+  public void recordScan() {
+    store.recordScan();
   }
 
   public FileBundler getBundler() {
@@ -365,7 +383,7 @@ public final class DataCache implements ManagedCache {
       return;
     }
     if (isQueried && file.byteSize() <= MAX_AWAITED_COPY_BYTES) {
-      store.copyToDisk(ObjectVersion.ofFile(file));
+      store.copyToDisk(ObjectVersion.ofFile(file), new LongAdder());
     } else {
       store.fillDiskCache(ObjectVersion.ofFile(file));
     }
@@ -458,21 +476,38 @@ public final class DataCache implements ManagedCache {
   /** Returns the index of an indexed field, for {@code keyCount} probes. */
   public KeyIndex getIndex(DataFile file, int fieldId, int keyCount, LongAdder storeBytes) {
     IndexKey key = new IndexKey(file.id());
-    RangeReader input = cache.find(key);
+    RangeReader input = localIndexes.find(key);
+    input = input != null ? input : cache.find(key);
     if (input == null) {
-      input =
-          keyCount >= FULL_READ_COST || addCost(key, READS_PER_INDEX_PROBE * keyCount)
-              ? loadIndex(file, storeBytes)
-              : store.open(ObjectVersion.ofKeyIndex(file), true, storeBytes);
+      ObjectVersion object = ObjectVersion.ofKeyIndex(file);
+      if (findIndexCache(object) != null
+          && (keyCount >= FULL_READ_COST || addCost(key, READS_PER_INDEX_PROBE * keyCount))) {
+        input = loadIndex(file, storeBytes);
+      }
+      input = input != null ? input : store.open(object, true, storeBytes);
     }
     return new KeyIndex(input, file, fieldId);
   }
 
-  /** Caches the index object of a file that has one. */
-  public RangeReader loadIndex(DataFile file, LongAdder storeBytes) {
+  /** Caches the index object of a file that has one. Returns null if it is only on disk. */
+  public @Nullable RangeReader loadIndex(DataFile file, LongAdder storeBytes) {
     IndexKey key = new IndexKey(file.id());
+    ObjectVersion object = ObjectVersion.ofKeyIndex(file);
     partialReadCosts.invalidate(key);
-    return cache.get(key, () -> loadObject(ObjectVersion.ofKeyIndex(file), storeBytes));
+    store.copyToDisk(object, storeBytes);
+    ByteBoundedCache part = findIndexCache(object);
+    return part == null ? null : part.get(key, () -> loadObject(object, storeBytes));
+  }
+
+  /** Returns the cache that admits a key index, or null if it is probed on the local disk. */
+  private @Nullable ByteBoundedCache findIndexCache(ObjectVersion index) {
+    if (!store.keepsLocally(index)) {
+      return cache;
+    }
+    return index.size() <= ParquetFooter.SMALL_FILE_BYTES
+            || localIndexes.getRetainedBytes() + index.size() <= localIndexes.getLimitBytes()
+        ? localIndexes
+        : null;
   }
 
   /**
@@ -561,5 +596,6 @@ public final class DataCache implements ManagedCache {
   private void evictFiles(LongPredicate isEvicted) {
     cache.evictFiles(isEvicted);
     contents.evictFiles(isEvicted);
+    localIndexes.evictFiles(isEvicted);
   }
 }

@@ -184,6 +184,22 @@ public final class DiskCache {
       return endOffset;
     }
 
+    /**
+     * Returns the start of the first extent after {@code startOffset} that has at least {@code
+     * minLength} bytes, up to {@code endOffset}.
+     */
+    long findGapEnd(long startOffset, long endOffset, int minLength) {
+      return extents
+          .subSet(
+              new Extent(objectHash, contentHash, startOffset + 1, 0),
+              new Extent(objectHash, contentHash, endOffset, 0))
+          .stream()
+          .filter(extent -> extent.length() >= minLength)
+          .mapToLong(Extent::offset)
+          .findFirst()
+          .orElse(endOffset);
+    }
+
     /** Stores a range at the start of {@code target}, or returns false if a part is not cached. */
     boolean tryRead(long startOffset, int length, byte[] target) {
       long endOffset = startOffset + length;

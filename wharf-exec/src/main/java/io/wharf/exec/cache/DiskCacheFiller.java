@@ -1,6 +1,7 @@
 package io.wharf.exec.cache;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.wharf.exec.morsel.StoreThrottle;
 import io.wharf.storage.ObjectStore;
 import java.io.IOException;
 import java.time.Duration;
@@ -8,7 +9,6 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -18,20 +18,34 @@ import org.slf4j.LoggerFactory;
  * Copies new objects, and those that queries have read a part of, into the disk cache, so that the
  * first lookup of any other row or column does not wait for the store. Thread-safe.
  *
- * <p>It copies few objects at a time. After each request it pauses for as long as that took, so it
- * slows down with the store. It sends none while the store is busy, and uses only the first half of
- * the cache.
+ * <p>While queries miss the cache, or none arrives, it copies at full speed: a few large requests
+ * cost far less than the small ones that they prevent. Beside queries that hit, it sends smaller
+ * requests and pauses after each in proportion to its duration, so it slows down with the store. It
+ * sends none while the store throttles, and uses only the first half of the cache.
  */
 final class DiskCacheFiller {
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskCacheFiller.class);
-  private static final int REQUEST_BYTES = 2 << 20;
-  private static final int MAX_CONCURRENT_COPIES = 6;
+
+  /** The garbage collector gives a larger array pages of its own. */
+  private static final int REQUEST_BYTES = (4 << 20) - (64 << 10);
+
+  private static final int PACED_REQUEST_BYTES = 2 << 20;
+
+  /** A request continues over a smaller cached range. */
+  private static final int MIN_SKIPPED_BYTES = 1 << 20;
+
+  private static final int MAX_CONCURRENT_COPIES =
+      Math.clamp(2L * Runtime.getRuntime().availableProcessors(), 6, 32);
+
+  /** The average number of running requests of paced copies. */
+  private static final int PACED_REQUEST_COUNT = 3;
+
   private static final int MAX_QUEUED_OBJECTS = 16_384;
-  private static final Duration BUSY_PAUSE = Duration.ofMillis(100);
+  private static final Duration THROTTLED_PAUSE = Duration.ofMillis(100);
+  private static final long ACTIVITY_NANOS = Duration.ofSeconds(3).toNanos();
 
   private final ObjectStore store;
   private final DiskCache cache;
-  private final BooleanSupplier isStoreBusy;
   private final Executor executor;
 
   @GuardedBy("this")
@@ -44,11 +58,12 @@ final class DiskCacheFiller {
   @GuardedBy("this")
   private int threadCount;
 
-  DiskCacheFiller(
-      ObjectStore store, DiskCache cache, BooleanSupplier isStoreBusy, Executor executor) {
+  private volatile long lastMissNanos = System.nanoTime() - ACTIVITY_NANOS;
+  private volatile long lastScanNanos = System.nanoTime() - ACTIVITY_NANOS;
+
+  DiskCacheFiller(ObjectStore store, DiskCache cache, Executor executor) {
     this.store = store;
     this.cache = cache;
-    this.isStoreBusy = isStoreBusy;
     this.executor = executor;
   }
 
@@ -61,6 +76,24 @@ final class DiskCacheFiller {
       threadCount++;
       executor.execute(this::copyObjects);
     }
+  }
+
+  /** Adds an object that a query has missed. That of a short query precedes the queued ones. */
+  synchronized void addMissedObject(ObjectVersion object) {
+    lastMissNanos = System.nanoTime();
+    addObject(object);
+    if (!StoreThrottle.isLongJob() && queue.contains(object)) {
+      queue.addFirst(object);
+    }
+  }
+
+  void recordScan() {
+    lastScanNanos = System.nanoTime();
+  }
+
+  private boolean isPaced() {
+    long nowNanos = System.nanoTime();
+    return nowNanos - lastScanNanos < ACTIVITY_NANOS && nowNanos - lastMissNanos >= ACTIVITY_NANOS;
   }
 
   synchronized void cancelObjects(Predicate<ObjectVersion> isCanceled) {
@@ -85,10 +118,15 @@ final class DiskCacheFiller {
   }
 
   private void copyObjects() {
+    byte[] buffer = {};
     long byteCount = 0;
     for (ObjectVersion object = advanceQueue(null); object != null; object = advanceQueue(object)) {
       try {
-        byteCount += copyObject(object);
+        buffer =
+            buffer.length < Math.min(REQUEST_BYTES, object.size())
+                ? new byte[(int) Math.min(REQUEST_BYTES, object.size())]
+                : buffer;
+        byteCount += copyObject(object, buffer);
       } catch (IOException | InterruptedException | RuntimeException | OutOfMemoryError e) {
         // Compaction may have replaced the object. A query that still needs it queues it again.
         LOGGER.debug("could not copy object {} into the disk cache", object.name(), e);
@@ -97,8 +135,8 @@ final class DiskCacheFiller {
     LOGGER.debug("copied {} bytes into the disk cache", byteCount);
   }
 
-  private long copyObject(ObjectVersion object) throws IOException, InterruptedException {
-    byte[] buffer = {};
+  private long copyObject(ObjectVersion object, byte[] buffer)
+      throws IOException, InterruptedException {
     long byteCount = 0;
     for (long offset = 0; ; ) {
       // Opened before the check of the queue, so that any later purge discards the write.
@@ -107,16 +145,22 @@ final class DiskCacheFiller {
       if (offset == object.size() || !isRunning(object) || !cache.isHalfEmpty()) {
         return byteCount;
       }
-      if (isStoreBusy.getAsBoolean()) {
-        Thread.sleep(BUSY_PAUSE);
+      if (store.isThrottled()) {
+        Thread.sleep(THROTTLED_PAUSE);
         continue;
       }
-      int length = (int) Math.min(REQUEST_BYTES, object.size() - offset);
-      buffer = buffer.length < length ? new byte[length] : buffer;
+      boolean isPaced = isPaced();
+      long endOffset =
+          Math.min(object.size(), offset + (isPaced ? PACED_REQUEST_BYTES : REQUEST_BYTES));
+      int length = (int) (entry.findGapEnd(offset, endOffset, MIN_SKIPPED_BYTES) - offset);
       long startNanos = System.nanoTime();
       store.readRange(object.name(), offset, length, buffer);
       entry.write(offset, length, buffer);
-      Thread.sleep(Duration.ofNanos(System.nanoTime() - startNanos));
+      if (isPaced) {
+        Thread.sleep(
+            Duration.ofNanos(System.nanoTime() - startNanos)
+                .multipliedBy(MAX_CONCURRENT_COPIES / PACED_REQUEST_COUNT - 1));
+      }
       offset += length;
       byteCount += length;
     }

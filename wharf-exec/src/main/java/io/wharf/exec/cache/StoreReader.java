@@ -44,6 +44,12 @@ public final class StoreReader implements ManagedCache, AutoCloseable {
    */
   private static final int MAX_WHOLE_OBJECT_BYTES = 2 << 20;
 
+  /**
+   * One in this many bytes at the end of a larger object come together, because they hold a file's
+   * footer and two page indexes for each column chunk.
+   */
+  private static final int TAIL_RATIO = 128;
+
   /** A query waits for no copy, so these few large requests bound only their buffers. */
   private static final int MAX_CONCURRENT_COPIES = 8;
 
@@ -81,13 +87,7 @@ public final class StoreReader implements ManagedCache, AutoCloseable {
         diskCache == null
             ? null
             : new Disk(
-                diskCache,
-                new DiskCacheFiller(
-                    store,
-                    diskCache,
-                    () -> !runningRequests.isEmpty() || store.isThrottled(),
-                    fillExecutor),
-                fillExecutor);
+                diskCache, new DiskCacheFiller(store, diskCache, fillExecutor), fillExecutor);
   }
 
   public static StoreReader ofLocalStore(ObjectStore store) {
@@ -122,9 +122,25 @@ public final class StoreReader implements ManagedCache, AutoCloseable {
     }
   }
 
+  /** Reports that queries arrive, which copies into the disk cache must not delay. */
+  void recordScan() {
+    if (disk != null) {
+      disk.filler().recordScan();
+    }
+  }
+
+  /** Returns whether {@code object} is on a local disk, or a miss would copy it there. */
+  boolean keepsLocally(ObjectVersion object) {
+    return (disk != null && disk.cache().isHalfEmpty()) || !needsNetwork(object);
+  }
+
+  private boolean needsNetwork(ObjectVersion object) {
+    return open(object, false, new LongAdder()).needsNetwork(0, object.size());
+  }
+
   /** Like {@link #fillDiskCache}, but returns after the copy, which may evict other objects. */
-  void copyToDisk(ObjectVersion object) {
-    if (disk == null || !isRemote(object.name())) {
+  void copyToDisk(ObjectVersion object, LongAdder byteCounter) {
+    if (disk == null || !needsNetwork(object)) {
       return;
     }
     boolean _ =
@@ -136,11 +152,7 @@ public final class StoreReader implements ManagedCache, AutoCloseable {
     try {
       for (long offset = 0; offset < object.size(); offset += COPY_REQUEST_BYTES) {
         byte[] _ =
-            read(
-                object,
-                offset,
-                Math.min(COPY_REQUEST_BYTES, object.size() - offset),
-                new LongAdder());
+            read(object, offset, Math.min(COPY_REQUEST_BYTES, object.size() - offset), byteCounter);
       }
     } finally {
       copyPermits.release();
@@ -251,14 +263,18 @@ public final class StoreReader implements ManagedCache, AutoCloseable {
 
     /** Reads a range that {@code entry} lacked, and returns {@code target}. */
     private byte[] readThrough(DiskCache.Entry entry, long offset, int length, byte[] target) {
-      boolean readsWhole =
+      long tailOffset =
+          object.size() <= MAX_WHOLE_OBJECT_BYTES
+              ? 0
+              : object.size() - Math.min(object.size() / TAIL_RATIO, MAX_WHOLE_OBJECT_BYTES);
+      boolean readsTail =
           fillsOnMiss
-              && object.size() <= MAX_WHOLE_OBJECT_BYTES
+              && offset >= tailOffset
               && offset + length <= object.size()
               && requireNonNull(disk).cache().hasFreeSpace();
       Request request =
-          readsWhole
-              ? new Request(object, 0, (int) object.size())
+          readsTail
+              ? new Request(object, tailOffset, (int) (object.size() - tailOffset))
               : new Request(object, offset, length);
       return callAfterEqualRequest(
           request,
@@ -266,14 +282,14 @@ public final class StoreReader implements ManagedCache, AutoCloseable {
             if (tryReadDisk(entry, offset, length, target)) {
               return target;
             }
-            if (readsWhole) {
-              byte[] content = fetchRange(0, request.length(), new byte[request.length()]);
-              entry.write(0, content.length, content);
-              System.arraycopy(content, (int) offset, target, 0, length);
+            if (fillsOnMiss && request.length() < object.size()) {
+              requireNonNull(disk).filler().addMissedObject(object);
+            }
+            if (readsTail) {
+              byte[] content = fetchRange(tailOffset, request.length(), new byte[request.length()]);
+              entry.write(tailOffset, content.length, content);
+              System.arraycopy(content, (int) (offset - tailOffset), target, 0, length);
             } else {
-              if (fillsOnMiss) {
-                fillDiskCache(object);
-              }
               byte[] _ = fetchRange(offset, length, target);
               // A long scan would only replace content that short queries need.
               if (!fillsOnMiss
@@ -309,7 +325,7 @@ public final class StoreReader implements ManagedCache, AutoCloseable {
         throw e.getCause();
       }
       if (fillsOnMiss) {
-        fillDiskCache(object);
+        disk.filler().addMissedObject(object);
       }
     }
 

@@ -63,6 +63,7 @@ public final class ScanService {
       Map<Long, RowRange> rowRanges,
       Map<Integer, KeySet> keySets,
       TaskContext context) {
+    cache.recordScan();
     return new TableScan(
         cache,
         scan,

@@ -148,6 +148,47 @@ final class DiskCacheTest {
   }
 
   @Test
+  void readsTheTailOfALargeObjectInOneRequest() throws IOException {
+    RangeReader input = openReader().open(OBJECT, true, storeBytes);
+    byte[] range = new byte[10];
+    for (int offset : new int[] {SIZE - 10, SIZE - SIZE / 128, SIZE - 5_000}) {
+      input.read(offset, range.length, range);
+
+      assertThat(range).isEqualTo(Arrays.copyOfRange(content, offset, offset + range.length));
+      assertThat(storeBytes.sum()).isEqualTo(SIZE / 128);
+    }
+  }
+
+  @Test
+  void copiesMissedObjectFirstAndSkipsItsLargeCachedRanges() throws IOException {
+    remote.put("data/1/new", List.of(ByteBuffer.allocate(10)));
+    List<String> requests = new ArrayList<>();
+    ObjectStore recordingStore =
+        new ForwardingObjectStore(remote) {
+          @Override
+          public void readRange(String name, long offset, int length, byte[] target)
+              throws IOException {
+            requests.add(name + " " + offset + " " + length);
+            super.readRange(name, offset, length, target);
+          }
+        };
+    StoreReader reader = openReader(recordingStore, "a", 1 << 30);
+    reader.fillDiskCache(new ObjectVersion("data/1/new", 2, 10));
+    RangeReader input = reader.open(OBJECT, true, storeBytes);
+    input.read(100, 10, new byte[10]);
+    input.read(1_000_000, 2_000_000, new byte[2_000_000]);
+    requests.clear();
+    storeBytes.reset();
+
+    fillJobs.forEach(Runnable::run);
+
+    assertThat(requests)
+        .containsExactly(
+            "data/1/object 0 1000000", "data/1/object 3000000 2242880", "data/1/new 0 10");
+    assertThat(readRange(reader, 0, SIZE)).isZero();
+  }
+
+  @Test
   void stopsCopyingAtHalfOfItsLimit() throws IOException {
     StoreReader reader = openReader(remote, "a", 4 << 20);
     reader.fillDiskCache(OBJECT);
@@ -165,7 +206,7 @@ final class DiskCacheTest {
           public void readRange(String name, long offset, int length, byte[] target)
               throws IOException {
             super.readRange(name, offset, length, target);
-            if (offset == 2 << 20) {
+            if (offset > 0) {
               reader.get().retainObjects(_ -> false);
             }
           }

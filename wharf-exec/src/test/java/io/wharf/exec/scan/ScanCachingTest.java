@@ -2,6 +2,7 @@ package io.wharf.exec.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wharf.exec.cache.DataCache;
 import io.wharf.exec.cache.DiskCache;
 import io.wharf.exec.cache.StoreReader;
 import io.wharf.memory.ManagedCache;
@@ -12,7 +13,10 @@ import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.Variable;
 import io.wharf.storage.ForwardingObjectStore;
 import io.wharf.storage.ObjectStore;
+import io.wharf.storage.RangeReader;
+import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.FileVersion;
+import io.wharf.storage.index.KeyIndex;
 import io.wharf.storage.parquet.ParquetFooter;
 import io.wharf.tuning.FastPath;
 import io.wharf.type.Type;
@@ -31,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -118,6 +123,33 @@ final class ScanCachingTest {
     assertThat(fillJobs).as("copies that nobody has waited for").hasSize(hasHotField ? 0 : 1);
     fillJobs.forEach(Runnable::run);
     assertThat(lookUpRow(service, 190_000, 0).storeBytes()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void keepsKeyIndexInMemoryOnlyWithinItsShare(boolean fitsShare, @TempDir Path directory)
+      throws IOException {
+    TestWarehouse indexed =
+        new TestWarehouse(
+            TestWarehouse.createTable(FIELDS, List.of(), List.of(), List.of(2), ROW_COUNT),
+            1L << 32);
+    DataFile indexedFile = indexed.writeRows(rows).getFirst();
+    long indexBytes = KeyIndex.computeByteSize(indexedFile);
+    DataCache cache =
+        new DataCache(
+            new StoreReader(indexed.store, true, new DiskCache(directory, "a", 1 << 30), _ -> {}),
+            (fitsShare ? 9 : 7) * indexBytes);
+    RangeReader _ = cache.loadIndex(indexedFile, new LongAdder());
+
+    LongAdder storeBytes = new LongAdder();
+    for (int row = 0; row < ROW_COUNT; row += 999) {
+      RoaringBitmap positions = new RoaringBitmap();
+      cache.getIndex(indexedFile, 2, 1, storeBytes).addCandidates(Hashing.mix(row), positions);
+      assertThat(positions.contains(row)).isTrue();
+    }
+
+    assertThat(storeBytes.sum()).isZero();
+    assertThat(cache.getRetainedBytes() >= indexBytes).isEqualTo(fitsShare);
   }
 
   @Test

@@ -123,6 +123,7 @@ abstract class NodeCommand implements Callable<Integer> {
       HeapSizer.start();
     }
     HeapGuard.start();
+    CarrierWatchdog.start();
   }
 
   final CompilerWarmUp startWarmUp(NodeConfiguration configuration, int rowCount) {

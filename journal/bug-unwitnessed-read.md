@@ -26,3 +26,10 @@ After the loss of all coordinators together with their disks, fresh reads need t
 A new coordinator that is cut off from all previous ones is not ready. A restart with the lock file, or on a full store, reads as before.
 
 The wait, the overdue flag of reports and the exception in the oracle are removed. `ReadBarrierTest` has the history with the lost store.
+
+## What a second reading found
+
+| Case | Fault | Rule |
+|---|---|---|
+| Two coordinators start at new addresses with `--previous-coordinators-stopped`, and cannot reach each other | The flag of the slower one also covered the faster one, which was admitted meanwhile and had removed all previous witnesses. The slower one read and committed, and the other's reports missed that | The flag covers only the witnesses that the log listed at the process's start |
+| A joining coordinator reaches another joining one, and the witness drops its packets | Each refusal, and so each read of a past version, waited 10 s | The wait ends when no witness answers heartbeats |

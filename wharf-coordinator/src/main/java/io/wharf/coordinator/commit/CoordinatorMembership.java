@@ -10,6 +10,8 @@ import io.wharf.table.model.Coordinators;
 import io.wharf.table.model.Incarnation;
 import io.wharf.table.model.Incarnation.State;
 import java.util.List;
+import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -37,7 +39,10 @@ final class CoordinatorMembership {
   private final CommitRouter router;
   private final Incarnation self;
   private final List<String> configuredAddresses;
-  private final boolean arePreviousStopped;
+
+  /** The witnesses at this process's start if it declares them stopped, and otherwise empty. */
+  private final Set<UUID> declaredStoppedIds;
+
   private volatile boolean hasJoined;
   private volatile boolean hasBeenAdmitted;
 
@@ -53,7 +58,12 @@ final class CoordinatorMembership {
     this.follower = follower;
     this.router = router;
     this.configuredAddresses = configuredAddresses;
-    arePreviousStopped = options.arePreviousStopped();
+    declaredStoppedIds =
+        options.arePreviousStopped()
+            ? log.getLatest().getCoordinators().listWitnesses().stream()
+                .map(Incarnation::id)
+                .collect(Collectors.toSet())
+            : Set.of();
     self =
         new Incarnation(
             follower.getIncarnationId(),
@@ -74,9 +84,15 @@ final class CoordinatorMembership {
         && (!hasJoined || snapshot.getCoordinators().hasState(self.id(), State.JOINING));
   }
 
-  /** Returns whether {@link JoinOptions#arePreviousStopped} is set and still applies. */
-  boolean arePreviousDeclaredStopped() {
-    return arePreviousStopped && !hasBeenAdmitted;
+  /**
+   * Returns whether {@link JoinOptions#arePreviousStopped} covers a witness of {@code view}. It
+   * says nothing about an incarnation that was admitted after this process's start.
+   */
+  boolean hasDeclaredStoppedWitness(Coordinators view) {
+    return !hasBeenAdmitted
+        && view.listWitnesses().stream()
+            .map(Incarnation::id)
+            .anyMatch(declaredStoppedIds::contains);
   }
 
   /** Tries to have this incarnation admitted, and throws 25006 or the store's error otherwise. */
@@ -92,13 +108,13 @@ final class CoordinatorMembership {
           "node %s cannot commit: it was removed from the coordinator list, replaced by another process at its address, or declared stopped",
           self.address());
     }
-    throw createNoWitnessError(SqlState.READ_ONLY_SQL_TRANSACTION, "commit", known);
+    throw new WharfException(
+        SqlState.READ_ONLY_SQL_TRANSACTION, describeMissingWitness("commit", known));
   }
 
-  /** Returns the error of an {@code operation} that needs a witness of {@code known}. */
-  WharfException createNoWitnessError(SqlState sqlState, String operation, Snapshot known) {
-    return WharfException.format(
-        sqlState,
+  /** Returns the error message of an {@code operation} that needs a witness of {@code known}. */
+  String describeMissingWitness(String operation, Snapshot known) {
+    return String.format(
         "coordinator %s cannot %s: none of the previous coordinators answers or has provably exited (%s). Make sure that one of these processes no longer runs, and then run \"wharf declare-stopped --store <store> <incarnation>\"",
         self.address(),
         operation,
@@ -117,7 +133,7 @@ final class CoordinatorMembership {
         return;
       }
       if (needsNoLiveWitness(view)
-          || (isJoining && (hasLiveWitness(known) || arePreviousDeclaredStopped()))) {
+          || (isJoining && (hasLiveWitness(known) || hasDeclaredStoppedWitness(view)))) {
         logView(
             known, view.admitJoiner(self, hasBeenAdmitted ? view.active() : configuredAddresses));
       } else if (!isJoining) {

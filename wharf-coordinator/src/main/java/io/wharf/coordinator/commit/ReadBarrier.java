@@ -1,5 +1,6 @@
 package io.wharf.coordinator.commit;
 
+import com.google.errorprone.annotations.FormatMethod;
 import io.wharf.coordinator.commit.PhaseTimers.Phase;
 import io.wharf.error.CancellationScope;
 import io.wharf.error.SqlState;
@@ -8,6 +9,7 @@ import io.wharf.rpc.Clock;
 import io.wharf.table.Snapshot;
 import io.wharf.table.log.CommitLog;
 import io.wharf.table.model.Coordinators;
+import io.wharf.table.model.Incarnation;
 import io.wharf.tuning.FastPath;
 import io.wharf.tuning.RoundTripCounter;
 import java.util.ArrayList;
@@ -87,24 +89,25 @@ final class ReadBarrier {
    * the store has it. So their reports include {@code snapshot} only once a witness has applied it.
    */
   private void requireWitness(Snapshot snapshot) {
+    Coordinators view = snapshot.getCoordinators();
     List<String> peers = follower.getPeers(snapshot);
+    List<String> witnesses =
+        view.listWitnesses().stream().map(Incarnation::address).filter(peers::contains).toList();
     if (awaitSuccess(
             follower.replicateToWitness(snapshot),
             BARRIER_TIMEOUT_NANOS,
-            () -> peers.stream().anyMatch(follower::isResponsive))
-        || membership.arePreviousDeclaredStopped()) {
+            () -> witnesses.stream().anyMatch(follower::isResponsive))
+        || membership.hasDeclaredStoppedWitness(view)) {
       return;
     }
     if (membership.awaitsFirstAdmission(snapshot)) {
-      throw membership.createNoWitnessError(
-          SqlState.CANNOT_CONNECT_NOW, "confirm version " + snapshot.getSequence(), snapshot);
+      throw createRefusal(
+          "%s",
+          membership.describeMissingWitness("confirm version " + snapshot.getSequence(), snapshot));
     }
-    throw WharfException.format(
-        SqlState.CANNOT_CONNECT_NOW,
+    throw createRefusal(
         "node %s was removed from the coordinator list, and none of coordinators %s confirms version %d",
-        follower.getAddress(),
-        peers,
-        snapshot.getSequence());
+        follower.getAddress(), peers, snapshot.getSequence());
   }
 
   /** Probes the store from this node. A success also ends the use of the peers' reports. */
@@ -179,8 +182,7 @@ final class ReadBarrier {
         && awaitConfirmation(confirmations, peerReports.requestRound(), BARRIER_TIMEOUT_NANOS)) {
       return Phase.BARRIER_REPORTS;
     }
-    throw WharfException.format(
-        SqlState.CANNOT_CONNECT_NOW,
+    throw createRefusal(
         "coordinator %s cannot learn the newest snapshot from the object store or from coordinators %s%s; its last known version is %d",
         follower.getAddress(),
         peers,
@@ -190,6 +192,14 @@ final class ReadBarrier {
             .distinct()
             .collect(Collectors.joining("; ", " (", ")")),
         log.getLatest().getSequence());
+  }
+
+  @FormatMethod
+  private static WharfException createRefusal(String format, Object... arguments) {
+    return new WharfException(
+        SqlState.CANNOT_CONNECT_NOW,
+        format.formatted(arguments)
+            + ". SET wharf.read_mode = 'last_known' allows queries, which may be stale");
   }
 
   private boolean awaitConfirmation(

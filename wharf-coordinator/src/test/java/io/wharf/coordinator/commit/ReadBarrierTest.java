@@ -182,6 +182,44 @@ class ReadBarrierTest {
   }
 
   @Test
+  void declarationCoversNoCoordinatorThatIsAdmittedLater() {
+    store = new MemoryObjectStore(true);
+    loop.runScenario(
+        () -> {
+          startNode(FIRST, List.of(FIRST)).process.crash();
+          options = new JoinOptions(true, false);
+          List<NodeAddress> list = List.of(SECOND, THIRD);
+          SimulatedCoordinator delayed = startNode(network, SECOND, list, Long.MAX_VALUE);
+          SimulatedCoordinator admitted = startNode(new SimulatedNetwork(loop), THIRD, list);
+          loop.runFor(4 * STEP_NANOS);
+          assertThat(admitted.service.isAdmitted()).isTrue();
+          admitted.store.outageEndNanos = Long.MAX_VALUE;
+
+          assertReadIsRefused(delayed, "none of the previous coordinators answers");
+          delayed.store.diskFullEndNanos = 0;
+
+          // The reports of the admitted coordinator would miss a commit.
+          assertCommitIsRefused(delayed, "none of the previous coordinators answers");
+          assertThat(readSnapshot(admitted)).isCompleted();
+        });
+  }
+
+  @Test
+  void probeOnlyReplacementsOfAllCoordinatorsReadAndCommit() {
+    options = PROBE_ONLY;
+    loop.runScenario(
+        () -> {
+          startNode(FIRST, List.of(FIRST)).process.crash();
+          List<NodeAddress> list = List.of(SECOND, THIRD);
+          SimulatedCoordinator unlisted = startNode(network, SECOND, list, Long.MAX_VALUE);
+          loop.runFor(4 * STEP_NANOS);
+          assertThat(readSnapshot(unlisted)).isCompleted();
+
+          assertReadsCommit(unlisted, startNode(new SimulatedNetwork(loop), THIRD, list));
+        });
+  }
+
+  @Test
   void loggedStopAdmitsSuccessorOnlyWhileItIsListed() {
     loop.runScenario(
         () -> {

@@ -49,7 +49,8 @@ final class CarrierWatchdog {
           int parallelism = scheduler.getParallelism();
           // The lock of the log may have an unmounted owner too, so this thread must not take it.
           Thread.startVirtualThread(
-              () -> LOG.warn("no virtual thread could run: raised the carriers to {}", parallelism));
+              () ->
+                  LOG.warn("no virtual thread could run: raised the carriers to {}", parallelism));
         } else if (normalTickCount == RESTORE_TICK_COUNT) {
           scheduler.setParallelism(normalParallelism);
         }
@@ -83,7 +84,9 @@ final class CarrierWatchdog {
     int poolSize = scheduler.getPoolSize();
     scheduler.setParallelism(parallelism);
     for (int count = 0;
-        count < MAX_SIGNAL_TASK_COUNT && scheduler.getPoolSize() <= poolSize && hasRun.getCount() > 0;
+        count < MAX_SIGNAL_TASK_COUNT
+            && scheduler.getPoolSize() <= poolSize
+            && hasRun.getCount() > 0;
         count++) {
       Thread.startVirtualThread(hasRun::countDown);
     }

@@ -39,6 +39,7 @@ class LostCoordinatorsTest {
       SqlClient client = cluster.connect(0);
       client.execute("CREATE TABLE t (id int)");
       client.execute(KEYED_INSERT);
+      long sequence = cluster.getCommits().getFreshSnapshot().getSequence();
       for (String nodeName : NODE_NAMES) {
         cluster.killNode(nodeName);
         Files.delete(directory.resolve(nodeName).resolve(LOCK_FILE_NAME));
@@ -48,6 +49,7 @@ class LostCoordinatorsTest {
       client = cluster.connect(1);
       assertThat(client.tryExecute("INSERT INTO t VALUES (2)")).isEqualTo("57P03");
       assertThat(client.tryExecute("SELECT count(*) FROM t")).isEqualTo("57P03");
+      assertThat(client.queryLong("SELECT count(*) FROM t FOR VERSION AS OF " + sequence)).isOne();
       client.execute("SET wharf.read_mode = 'last_known'");
       assertThat(client.queryLong("SELECT count(*) FROM t")).isOne();
       assertThat(client.tryExecute("INSERT INTO t VALUES (2)")).isEqualTo("25006");
@@ -56,6 +58,7 @@ class LostCoordinatorsTest {
       WharfException error =
           catchThrowableOfType(WharfException.class, cluster.getCommits()::getFreshSnapshot);
       assertThat(error.getSqlState()).isEqualTo(SqlState.CANNOT_CONNECT_NOW);
+      assertThat(error).hasMessageContaining("SET wharf.read_mode = 'last_known'");
       Matcher matcher =
           Pattern.compile("incarnation (\\S+) at .*\"wharf (\\S+) ").matcher(error.getMessage());
       assertThat(matcher.find()).isTrue();

@@ -26,6 +26,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +73,8 @@ final class Attempt implements TaskContext {
   @GuardedBy("this")
   private boolean areSplitsSealed;
 
+  private final LongAdder fusedStateBytes = new LongAdder();
+
   /** Null unless {@link #startProfiling} was called. */
   private volatile @Nullable OperatorProfiler profiler;
 
@@ -108,6 +111,15 @@ final class Attempt implements TaskContext {
 
   PageBuffer getResults() {
     return results;
+  }
+
+  @Override
+  public void recordFusedStates(long byteCount) {
+    fusedStateBytes.add(byteCount);
+  }
+
+  long getFusedStateBytes() {
+    return fusedStateBytes.sum();
   }
 
   void startProfiling(PlanNode root) {

@@ -354,7 +354,8 @@ public final class TaskService implements AutoCloseable {
           attempt.getOperatorStatistics(),
           rejectedRows,
           attempt.sealSplits(),
-          attempt.getRoundTrips().getRoundTripCount());
+          attempt.getRoundTrips().getRoundTripCount(),
+          attempt.getFusedStateBytes());
     } catch (RuntimeException e) {
       attempt.throwIfPreempted();
       attempt.throwIfRestartable(WharfException.from(e));

@@ -158,7 +158,8 @@ public final class Scheduler implements AutoCloseable {
   /**
    * Like {@link #execute}, but starts again without a slow input of a join whose other input turns
    * out to be empty. That changes the read set: see {@link Execution#skipsScan} and {@link
-   * Execution#dependsOnEmptyScan}.
+   * Execution#dependsOnEmptyScan}. It also {@link StageFuser fuses} the stages of a short query,
+   * and starts again without that if the result is too large for one reply.
    *
    * @param plan all fragments of the statement, of which {@code fragments} may be a part
    * @param contexts creates a new context at each call
@@ -172,10 +173,11 @@ public final class Scheduler implements AutoCloseable {
     List<SkippableInput> skippedInputs = new ArrayList<>();
     List<Fragment> remainingPlan = plan;
     List<Fragment> remaining = fragments;
+    boolean mayFuseStages = true;
     while (true) {
       ScanAdmission.Ticket ticket = admission.createTicket(true);
       Execution execution =
-          createExecution(remaining, inputs, contexts.get(), ticket, cancellation);
+          createExecution(remaining, inputs, contexts.get(), ticket, mayFuseStages, cancellation);
       skippedInputs.forEach(input -> execution.recordSkippedInput(input, plan));
       SkippableInput skipped = null;
       try (ticket;
@@ -185,19 +187,28 @@ public final class Scheduler implements AutoCloseable {
                   remainingPlan,
                   probe ->
                       createExecution(
-                          List.of(probe), inputs, contexts.get(), probeTicket, cancellation),
+                          List.of(probe),
+                          inputs,
+                          contexts.get(),
+                          probeTicket,
+                          /* mayFuseStages= */ false,
+                          cancellation),
                   cancellation)) {
-        while (skipped == null) {
-          if (execution.advance(/* mayWait= */ true)) {
-            return execution;
-          }
+        while (skipped == null && !execution.advance(/* mayWait= */ true)) {
           skipped = monitor.findSkippableInput(execution);
+        }
+        if (skipped == null && !execution.streamsFusedResult()) {
+          return execution;
         }
       } catch (RuntimeException | Error e) {
         execution.close();
         throw e;
       }
       execution.abandon();
+      if (skipped == null) {
+        mayFuseStages = false;
+        continue;
+      }
       skippedInputs.add(skipped);
       remainingPlan = skipped.pruneFragments(remainingPlan);
       remaining = skipped.pruneFragments(remaining);
@@ -219,7 +230,9 @@ public final class Scheduler implements AutoCloseable {
       StatementContext context,
       ScanAdmission.Ticket ticket,
       Cancellation cancellation) {
-    Execution execution = createExecution(fragments, inputs, context, ticket, cancellation);
+    Execution execution =
+        createExecution(
+            fragments, inputs, context, ticket, /* mayFuseStages= */ false, cancellation);
     try (ticket) {
       execution.run();
       return execution;
@@ -234,8 +247,10 @@ public final class Scheduler implements AutoCloseable {
       PlanInputs inputs,
       StatementContext context,
       ScanAdmission.Ticket ticket,
+      boolean mayFuseStages,
       Cancellation cancellation) {
-    Execution execution = new Execution(this, fragments, inputs, context, ticket, cancellation);
+    Execution execution =
+        new Execution(this, fragments, inputs, context, ticket, mayFuseStages, cancellation);
     liveStatementIds.add(context.statementId());
     return execution;
   }

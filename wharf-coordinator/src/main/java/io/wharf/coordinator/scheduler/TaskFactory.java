@@ -79,8 +79,8 @@ final class TaskFactory {
     this.maxBucketCount = Math.max(1, scheduler.getWorkerCount());
   }
 
-  /** Gives {@code stage}, whose input is complete, its tasks. It may wait for admission. */
-  void createTasks(Stage stage) {
+  /** Returns the shares of {@code stage}, whose input is complete. It may wait for admission. */
+  List<SplitAssignment> divideStage(Stage stage) {
     Map<Integer, List<FileVersion>> files = new HashMap<>();
     stage.scans.forEach(scan -> files.put(scan.scanId(), listFiles(stage, scan)));
     ticket.admitStage(files.values().stream().mapToLong(List::size).sum(), cancellation);
@@ -89,22 +89,30 @@ final class TaskFactory {
           case SINGLE -> List.of();
           case SOURCE -> divideSource(stage, files);
           case EXCHANGE ->
-              SkewedPartitionSplitter.balance(
-                  stage, divideBuckets(stage, files), scheduler.getNodes().listWorkers());
+              stage.isFused()
+                  ? List.of()
+                  : SkewedPartitionSplitter.balance(
+                      stage, divideBuckets(stage, files), scheduler.getNodes().listWorkers());
         };
-    if (assignments.isEmpty()) {
-      assignments =
-          List.of(
-              SplitAssignment.createWhole(
-                  scheduler.getNodes().getCoordinator(),
-                  files,
-                  getInputBucketCount(stage),
-                  inputs.fileImport()));
-    }
+    return assignments.isEmpty()
+        ? List.of(
+            SplitAssignment.createWhole(
+                scheduler.getNodes().getCoordinator(),
+                files,
+                getInputBucketCount(stage),
+                inputs.fileImport()))
+        : assignments;
+  }
+
+  /** Gives {@code stage}, whose input is complete, its tasks. It may wait for admission. */
+  void createTasks(Stage stage) {
+    List<SplitAssignment> assignments =
+        stage.plannedAssignments != null ? stage.plannedAssignments : divideStage(stage);
+    stage.plannedAssignments = null;
     assignments.forEach(
         assignment -> stage.tasks.add(new Task(stage, stage.tasks.size(), assignment)));
     stage.initialTaskCount = assignments.size();
-    if (stage.twoLevelExchange == null && !context.modifiesRows()) {
+    if (stage.twoLevelExchange == null && !context.modifiesRows() && !stage.isFused()) {
       stage.twoLevelExchange = TwoLevelExchange.tryCreate(stage, scheduler.getNodes());
     }
     stage.bucketCount =

@@ -392,7 +392,13 @@ final class SimulatedTaskService {
       }
       reply.complete(
           new TaskReply.Succeeded(
-              output, ScanStatistics.ZERO, List.of(), List.of(), Map.copyOf(releasedPositions), 0));
+              output,
+              ScanStatistics.ZERO,
+              List.of(),
+              List.of(),
+              Map.copyOf(releasedPositions),
+              0,
+              0));
     }
 
     TaskOutput writeOutput(List<Row> rows) {

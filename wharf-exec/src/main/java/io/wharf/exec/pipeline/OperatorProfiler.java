@@ -107,7 +107,8 @@ public final class OperatorProfiler {
     }
   }
 
-  private static long computeByteCount(Batch batch) {
+  /** Returns the size of the values of {@code batch}, uncompressed. */
+  public static long computeByteCount(Batch batch) {
     long byteCount = 0;
     for (ColumnVector column : batch.columns()) {
       if (column instanceof BytesColumn bytes) {

@@ -285,7 +285,11 @@ public final class Execution implements AutoCloseable {
     if (fuser != null) {
       fuser.fuseReadyStages();
     }
-    if (stateMachine.advance()) {
+    boolean isComplete = stateMachine.advance();
+    if (fuser != null) {
+      fuser.forgetPlannedAssignments();
+    }
+    if (isComplete) {
       publishRoundTrips();
       progress.publishEnd();
       return true;

@@ -85,6 +85,11 @@ final class StageFuser {
     }
   }
 
+  /** A stage that has not started after all lost an input, whose rerun may give other key sets. */
+  void forgetPlannedAssignments() {
+    stages.forEach(stage -> stage.plannedAssignments = null);
+  }
+
   private void tryFuse(Stage stage) {
     List<Stage> consumers = listFusibleConsumers(stage);
     if (consumers.isEmpty()) {

@@ -56,9 +56,7 @@ public final class HistoryMaintenance implements AutoCloseable {
   }
 
   public void start() {
-    if (!HistoryTables.IS_ENABLED) {
-      return;
-    }
+    
     tasks.add(PeriodicTask.start("history flush", RETRY_DELAY, this::flushWhenDue));
     tasks.add(
         PeriodicTask.start(

@@ -1,4 +1,5 @@
 package io.wharf.coordinator.history;
+import io.wharf.coordinator.progress.StatementProgress;
 
 import static java.util.Objects.requireNonNull;
 
@@ -144,9 +145,7 @@ public final class HistoryWriter {
 
   /** Returns once {@code event} is durable. */
   void commitEvent(AuditEvent event, Runnable cancellationCheck) {
-    if (!HistoryTables.IS_ENABLED) {
-      return;
-    }
+    
     long sequence = commits.getLastKnownSnapshot().getSequence();
     commits.commit(
         CommitRequest.of(sequence, COMMAND_TAG, createAuditChange(List.of(event), sequence)),
@@ -161,7 +160,7 @@ public final class HistoryWriter {
     flush();
   }
 
-  /** Appends all that was recorded before this call, or throws and keeps it. */
+  /** Appends what was recorded before this call, except for uncommitted writes, or throws and keeps it. */
   public synchronized void flush() {
     long nowMillis = System.currentTimeMillis();
     httpLoginMillisByClient
@@ -175,10 +174,14 @@ public final class HistoryWriter {
   @GuardedBy("this")
   private void convertQueuedRecords() {
     List<EndedStatement> ended = new ArrayList<>();
+long retainedBytes = 0;
     for (int count = statements.size(); count > 0; count--) {
-      ended.add(statements.remove());
-      queuedBytes.addAndGet(-ended.getLast().estimateHeapBytes());
-    }
+      EndedStatement statement = statements.remove();
+// A write waits for the outcome of its transaction.
+if (statement.progress().getChangeState() == StatementProgress.ChangeState.UNCOMMITTED && retainedBytes < MAX_QUEUED_BYTES / 8) {
+retainedBytes += statement.estimateHeapBytes();
+statements.add(statement);
+} else { ended.add(statement); queuedBytes.addAndGet(-statement.estimateHeapBytes()); } }
 
     HistoryRows rows = new HistoryRows(address);
     if (!ended.isEmpty()

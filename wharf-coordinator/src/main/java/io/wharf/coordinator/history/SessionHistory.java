@@ -75,7 +75,7 @@ public final class SessionHistory {
   public @Nullable AuditEvent findWriteEvent(
       SourceStatement source, String commandTag, Transaction transaction) {
     Category category = findWriteCategory(source.statement());
-    return category == null || !HistoryTables.IS_ENABLED
+    return category == null 
         ? null
         : createEvent(
             source,

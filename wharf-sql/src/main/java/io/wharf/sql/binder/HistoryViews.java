@@ -30,7 +30,7 @@ public final class HistoryViews {
   private HistoryViews() {}
 
   public static Set<Catalog.External> listRelations() {
-    return HistoryTables.IS_ENABLED ? TABLES_BY_RELATION.keySet() : Set.of();
+    return TABLES_BY_RELATION.keySet();
   }
 
   static BoundQuery bindRows(Catalog.External relation, BindState state) {

@@ -1,12 +1,14 @@
 package io.wharf.tests;
-import org.junit.jupiter.api.Tag;
+
+import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
 
-
-/** The console's history, erasures and outcomes, in a browser, across a restart of the coordinators. */
+/**
+ * The console's history, erasures and outcomes, in a browser, across a restart of the coordinators.
+ */
 @Tag("tools")
 final class ConsoleHistoryTest {
   @Test
@@ -27,6 +29,9 @@ final class ConsoleHistoryTest {
     ClientPrograms.runProgram(
         cluster,
         "clients/bin/node",
-        List.of(ClientPrograms.SCRIPTS.resolve("console-history.js").toString(), cluster.getHttpUrl(1) + "/", step));
+        List.of(
+            ClientPrograms.SCRIPTS.resolve("console-history.js").toString(),
+            cluster.getHttpUrl(1) + "/",
+            step));
   }
 }

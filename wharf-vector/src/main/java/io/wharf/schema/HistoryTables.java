@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
  * rows hold no literal and no row value, so no erasure concerns them.
  */
 public final class HistoryTables {
-  
 
   /** The id of the login, which a later role of the same name does not have. */
   public static final Field USER_ID = Field.create(1, "user_id", Type.BIGINT, true);

@@ -56,7 +56,7 @@ public final class HistoryMaintenance implements AutoCloseable {
   }
 
   public void start() {
-    
+
     tasks.add(PeriodicTask.start("history flush", RETRY_DELAY, this::flushWhenDue));
     tasks.add(
         PeriodicTask.start(

@@ -1,11 +1,11 @@
 package io.wharf.coordinator.history;
-import io.wharf.coordinator.progress.StatementProgress;
 
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.coordinator.commit.CommitService;
 import io.wharf.coordinator.monitoring.Monitoring;
+import io.wharf.coordinator.progress.StatementProgress;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.rpc.Membership;
@@ -145,7 +145,7 @@ public final class HistoryWriter {
 
   /** Returns once {@code event} is durable. */
   void commitEvent(AuditEvent event, Runnable cancellationCheck) {
-    
+
     long sequence = commits.getLastKnownSnapshot().getSequence();
     commits.commit(
         CommitRequest.of(sequence, COMMAND_TAG, createAuditChange(List.of(event), sequence)),
@@ -160,7 +160,10 @@ public final class HistoryWriter {
     flush();
   }
 
-  /** Appends what was recorded before this call, except for uncommitted writes, or throws and keeps it. */
+  /**
+   * Appends what was recorded before this call, except for uncommitted writes, or throws and keeps
+   * it.
+   */
   public synchronized void flush() {
     long nowMillis = System.currentTimeMillis();
     httpLoginMillisByClient
@@ -174,14 +177,19 @@ public final class HistoryWriter {
   @GuardedBy("this")
   private void convertQueuedRecords() {
     List<EndedStatement> ended = new ArrayList<>();
-long retainedBytes = 0;
+    long retainedBytes = 0;
     for (int count = statements.size(); count > 0; count--) {
       EndedStatement statement = statements.remove();
-// A write waits for the outcome of its transaction.
-if (statement.progress().getChangeState() == StatementProgress.ChangeState.UNCOMMITTED && retainedBytes < MAX_QUEUED_BYTES / 8) {
-retainedBytes += statement.estimateHeapBytes();
-statements.add(statement);
-} else { ended.add(statement); queuedBytes.addAndGet(-statement.estimateHeapBytes()); } }
+      // A write waits for the outcome of its transaction.
+      if (statement.progress().getChangeState() == StatementProgress.ChangeState.UNCOMMITTED
+          && retainedBytes < MAX_QUEUED_BYTES / 8) {
+        retainedBytes += statement.estimateHeapBytes();
+        statements.add(statement);
+      } else {
+        ended.add(statement);
+        queuedBytes.addAndGet(-statement.estimateHeapBytes());
+      }
+    }
 
     HistoryRows rows = new HistoryRows(address);
     if (!ended.isEmpty()

@@ -9,7 +9,6 @@ import io.wharf.coordinator.settings.Setting;
 import io.wharf.coordinator.settings.Settings;
 import io.wharf.error.SqlState;
 import io.wharf.protocol.admin.QueryStatus;
-import io.wharf.schema.HistoryTables;
 import io.wharf.schema.TableDefinition;
 import io.wharf.sql.ast.AccessCommand;
 import io.wharf.sql.ast.Command;
@@ -75,7 +74,7 @@ public final class SessionHistory {
   public @Nullable AuditEvent findWriteEvent(
       SourceStatement source, String commandTag, Transaction transaction) {
     Category category = findWriteCategory(source.statement());
-    return category == null 
+    return category == null
         ? null
         : createEvent(
             source,

@@ -49,6 +49,10 @@ final class ClientOptions {
       description = "The certificate's private key, in PKCS #8 PEM.")
   Optional<Path> keyFile = Optional.empty();
 
+  @Option(
+      names = "--ldap-file",
+      paramLabel = "FILE",
+      description = "Describes an LDAP directory whose users may log in. Needs --tls-certificate.")
   Optional<Path> ldapFile = Optional.empty();
 
   @Option(

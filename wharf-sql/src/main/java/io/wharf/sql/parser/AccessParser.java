@@ -30,8 +30,7 @@ final class AccessParser {
       Keywords.splitWords("inherit nocreatedb noreplication");
 
   private static final Set<String> UNSUPPORTED_OPTIONS =
-      Keywords.splitWords(
-          "noinherit createdb createrole replication bypassrls ldap role admin rename");
+      Keywords.splitWords("noinherit createdb replication role admin rename");
   private static final Set<String> UNSUPPORTED_OBJECTS =
       Keywords.splitWords(
           "domain foreign function language large parameter procedure routine sequence tablespace type");
@@ -225,7 +224,6 @@ final class AccessParser {
     List<String> names = parseGrantedNames(columnPrivileges, true);
     if (!isAll && columnPrivileges.isEmpty() && !tokens.isAt("on")) {
       List<String> memberNames = parseGrantees(isGranted);
-      tokens.refuse("with", "an ADMIN OPTION");
       boolean grantsAdminOption = isGranted && tokens.accept("with");
       if (grantsAdminOption
           && !tokens.accept("admin", "option")
@@ -267,7 +265,6 @@ final class AccessParser {
     }
     do {
       List<String> item = isAll ? List.of() : List.of(tokens.expectLabel());
-      tokens.refuse("(", "a privilege on columns (grant SELECT on a view)");
       if (allowsColumns && tokens.isAt("(")) {
         columnPrivileges.add(
             new AccessCommand.ColumnPrivileges(resolvePrivileges(item), tokens.parseColumnNames()));

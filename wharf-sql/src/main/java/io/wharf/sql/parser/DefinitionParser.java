@@ -29,7 +29,7 @@ final class DefinitionParser {
       Keywords.splitWords(
           """
           aggregate cast collation database domain event extension foreign function
-          index language operator policy procedure publication recursive
+          index language operator procedure publication recursive
           routine rule schema sequence server statistics subscription system tablespace text trigger
           type unique unlogged view""");
 
@@ -126,6 +126,10 @@ final class DefinitionParser {
     boolean ifExists = tokens.accept("if", "exists");
     tokens.accept("only");
     QualifiedName name = tokens.parseQualifiedName();
+    if (kind == Definition.RelationKind.TABLE && PolicyParser.startsTableAction(tokens)) {
+      return new PolicyParser(tokens, expressions)
+          .parseTableActions(new AccessCommand.Relations(List.of(name), ifExists));
+    }
     if (tokens.isAt("owner", "to")) {
       return new AccessParser(tokens)
           .parseOwner(

@@ -97,6 +97,9 @@ public final class Parser {
     if (EraseParser.startsCommand(tokens)) {
       return new EraseParser(tokens, queries).parseCommand();
     }
+    if (PolicyParser.startsCommand(tokens)) {
+      return new PolicyParser(tokens, queries.getExpressionParser()).parseCommand();
+    }
     if (AccessParser.startsCommand(tokens)) {
       return new AccessParser(tokens).parseCommand();
     }

@@ -406,7 +406,8 @@ class AccessTest extends InProcessClusterTest {
     assertThat(first.tryExecute("CREATE USER public")).isEqualTo("42939");
     assertThat(first.tryExecute("GRANT SELECT ON t TO missing")).isEqualTo("42704");
     assertThat(first.tryExecute("GRANT USAGE ON t TO PUBLIC")).isEqualTo("0LP01");
-    assertThat(first.tryExecute("GRANT SELECT (id) ON t TO PUBLIC")).isEqualTo("0A000");
+    assertThat(first.tryExecute("GRANT SELECT ON t TO PUBLIC WITH GRANT OPTION"))
+        .isEqualTo("0A000");
 
     first.execute("BEGIN", expand("ALTER USER :user LOGIN"));
     second.execute(expand("ALTER USER :user PASSWORD 'new'"));

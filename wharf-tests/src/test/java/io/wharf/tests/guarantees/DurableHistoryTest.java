@@ -1,16 +1,17 @@
 package io.wharf.tests.guarantees;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.wharf.coordinator.history.HistoryMaintenance;
-import org.junit.jupiter.api.Test;
 import java.io.IOException;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.sql.SQLException;
-import java.util.List;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.sql.PreparedStatement;
-
+import org.junit.jupiter.api.Test;
 
 /** {@code system.query_history} and {@code system.audit_log}. */
 class DurableHistoryTest extends InProcessClusterTest {
@@ -19,34 +20,50 @@ class DurableHistoryTest extends InProcessClusterTest {
   @Test
   void recordsWhoRanWhatOnWhichTables() {
     createTable(300_000);
-    first.execute("CREATE USER reporter", "GRANT USAGE ON SCHEMA " + getSchemaName() + " TO reporter", "GRANT SELECT ON t TO reporter");
+    first.execute(
+        "CREATE USER reporter",
+        "GRANT USAGE ON SCHEMA " + getSchemaName() + " TO reporter",
+        "GRANT SELECT ON t TO reporter");
     SqlClient reporter = connectAs("reporter&ApplicationName=report");
-    reporter.query("SELECT count(DISTINCT md5(id::text)) FROM t WHERE v IN (0, 1, 2) -- for " + SECRET);
+    reporter.query(
+        "SELECT count(DISTINCT md5(id::text)) FROM t WHERE v IN (0, 1, 2) -- for " + SECRET);
 
     cluster.flushHistory();
 
-    assertThat(second.query("""
+    assertThat(
+            second.query(
+                """
             SELECT user_name, client_address, application_name, command, state, tables, query,
               cpu_ms > 10, scanned_row_count, queued_ms, ended_at >= started_at
             FROM system.query_history WHERE user_name = 'reporter' AND tables IS NOT NULL"""))
-        .isEqualTo("reporter 127.0.0.1 report SELECT finished %s.t SELECT count(DISTINCT md5(id::text)) FROM t WHERE v IN (?, ...) t 300000 0 t".formatted(getSchemaName()));
+        .isEqualTo(
+            "reporter 127.0.0.1 report SELECT finished %s.t SELECT count(DISTINCT md5(id::text)) FROM t WHERE v IN (?, ...) t 300000 0 t"
+                .formatted(getSchemaName()));
   }
 
   @Test
   void chargesTheCpuTimeOfACanceledStatementAndKeepsItsPlan() {
     createTable(100_000);
     first.execute("SET statement_timeout = '1500ms'");
-    assertThat(first.tryExecute("SELECT count(*) FROM t a, t b WHERE md5((a.id + b.id)::text) = '" + SECRET + "'")).isEqualTo("57014");
+    assertThat(
+            first.tryExecute(
+                "SELECT count(*) FROM t a, t b WHERE md5((a.id + b.id)::text) = '" + SECRET + "'"))
+        .isEqualTo("57014");
 
     cluster.flushHistory();
 
-    assertThat(queryHistory("state, error, cpu_ms > 100, plan LIKE '%Scan t%', plan LIKE '%" + SECRET + "%'", "sqlstate = '57014'"))
+    assertThat(
+            queryHistory(
+                "state, error, cpu_ms > 100, plan LIKE '%Scan t%', plan LIKE '%" + SECRET + "%'",
+                "sqlstate = '57014'"))
         .isEqualTo("failed query_canceled t t f");
   }
 
   @Test
   void storesNoLiteralParameterCommentOrErrorMessage() throws SQLException {
-    first.execute("CREATE TABLE t (id bigint, name text DEFAULT '%s') WITH (erase_key = 'id')".formatted(SECRET));
+    first.execute(
+        "CREATE TABLE t (id bigint, name text DEFAULT '%s') WITH (erase_key = 'id')"
+            .formatted(SECRET));
     for (String sql :
         List.of(
             "INSERT INTO t VALUES (777123, 'S'), (-777123, E'S\\n'), (1, $x$S$x$) /* S */",
@@ -60,7 +77,8 @@ class DurableHistoryTest extends InProcessClusterTest {
             "SELECT '" + "S ".repeat(10_000) + "'")) {
       first.tryExecute(sql.replaceAll("\\bS\\b", SECRET));
     }
-    try (PreparedStatement query = first.getConnection().prepareStatement("SELECT * FROM t WHERE name = ?")) {
+    try (PreparedStatement query =
+        first.getConnection().prepareStatement("SELECT * FROM t WHERE name = ?")) {
       query.setString(1, SECRET);
       query.execute();
     }
@@ -68,10 +86,14 @@ class DurableHistoryTest extends InProcessClusterTest {
     cluster.flushHistory();
 
     for (String table : List.of("query_history", "audit_log")) {
-      assertThat(first.query("SELECT * FROM system." + table)).doesNotContainIgnoringCase(SECRET).doesNotContain(" 777123", "777123,");
+      assertThat(first.query("SELECT * FROM system." + table))
+          .doesNotContainIgnoringCase(SECRET)
+          .doesNotContain(" 777123", "777123,");
     }
-    assertThat(queryHistory("query", "sqlstate = '42703'")).isEqualTo("SELECT * FROM t WHERE name = ?, SELECT * FROM t WHERE name = ?");
-    assertThat(queryAudit("query", "action = 'CREATE ROLE'")).isEqualTo("CREATE USER holder SUPERUSER PASSWORD ?");
+    assertThat(queryHistory("query", "sqlstate = '42703'"))
+        .isEqualTo("SELECT * FROM t WHERE name = ?, SELECT * FROM t WHERE name = ?");
+    assertThat(queryAudit("query", "action = 'CREATE ROLE'"))
+        .isEqualTo("CREATE USER holder SUPERUSER PASSWORD ?");
   }
 
   @Test
@@ -80,7 +102,9 @@ class DurableHistoryTest extends InProcessClusterTest {
     List<String> writes = new CopyOnWriteArrayList<>();
     cluster.setInterceptor(
         call -> {
-          if (call.methodName().startsWith("put")) { writes.add(call.objectName()); }
+          if (call.methodName().startsWith("put")) {
+            writes.add(call.objectName());
+          }
           return call.action().call();
         });
     first.execute("GRANT SELECT ON t TO PUBLIC");
@@ -91,31 +115,58 @@ class DurableHistoryTest extends InProcessClusterTest {
     cluster.restartCoordinators();
 
     assertThat(writes).singleElement().asString().startsWith("log/");
-    assertThat(connect(1).query("SELECT category, outcome, user_name, query, tables, sequence FROM system.audit_log WHERE action = 'GRANT' AND pid = " + processId))
-        .isEqualTo("access committed wharf GRANT SELECT ON t TO PUBLIC %s.t %d".formatted(getSchemaName(), sequence));
+    assertThat(
+            connect(1)
+                .query(
+                    "SELECT category, outcome, user_name, query, tables, sequence FROM system.audit_log WHERE action = 'GRANT' AND pid = "
+                        + processId))
+        .isEqualTo(
+            "access committed wharf GRANT SELECT ON t TO PUBLIC %s.t %d"
+                .formatted(getSchemaName(), sequence));
   }
 
   @Test
   void auditsExactlyTheCommittedChanges() {
     first.execute(
-        "BEGIN", "CREATE TABLE kept (id integer) WITH (erase_key = 'id')", "SAVEPOINT s", "CREATE TABLE undone (id integer)",
-        "ROLLBACK TO s", "INSERT INTO kept VALUES (1)", "ERASE FROM kept WHERE id = 1", "COMMIT",
-        "BEGIN", "DROP TABLE kept", "ROLLBACK",
+        "BEGIN",
+        "CREATE TABLE kept (id integer) WITH (erase_key = 'id')",
+        "SAVEPOINT s",
+        "CREATE TABLE undone (id integer)",
+        "ROLLBACK TO s",
+        "INSERT INTO kept VALUES (1)",
+        "ERASE FROM kept WHERE id = 1",
+        "COMMIT",
+        "BEGIN",
+        "DROP TABLE kept",
+        "ROLLBACK",
         "CREATE TEMP TABLE scratch (id integer)",
-        "BEGIN", "ALTER TABLE kept ADD COLUMN loser integer");
+        "BEGIN",
+        "ALTER TABLE kept ADD COLUMN loser integer");
     second.execute("ALTER TABLE kept ADD COLUMN winner integer");
     assertThat(first.tryExecute("COMMIT")).isEqualTo("40001");
     for (int attempt = 0; attempt < 2; attempt++) {
-      first.execute("BEGIN", "SET LOCAL wharf.idempotency_key = 'truncate'", "TRUNCATE kept", "COMMIT");
+      first.execute(
+          "BEGIN", "SET LOCAL wharf.idempotency_key = 'truncate'", "TRUNCATE kept", "COMMIT");
     }
-    first.execute("OPTIMIZE kept PURGE", "VACUUM kept RETAIN '0 seconds'", SqlClient.ignoreErasures("SELECT * FROM kept"));
+    first.execute(
+        "OPTIMIZE kept PURGE",
+        "VACUUM kept RETAIN '0 seconds'",
+        SqlClient.ignoreErasures("SELECT * FROM kept"));
 
     cluster.flushHistory();
 
-    assertThat(first.queryRows("SELECT category, action, outcome FROM system.audit_log WHERE tables LIKE '%s.%%' OR (pid = %d AND action <> 'CREATE SCHEMA')".formatted(getSchemaName(), first.getProcessId())))
+    assertThat(
+            first.queryRows(
+                "SELECT category, action, outcome FROM system.audit_log WHERE tables LIKE '%s.%%' OR (pid = %d AND action <> 'CREATE SCHEMA')"
+                    .formatted(getSchemaName(), first.getProcessId())))
         .containsExactlyInAnyOrder(
-            "ddl CREATE TABLE committed", "erasure ERASE committed", "ddl ALTER TABLE committed", "ddl TRUNCATE TABLE committed",
-            "erasure OPTIMIZE PURGE started", "override VACUUM started", "override IGNORE ERASURES started");
+            "ddl CREATE TABLE committed",
+            "erasure ERASE committed",
+            "ddl ALTER TABLE committed",
+            "ddl TRUNCATE TABLE committed",
+            "erasure OPTIMIZE PURGE started",
+            "override VACUUM started",
+            "override IGNORE ERASURES started");
   }
 
   @Test
@@ -124,11 +175,14 @@ class DurableHistoryTest extends InProcessClusterTest {
     first.execute("CREATE USER visitor PASSWORD 'right'");
     assertThatThrownBy(() -> connectAs("visitor&password=wrong")).hasMessageContaining("28P01");
     assertThatThrownBy(() -> connectAs(SECRET)).hasMessageContaining("28000");
-    assertThat(connectAs("visitor&password=right").tryExecute("DELETE FROM t WHERE id = 5")).isEqualTo("42501");
+    assertThat(connectAs("visitor&password=right").tryExecute("DELETE FROM t WHERE id = 5"))
+        .isEqualTo("42501");
 
     cluster.flushHistory();
 
-    assertThat(first.queryRows("SELECT DISTINCT user_name, category, action, outcome, sqlstate, query FROM system.audit_log WHERE user_name = 'visitor' OR user_name IS NULL"))
+    assertThat(
+            first.queryRows(
+                "SELECT DISTINCT user_name, category, action, outcome, sqlstate, query FROM system.audit_log WHERE user_name = 'visitor' OR user_name IS NULL"))
         .containsExactlyInAnyOrder(
             "visitor login SQL PASSWORD failed 28P01 null",
             "null login SQL TRUST failed 28000 null",
@@ -139,17 +193,31 @@ class DurableHistoryTest extends InProcessClusterTest {
   @Test
   void showsAUserOnlyTheirOwnRowsAndLetsNobodyChangeThem() {
     createTable(10);
-    first.execute("CREATE USER reader", "CREATE VIEW v AS SELECT id FROM t WHERE id < 3",
-        "GRANT USAGE ON SCHEMA " + getSchemaName() + " TO reader", "GRANT SELECT ON v TO reader");
+    first.execute(
+        "CREATE USER reader",
+        "CREATE VIEW v AS SELECT id FROM t WHERE id < 3",
+        "GRANT USAGE ON SCHEMA " + getSchemaName() + " TO reader",
+        "GRANT SELECT ON v TO reader");
     SqlClient reader = connectAs("reader");
     reader.query("TABLE v");
     cluster.flushHistory();
 
-    assertThat(reader.query("SELECT user_name, query, scanned_row_count FROM system.query_history")).isEqualTo("reader TABLE v null");
-    assertThat(first.query("SELECT scanned_row_count > 0 FROM system.query_history WHERE user_name = 'reader'")).isEqualTo("t");
-    assertThat(reader.query("SELECT DISTINCT user_name FROM system.audit_log WHERE 1 / (CASE user_name WHEN 'wharf' THEN 0 ELSE 1 END) = 1")).isEqualTo("reader");
+    assertThat(reader.query("SELECT user_name, query, scanned_row_count FROM system.query_history"))
+        .isEqualTo("reader TABLE v null");
+    assertThat(
+            first.query(
+                "SELECT scanned_row_count > 0 FROM system.query_history WHERE user_name = 'reader'"))
+        .isEqualTo("t");
+    assertThat(
+            reader.query(
+                "SELECT DISTINCT user_name FROM system.audit_log WHERE 1 / (CASE user_name WHEN 'wharf' THEN 0 ELSE 1 END) = 1"))
+        .isEqualTo("reader");
     assertThat(reader.tryExecute("EXPLAIN ANALYZE TABLE system.audit_log")).isEqualTo("42501");
-    for (String sql : List.of("DELETE FROM system.audit_log", "TRUNCATE system.audit_log", "DROP TABLE system.query_history")) {
+    for (String sql :
+        List.of(
+            "DELETE FROM system.audit_log",
+            "TRUNCATE system.audit_log",
+            "DROP TABLE system.query_history")) {
       assertThat(first.tryExecute(sql)).as(sql).isEqualTo("42501");
     }
 
@@ -164,7 +232,9 @@ class DurableHistoryTest extends InProcessClusterTest {
     cluster.setInterceptor(
         call -> {
           Object result = call.action().call();
-          if (call.appendsToLog() && !hasFailed.getAndSet(true)) { throw new IOException("the reply was lost"); }
+          if (call.appendsToLog() && !hasFailed.getAndSet(true)) {
+            throw new IOException("the reply was lost");
+          }
           return result;
         });
 
@@ -176,20 +246,25 @@ class DurableHistoryTest extends InProcessClusterTest {
   }
 
   @Test
-void recordsAWriteWithTheOutcomeOfItsTransaction() {
-createTable(3);
-first.execute("BEGIN", "UPDATE t SET v = 1", "SAVEPOINT s", "DELETE FROM t");
-cluster.flushHistory();
-first.execute("ROLLBACK TO s", "COMMIT", "BEGIN", "MERGE INTO t USING t s ON t.id = s.id WHEN MATCHED THEN DELETE");
-first.tryExecute("SELECT 1 / 0");
-first.execute("COMMIT");
-cluster.flushHistory();
+  void recordsAWriteWithTheOutcomeOfItsTransaction() {
+    createTable(3);
+    first.execute("BEGIN", "UPDATE t SET v = 1", "SAVEPOINT s", "DELETE FROM t");
+    cluster.flushHistory();
+    first.execute(
+        "ROLLBACK TO s",
+        "COMMIT",
+        "BEGIN",
+        "MERGE INTO t USING t s ON t.id = s.id WHEN MATCHED THEN DELETE");
+    first.tryExecute("SELECT 1 / 0");
+    first.execute("COMMIT");
+    cluster.flushHistory();
 
-assertThat(queryHistory("command, state", "command IN ('UPDATE', 'DELETE', 'MERGE')").split(", "))
-.containsExactlyInAnyOrder("UPDATE finished", "DELETE rolled_back", "MERGE rolled_back");
-}
+    assertThat(
+            queryHistory("command, state", "command IN ('UPDATE', 'DELETE', 'MERGE')").split(", "))
+        .containsExactlyInAnyOrder("UPDATE finished", "DELETE rolled_back", "MERGE rolled_back");
+  }
 
-@Test
+  @Test
   void copiesTheHistoryBesideItsAppends() {
     cluster.flushHistory();
     first.execute("BEGIN", "CREATE TABLE archive AS TABLE system.audit_log");
@@ -205,24 +280,35 @@ assertThat(queryHistory("command, state", "command IN ('UPDATE', 'DELETE', 'MERG
       first.execute("CREATE VIEW v%d AS SELECT 1".formatted(index));
       cluster.flushHistory();
     }
-    String audit = first.query("SELECT * FROM system.audit_log ORDER BY sequence, occurred_at, pid, client_address, action");
+    String audit =
+        first.query(
+            "SELECT * FROM system.audit_log ORDER BY sequence, occurred_at, pid, client_address, action");
     HistoryMaintenance maintenance = cluster.getCoordinator(0).getHistoryMaintenance();
     long nowMillis = System.currentTimeMillis();
 
     maintenance.maintainTables(nowMillis + TimeUnit.DAYS.toMillis(1));
     first.execute("VACUUM");
 
-    assertThat(first.query("SELECT count(*) <= 4, bool_or(is_inline) FROM system.files WHERE table_name IN ('audit_log', 'query_history')")).isEqualTo("t f");
-    assertThat(first.query("SELECT * FROM system.audit_log ORDER BY sequence, occurred_at, pid, client_address, action")).isEqualTo(audit);
+    assertThat(
+            first.query(
+                "SELECT count(*) <= 4, bool_or(is_inline) FROM system.files WHERE table_name IN ('audit_log', 'query_history')"))
+        .isEqualTo("t f");
+    assertThat(
+            first.query(
+                "SELECT * FROM system.audit_log ORDER BY sequence, occurred_at, pid, client_address, action"))
+        .isEqualTo(audit);
 
-    first.execute("ALTER SYSTEM SET query_history_days = 2", "ALTER SYSTEM SET audit_log_days TO 10");
+    first.execute(
+        "ALTER SYSTEM SET query_history_days = 2", "ALTER SYSTEM SET audit_log_days TO 10");
     assertThat(first.tryExecute("ALTER SYSTEM SET audit_log_days = 0")).isEqualTo("22023");
-    assertThat(second.query("TABLE system.history_retention")).isEqualTo("query_history 2, audit_log 10");
+    assertThat(second.query("TABLE system.history_retention"))
+        .isEqualTo("query_history 2, audit_log 10");
     cluster.flushHistory();
     maintenance.maintainTables(nowMillis + TimeUnit.DAYS.toMillis(4));
 
     assertThat(first.query("TABLE system.query_history")).isEmpty();
-    assertThat(queryAudit("action", "action LIKE 'SET %'")).isEqualTo("SET query_history_days = 2, SET audit_log_days = 10");
+    assertThat(queryAudit("action", "action LIKE 'SET %'"))
+        .isEqualTo("SET query_history_days = 2, SET audit_log_days = 10");
   }
 
   private SqlClient connectAs(String login) {
@@ -240,6 +326,8 @@ assertThat(queryHistory("command, state", "command IN ('UPDATE', 'DELETE', 'MERG
   }
 
   private String querySession(String table, String columns, String condition) {
-    return second.query("SELECT %s FROM system.%s WHERE pid = %d AND %s ORDER BY sequence".formatted(columns, table, first.getProcessId(), condition));
+    return second.query(
+        "SELECT %s FROM system.%s WHERE pid = %d AND %s ORDER BY sequence"
+            .formatted(columns, table, first.getProcessId(), condition));
   }
 }

@@ -45,6 +45,7 @@ final class ScriptGenerator {
         register(2, AUTOCOMMIT, new KeyedTransaction()),
         register(1, AUTOCOMMIT, new DomainErasure()),
         register(3, AUTOCOMMIT, new ViewDeclaration()),
+        register(2, AUTOCOMMIT, new RestrictedStatements()),
         register(1, AUTOCOMMIT, new Rebuild()),
         register(1, AUTOCOMMIT, new TableSwap()),
         register(2, AUTOCOMMIT, new Compaction()),

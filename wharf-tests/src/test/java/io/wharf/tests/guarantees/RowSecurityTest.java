@@ -1,0 +1,244 @@
+package io.wharf.tests.guarantees;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.StringReader;
+import java.io.StringWriter;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
+
+/** Row policies and column privileges where they meet what PostgreSQL lacks. */
+class RowSecurityTest extends InProcessClusterTest {
+  private static final String DENIED = "42501";
+
+  private SqlClient analyst;
+  private String analystName;
+  private long loadedVersion;
+
+  /** The analyst sees the even ids. A secret of another row is no integer. */
+  @BeforeEach
+  void createRestrictedTable() {
+    analystName = "analyst_" + getSchemaName();
+    first.execute(
+        "CREATE TABLE t (id integer PRIMARY KEY, region integer, secret text) WITH (erase_key = 'id')",
+        "INSERT INTO t SELECT id, id % 2, CASE id % 2 WHEN 0 THEN '1' ELSE 'hidden' END FROM generate_series(1, 6) id");
+    loadedVersion = getVersion();
+    first.execute(
+        "CREATE USER " + analystName,
+        "GRANT ALL ON SCHEMA %s TO %s".formatted(getSchemaName(), analystName),
+        "GRANT ALL ON t TO " + analystName,
+        "ALTER TABLE t ENABLE ROW LEVEL SECURITY",
+        "CREATE POLICY even ON t USING (region = 0)");
+    analyst = connectAsAnalyst();
+  }
+
+  @Test
+  void appliesThePresentPolicyToPastVersionsAndChanges() {
+    first.execute(
+        "UPDATE t SET region = 1 - region WHERE id IN (1, 2)", "DELETE FROM t WHERE id IN (3, 4)");
+    String past =
+        "SELECT id FROM t FOR VERSION AS OF %d WHERE secret::integer = 1 ORDER BY 1"
+            .formatted(loadedVersion);
+
+    assertThat(analyst.query(past)).isEqualTo("2, 4, 6");
+    assertThat(
+            analyst.query(
+                "SELECT id, _change_type FROM table_changes('t', %d, %d) ORDER BY 1"
+                    .formatted(loadedVersion, getVersion())))
+        .isEqualTo("1 update_postimage, 2 update_preimage, 4 delete");
+
+    first.execute(
+        "ALTER TABLE t ADD COLUMN is_open boolean DEFAULT false",
+        "CREATE POLICY open ON t AS RESTRICTIVE USING (is_open OR id = 6)");
+    assertThat(analyst.query(past)).isEqualTo("6");
+  }
+
+  @Test
+  void hidesAColumnInPastVersionsAndChanges() {
+    first.execute(
+        "REVOKE ALL ON t FROM " + analystName,
+        "GRANT SELECT (id, region) ON t TO " + analystName,
+        "ALTER TABLE t DROP COLUMN secret",
+        "ALTER TABLE t ADD COLUMN secret text",
+        "GRANT SELECT (secret) ON t TO " + analystName);
+
+    assertThat(analyst.query("SELECT count(secret) FROM t")).isEqualTo("0");
+    for (String source :
+        List.of(
+            "t FOR VERSION AS OF " + loadedVersion,
+            "table_changes('t', %d, %d)".formatted(loadedVersion - 1, loadedVersion))) {
+      assertThat(analyst.query("SELECT sum(id) FROM " + source)).isEqualTo("12");
+      assertThat(analyst.tryExecute("SELECT secret FROM " + source)).isEqualTo(DENIED);
+    }
+  }
+
+  @Test
+  void refusesWhatNeedsAllRowsAndHidesStatistics() {
+    for (String sql :
+        List.of(
+            "RESTORE TABLE t TO VERSION AS OF " + loadedVersion,
+            "ERASE FROM t WHERE id = 1",
+            "EXPLAIN TABLE t",
+            "EXPLAIN ANALYZE DELETE FROM t",
+            "EXPLAIN INSERT INTO t VALUES (1, 0) ON CONFLICT DO NOTHING",
+            "CREATE TABLE copy (LIKE t INCLUDING ALL)")) {
+      assertThat(analyst.tryExecute(sql)).as(sql).isEqualTo(DENIED);
+    }
+    for (String table : List.of("files", "tables")) {
+      assertThat(analyst.query("SELECT * FROM system.%s WHERE table_name = 't'".formatted(table)))
+          .isEmpty();
+    }
+    assertThat(analyst.query("SELECT reltuples FROM pg_class WHERE oid = 't'::regclass"))
+        .isEqualTo("0");
+    assertThatThrownBy(() -> analyst.execute("UPDATE t SET id = id + 1 WHERE id = 2"))
+        .hasMessageContaining("23505")
+        .hasMessageNotContaining("(3)");
+  }
+
+  @Test
+  void conflictWithAHiddenRowRevealsNoValue() {
+    for (String action :
+        List.of(
+            "secret = t.secret::integer",
+            "secret = 'x' WHERE t.secret::integer = 1",
+            "secret = 'x' WHERE t.secret = 'other'",
+            "secret = 'x' WHERE t.secret = 'hidden'")) {
+      for (String rows : List.of("(1, 0)", "(1, 0), (2, 0)")) {
+        assertThat(
+                analyst.tryExecute(
+                    "INSERT INTO t VALUES %s ON CONFLICT (id) DO UPDATE SET %s"
+                        .formatted(rows, action)))
+            .as(action)
+            .isEqualTo(DENIED);
+      }
+    }
+    assertThat(
+            analyst.query(
+                "INSERT INTO t VALUES (1, 0, '2'), (8, 0, '2') ON CONFLICT DO NOTHING RETURNING id, secret::integer"))
+        .isEqualTo("8 2");
+  }
+
+  @Test
+  void checksCopiedRows() throws SQLException, IOException {
+    CopyManager copies = analyst.getConnection().unwrap(PGConnection.class).getCopyAPI();
+
+    assertThatThrownBy(
+            () -> copies.copyIn("COPY t (id, region) FROM STDIN", new StringReader("8\t0\n9\t1\n")))
+        .hasMessageContaining("violates row-level security");
+    copies.copyIn("COPY t (id, region) FROM STDIN", new StringReader("10\t0\n"));
+    StringWriter output = new StringWriter();
+    copies.copyOut("COPY t (id) TO STDOUT", output);
+
+    assertThat(output.toString().lines()).containsExactlyInAnyOrder("2", "4", "6", "10");
+    first.execute(
+        "REVOKE INSERT ON t FROM " + analystName, "GRANT INSERT (id) ON t TO " + analystName);
+    assertThatThrownBy(
+            () -> copies.copyIn("COPY t (id, region) FROM STDIN", new StringReader("12\t0\n")))
+        .hasMessageContaining("column region");
+  }
+
+  @Test
+  void sharesNoCachedResultViewOrPlanBetweenRoles() throws SQLException {
+    String sql = "SELECT region, count(*), max(secret) FROM t GROUP BY 1 ORDER BY 1";
+    first.execute(
+        "CREATE MATERIALIZED VIEW totals AS SELECT region, count(*), max(secret) FROM t GROUP BY 1",
+        "REFRESH MATERIALIZED VIEW totals");
+    assertThatThrownBy(
+            () ->
+                analyst.execute(
+                    "CREATE MATERIALIZED VIEW own WITH (incremental = true) AS SELECT count(*) FROM t"))
+        .hasMessageContaining("depends on the session");
+
+    try (PreparedStatement query =
+        second.getConnection().prepareStatement("SELECT count(*) FROM t WHERE id > ?")) {
+      query.setInt(1, 0);
+      for (int round = 0; round < 20; round++) {
+        boolean isRestricted = round % 8 > 5;
+        second.execute(isRestricted ? "SET ROLE " + analystName : "RESET ROLE");
+        try (ResultSet count = query.executeQuery()) {
+          assertThat(count.next()).isTrue();
+          assertThat(count.getInt(1)).isEqualTo(isRestricted ? 3 : 6);
+        }
+        assertThat(second.query(sql)).isEqualTo(isRestricted ? "0 3 1" : "0 3 1, 1 3 hidden");
+        assertThat(analyst.query(sql)).isEqualTo("0 3 1");
+      }
+    }
+  }
+
+  @Test
+  void newPolicyReachesAPinnedSnapshotAndAbortsAnUncommittedWrite() {
+    SqlClient writer = connectAsAnalyst();
+    writer.execute("BEGIN", "UPDATE t SET secret = '2' WHERE id = 2");
+    analyst.execute("BEGIN ISOLATION LEVEL REPEATABLE READ", "TABLE t");
+
+    second.execute("ALTER POLICY even ON t USING (id = 4)");
+
+    assertThat(analyst.query("SELECT id FROM t")).isEqualTo("4");
+    assertThat(writer.tryExecute("COMMIT")).isEqualTo("40001");
+  }
+
+  @Test
+  void enablingPoliciesAbortsAnUncommittedWrite() {
+    first.execute("ALTER TABLE t DISABLE ROW LEVEL SECURITY");
+    analyst.execute("BEGIN", "DELETE FROM t WHERE id = 1");
+    first.execute("ALTER TABLE t ENABLE ROW LEVEL SECURITY");
+
+    assertThat(analyst.tryExecute("COMMIT")).isEqualTo("40001");
+  }
+
+  @Test
+  void concurrentDefinitionsLoseNoPolicy() {
+    first.execute("BEGIN", "CREATE POLICY low ON t AS RESTRICTIVE USING (id < 5)");
+    second.execute("CREATE POLICY high ON t AS RESTRICTIVE USING (id > 3)");
+    assertThat(first.tryExecute("COMMIT")).isEqualTo("40001");
+
+    first.execute("BEGIN", "ALTER TABLE t DROP COLUMN secret");
+    second.execute("CREATE POLICY known ON t AS RESTRICTIVE USING (secret IS NOT NULL)");
+    assertThat(first.tryExecute("COMMIT")).isEqualTo("2BP01");
+  }
+
+  @Test
+  void policyResolvesItsTablesWhenItIsCreated() {
+    first.execute(
+        "CREATE TABLE allowed AS SELECT 4 AS id",
+        "GRANT SELECT ON allowed TO PUBLIC",
+        "ALTER POLICY even ON t USING (id IN (TABLE allowed))");
+    analyst.execute("CREATE TEMP TABLE allowed AS SELECT 1 AS id");
+
+    assertThat(analyst.query("SELECT id FROM t")).isEqualTo("4");
+  }
+
+  @Test
+  void keepsPoliciesInACheckpoint() throws IOException {
+    first.execute(
+        "REVOKE ALL ON t FROM " + analystName,
+        "GRANT SELECT (id) ON t TO " + analystName,
+        "ALTER ROLE %s CREATEROLE".formatted(analystName));
+    analyst.execute("CREATE ROLE apprentice");
+    cluster.writeCheckpoint();
+    cluster.restartCoordinators();
+
+    SqlClient client = connectAsAnalyst();
+    assertThat(client.query("SELECT id FROM t ORDER BY 1")).isEqualTo("2, 4, 6");
+    assertThat(client.tryExecute("SELECT secret FROM t")).isEqualTo(DENIED);
+    client.execute("DROP ROLE apprentice");
+  }
+
+  private long getVersion() {
+    return cluster.getCommits().getFreshSnapshot().getSequence();
+  }
+
+  private SqlClient connectAsAnalyst() {
+    SqlClient client = cluster.connect(1, "user=" + analystName);
+    client.execute("SET search_path = " + getSchemaName());
+    return client;
+  }
+}

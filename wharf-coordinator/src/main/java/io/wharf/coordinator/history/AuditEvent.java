@@ -26,6 +26,7 @@ public record AuditEvent(
     DDL,
     ACCESS,
     ERASURE,
+    EXPORT,
     OVERRIDE,
     DENIAL
   }
@@ -35,7 +36,7 @@ public record AuditEvent(
     /** The record is a part of the change's commit. */
     COMMITTED,
 
-    /** The record was committed ahead of an action that commits by itself. */
+    /** The record was made ahead of the action, which may have failed. */
     STARTED,
     SUCCEEDED,
     FAILED

@@ -9,9 +9,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * A statement's text with its literals, and the stored tables that it names.
  *
- * @param isBound whether all of its names were resolved
+ * @param isBound whether all of its words are keywords or resolved names
+ * @param otherNames further words that are known to be no values
  */
-public record RecordedText(String text, List<TableDefinition> tables, boolean isBound) {
+public record RecordedText(
+    String text, List<TableDefinition> tables, boolean isBound, List<String> otherNames) {
   private static final int MAX_INPUT_LENGTH = 16_384;
   private static final int MAX_OUTPUT_LENGTH = 4096;
 
@@ -23,7 +25,10 @@ public record RecordedText(String text, List<TableDefinition> tables, boolean is
   String removeValues() {
     return LiteralRemover.removeLiterals(
         text,
-        name -> isBound || tables.stream().anyMatch(table -> hasName(table, name)),
+        name ->
+            isBound
+                || otherNames.contains(name)
+                || tables.stream().anyMatch(table -> hasName(table, name)),
         MAX_OUTPUT_LENGTH);
   }
 

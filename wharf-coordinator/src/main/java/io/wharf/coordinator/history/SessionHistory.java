@@ -3,7 +3,6 @@ package io.wharf.coordinator.history;
 import io.wharf.coordinator.access.SessionUser;
 import io.wharf.coordinator.history.AuditEvent.Category;
 import io.wharf.coordinator.history.AuditEvent.Outcome;
-import io.wharf.coordinator.monitoring.QueryRegistry;
 import io.wharf.coordinator.progress.StatementProgress;
 import io.wharf.coordinator.settings.Setting;
 import io.wharf.coordinator.settings.Settings;
@@ -16,6 +15,7 @@ import io.wharf.sql.ast.DataChange;
 import io.wharf.sql.ast.SessionCommand;
 import io.wharf.sql.ast.Statement;
 import io.wharf.sql.binder.BoundStatement;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.parser.SourceStatement;
 import io.wharf.table.TableState;
 import io.wharf.table.commit.Transaction;
@@ -85,11 +85,15 @@ public final class SessionHistory {
   }
 
   /**
-   * Records a statement that is about to run, if it changes nothing but needs an administrator's
-   * judgment.
+   * Records a statement that is about to run, if it is an export or an override that changes
+   * nothing.
    */
   public void recordRead(
       SourceStatement source, BoundStatement statement, Transaction transaction) {
+    if (statement instanceof BoundStatement.CopyTo copy && copy.location() != null) {
+      writer.recordEvent(
+          createEvent(source, Category.EXPORT, "COPY", Outcome.STARTED, transaction));
+    }
     if (statement instanceof BoundStatement.SignalSessions || ignoresErasures()) {
       String action =
           statement instanceof BoundStatement.SignalSessions
@@ -175,17 +179,21 @@ public final class SessionHistory {
         }
       }
     }
+    // The value of a setting needs no quotes.
+    if (source.statement() instanceof AccessCommand.SetRoleSetting set
+        && set.settingName() != null) {
+      return new RecordedText(
+          source.text(),
+          tables,
+          false,
+          Lists.concatenate(
+              List.of("reset", set.name()), List.of(set.settingName().split("\\.", -1))));
+    }
     return new RecordedText(
         source.text(),
         tables,
-        source.statement() instanceof SessionCommand
-            || (progress.isFullyBound() && !isPasswordSetting(source.statement())));
-  }
-
-  /** A mistaken {@code SET password = secret} needs no quotes. */
-  private static boolean isPasswordSetting(Statement statement) {
-    return statement instanceof AccessCommand.SetRoleSetting
-        && QueryRegistry.findSubstitute(statement) != null;
+        progress.isFullyBound() || source.statement() instanceof SessionCommand.Commit,
+        List.of());
   }
 
   private static String getFirstWord(RecordedText text) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wharf.coordinator.history.HistoryMaintenance;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
@@ -12,6 +14,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** {@code system.query_history} and {@code system.audit_log}. */
 class DurableHistoryTest extends InProcessClusterTest {
@@ -74,6 +77,7 @@ class DurableHistoryTest extends InProcessClusterTest {
             "ERASE FROM t WHERE id = 777123",
             "CREATE USER holder SUPERUSER PASSWORD 'S'",
             "ALTER ROLE holder SET password = S",
+            "ALTER ROLE holder SET app.customer TO S",
             "SELECT '" + "S ".repeat(10_000) + "'")) {
       first.tryExecute(sql.replaceAll("\\bS\\b", SECRET));
     }
@@ -92,6 +96,8 @@ class DurableHistoryTest extends InProcessClusterTest {
     }
     assertThat(queryHistory("query", "sqlstate = '42703'"))
         .isEqualTo("SELECT * FROM t WHERE name = ?, SELECT * FROM t WHERE name = ?");
+    assertThat(queryAudit("query", "action = 'ALTER ROLE'"))
+        .isEqualTo("ALTER ROLE holder SET app.customer TO ?");
     assertThat(queryAudit("query", "action = 'CREATE ROLE'"))
         .isEqualTo("CREATE USER holder SUPERUSER PASSWORD ?");
   }
@@ -262,6 +268,23 @@ class DurableHistoryTest extends InProcessClusterTest {
     assertThat(
             queryHistory("command, state", "command IN ('UPDATE', 'DELETE', 'MERGE')").split(", "))
         .containsExactlyInAnyOrder("UPDATE finished", "DELETE rolled_back", "MERGE rolled_back");
+  }
+
+  @Test
+  void auditsAnExportWithoutItsLocation(@TempDir Path directory) throws IOException {
+    // COPY TO resolves the path that stands for the store.
+    Files.createDirectory(directory.resolve("store"));
+    try (InProcessCluster exporting = new InProcessCluster(directory)) {
+      SqlClient client = exporting.connect(0);
+      client.execute(
+          "CREATE TABLE t AS SELECT 1 AS id",
+          "COPY t TO '%s' (FORMAT csv)".formatted(directory.resolve("t.csv")));
+      exporting.flushHistory();
+
+      assertThat(
+              client.query("SELECT query, tables FROM system.audit_log WHERE category = 'export'"))
+          .isEqualTo("COPY t TO ? (FORMAT csv) public.t");
+    }
   }
 
   @Test

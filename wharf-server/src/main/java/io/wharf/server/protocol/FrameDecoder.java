@@ -1,5 +1,6 @@
 package io.wharf.server.protocol;
 
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -248,7 +249,8 @@ final class FrameDecoder extends ByteToMessageDecoder {
       response = 'S';
       context
           .pipeline()
-          .addFirst(new SslHandler(tlsContext.newEngine(context.alloc()), /* startTls= */ true));
+          .addFirst(new SslHandler(tlsContext.newEngine(context.alloc()), /* startTls= */ true))
+.addFirst(new EncryptedByteCounter());
     }
     context
         .writeAndFlush(Unpooled.wrappedBuffer(new byte[] {response}))
@@ -276,5 +278,14 @@ final class FrameDecoder extends ByteToMessageDecoder {
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     LOG.debug("closing the connection of {}", context.channel().remoteAddress(), cause);
     var _ = context.close();
+  }
+
+  /** A read that ends inside a TLS record yields no plain text, but has not emptied the socket. */
+  private final class EncryptedByteCounter extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      inputByteCount += ((ByteBuf) message).readableBytes();
+      context.fireChannelRead(message);
+    }
   }
 }

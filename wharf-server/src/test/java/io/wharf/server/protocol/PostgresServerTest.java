@@ -350,27 +350,8 @@ class PostgresServerTest {
   @Test
   void requiresTlsOnceItIsConfigured(@TempDir Path directory) throws Exception {
     assertSqlState(() -> connect("sslmode=require"), "08004");
-    Path keyFile = directory.resolve("key.p12");
-    assertThat(
-            new ProcessBuilder(
-                    System.getProperty("java.home") + "/bin/keytool",
-                    "-genkeypair",
-                    "-keyalg",
-                    "EC",
-                    "-dname",
-                    "CN=localhost",
-                    "-keystore",
-                    keyFile.toString(),
-                    "-storepass",
-                    "unused")
-                .start()
-                .waitFor())
-        .isZero();
-    KeyManagerFactory keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
-    keys.init(
-        KeyStore.getInstance(keyFile.toFile(), "unused".toCharArray()), "unused".toCharArray());
     server.close();
-    server = startServer("secret", SslContextBuilder.forServer(keys).build(), 10);
+    server = startServer("secret", TestCertificates.createServerContext(TestCertificates.createKeyStore(directory)), 10);
     assertSqlState(() -> connect("sslmode=disable&password=secret"), "28000");
     try (Connection connection = connect("sslmode=require&password=secret");
         PreparedStatement statement = connection.prepareStatement("SELECT series100")) {

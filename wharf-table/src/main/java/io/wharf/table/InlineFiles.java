@@ -27,7 +27,17 @@ public final class InlineFiles {
   /** Every checkpoint repeats the live inline files, and there is one for each 1,000 entries. */
   private static final long MAX_AGE_ENTRIES = 5000;
 
+  private static volatile boolean requiresCompaction = true;
+
   private InlineFiles() {}
+
+  /**
+   * False lets a test have inline files in a table whose files no compaction changes. No node does
+   * that, because nothing would flush them.
+   */
+  public static void setRequiresCompaction(boolean isRequired) {
+    requiresCompaction = isRequired;
+  }
 
   /**
    * Returns how many bytes of inline files the next statement may add to {@code table}.
@@ -40,7 +50,7 @@ public final class InlineFiles {
     // Only compaction moves the rows to the store, and only an owner's VACUUM redacts the log.
     // A tombstone's object reveals its ERASE to a restore whose source has lost its last entries.
     if (TableKind.of(table) != TableKind.USER
-        || !table.getProperty(TableProperty.AUTO_COMPACTION)
+        || (requiresCompaction && !table.getProperty(TableProperty.AUTO_COMPACTION))
         || TableDefinition.isTemporarySchema(table.schemaName())
         || earlierChanges.size() > MAX_TRANSACTION_CHANGE_COUNT) {
       return 0;

@@ -1,11 +1,11 @@
 package io.wharf.server.protocol;
 
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.nio.AbstractNioChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslContext;
@@ -250,7 +250,7 @@ final class FrameDecoder extends ByteToMessageDecoder {
       context
           .pipeline()
           .addFirst(new SslHandler(tlsContext.newEngine(context.alloc()), /* startTls= */ true))
-.addFirst(new EncryptedByteCounter());
+          .addFirst(new EncryptedByteCounter());
     }
     context
         .writeAndFlush(Unpooled.wrappedBuffer(new byte[] {response}))

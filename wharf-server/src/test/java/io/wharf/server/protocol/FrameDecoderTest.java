@@ -1,23 +1,23 @@
 package io.wharf.server.protocol;
 
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
-import java.io.OutputStream;
-import java.nio.ByteBuffer;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
-import java.security.KeyStore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.Channel;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.security.KeyStore;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -74,30 +74,48 @@ class FrameDecoderTest {
   @ParameterizedTest
   @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   @ValueSource(ints = {2, 30_000})
-  void markCoversTheMessagesOfUndecryptedRecords(int bodyLength, @TempDir Path directory) throws Exception {
+  void markCoversTheMessagesOfUndecryptedRecords(int bodyLength, @TempDir Path directory)
+      throws Exception {
     KeyStore keyStore = TestCertificates.createKeyStore(directory);
-    TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+    TrustManagerFactory trust =
+        TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
     trust.init(keyStore);
     SSLContext clientContext = SSLContext.getInstance("TLS");
     clientContext.init(null, trust.getTrustManagers(), null);
     InetAddress address = InetAddress.getLoopbackAddress();
     CompletableFuture<Channel> accepted = new CompletableFuture<>();
-    try (SocketListener listener = new SocketListener("test-io", 1, new InetSocketAddress(address, 0), accepted::complete);
+    try (SocketListener listener =
+            new SocketListener(
+                "test-io", 1, new InetSocketAddress(address, 0), accepted::complete);
         Socket socket = new Socket(address, listener.getPort());
         ClientMemory memory = new ClientMemory()) {
       Channel channel = accepted.join();
       InboundQueue queue = new InboundQueue(channel.config());
-      FrameDecoder decoder = new FrameDecoder(queue, memory, TestCertificates.createServerContext(keyStore), true);
+      FrameDecoder decoder =
+          new FrameDecoder(queue, memory, TestCertificates.createServerContext(keyStore), true);
       channel.eventLoop().submit(() -> channel.pipeline().addLast(decoder)).sync();
       socket.setTcpNoDelay(true);
-      socket.getOutputStream().write(ByteBuffer.allocate(8).putInt(8).putInt(SSL_REQUEST_CODE).array());
+      socket
+          .getOutputStream()
+          .write(ByteBuffer.allocate(8).putInt(8).putInt(SSL_REQUEST_CODE).array());
       assertThat(socket.getInputStream().read()).isEqualTo('S');
-      OutputStream client = clientContext.getSocketFactory().createSocket(socket, "localhost", listener.getPort(), true).getOutputStream();
+      OutputStream client =
+          clientContext
+              .getSocketFactory()
+              .createSocket(socket, "localhost", listener.getPort(), true)
+              .getOutputStream();
       client.write(STARTUP);
       queue.take();
-      channel.eventLoop().submit(() -> { channel.config().setAutoRead(false); }).sync();
+      channel
+          .eventLoop()
+          .submit(
+              () -> {
+                channel.config().setAutoRead(false);
+              })
+          .sync();
       // A write to a loopback socket returns when the peer's receive buffer has the bytes.
-      client.write(ByteBuffer.allocate(5 + bodyLength).put((byte) 'Q').putInt(4 + bodyLength).array());
+      client.write(
+          ByteBuffer.allocate(5 + bodyLength).put((byte) 'Q').putInt(4 + bodyLength).array());
       client.write(QUERY);
 
       BooleanSupplier hadArrived = decoder.markArrivedMessages(channel);

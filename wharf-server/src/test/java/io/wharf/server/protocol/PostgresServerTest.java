@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import io.wharf.coordinator.client.ClientChannel;
 import io.wharf.coordinator.client.ClientSession;
 import io.wharf.coordinator.client.SessionService;
@@ -25,7 +24,6 @@ import java.net.InetSocketAddress;
 import java.net.SocketException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.security.KeyStore;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
@@ -45,7 +43,6 @@ import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
-import javax.net.ssl.KeyManagerFactory;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -351,7 +348,11 @@ class PostgresServerTest {
   void requiresTlsOnceItIsConfigured(@TempDir Path directory) throws Exception {
     assertSqlState(() -> connect("sslmode=require"), "08004");
     server.close();
-    server = startServer("secret", TestCertificates.createServerContext(TestCertificates.createKeyStore(directory)), 10);
+    server =
+        startServer(
+            "secret",
+            TestCertificates.createServerContext(TestCertificates.createKeyStore(directory)),
+            10);
     assertSqlState(() -> connect("sslmode=disable&password=secret"), "28000");
     try (Connection connection = connect("sslmode=require&password=secret");
         PreparedStatement statement = connection.prepareStatement("SELECT series100")) {

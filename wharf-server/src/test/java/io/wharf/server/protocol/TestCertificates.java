@@ -15,7 +15,21 @@ final class TestCertificates {
   /** Stores a new key pair in {@code directory}. */
   static KeyStore createKeyStore(Path directory) throws Exception {
     Path keyFile = directory.resolve("key.p12");
-    assertThat(new ProcessBuilder(System.getProperty("java.home") + "/bin/keytool", "-genkeypair", "-keyalg", "EC", "-dname", "CN=localhost", "-keystore", keyFile.toString(), "-storepass", "unused").start().waitFor()).isZero();
+    assertThat(
+            new ProcessBuilder(
+                    System.getProperty("java.home") + "/bin/keytool",
+                    "-genkeypair",
+                    "-keyalg",
+                    "EC",
+                    "-dname",
+                    "CN=localhost",
+                    "-keystore",
+                    keyFile.toString(),
+                    "-storepass",
+                    "unused")
+                .start()
+                .waitFor())
+        .isZero();
     return KeyStore.getInstance(keyFile.toFile(), "unused".toCharArray());
   }
 

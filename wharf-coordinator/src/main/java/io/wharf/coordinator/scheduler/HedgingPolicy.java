@@ -107,7 +107,7 @@ final class HedgingPolicy {
       if (attempt == null
           || !task.hedges.isEmpty()
           || task.hedgeCount >= MAX_HEDGES_PER_TASK
-          || task.exits.count() > 1) {
+          || task.exits.count() > 0) {
         continue;
       }
       long elapsedNanos = nowNanos - attempt.startNanos;

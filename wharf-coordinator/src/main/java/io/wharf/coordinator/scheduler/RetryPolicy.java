@@ -10,6 +10,7 @@ import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +64,10 @@ final class RetryPolicy {
   private final long startNanos;
   private final Map<NodeAddress, Long> suspicionStartNanos = new HashMap<>();
   private final Set<NodeAddress> exitedNodes = new LinkedHashSet<>();
+
+  /** The nodes that were already down when a task was sent to them. */
+  private final Set<NodeAddress> unconnectedNodes = new HashSet<>();
+
   private Exits requestExits = Exits.NONE;
 
   RetryPolicy(NodeSelector nodes, Clock clock) {
@@ -84,6 +89,9 @@ final class RetryPolicy {
       requireRetryable(failure, isCoordinator(attempt.node) && !hasOtherAttempt);
     }
     task.failedNodes.add(attempt.node);
+    if (failure instanceof NodeUnreachableException unreachable && !unreachable.isDisconnection()) {
+      unconnectedNodes.add(attempt.node);
+    }
     if (recordExit(attempt.node, failure)) {
       task.exits = addExit(task.exits, attempt.node);
       task.hedges.forEach(hedge -> hedge.exits = task.exits);
@@ -148,6 +156,10 @@ final class RetryPolicy {
           MAX_ATTEMPTS_PER_TASK,
           task.failedNodes);
     }
+    if (task.exits.count() > 0) {
+      // An attempt that was abandoned as slow or unreachable reports no exit.
+      requireFewExits(countLostNodes(task), MAX_CORRELATED_EXIT_COUNT);
+    }
     NodeAddress node = task.getAssignment().node();
     if ((nodes.isAvailable(node) && !task.failedNodes.contains(node)) || readsLocalInput(task)) {
       return List.of(task);
@@ -176,6 +188,13 @@ final class RetryPolicy {
     long suspicionNanos = suspicionStartNanos.computeIfAbsent(node, _ -> nowNanos);
     return nowNanos - suspicionNanos
         >= Math.min(MAX_GRACE_PERIOD_NANOS, (suspicionNanos - startNanos) / GRACE_PERIOD_RATIO);
+  }
+
+  private int countLostNodes(Task task) {
+    return (int)
+        task.failedNodes.stream()
+            .filter(node -> !nodes.isReachable(node) && !unconnectedNodes.contains(node))
+            .count();
   }
 
   private static boolean readsLocalInput(Task task) {

@@ -283,11 +283,12 @@ final class SpoolingCursor implements ResultCursor {
     }
   }
 
-  /** The rows of a bucket must stay in one task. */
+  /** The rows of a bucket, and those of a fused stage, must stay in one task. */
   private boolean isDivisible(Task task) {
     return !awaitsAllTasks
         && stage.partitionedScan != null
         && stage.bucketedScans.isEmpty()
+        && !stage.isFused()
         && (task.getInputSize() > CachedFile.MAX_SEGMENT_ROWS
             || task.getAssignment().getFiles(stage.partitionedScan).size() > 1);
   }
@@ -315,6 +316,15 @@ final class SpoolingCursor implements ResultCursor {
     assignment
         .getFiles(requireNonNull(stage.partitionedScan))
         .forEach(version -> splits.add(assignment.getSplit(version)));
+    // No part spans both halves, so repeated divisions end, whatever the size of the parts is.
+    Deque<SplitAssignment.Split> firstHalf = new ArrayDeque<>();
+    if (splits.size() == 1) {
+      firstHalf.addAll(SplitAssignment.takeRows(splits, task.getInputSize() / 2));
+    }
+    while (firstHalf.size() < splits.size()) {
+      firstHalf.add(splits.removeFirst());
+    }
+    unreadScans.add(new UnreadScan(task, firstHalf));
     unreadScans.add(new UnreadScan(task, splits));
   }
 
@@ -332,6 +342,7 @@ final class SpoolingCursor implements ResultCursor {
                     .getAssignment()
                     .withSplits(requireNonNull(stage.partitionedScan), splits));
     part.isResultPart = true;
+    part.attemptCount = 0;
     return part;
   }
 }

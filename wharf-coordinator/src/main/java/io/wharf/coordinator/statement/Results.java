@@ -64,7 +64,15 @@ public final class Results implements StatementResult {
   /** Returns the rows of {@code execution}, which the result closes. */
   public static Results ofExecution(
       List<ResultColumn> columns, Execution execution, LongFunction<String> tagOfRowCount) {
-    ResultCursor cursor = execution.openCursor();
+    return ofCursor(columns, execution, execution.openCursor(), tagOfRowCount);
+  }
+
+  /** Like {@link #ofExecution}, with a {@code cursor} of {@code execution}. */
+  static Results ofCursor(
+      List<ResultColumn> columns,
+      Execution execution,
+      ResultCursor cursor,
+      LongFunction<String> tagOfRowCount) {
     Results results = new Results(columns, cursor::nextBatch, tagOfRowCount);
     results.retainedBytes = cursor.getMaxRetainedBytes();
     return results.onClose(execution::close);

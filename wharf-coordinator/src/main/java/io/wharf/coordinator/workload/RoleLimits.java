@@ -18,7 +18,7 @@ public final class RoleLimits {
   private static final String MAX_MEMORY = "wharf.max_memory";
 
   private static final String MAX_RUN_TIME = "wharf.max_run_time";
-  public static final Set<String> NAMES = Set.of(MAX_RUNNING_STATEMENTS, MAX_MEMORY);
+  public static final Set<String> NAMES = Set.of(MAX_RUNNING_STATEMENTS, MAX_MEMORY, MAX_RUN_TIME);
 
   /** The role settings that only a superuser may change. */
   public static final Set<String> PROTECTED_NAMES =

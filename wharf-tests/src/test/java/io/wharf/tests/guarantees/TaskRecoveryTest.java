@@ -201,6 +201,7 @@ class TaskRecoveryTest extends InProcessClusterTest {
   @Test
   void lostResultStreamFailsQueryButNotConnection() throws SQLException {
     createWideTable();
+    first.execute("SET wharf.result_spool_limit = 0");
     first.getConnection().setAutoCommit(false);
     try (Statement statement = first.getConnection().createStatement()) {
       statement.setFetchSize(1000);

@@ -54,6 +54,7 @@ final class Fragmenter {
   private static final int GROUPS_PER_SKETCH = 100;
 
   private static final int MIN_VALUES_PER_PERCENTILE_STATE = 256;
+private static final int MIN_VALUES_PER_RANGE = 32;
 
   private static final double MIN_SHUFFLED_GROUPS_PER_WORKER = 48;
   private static final double MAX_SPARSE_SKETCH_VALUE_COUNT = 256;
@@ -178,11 +179,11 @@ final class Fragmenter {
       return groupRows(List.of(counts.states()), gathersStates(aggregate) ? List.of() : keys)
           .append(counts.total());
     }
-    if (hasIrreducibleStates(aggregate)
-        || !aggregate.calls().stream().allMatch(call -> hasPartialStep(aggregate, call))) {
+    boolean isIrreducible = hasIrreducibleStates(aggregate);
+if ((isIrreducible && !hasPercentilesOfRanges(aggregate)) || !aggregate.calls().stream().allMatch(call -> hasPartialStep(aggregate, call))) {
       return groupRows(inputs, keys).append(aggregate);
     }
-    boolean gathers = gathersStates(aggregate);
+    boolean gathers = !isIrreducible && gathersStates(aggregate);
     DistinctSplitter.Split split = DistinctSplitter.trySplit(aggregate, context, workerCount);
     if (split == null) {
       return aggregateInTwoSteps(aggregate, inputs, gathers);
@@ -226,7 +227,18 @@ final class Fragmenter {
                             || rowsPerGroup <= MAX_SPARSE_SKETCH_VALUE_COUNT * workerCount));
   }
 
-  /** A percentile's state has all of its values, so it saves only the keys of their rows. */
+  /**
+ * Returns whether the only calls that keep values are percentiles, grouped by a computed key. That
+ * is usually a range of time, whose rows are adjacent, so few drivers share each group.
+ */
+private boolean hasPercentilesOfRanges(Aggregate aggregate) {
+  CardinalityEstimator estimator = context.getEstimator();
+  return aggregate.calls().stream().allMatch(call -> !call.keepsValues() || (call.isPercentileOfWords() && !call.distinct()))
+      && !aggregate.keys().stream().allMatch(estimator::isStoredColumn)
+      && estimator.estimateRowCount(aggregate.input()) >= MIN_VALUES_PER_RANGE * estimator.estimateRowCount(aggregate);
+}
+
+/** A percentile's state has all of its values, so it saves only the keys of their rows. */
   private boolean hasPartialStep(Aggregate aggregate, AggregateCall call) {
     if (call.distinct() || !call.isPercentileOfWords()) {
       return call.function().isDecomposable(call.argumentTypes(), call.distinct());

@@ -56,6 +56,11 @@ final class SingleVersionReader implements RangeReader {
     }
   }
 
+  @Override
+  public boolean needsNetwork(long startOffset, long endOffset) {
+    return ExternalFiles.S3_LOCATION.matcher(file.location()).matches();
+  }
+
   private boolean tryRead(long offset, int length, byte[] target) throws IOException {
     Version version;
     try {

@@ -196,9 +196,10 @@ final class ColumnImport {
       return Stream.ofNullable(column).map(group::getChunk);
     }
 
-    void open(RowGroup group) {
+    /** {@code input} reads the source's file. */
+    void open(RangeReader input, RowGroup group) {
       if (column != null) {
-        reader.openAs(file, group.getChunk(column), getDecodedType(column));
+        reader.openAs(input, group.getChunk(column), getDecodedType(column));
       }
     }
 

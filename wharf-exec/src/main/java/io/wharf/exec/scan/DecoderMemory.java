@@ -52,13 +52,20 @@ final class DecoderMemory {
 
   /** Waits for the memory to read {@code chunks} together. */
   Lease reserveChunks(List<ColumnChunk> chunks) {
+    return reserveChunks(chunks, 0);
+  }
+
+  /** Like {@link #reserveChunks(List)}, for a caller that also buffers {@code prefetchedBytes}. */
+  Lease reserveChunks(List<ColumnChunk> chunks, long prefetchedBytes) {
     long fetchedBytes = chunks.stream().mapToLong(chunk -> chunk.estimateFetchedBytes(1)).sum();
     if (fetchedBytes > MAX_FETCHED_BYTES) {
       throw createRefusal(fetchedBytes);
     }
     Lease lease =
         new Lease(
-            fetchedBytes + chunks.stream().mapToLong(ColumnChunk::estimateDecodedPageBytes).sum());
+            fetchedBytes
+                + prefetchedBytes
+                + chunks.stream().mapToLong(ColumnChunk::estimateDecodedPageBytes).sum());
     return lease.isNegligible() || lease.tryAcquire(/* hasTimedOut= */ false)
         ? lease
         : MorselScheduler.callBlocking(() -> awaitLease(lease));

@@ -31,6 +31,12 @@ public final class ParquetImportSource implements BatchSource {
 
   private static final long MIN_MORSEL_BYTES = 8L << 20;
 
+  /** A remote row group's chunks are fetched at once, as far as they fit into this many bytes. */
+  private static final long MAX_PREFETCHED_BYTES =
+      Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 64);
+
+  private static final int MAX_PREFETCH_COUNT = 64;
+
   /** One of {@code partCount} equal shares of a file's row groups. */
   private record Morsel(RangeReader file, int partIndex, int partCount) {}
 
@@ -108,18 +114,51 @@ public final class ParquetImportSource implements BatchSource {
                 Comparator.comparingLong(
                     chunks -> chunks.stream().mapToLong(ColumnChunk::getCompressedBytes).sum()))
             .orElse(List.of());
-    try (DecoderMemory.Lease lease = decoderMemory.reserveChunks(largest)) {
-      return readGroups(selected, sources, lease, sink);
+    long prefetchedBytes =
+        Math.min(
+            MAX_PREFETCHED_BYTES,
+            largest.stream()
+                .filter(chunk -> chunk.needsNetwork(morsel.file()))
+                .mapToLong(ColumnChunk::getCompressedBytes)
+                .sum());
+    try (DecoderMemory.Lease lease = decoderMemory.reserveChunks(largest, prefetchedBytes)) {
+      return readGroups(morsel.file(), selected, sources, lease, sink);
     }
   }
 
+  /**
+   * Each column would otherwise wait for several small requests, after those of the previous one.
+   */
+  private static void openGroup(
+      RangeReader file, RowGroup group, List<ColumnImport.Source> sources) {
+    List<ChunkPrefetch> prefetches = new ArrayList<>();
+    long freeBytes = MAX_PREFETCHED_BYTES;
+    for (ColumnImport.Source source : sources) {
+      ColumnChunk chunk = source.streamChunk(group).findFirst().orElse(null);
+      if (chunk != null
+          && group.getRowCount() > 0
+          && chunk.needsNetwork(file)
+          && chunk.getCompressedBytes() <= freeBytes
+          && prefetches.size() < MAX_PREFETCH_COUNT) {
+        freeBytes -= chunk.getCompressedBytes();
+        prefetches.add(
+            new ChunkPrefetch(file, chunk, 0, group.getRowCount(), /* fetchesChunk= */ false));
+        source.open(prefetches.getLast(), group);
+      } else {
+        source.open(file, group);
+      }
+    }
+    prefetches.forEach(ChunkPrefetch::awaitLocations);
+  }
+
   private boolean readGroups(
+      RangeReader file,
       List<RowGroup> groups,
       List<ColumnImport.Source> sources,
       DecoderMemory.Lease lease,
       BatchSink sink) {
     for (RowGroup group : groups) {
-      sources.forEach(source -> source.open(group));
+      openGroup(file, group, sources);
       int maxRowCount = group.computeSliceRowCount(Batch.MAX_STRING_BYTES, Batch.MAX_ROWS);
       for (int row = 0; row < group.getRowCount(); row += maxRowCount) {
         context.checkCanceled();

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,9 @@ final class DataFileEncoder implements AutoCloseable {
 
   /** The first bytes of the open file; null if all of it is in memory. */
   private @Nullable SpillFile spilledPrefix;
+
+  private long unencodedRowCount;
+  private LongConsumer encodingListener = _ -> {};
 
   private record OpenFile(ParquetWriter rows, KeyIndexWriter index) {}
 
@@ -80,6 +84,14 @@ final class DataFileEncoder implements AutoCloseable {
     this.context = context;
     this.indexedFields = table.indexFieldIds().stream().map(table::getField).toList();
     this.indexedColumnIndexes = indexedFields.stream().mapToInt(fields::indexOf).toArray();
+  }
+
+  /**
+   * Once {@code rowCount} rows are encoded, {@code listener} gets the bytes that are left to store.
+   */
+  void setEncodingListener(int rowCount, LongConsumer listener) {
+    unencodedRowCount = rowCount;
+    encodingListener = listener;
   }
 
   /** Appends {@code rowCount} rows. If they make one file, each part is encoded by its own job. */
@@ -201,6 +213,13 @@ final class DataFileEncoder implements AutoCloseable {
     String name = context.createName(table, ObjectNames.Kind.PARQUET);
     ParquetWriter.WrittenFile written = file.rows().finish();
     List<ByteBuffer> indexParts = file.index().finish();
+    unencodedRowCount -= written.rowCount();
+    if (unencodedRowCount == 0) {
+      encodingListener.accept(
+          written.byteSize()
+              + file.index().getRetainedBytes()
+              + indexParts.stream().mapToLong(ByteBuffer::remaining).sum());
+    }
     InlineContent inlineContent = null;
     if (written.rowCount() <= MAX_INLINE_ROW_COUNT
         && indexParts.isEmpty()

@@ -195,22 +195,24 @@ public final class DataFileWriter implements AutoCloseable {
   private void writeFile(PendingFile file, int coreCount) {
     int partCount =
         Math.max(1, Math.min(coreCount, file.rows().getRowCount() / MIN_PARALLEL_PART_ROWS));
-    memory.startWrite(file.bytes());
-    try (DataFileEncoder encoder =
-        new DataFileEncoder(
-            table,
-            fields,
-            file.partition(),
-            table.sortFieldIds(),
-            targetRowCount,
-            this::tryReserveInlineBytes,
-            context)) {
+    boolean isInOrder = file.rows().prepareWrite();
+    try (WriterMemory.Write write = memory.startWrite(file.bytes(), isInOrder);
+        DataFileEncoder encoder =
+            new DataFileEncoder(
+                table,
+                fields,
+                file.partition(),
+                table.sortFieldIds(),
+                targetRowCount,
+                this::tryReserveInlineBytes,
+                context)) {
       memory.reserveDescriptor(
           DESCRIPTOR_BYTES + (long) DESCRIPTOR_BYTES_PER_FIELD * fields.size());
+      if (isInOrder) {
+        encoder.setEncodingListener(file.rows().getRowCount(), write::retainOnly);
+      }
       int[] _ = file.rows().writeSorted(encoder, partCount);
       addFiles(encoder.finish().stream().map(FileCodec::compactFile).toList());
-    } finally {
-      memory.finishWrite(file.bytes());
     }
   }
 

@@ -1,6 +1,7 @@
 package io.wharf.exec.write;
 
 import io.wharf.exec.morsel.MorselScheduler;
+import io.wharf.exec.sort.RowComparator;
 import io.wharf.exec.sort.RowSorter;
 import io.wharf.exec.sort.SortColumn;
 import io.wharf.schema.Field;
@@ -81,6 +82,9 @@ final class RowBuffer {
   private int chunkRowCount;
   private long chunkBytes;
 
+  /** Whether {@link #prepareWrite} has found that the rows need no sort. */
+  private boolean isInOrder;
+
   RowBuffer(Layout layout) {
     this.layout = layout;
     this.stagedRows = new BatchBuilder(layout.types);
@@ -121,6 +125,36 @@ final class RowBuffer {
   }
 
   /**
+   * Ends the input, and returns whether the rows are in the layout's order. They are then freed as
+   * they are encoded, instead of all being decoded.
+   */
+  boolean prepareWrite() {
+    encodeStagedRows(new Producer(layout, Integer.MAX_VALUE));
+    chunks.sort(Comparator.comparingInt(Chunk::producerIndex));
+    isInOrder = isInOrder || layout.sortKeys.isEmpty() || areKeysAscending();
+    return isInOrder;
+  }
+
+  private boolean areKeysAscending() {
+    RowComparator comparator = new RowComparator(layout.sortKeys);
+    Batch previous = null;
+    for (Chunk chunk : chunks) {
+      MorselScheduler.yieldIfPreempted();
+      Batch keys = BatchCodec.decode(chunk.sortKeys());
+      if (previous != null && comparator.compare(previous, previous.rowCount() - 1, keys, 0) > 0) {
+        return false;
+      }
+      for (int row = 1; row < keys.rowCount(); row++) {
+        if (comparator.compare(keys, row - 1, keys, row) > 0) {
+          return false;
+        }
+      }
+      previous = keys.rowCount() > 0 ? keys : previous;
+    }
+    return true;
+  }
+
+  /**
    * Passes the rows to {@code encoder} in the layout's order, and discards them.
    *
    * @param minPartCount the row groups to encode in parallel, at least 1
@@ -128,9 +162,7 @@ final class RowBuffer {
    *     null if the order did not change
    */
   int @Nullable [] writeSorted(DataFileEncoder encoder, int minPartCount) {
-    encodeStagedRows(new Producer(layout, Integer.MAX_VALUE));
-    chunks.sort(Comparator.comparingInt(Chunk::producerIndex));
-    int[] order = computeOrder();
+    int[] order = prepareWrite() ? null : computeOrder();
     int partRowCount =
         Math.ceilDiv(
             chunkRowCount, Math.max(minPartCount, Math.ceilDiv(chunkRowCount, MAX_PART_ROWS)));
@@ -174,20 +206,10 @@ final class RowBuffer {
     return parts;
   }
 
-  /** Returns null if the rows are already in order. */
-  private int @Nullable [] computeOrder() {
-    if (layout.sortKeys.isEmpty() || chunkRowCount <= 1) {
-      return null;
-    }
+  private int[] computeOrder() {
     BatchBuilder keys = new BatchBuilder(layout.sortKeys.stream().map(SortColumn::type).toList());
     chunks.forEach(chunk -> keys.append(BatchCodec.decode(chunk.sortKeys())));
-    int[] order = RowSorter.sort(keys.getView(), layout.sortKeys);
-    for (int i = 0; i < order.length; i++) {
-      if (order[i] != i) {
-        return order;
-      }
-    }
-    return null;
+    return RowSorter.sort(keys.getView(), layout.sortKeys);
   }
 
   private static void drainChunks(List<Chunk> chunks, Consumer<Batch> consumer) {

@@ -20,19 +20,25 @@ final class WriterMemory implements AutoCloseable {
 
   private static final int WORKING_MEMORY_FACTOR = RowBuffer.WRITE_MEMORY_FACTOR - 1;
 
+  /** Rows that need no sort are freed as they are encoded, and need this fraction of their size. */
+  private static final int ORDERED_WORKING_MEMORY_RATIO = 2;
+
   private final long maxBufferedBytes;
   private final AtomicLong bufferedBytes = new AtomicLong();
   private final MemoryReservation reservation;
   private final MemoryReservation descriptors;
 
   @GuardedBy("this")
-  private long writingBytes;
+  private long workingBytes;
+
+  @GuardedBy("this")
+  private int runningWriteCount;
 
   @GuardedBy("this")
   private long descriptorBytes;
 
   @GuardedBy("this")
-  private long finishedWriteCount;
+  private long releaseCount;
 
   @GuardedBy("this")
   private boolean closed;
@@ -43,7 +49,7 @@ final class WriterMemory implements AutoCloseable {
     this.descriptors = pool.createReservation();
   }
 
-  /** Returns the bytes of all rows that are not stored yet, including those being written. */
+  /** Returns the bytes of all rows that are still buffered, including those being encoded. */
   long getBufferedBytes() {
     return bufferedBytes.get();
   }
@@ -65,10 +71,13 @@ final class WriterMemory implements AutoCloseable {
   }
 
   /** Waits for the working memory of a file, unless no other write could release any. */
-  void startWrite(long fileBytes) {
-    while (!tryStartWrite(fileBytes)) {
+  Write startWrite(long fileBytes, boolean isInOrder) {
+    long requiredBytes =
+        isInOrder ? fileBytes / ORDERED_WORKING_MEMORY_RATIO : WORKING_MEMORY_FACTOR * fileBytes;
+    while (!tryStartWrite(requiredBytes)) {
       boolean _ = awaitWrite();
     }
+    return new Write(fileBytes, requiredBytes);
   }
 
   /** Holds the descriptor of a written file until the task ends, or throws 53200. */
@@ -82,14 +91,16 @@ final class WriterMemory implements AutoCloseable {
     }
   }
 
-  synchronized void finishWrite(long fileBytes) {
-    bufferedBytes.addAndGet(-fileBytes);
-    writingBytes -= fileBytes;
-    finishedWriteCount++;
+  private synchronized void releaseMemory(
+      long rowBytes, long releasedWorkingBytes, int endedWriteCount) {
+    bufferedBytes.addAndGet(-rowBytes);
+    workingBytes -= releasedWorkingBytes;
+    runningWriteCount -= endedWriteCount;
+    releaseCount++;
     notifyAll();
   }
 
-  /** Waits until a write finishes, or returns false if there is none. */
+  /** Waits until a write releases memory, or returns false if there is none. */
   boolean awaitWrite() {
     return MorselScheduler.callBlocking(this::waitForNotification);
   }
@@ -101,26 +112,27 @@ final class WriterMemory implements AutoCloseable {
     descriptors.close();
   }
 
-  private synchronized boolean tryStartWrite(long fileBytes) {
-    if (!tryResize(fileBytes) && writingBytes > 0) {
+  private synchronized boolean tryStartWrite(long requiredBytes) {
+    if (!tryResize(requiredBytes) && runningWriteCount > 0) {
       return false;
     }
-    writingBytes += fileBytes;
+    workingBytes += requiredBytes;
+    runningWriteCount++;
     return true;
   }
 
-  private synchronized boolean tryResize(long newFileBytes) {
-    long bytes = bufferedBytes.get() + WORKING_MEMORY_FACTOR * (writingBytes + newFileBytes);
+  private synchronized boolean tryResize(long addedBytes) {
+    long bytes = bufferedBytes.get() + workingBytes + addedBytes;
     return closed || reservation.tryResize(Math.max(0, bytes - UNRESERVED_BYTES));
   }
 
   private synchronized boolean waitForNotification() {
-    if (writingBytes == 0) {
+    if (runningWriteCount == 0) {
       return false;
     }
-    long initialCount = finishedWriteCount;
+    long initialCount = releaseCount;
     try {
-      while (finishedWriteCount == initialCount) {
+      while (releaseCount == initialCount) {
         wait();
       }
     } catch (InterruptedException e) {
@@ -128,5 +140,28 @@ final class WriterMemory implements AutoCloseable {
       throw WharfException.from(e);
     }
     return true;
+  }
+
+  /** The memory of one file, from the start of its encoding until it is stored. Not thread-safe. */
+  final class Write implements AutoCloseable {
+    private long rowBytes;
+    private long ownWorkingBytes;
+
+    private Write(long rowBytes, long workingBytes) {
+      this.rowBytes = rowBytes;
+      this.ownWorkingBytes = workingBytes;
+    }
+
+    /** Records that the rows are gone, so that others are read while the file is stored. */
+    void retainOnly(long encodedBytes) {
+      releaseMemory(rowBytes, ownWorkingBytes - encodedBytes, 0);
+      rowBytes = 0;
+      ownWorkingBytes = encodedBytes;
+    }
+
+    @Override
+    public void close() {
+      releaseMemory(rowBytes, ownWorkingBytes, 1);
+    }
   }
 }

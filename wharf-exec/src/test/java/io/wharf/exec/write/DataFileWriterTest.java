@@ -5,13 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wharf.error.SqlState;
+import io.wharf.exec.scan.ParquetImportSource;
 import io.wharf.exec.scan.TestWarehouse;
 import io.wharf.schema.Field;
 import io.wharf.storage.ObjectNames;
+import io.wharf.storage.RangeReader;
 import io.wharf.storage.file.DataFile;
 import io.wharf.storage.index.KeyIndexWriter;
+import io.wharf.storage.parquet.ParquetFooter;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
+import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSink;
 import io.wharf.vector.Hashing;
 import java.io.IOException;
@@ -21,11 +25,14 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.roaringbitmap.RoaringBitmap;
 
 final class DataFileWriterTest {
@@ -159,5 +166,65 @@ final class DataFileWriterTest {
             () -> warehouse.writeRows(List.of(List.of(Value.of(1)), List.of(Value.NULL))))
         .hasFieldOrPropertyWithValue("sqlState", SqlState.NOT_NULL_VIOLATION)
         .hasMessageContaining("\"id\"");
+  }
+
+  /** Row 0 is no inversion. The others are within a batch, and at the start of one. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 777, Batch.MAX_ROWS, 2 * Batch.MAX_ROWS})
+  void sortsRowsWithOneInversion(int invertedRow) {
+    List<List<Value>> rows =
+        IntStream.range(0, 3 * Batch.MAX_ROWS)
+            .mapToObj(
+                row ->
+                    List.<Value>of(
+                        Value.of(1),
+                        Value.of(row < invertedRow ? row + 1_000_000 : row),
+                        Value.of("text")))
+            .toList();
+
+    assertThat(writeAndVerify(createWarehouse(1_000_000, 1L << 32), List.of(rows))).hasSize(1);
+  }
+
+  @Test
+  void importsRemoteFileWithFewRequestsForEachColumn() {
+    TestWarehouse warehouse = createWarehouse(1_000_000, 1L << 32);
+    DataFile file = warehouse.writeRows(createRows(0, 200_000, _ -> 1)).getFirst();
+    RangeReader stored = RangeReader.of(warehouse.store, file.objectName(), file.byteSize());
+    AtomicInteger requestCount = new AtomicInteger();
+    RangeReader remote =
+        new RangeReader() {
+          @Override
+          public String getName() {
+            return stored.getName();
+          }
+
+          @Override
+          public long getSize() {
+            return stored.getSize();
+          }
+
+          @Override
+          public boolean needsNetwork(long startOffset, long endOffset) {
+            return true;
+          }
+
+          @Override
+          public void read(long offset, int length, byte[] target) throws IOException {
+            requestCount.incrementAndGet();
+            stored.read(offset, length, target);
+          }
+        };
+
+    List<List<Value>> rows =
+        TestWarehouse.readRows(
+            new ParquetImportSource(List.of(remote), _ -> "", FIELDS, warehouse));
+
+    assertThat(rows)
+        .isEqualTo(
+            warehouse.readFile(TestWarehouse.commitFile(file, 0, new RoaringBitmap()), FIELDS));
+    // Two reads of the footer, and each chunk's offset index, dictionary and pages.
+    assertThat(requestCount.get())
+        .isLessThanOrEqualTo(
+            2 + 3 * FIELDS.size() * ParquetFooter.read(stored).getRowGroups().size());
   }
 }

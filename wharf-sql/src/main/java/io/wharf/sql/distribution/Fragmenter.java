@@ -54,7 +54,7 @@ final class Fragmenter {
   private static final int GROUPS_PER_SKETCH = 100;
 
   private static final int MIN_VALUES_PER_PERCENTILE_STATE = 256;
-private static final int MIN_VALUES_PER_RANGE = 32;
+  private static final int MIN_VALUES_PER_RANGE = 32;
 
   private static final double MIN_SHUFFLED_GROUPS_PER_WORKER = 48;
   private static final double MAX_SPARSE_SKETCH_VALUE_COUNT = 256;
@@ -180,7 +180,8 @@ private static final int MIN_VALUES_PER_RANGE = 32;
           .append(counts.total());
     }
     boolean isIrreducible = hasIrreducibleStates(aggregate);
-if ((isIrreducible && !hasPercentilesOfRanges(aggregate)) || !aggregate.calls().stream().allMatch(call -> hasPartialStep(aggregate, call))) {
+    if ((isIrreducible && !hasPercentilesOfRanges(aggregate))
+        || !aggregate.calls().stream().allMatch(call -> hasPartialStep(aggregate, call))) {
       return groupRows(inputs, keys).append(aggregate);
     }
     boolean gathers = !isIrreducible && gathersStates(aggregate);
@@ -228,17 +229,20 @@ if ((isIrreducible && !hasPercentilesOfRanges(aggregate)) || !aggregate.calls().
   }
 
   /**
- * Returns whether the only calls that keep values are percentiles, grouped by a computed key. That
- * is usually a range of time, whose rows are adjacent, so few drivers share each group.
- */
-private boolean hasPercentilesOfRanges(Aggregate aggregate) {
-  CardinalityEstimator estimator = context.getEstimator();
-  return aggregate.calls().stream().allMatch(call -> !call.keepsValues() || (call.isPercentileOfWords() && !call.distinct()))
-      && !aggregate.keys().stream().allMatch(estimator::isStoredColumn)
-      && estimator.estimateRowCount(aggregate.input()) >= MIN_VALUES_PER_RANGE * estimator.estimateRowCount(aggregate);
-}
+   * Returns whether the only calls that keep values are percentiles, grouped by a computed key.
+   * That is usually a range of time, whose rows are adjacent, so few drivers share each group.
+   */
+  private boolean hasPercentilesOfRanges(Aggregate aggregate) {
+    CardinalityEstimator estimator = context.getEstimator();
+    return aggregate.calls().stream()
+            .allMatch(
+                call -> !call.keepsValues() || (call.isPercentileOfWords() && !call.distinct()))
+        && !aggregate.keys().stream().allMatch(estimator::isStoredColumn)
+        && estimator.estimateRowCount(aggregate.input())
+            >= MIN_VALUES_PER_RANGE * estimator.estimateRowCount(aggregate);
+  }
 
-/** A percentile's state has all of its values, so it saves only the keys of their rows. */
+  /** A percentile's state has all of its values, so it saves only the keys of their rows. */
   private boolean hasPartialStep(Aggregate aggregate, AggregateCall call) {
     if (call.distinct() || !call.isPercentileOfWords()) {
       return call.function().isDecomposable(call.argumentTypes(), call.distinct());

@@ -95,17 +95,21 @@ class PlannerTest {
   }
 
   @Test
-void shufflesStatesOfPercentilesOnlyByComputedKey() {
-  String template = "SELECT %s, percentile_cont('0.5') WITHIN GROUP (ORDER BY charge) FROM shipments WHERE customer_id IN (%s) GROUP BY 1";
-  String customers = IntStream.range(0, 400).mapToObj(String::valueOf).collect(Collectors.joining(", "));
+  void shufflesStatesOfPercentilesOnlyByComputedKey() {
+    String template =
+        "SELECT %s, percentile_cont('0.5') WITHIN GROUP (ORDER BY charge) FROM shipments WHERE customer_id IN (%s) GROUP BY 1";
+    String customers =
+        IntStream.range(0, 400).mapToObj(String::valueOf).collect(Collectors.joining(", "));
 
-  assertThat(explain(template.formatted("hub_id / 2", customers)))
-      .anyMatch(line -> line.startsWith("Aggregate [partial]"))
-      .anyMatch(line -> line.contains("[hash by"));
-  assertThat(explain(template.formatted("hub_id", customers))).noneMatch(line -> line.startsWith("Aggregate [partial]"));
-}
+    assertThat(explain(template.formatted("hub_id / 2", customers)))
+        .anyMatch(line -> line.startsWith("Aggregate [partial]"))
+        .anyMatch(line -> line.contains("[hash by"));
+    assertThat(explain(template.formatted("hub_id", customers)))
+        .noneMatch(line -> line.startsWith("Aggregate [partial]"));
+  }
 
-@Test void aggregatesBelowOuterJoinButNotBelowLookup() {
+  @Test
+  void aggregatesBelowOuterJoinButNotBelowLookup() {
     String template =
         "SELECT region, count(id) FROM hubs %s JOIN shipments USING (hub_id) GROUP BY 1";
     assertThat(explain(template.formatted("LEFT")))

@@ -1,5 +1,7 @@
 package io.wharf.table.backup;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.ArrayList;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.storage.ObjectNames;
@@ -32,41 +34,77 @@ import org.jspecify.annotations.Nullable;
 public final class Backup {
   private static final int MAX_ROUND_COUNT = 50;
 
+  /**
+   * How a run treats its target.
+   *
+   * @param replacesBackup whether the target may hold a complete backup of the same warehouse
+   * @param sampleBytes how much of the objects that the target already has is read and verified
+   * @param shardCount if above 1, the run copies only the objects of {@code shardIndex}, and leaves
+   *     the backup to be completed by a run without shards
+   */
+  public record Options(boolean replacesBackup, long sampleBytes, int shardIndex, int shardCount) {
+    public static final long DEFAULT_SAMPLE_BYTES = 1L << 30;
+
+    public Options {
+      if (shardIndex < 0 || shardIndex >= shardCount) {
+        throw WharfException.format(SqlState.INVALID_PARAMETER_VALUE, "shard %d of %d does not exist: --shard-index must be at least 0, and below --shard-count", shardIndex, shardCount);
+      }
+    }
+
+    boolean includesObject(String name) {
+      return Math.floorMod(name.hashCode(), shardCount) == shardIndex;
+    }
+  }
+
   private Backup() {}
 
+  /** Creates or resumes a backup with the default sample, and without shards. */
+  public static CopyReport run(ObjectStore source, ObjectStore target, boolean replacesBackup) throws IOException {
+    return run(source, target, new Options(replacesBackup, Options.DEFAULT_SAMPLE_BYTES, 0, 1));
+  }
+
   /**
-   * Creates or resumes a backup.
+   * Creates or resumes a backup, or one shard of it.
    *
    * @param source also reads adopted files
-   * @param replacesBackup whether {@code target} may hold a complete backup of the same warehouse
    */
-  public static CopyReport run(ObjectStore source, ObjectStore target, boolean replacesBackup)
-      throws IOException {
+  public static CopyReport run(ObjectStore source, ObjectStore target, Options options) throws IOException {
     StoreContent content = StoreContent.identify(source);
     if (content != StoreContent.WAREHOUSE) {
       throw content.createError("the store", "a warehouse");
     }
-    CommitLog log = StoreContent.openCompleteLog(source);
+    CommitLog log = StoreContent.openLog(source);
     StoreContent.claim(target, Envelope.BACKUP_MARKER, log.getLatest().getWarehouseId());
-    Set<String> storedNames = ObjectPass.listTableObjects(target);
-    requireReplaceable(StoreContent.findBackupSnapshot(target), log.readToTail(), replacesBackup);
+    Map<String, Long> storedSizes = KeptObjects.listSizes(target);
+    Set<String> storedNames = ConcurrentHashMap.newKeySet();
+    storedNames.addAll(storedSizes.keySet());
+    requireReplaceable(StoreContent.findBackupSnapshot(target), log.readToTail(), options.replacesBackup());
     ObjectPass pass = new ObjectPass(source);
     Set<Corruption> previousCorruptions = Set.of();
-    // An object that is damaged in the target is copied again.
-    new ObjectPass(target)
-        .checkObjects(
-            ReachableObjects.of(PortableSnapshots.detach(log.getLatest(), new HashMap<>())),
-            storedNames::contains)
-        .forEach(corruption -> storedNames.remove(corruption.objectName()));
+    List<String> warnings = new ArrayList<>();
     for (int round = 1; ; round++) {
       Map<String, String> sourceNames = new HashMap<>();
       Snapshot snapshot = PortableSnapshots.detach(log.readToTail(), sourceNames);
       ReachableObjects objects = ReachableObjects.of(snapshot);
+      objects.getNames().removeIf(name -> !options.includesObject(name));
+      if (round == 1) {
+        storedSizes.keySet().retainAll(objects.getNames());
+        Set<String> verifiedNames = KeptObjects.selectForVerification(source, objects, storedSizes, options.sampleBytes());
+        for (Corruption corruption : new ObjectPass(target).checkObjects(objects, verifiedNames::contains)) {
+          storedNames.remove(corruption.objectName());
+        }
+        long damagedCount = verifiedNames.stream().filter(name -> !storedNames.contains(name)).count();
+        if (damagedCount > 0 && verifiedNames.size() < storedSizes.size()) {
+          warnings.add("%d objects of the backup were damaged and have been copied again, but only %d of %d were read: run it again with --verify-all".formatted(damagedCount, verifiedNames.size(), storedSizes.size()));
+        }
+      }
       List<Corruption> corruptions = pass.copyObjects(objects, sourceNames, target, storedNames);
       if (corruptions.isEmpty()) {
-        storedNames.removeAll(objects.getNames());
-        completeBackup(source, target, snapshot, storedNames);
-        return new CopyReport(snapshot, objects.getNames().size(), pass.getByteCount(), List.of());
+        if (options.shardCount() == 1) {
+          storedNames.removeAll(objects.getNames());
+          completeBackup(source, target, snapshot, storedNames);
+        }
+        return new CopyReport(snapshot, objects.getNames().size(), pass.getByteCount(), warnings);
       }
       // An object that fails again in a later snapshot was not collected.
       if (round == MAX_ROUND_COUNT

@@ -81,7 +81,7 @@ final class LaterErasures {
     StoreContent content = StoreContent.identify(source);
     sourceLog =
         switch (content) {
-          case WAREHOUSE -> StoreContent.openCompleteLog(source);
+          case WAREHOUSE -> StoreContent.openLog(source);
           case BACKUP -> null;
           case NOTHING, UNFINISHED_RESTORE ->
               throw content.createError("--erasures-from", "a warehouse or a backup");

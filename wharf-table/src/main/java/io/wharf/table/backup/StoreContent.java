@@ -121,23 +121,9 @@ enum StoreContent {
     return bytes != null && Envelope.ENTRY.hasMagic(bytes) && Envelope.getVersion(bytes) == 1;
   }
 
-  /** Opens the log of a store that has one. */
+  /** Opens the log of a store that has one; XX001 if a lost entry hides later ones. */
   static CommitLog openLog(ObjectStore store) throws IOException {
     return CommitLog.open(createEnvironment(store), CommitLog.DEFAULT_HISTORY_BYTES);
-  }
-
-  /** Like {@link #openLog}, but throws if a lost entry hides later ones. */
-  static CommitLog openCompleteLog(ObjectStore store) throws IOException {
-    List<Long> listedSequences = LogAudit.listSlots(store);
-    CommitLog log = openLog(store);
-    long nextSequence = log.getLatest().getSequence() + 1;
-    if (listedSequences.getLast() >= nextSequence) {
-      throw WharfException.format(
-          SqlState.DATA_CORRUPTED,
-          "object \"%s\" is missing, but the log continues after it",
-          SlotNames.of(log.getLatest()).getName(nextSequence));
-    }
-    return log;
   }
 
   static Environment createEnvironment(ObjectStore store) {

@@ -72,12 +72,6 @@ public final class LogAudit {
     return List.copyOf(audit.corruptions);
   }
 
-  /** Returns the sequences of the stored slots of a store's warehouse, in order. */
-  public static List<Long> listSlots(ObjectStore store) throws IOException {
-    List<SlotNames.ParsedName> slots = listAllSlots(store);
-    return selectSequences(slots, findNames(store, slots).warehouseId());
-  }
-
   private static List<SlotNames.ParsedName> listAllSlots(ObjectStore store) throws IOException {
     return store.list(SlotNames.PREFIX).stream()
         .map(object -> SlotNames.parse(object.name()))

@@ -1,5 +1,9 @@
 package io.wharf.tests.guarantees;
 
+import org.jspecify.annotations.Nullable;
+import io.wharf.table.log.LogStore;
+import io.wharf.table.backup.CopyReport;
+import java.util.concurrent.ConcurrentHashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -299,6 +303,68 @@ class BackupTest {
     Backup.run(source, backup, true);
 
     assertThat(Verifier.verify(backup, true).corruptions()).isEmpty();
+  }
+
+  @Test
+  void updateWithoutSampleReadsOnlyNewObjectsAndThoseOfAWrongSize() throws IOException {
+    client.execute("CREATE TABLE names WITH (auto_compaction = false, partitioning = 'part') AS SELECT i, i % 20 AS part FROM generate_series(1, 100) g(i)");
+    Backup.run(source, backup, false);
+    List<String> keptNames = listNames(backup, "data/");
+    List<String> truncatedNames = Stream.of(".parquet", ".index").map(suffix -> keptNames.stream().filter(name -> name.endsWith(suffix)).findFirst().orElseThrow()).toList();
+    for (String name : truncatedNames) {
+      backup.put(name, List.of(ByteBuffer.allocate(9)));
+    }
+    client.execute("INSERT INTO names VALUES (0, 0)");
+    Set<String> readNames = ConcurrentHashMap.newKeySet();
+
+    CopyReport report = Backup.run(recordReads(source, readNames), recordReads(backup, readNames), new Backup.Options(true, 0, 0, 1));
+
+    readNames.retainAll(keptNames);
+    assertThat(readNames).containsExactlyInAnyOrderElementsOf(truncatedNames);
+    assertThat(report.warnings()).singleElement().asString().contains("--verify-all");
+    assertThat(Verifier.verify(backup, true).corruptions()).isEmpty();
+  }
+
+  @Test
+  void shardsCopyEachObjectOnceAndLeaveThePreviousSnapshotUntilTheLastRun() throws IOException {
+    client.execute("DROP TABLE shipments");
+    long previousVersion = Backup.run(source, backup, false).snapshot().getSequence();
+    client.execute("CREATE TABLE names WITH (auto_compaction = false, partitioning = 'part') AS SELECT i, i % 50 AS part FROM generate_series(1, 100) g(i)");
+    long copiedBytes = 0;
+
+    for (int index = 0; index < 3; index++) {
+      CopyReport report = Backup.run(source, backup, new Backup.Options(true, 0, index, 3));
+      assertThat(report.objectCount()).isBetween(1, 49);
+      copiedBytes += report.copiedBytes();
+    }
+
+    assertThat(listNames(backup, "backup/")).containsExactly("backup/" + LogStore.pad(previousVersion));
+    assertThat(backup.list("data/").stream().mapToLong(ObjectStore.ObjectInfo::size).sum()).isEqualTo(copiedBytes);
+    assertThat(Backup.run(source, backup, true).copiedBytes()).isZero();
+    assertThat(Verifier.verify(backup, true).objectCount()).isEqualTo(50);
+    assertThatThrownBy(() -> new Backup.Options(true, 0, 3, 3)).hasMessageContaining("--shard-count");
+  }
+
+  private static ObjectStore recordReads(ObjectStore store, Set<String> names) {
+    return new ForwardingObjectStore(store) {
+      @Override
+      public byte @Nullable [] get(String name) throws IOException {
+        names.add(name);
+        return super.get(name);
+      }
+
+      @Override
+      public byte[] getRange(String name, long offset, int length) throws IOException {
+        names.add(name);
+        return super.getRange(name, offset, length);
+      }
+
+      @Override
+      public void readRange(String name, long offset, int length, byte[] target) throws IOException {
+        names.add(name);
+        super.readRange(name, offset, length, target);
+      }
+    };
   }
 
   @Test

@@ -33,14 +33,20 @@ import org.jspecify.annotations.Nullable;
  */
 public record FileGroup(
     TableState table, List<FileVersion> files, @Nullable Long previousFileId, boolean isLast) {
-  private static final long MEAN_BYTES = 2 << 20;
+  private static final long MEAN_BYTES = 4 << 20;
+
+  /** Compaction removes files at random positions, and each removal rewrites a whole group. */
+  private static final long MAX_MEAN_FILE_COUNT = 512;
 
   /** Returns the groups of all files of {@code table}. */
   public static List<FileGroup> divideTable(TableState table) {
     List<FileVersion> files = new ArrayList<>(table.getFiles());
     files.sort(Comparator.comparingLong(FileVersion::firstRowId));
     // The power of two keeps the groups through most changes of the columns.
-    long fileBytes = Long.highestOneBit(HeapSizes.estimateNewDescriptor(table.definition)) / 2;
+    long fileBytes =
+        Math.max(
+            MEAN_BYTES / MAX_MEAN_FILE_COUNT,
+            Long.highestOneBit(HeapSizes.estimateNewDescriptor(table.definition)) / 2);
     long meanBytes = Math.max(1, FastPath.CHECKPOINT_PART.scaleLimit(MEAN_BYTES));
     List<FileGroup> groups = new ArrayList<>();
     for (int start = 0, end = 1; end <= files.size(); end++) {

@@ -2,9 +2,11 @@ package io.wharf.table;
 
 import io.wharf.schema.TableDefinition;
 import io.wharf.statistics.ColumnStatistics;
+import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.DeletionVector;
 import io.wharf.storage.file.FileVersion;
 import io.wharf.table.format.FileCodec;
+import io.wharf.table.format.PackedStatistics;
 import io.wharf.table.format.Stored;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -15,9 +17,14 @@ public final class RestoredFiles {
   final List<FileVersion> versions;
   final long[] firstDeleteMillis;
   final List<ColumnStatistics> statistics;
+  final List<Long> untrustedFileIds;
 
   private RestoredFiles(
-      List<FileVersion> versions, long[] firstDeleteMillis, List<ColumnStatistics> statistics) {
+      List<FileVersion> versions,
+      long[] firstDeleteMillis,
+      List<ColumnStatistics> statistics,
+      List<Long> untrustedFileIds) {
+    this.untrustedFileIds = untrustedFileIds;
     this.versions = versions;
     this.firstDeleteMillis = firstDeleteMillis;
     this.statistics = statistics;
@@ -65,15 +72,24 @@ public final class RestoredFiles {
       List<Stored.Checkpoint.File> descriptors,
       List<Stored.Checkpoint.File> positions,
       @Nullable List<ColumnStatistics> statistics) {
-    IntStream indexes = IntStream.range(0, descriptors.size());
     List<FileVersion> versions =
-        (descriptors.size() >= TableEditor.MIN_PARALLEL_FILE_COUNT ? indexes.parallel() : indexes)
+        streamIndexes(descriptors)
             .mapToObj(index -> decodeVersion(descriptors.get(index), positions.get(index)))
             .toList();
     return new RestoredFiles(
         versions,
         positions.stream().mapToLong(Stored.Checkpoint.File::getFirstDeleteMillis).toArray(),
-        statistics == null ? TableEditor.sumStatistics(table, versions) : statistics);
+        statistics == null ? TableEditor.sumStatistics(table, versions) : statistics,
+        streamIndexes(versions)
+            .mapToObj(index -> versions.get(index).file())
+            .filter(file -> !PackedStatistics.isTrusted(file, table))
+            .map(DataFile::id)
+            .toList());
+  }
+
+  private static IntStream streamIndexes(List<?> files) {
+    IntStream indexes = IntStream.range(0, files.size());
+    return files.size() >= TableEditor.MIN_PARALLEL_FILE_COUNT ? indexes.parallel() : indexes;
   }
 
   private static FileVersion decodeVersion(

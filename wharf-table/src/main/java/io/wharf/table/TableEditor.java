@@ -10,6 +10,7 @@ import io.wharf.storage.file.DeletionVector;
 import io.wharf.storage.file.FileVersion;
 import io.wharf.storage.index.SpanningIndex;
 import io.wharf.table.format.FileCodec;
+import io.wharf.table.format.PackedStatistics;
 import io.wharf.table.model.Change;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
@@ -92,7 +93,7 @@ final class TableEditor {
     for (DataFile file : verification.files()) {
       if (files.replaceDescriptor(FileCodec.compactFile(file))) {
         boolean _ = mergeStatistics(file.statistics(), true);
-        files.setTrusted(file.id(), file.isTrusted(definition));
+        files.setTrusted(file.id(), PackedStatistics.isTrusted(file, definition));
       }
     }
     return build();
@@ -124,9 +125,8 @@ final class TableEditor {
     long[] firstDeleteMillis =
         groups.stream().flatMapToLong(group -> Arrays.stream(group.firstDeleteMillis)).toArray();
     files.restoreFiles(versions, index -> firstDeleteMillis[index]);
-    for (FileVersion version : versions) {
-      files.setTrusted(version.file().id(), version.file().isTrusted(definition));
-    }
+    groups.forEach(
+        group -> group.untrustedFileIds.forEach(fileId -> files.setTrusted(fileId, false)));
   }
 
   /** Follows the calls that restore the files, which have no sketches. */
@@ -199,7 +199,7 @@ final class TableEditor {
             version.deleted(),
             version.committed()),
         firstDeleteMillis);
-    files.setTrusted(file.id(), file.isTrusted(definition));
+    files.setTrusted(file.id(), PackedStatistics.isTrusted(file, definition));
   }
 
   private DataFile mark(long fileId, DeletionVector positionDeletes) {

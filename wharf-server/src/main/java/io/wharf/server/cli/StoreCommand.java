@@ -223,24 +223,44 @@ abstract class StoreCommand implements Callable<Integer> {
         description = "Replaces a complete backup of this warehouse, and copies only what changed.")
     boolean replacesBackup;
 
-    @Option(names = "--verify-all", description = "Reads every object that the backup already has. Default: 1 GiB of them, and those of a wrong size.")
+    @Option(
+        names = "--verify-all",
+        description =
+            "Reads every object that the backup already has. Default: 1 GiB of them, and those of a wrong size.")
     boolean verifiesAll;
 
-    @Option(names = "--shard-count", paramLabel = "COUNT", description = "Divides the copying among this many runs, after which one without shards completes the backup.")
+    @Option(
+        names = "--shard-count",
+        paramLabel = "COUNT",
+        description =
+            "Divides the copying among this many runs, after which one without shards completes the backup.")
     int shardCount = 1;
 
-    @Option(names = "--shard-index", paramLabel = "INDEX", description = "This run's shard, from 0. Default: 0.")
+    @Option(
+        names = "--shard-index",
+        paramLabel = "INDEX",
+        description = "This run's shard, from 0. Default: 0.")
     int shardIndex;
 
     @Mixin BackupServiceOptions backupOptions = new BackupServiceOptions();
 
     @Override
     public Integer call() throws IOException {
-      Backup.Options options = new Backup.Options(replacesBackup, verifiesAll ? Long.MAX_VALUE : Backup.Options.DEFAULT_SAMPLE_BYTES, shardIndex, shardCount);
+      Backup.Options options =
+          new Backup.Options(
+              replacesBackup,
+              verifiesAll ? Long.MAX_VALUE : Backup.Options.DEFAULT_SAMPLE_BYTES,
+              shardIndex,
+              shardCount);
       try (ExternalFiles externalFiles = new ExternalFiles(s3Options.toS3Options());
           ObjectStore store = openWarehouse(externalFiles);
           ObjectStore backup = ObjectStores.open(backupUri, backupOptions.toS3Options(s3Options))) {
-        return printReport(shardCount == 1 ? "backed up" : "copied shard %d of %d, and left the backup to be completed, at".formatted(shardIndex, shardCount), Backup.run(store, backup, options));
+        return printReport(
+            shardCount == 1
+                ? "backed up"
+                : "copied shard %d of %d, and left the backup to be completed, at"
+                    .formatted(shardIndex, shardCount),
+            Backup.run(store, backup, options));
       }
     }
   }

@@ -18,6 +18,8 @@ import io.wharf.vector.DecimalWidths;
 import io.wharf.vector.Ordering;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -129,11 +131,17 @@ public record DataFile(
    * rewrite of a file with wrong statistics can produce the latter.
    */
   public boolean isTrusted(TableDefinition table) {
+    return isTrusted(table, _ -> statistics);
+  }
+
+  /** {@code selector} returns the statistics of at least the fields whose ids pass its argument. */
+  public boolean isTrusted(
+      TableDefinition table, Function<IntPredicate, List<ColumnStatistics>> selector) {
     if (adoption != null || partitionValues.isEmpty()) {
       return hasTrustedStatistics();
     }
     List<PartitionField> spec = table.partitionSpecs().getSpec(partitionSpecId);
-    for (ColumnStatistics column : statistics) {
+    for (ColumnStatistics column : selector.apply(fieldId -> hasPartitionField(spec, fieldId))) {
       for (int index = 0; index < spec.size(); index++) {
         PartitionField partition = spec.get(index);
         if (partition.fieldId() == column.fieldId()
@@ -148,6 +156,15 @@ public record DataFile(
       }
     }
     return true;
+  }
+
+  private static boolean hasPartitionField(List<PartitionField> spec, int fieldId) {
+    for (PartitionField partition : spec) {
+      if (partition.fieldId() == fieldId) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean contradictsPartition(

@@ -1,7 +1,5 @@
 package io.wharf.table.backup;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.ArrayList;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.storage.ObjectNames;
@@ -17,10 +15,12 @@ import io.wharf.table.log.SlotNames;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +47,11 @@ public final class Backup {
 
     public Options {
       if (shardIndex < 0 || shardIndex >= shardCount) {
-        throw WharfException.format(SqlState.INVALID_PARAMETER_VALUE, "shard %d of %d does not exist: --shard-index must be at least 0, and below --shard-count", shardIndex, shardCount);
+        throw WharfException.format(
+            SqlState.INVALID_PARAMETER_VALUE,
+            "shard %d of %d does not exist: --shard-index must be at least 0, and below --shard-count",
+            shardIndex,
+            shardCount);
       }
     }
 
@@ -59,7 +63,8 @@ public final class Backup {
   private Backup() {}
 
   /** Creates or resumes a backup with the default sample, and without shards. */
-  public static CopyReport run(ObjectStore source, ObjectStore target, boolean replacesBackup) throws IOException {
+  public static CopyReport run(ObjectStore source, ObjectStore target, boolean replacesBackup)
+      throws IOException {
     return run(source, target, new Options(replacesBackup, Options.DEFAULT_SAMPLE_BYTES, 0, 1));
   }
 
@@ -68,7 +73,8 @@ public final class Backup {
    *
    * @param source also reads adopted files
    */
-  public static CopyReport run(ObjectStore source, ObjectStore target, Options options) throws IOException {
+  public static CopyReport run(ObjectStore source, ObjectStore target, Options options)
+      throws IOException {
     StoreContent content = StoreContent.identify(source);
     if (content != StoreContent.WAREHOUSE) {
       throw content.createError("the store", "a warehouse");
@@ -78,7 +84,8 @@ public final class Backup {
     Map<String, Long> storedSizes = KeptObjects.listSizes(target);
     Set<String> storedNames = ConcurrentHashMap.newKeySet();
     storedNames.addAll(storedSizes.keySet());
-    requireReplaceable(StoreContent.findBackupSnapshot(target), log.readToTail(), options.replacesBackup());
+    requireReplaceable(
+        StoreContent.findBackupSnapshot(target), log.readToTail(), options.replacesBackup());
     ObjectPass pass = new ObjectPass(source);
     Set<Corruption> previousCorruptions = Set.of();
     List<String> warnings = new ArrayList<>();
@@ -89,13 +96,18 @@ public final class Backup {
       objects.getNames().removeIf(name -> !options.includesObject(name));
       if (round == 1) {
         storedSizes.keySet().retainAll(objects.getNames());
-        Set<String> verifiedNames = KeptObjects.selectForVerification(source, objects, storedSizes, options.sampleBytes());
-        for (Corruption corruption : new ObjectPass(target).checkObjects(objects, verifiedNames::contains)) {
+        Set<String> verifiedNames =
+            KeptObjects.selectForVerification(source, objects, storedSizes, options.sampleBytes());
+        for (Corruption corruption :
+            new ObjectPass(target).checkObjects(objects, verifiedNames::contains)) {
           storedNames.remove(corruption.objectName());
         }
-        long damagedCount = verifiedNames.stream().filter(name -> !storedNames.contains(name)).count();
+        long damagedCount =
+            verifiedNames.stream().filter(name -> !storedNames.contains(name)).count();
         if (damagedCount > 0 && verifiedNames.size() < storedSizes.size()) {
-          warnings.add("%d objects of the backup were damaged and have been copied again, but only %d of %d were read: run it again with --verify-all".formatted(damagedCount, verifiedNames.size(), storedSizes.size()));
+          warnings.add(
+              "%d objects of the backup were damaged and have been copied again, but only %d of %d were read: run it again with --verify-all"
+                  .formatted(damagedCount, verifiedNames.size(), storedSizes.size()));
         }
       }
       List<Corruption> corruptions = pass.copyObjects(objects, sourceNames, target, storedNames);

@@ -46,7 +46,8 @@ final class KeptObjects {
     long sampledBytes = 0;
     for (Map.Entry<String, Long> kept : entries) {
       DataFile file = objects.findDataFile(kept.getKey());
-      long expectedSize = file == null ? sourceSizes.getOrDefault(kept.getKey(), -1L) : file.byteSize();
+      long expectedSize =
+          file == null ? sourceSizes.getOrDefault(kept.getKey(), -1L) : file.byteSize();
       if (kept.getValue() != expectedSize) {
         names.add(kept.getKey());
       } else if (sampledBytes < sampleBytes) {

@@ -12,7 +12,6 @@ import io.wharf.table.format.ValueCodec;
 import io.wharf.table.log.CheckpointParts;
 import io.wharf.table.log.CommitLog;
 import io.wharf.table.log.Corruption;
-import io.wharf.table.log.LogAudit;
 import io.wharf.table.log.SlotNames;
 import java.io.IOException;
 import java.util.Arrays;

@@ -7,6 +7,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
+import io.wharf.schema.TableDefinition;
 import io.wharf.statistics.ColumnStatistics;
 import io.wharf.statistics.DistinctSketch;
 import io.wharf.storage.file.DataFile;
@@ -77,6 +78,13 @@ public final class PackedStatistics extends AbstractList<ColumnStatistics> {
   public static @Nullable ColumnStatistics find(DataFile file, int fieldId, PhysicalType type) {
     ColumnStatistics stored = findStored(file.statistics(), fieldId);
     return stored == null ? null : stored.convertTo(type);
+  }
+
+  /** Like {@link DataFile#isTrusted}, but decodes only the partition columns. */
+  public static boolean isTrusted(DataFile file, TableDefinition table) {
+    return file.statistics() instanceof PackedStatistics packed
+        ? file.isTrusted(table, packed::decode)
+        : file.isTrusted(table);
   }
 
   private static @Nullable ColumnStatistics findStored(

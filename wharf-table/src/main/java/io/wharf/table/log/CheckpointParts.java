@@ -54,7 +54,7 @@ public final class CheckpointParts {
   private static final long MAX_EMBEDDED_BYTES = 16 << 20;
 
   /** Leaves CPU time to the queries of the leader. */
-  private static final int PARALLEL_WRITES = 4;
+  private static final int PARALLEL_WRITES = 8;
 
   private final Environment environment;
   private final ObjectStore store;

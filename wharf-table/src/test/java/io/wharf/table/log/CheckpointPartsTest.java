@@ -27,7 +27,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The table starts with 200 files of two rows, in groups of about ten files. */
+/** The table starts with 200 files of two rows, in groups of about eight files. */
 class CheckpointPartsTest {
   private static final int ROW_COUNT = 400;
 
@@ -35,7 +35,7 @@ class CheckpointPartsTest {
 
   @BeforeEach
   void createFiles() throws IOException {
-    FastPath.CHECKPOINT_PART.setThreshold(256);
+    FastPath.CHECKPOINT_PART.setThreshold(4096);
     node = TestNode.create(4);
     for (int id = 5; id < ROW_COUNT; id += 2) {
       node.commitOrThrow(node.prepareInsert(TestNode.createRows(id, id + 1)));
@@ -105,7 +105,7 @@ class CheckpointPartsTest {
         Operation.PUT,
         LogStore.CHECKPOINT_PREFIX,
         () -> {
-          FastPath.CHECKPOINT_PART.setThreshold(1024);
+          FastPath.CHECKPOINT_PART.setThreshold(16_384);
           node.startPeer().collect(Duration.ofMinutes(30), false);
         });
 

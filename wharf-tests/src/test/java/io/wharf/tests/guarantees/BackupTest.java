@@ -1,9 +1,5 @@
 package io.wharf.tests.guarantees;
 
-import org.jspecify.annotations.Nullable;
-import io.wharf.table.log.LogStore;
-import io.wharf.table.backup.CopyReport;
-import java.util.concurrent.ConcurrentHashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,12 +11,14 @@ import io.wharf.storage.ObjectStore;
 import io.wharf.storage.S3Options;
 import io.wharf.table.Snapshot;
 import io.wharf.table.backup.Backup;
+import io.wharf.table.backup.CopyReport;
 import io.wharf.table.backup.Restore;
 import io.wharf.table.backup.Verifier;
 import io.wharf.table.gc.RetainedObjects;
 import io.wharf.table.log.CheckpointParts;
 import io.wharf.table.log.CommitLog;
 import io.wharf.table.log.Corruption;
+import io.wharf.table.log.LogStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -32,8 +30,10 @@ import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -152,16 +152,16 @@ class BackupTest {
   @ExtendWith(DividedCheckpoints.class)
   void replacesVerifiesAndRestoresThePartsOfItsSnapshot(@TempDir Path ownDirectory)
       throws IOException {
-    Backup.run(source, backup, false);
-    List<ObjectStore.ObjectInfo> firstParts = backup.list(CheckpointParts.PREFIX);
+    Snapshot saved = Backup.run(source, backup, false).snapshot();
+    String prefix =
+        CheckpointParts.PREFIX + saved.findTable("public", "shipments").getDefinition().id() + "/";
+    List<ObjectStore.ObjectInfo> firstParts = backup.list(prefix);
     client.execute("UPDATE shipments SET customer = 0", "DELETE FROM shipments WHERE id = 1");
 
     Backup.run(source, backup, true);
     Restore.run(backup, restored, null, false);
 
-    assertThat(backup.list(CheckpointParts.PREFIX))
-        .isNotEmpty()
-        .doesNotContainAnyElementsOf(firstParts);
+    assertThat(backup.list(prefix)).isNotEmpty().doesNotContainAnyElementsOf(firstParts);
     try (InProcessCluster copy = new InProcessCluster(ownDirectory, restored)) {
       String query = "SELECT count(*), sum(id), max(customer) FROM shipments";
       assertThat(copy.connect(0).query(query)).isEqualTo(client.query(query));
@@ -307,17 +307,30 @@ class BackupTest {
 
   @Test
   void updateWithoutSampleReadsOnlyNewObjectsAndThoseOfAWrongSize() throws IOException {
-    client.execute("CREATE TABLE names WITH (auto_compaction = false, partitioning = 'part') AS SELECT i, i % 20 AS part FROM generate_series(1, 100) g(i)");
+    client.execute(
+        "CREATE TABLE names WITH (auto_compaction = false, partitioning = 'part') AS SELECT i, i % 20 AS part FROM generate_series(1, 100) g(i)");
     Backup.run(source, backup, false);
     List<String> keptNames = listNames(backup, "data/");
-    List<String> truncatedNames = Stream.of(".parquet", ".index").map(suffix -> keptNames.stream().filter(name -> name.endsWith(suffix)).findFirst().orElseThrow()).toList();
+    List<String> truncatedNames =
+        Stream.of(".parquet", ".index")
+            .map(
+                suffix ->
+                    keptNames.stream()
+                        .filter(name -> name.endsWith(suffix))
+                        .findFirst()
+                        .orElseThrow())
+            .toList();
     for (String name : truncatedNames) {
       backup.put(name, List.of(ByteBuffer.allocate(9)));
     }
     client.execute("INSERT INTO names VALUES (0, 0)");
     Set<String> readNames = ConcurrentHashMap.newKeySet();
 
-    CopyReport report = Backup.run(recordReads(source, readNames), recordReads(backup, readNames), new Backup.Options(true, 0, 0, 1));
+    CopyReport report =
+        Backup.run(
+            recordReads(source, readNames),
+            recordReads(backup, readNames),
+            new Backup.Options(true, 0, 0, 1));
 
     readNames.retainAll(keptNames);
     assertThat(readNames).containsExactlyInAnyOrderElementsOf(truncatedNames);
@@ -329,7 +342,8 @@ class BackupTest {
   void shardsCopyEachObjectOnceAndLeaveThePreviousSnapshotUntilTheLastRun() throws IOException {
     client.execute("DROP TABLE shipments");
     long previousVersion = Backup.run(source, backup, false).snapshot().getSequence();
-    client.execute("CREATE TABLE names WITH (auto_compaction = false, partitioning = 'part') AS SELECT i, i % 50 AS part FROM generate_series(1, 100) g(i)");
+    client.execute(
+        "CREATE TABLE names WITH (auto_compaction = false, partitioning = 'part') AS SELECT i, i % 50 AS part FROM generate_series(1, 100) g(i)");
     long copiedBytes = 0;
 
     for (int index = 0; index < 3; index++) {
@@ -338,11 +352,14 @@ class BackupTest {
       copiedBytes += report.copiedBytes();
     }
 
-    assertThat(listNames(backup, "backup/")).containsExactly("backup/" + LogStore.pad(previousVersion));
-    assertThat(backup.list("data/").stream().mapToLong(ObjectStore.ObjectInfo::size).sum()).isEqualTo(copiedBytes);
+    assertThat(listNames(backup, "backup/"))
+        .containsExactly("backup/" + LogStore.pad(previousVersion));
+    assertThat(backup.list("data/").stream().mapToLong(ObjectStore.ObjectInfo::size).sum())
+        .isEqualTo(copiedBytes);
     assertThat(Backup.run(source, backup, true).copiedBytes()).isZero();
     assertThat(Verifier.verify(backup, true).objectCount()).isEqualTo(50);
-    assertThatThrownBy(() -> new Backup.Options(true, 0, 3, 3)).hasMessageContaining("--shard-count");
+    assertThatThrownBy(() -> new Backup.Options(true, 0, 3, 3))
+        .hasMessageContaining("--shard-count");
   }
 
   private static ObjectStore recordReads(ObjectStore store, Set<String> names) {
@@ -360,7 +377,8 @@ class BackupTest {
       }
 
       @Override
-      public void readRange(String name, long offset, int length, byte[] target) throws IOException {
+      public void readRange(String name, long offset, int length, byte[] target)
+          throws IOException {
         names.add(name);
         super.readRange(name, offset, length, target);
       }
@@ -400,7 +418,7 @@ class BackupTest {
     client.execute("OPTIMIZE shipments PURGE");
     ObjectStore copy = new MemoryObjectStore();
     // The log is copied first, so that it names no object that is written meanwhile.
-    for (String prefix : List.of("log/", "checkpoints/", "data/")) {
+    for (String prefix : List.of("log/", "checkpoints/", CheckpointParts.PREFIX, "data/")) {
       for (ObjectStore.ObjectInfo object : source.list(prefix)) {
         copy.putIfAbsent(object.name(), source.getExisting(object.name()));
       }

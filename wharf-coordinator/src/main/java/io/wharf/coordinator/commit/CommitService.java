@@ -358,11 +358,19 @@ public final class CommitService implements AutoCloseable {
     startTask("coordinator heartbeat", LogFollower.HEARTBEAT_INTERVAL, follower::sendHeartbeats);
     startTask(
         "reservation renewal", PredicateLockManager.TICK_INTERVAL, reservations::renewAndExpire);
+    follower.startStallMonitor();
+    startTask("leader replacement", LogFollower.HEARTBEAT_INTERVAL, handover::replaceSlowLeader);
     startTask("log probe", HOUSEKEEPING_INTERVAL, this::probeLog);
     startTask("store timeout", LogFollower.HEARTBEAT_INTERVAL, readBarrier::advanceTick);
     startTask("idempotency key archive", HOUSEKEEPING_INTERVAL, this::maintainKeyArchive);
     startTask("checkpoint", HOUSEKEEPING_INTERVAL, this::writeCheckpointIfDue);
     startTask("garbage collection", HOUSEKEEPING_INTERVAL, this::collectIfDue);
+  }
+
+  /** Returns whether this node is slow, and new clients should use another, which is healthy. */
+  public boolean defersToPeer() {
+    return follower.getOwnHealth() == CommitMessages.Health.SLOW
+        && !follower.listHealthyCoordinators().isEmpty();
   }
 
   /** Returns false if this incarnation was removed, replaced or stopped. */

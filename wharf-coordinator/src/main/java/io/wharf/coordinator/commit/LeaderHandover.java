@@ -1,5 +1,6 @@
 package io.wharf.coordinator.commit;
 
+import io.wharf.protocol.commit.CommitMessages.Health;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.protocol.commit.CommitMessages.SubmitCommit;
@@ -16,7 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Moves the leadership off a coordinator that is about to exit. The leader is the writer of the
+ * Moves the leadership off a coordinator that is slow or about to exit. The leader is the writer of the
  * last entry, so a peer takes it by logging a statement without changes.
  */
 final class LeaderHandover {
@@ -28,7 +29,6 @@ final class LeaderHandover {
   private final Clock clock;
   private final LogFollower follower;
   private final CommitQueue queue;
-  private volatile boolean draining;
 
   LeaderHandover(CommitLog log, CommitRuntime runtime, LogFollower follower, CommitQueue queue) {
     this.log = log;
@@ -40,7 +40,7 @@ final class LeaderHandover {
 
   /** Returns this node's highest sequence. A draining node refuses. */
   long handleTakeLeadership(TakeLeadership request) {
-    if (draining) {
+    if (follower.getOwnHealth() == Health.DRAINING) {
       throw WharfException.format(
           SqlState.CANNOT_CONNECT_NOW, "coordinator %s is draining", follower.getAddress());
     }
@@ -52,9 +52,19 @@ final class LeaderHandover {
         .sequence();
   }
 
+  /** Takes the leadership from a slow leader, if this is the first healthy coordinator. */
+  void replaceSlowLeader() {
+    String leader = log.getLatest().getCommitter();
+    if (follower.hasHealth(leader, Health.SLOW)
+        && follower.listHealthyCoordinators().indexOf(follower.getAddress()) == 0) {
+      LOGGER.warn("taking the leadership from coordinator {}, which is slow", leader);
+      long _ = handleTakeLeadership(new TakeLeadership(log.getLatest().getSequence()));
+    }
+  }
+
   /** Does nothing if this node is not the leader, or if no peer takes over. */
   void handOverLeadership() {
-    draining = true;
+    follower.markDraining();
     for (String peer : follower.getPeers(log.getLatest())) {
       if (queue.isLeader() && follower.isResponsive(peer)) {
         try {

@@ -1,5 +1,6 @@
 package io.wharf.coordinator.commit;
 
+import io.wharf.protocol.commit.CommitMessages.Health;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.protocol.commit.CommitMessages.FetchLogTail;
@@ -44,6 +45,8 @@ final class LogFollower {
   private final boolean isProbeOnly;
   private final RequestCoalescer storeProbes;
   private final Map<String, Integer> missedHeartbeats = new ConcurrentHashMap<>();
+  private final Map<String, Health> healthByPeer = new ConcurrentHashMap<>();
+  private final StallMonitor stallMonitor;
 
   /** Keeps several threads from decoding the same entry. */
   private final ReentrantLock applyLock = new ReentrantLock();
@@ -53,12 +56,14 @@ final class LogFollower {
 
   private volatile CompletableFuture<Void> nextEntry = new CompletableFuture<>();
   private volatile boolean hasStoppedReporting;
+  private volatile boolean isDraining;
 
   LogFollower(CommitLog log, CommitRuntime runtime, boolean isProbeOnly) {
     this.isProbeOnly = isProbeOnly;
     this.log = log;
     this.transport = runtime.transport();
     this.clock = runtime.clock();
+    stallMonitor = new StallMonitor(clock.getNanos());
     address = transport.getAddress().toString();
     incarnationId = log.getEnvironment().createId();
     storeProbes =
@@ -102,6 +107,47 @@ final class LogFollower {
 
   boolean isResponsive(String peer) {
     return missedHeartbeats.getOrDefault(peer, 0) < MAX_MISSED_HEARTBEATS;
+  }
+
+  /** The clock's timers fire while all virtual threads compute, so load alone is no stall. */
+  void startStallMonitor() {
+    clock.repeat(
+        StallMonitor.TICK_INTERVAL,
+        () -> {
+          stallMonitor.recordTick(clock.getNanos());
+          return !hasStoppedReporting;
+        });
+  }
+
+  void markDraining() {
+    isDraining = true;
+  }
+
+  Health getOwnHealth() {
+    if (isDraining) {
+      return Health.DRAINING;
+    }
+    return stallMonitor.isSlow() ? Health.SLOW : Health.HEALTHY;
+  }
+
+  /** Returns whether {@code node}, which may be this one, responds and last said {@code health}. */
+  boolean hasHealth(String node, Health health) {
+    return isResponsive(node)
+        && health == (node.equals(address) ? getOwnHealth() : healthByPeer.get(node));
+  }
+
+  /** Returns whether {@code peer} is likely to reply within milliseconds. */
+  boolean repliesPromptly(String peer) {
+    return isResponsive(peer) && !hasHealth(peer, Health.SLOW);
+  }
+
+  /** Returns the addresses of the healthy admitted incarnations, in the same order on all nodes. */
+  List<String> listHealthyCoordinators() {
+    return log.getLatest().getCoordinators().incarnations().stream()
+        .filter(incarnation -> incarnation.state() == Incarnation.State.ADMITTED)
+        .map(Incarnation::address)
+        .filter(node -> hasHealth(node, Health.HEALTHY))
+        .toList();
   }
 
   /** Counts heartbeats, not time, so that a pause of this process makes no peer look dead. */
@@ -213,6 +259,7 @@ final class LogFollower {
             })
         .thenCompose(
             tail -> {
+              healthByPeer.put(peer, tail.health());
               for (int i = 0; i < tail.entries().size(); i++) {
                 applyEntry(afterSequence + 1 + i, tail.entries().get(i));
               }
@@ -240,7 +287,7 @@ final class LogFollower {
     clock.awaitCompletion(
         CompletableFuture.allOf(
             getPeers(log.getLatest()).stream()
-                .filter(this::isResponsive)
+                .filter(this::repliesPromptly)
                 .map(
                     peer ->
                         transport.call(NodeAddress.parse(peer), new PrefetchManifest(objectName)))
@@ -281,7 +328,7 @@ final class LogFollower {
     return new LogTail(
         incarnationId,
         log.getLatest().getSequence(),
-        log.getEntriesAfter(fetch.afterSequence(), MAX_ENTRIES_PER_REPLY));
+        log.getEntriesAfter(fetch.afterSequence(), MAX_ENTRIES_PER_REPLY), getOwnHealth());
   }
 
   private Acknowledgement handlePrefetch(PrefetchManifest prefetch) {

@@ -36,6 +36,7 @@ import java.util.stream.Collectors;
 final class ReadBarrier {
   private static final long REPORT_HEDGE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
+  private static final long DIRECTORY_HEDGE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final long STORE_HEDGE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int MAX_UNANSWERED_TICKS = 5;
 
@@ -155,17 +156,24 @@ final class ReadBarrier {
         log.getEnvironment().store().isRemote() && FastPath.REPORT_BARRIER.isEnabled();
     List<CompletableFuture<Void>> confirmations = new ArrayList<>();
     if (prefersReports
-        && arePeersResponsive
+        && peers.stream().allMatch(follower::repliesPromptly)
         && known.getCoordinators().allowsReports()
         && awaitConfirmation(confirmations, peerReports.requestRound(), REPORT_HEDGE_NANOS)) {
       FastPath.REPORT_BARRIER.recordUse();
       return Phase.BARRIER_REPORTS;
     }
-    // The reports are requested at once, so that they are at hand if the probes fail.
+    CompletableFuture<Void> probe = probeStore();
+    // A directory nearly always answers at once, which spares the peers a report.
+    if (!log.getEnvironment().store().isRemote()
+        && isStoreResponsive()
+        && awaitSuccess(probe, DIRECTORY_HEDGE_NANOS, () -> true)) {
+      return Phase.BARRIER_STORE;
+    }
+    // The reports are requested early, so that they are at hand if the probes fail.
     CompletableFuture<Void> reports =
         !peers.isEmpty() && arePeersResponsive ? peerReports.requestRound() : null;
     long hedgeNanos = isStoreResponsive() || peers.isEmpty() ? STORE_HEDGE_NANOS : 0;
-    if (awaitConfirmation(confirmations, probeStore(), hedgeNanos)
+    if (awaitConfirmation(confirmations, probe, hedgeNanos)
         || (peers.isEmpty() && awaitProbes(confirmations, MAX_UNANSWERED_TICKS_WITHOUT_PEERS))) {
       return Phase.BARRIER_STORE;
     }

@@ -31,6 +31,9 @@ public final class Readiness {
     if (reporter.isDraining()) {
       return Optional.of("draining");
     }
+    if (commits.defersToPeer()) {
+      return Optional.of("suspended for most of the time");
+    }
     boolean isFresh =
         requestBarrier()
             .copy()

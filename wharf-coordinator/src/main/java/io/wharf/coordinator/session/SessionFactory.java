@@ -69,6 +69,11 @@ public final class SessionFactory {
   /** Opens the session of an authenticated client. */
   public ClientSession openSession(
       String userName, Map<String, String> startupParameters, ClientChannel channel) {
+    if (commits.defersToPeer()) {
+      throw new WharfException(
+          SqlState.CANNOT_CONNECT_NOW,
+          "the coordinator's process is suspended for most of the time: connect to another coordinator");
+    }
     requireDatabase(startupParameters.getOrDefault("database", ""), userName);
     SessionUser user = new SessionUser(commits, userName);
     TransactionController transactions =

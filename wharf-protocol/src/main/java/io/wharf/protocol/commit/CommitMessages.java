@@ -36,7 +36,15 @@ public final class CommitMessages {
    *
    * @param entries the first entries after the requested sequence; possibly not all of them
    */
-  public record LogTail(UUID incarnationId, long sequence, List<byte[]> entries) {}
+  public record LogTail(UUID incarnationId, long sequence, List<byte[]> entries, Health health) {}
+
+  /** Whether a coordinator can take over the leadership and the new clients of another. */
+  public enum Health {
+    HEALTHY,
+    /** Its process is suspended for most of the time. */
+    SLOW,
+    DRAINING
+  }
 
   /** Keeps reservations from expiring. */
   public record RenewReservations(List<UUID> ownerIds) implements Request<Acknowledgement> {}

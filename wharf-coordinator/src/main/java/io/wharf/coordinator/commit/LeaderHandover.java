@@ -1,8 +1,8 @@
 package io.wharf.coordinator.commit;
 
-import io.wharf.protocol.commit.CommitMessages.Health;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.protocol.commit.CommitMessages.Health;
 import io.wharf.protocol.commit.CommitMessages.SubmitCommit;
 import io.wharf.protocol.commit.CommitMessages.TakeLeadership;
 import io.wharf.rpc.Clock;
@@ -17,8 +17,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Moves the leadership off a coordinator that is slow or about to exit. The leader is the writer of the
- * last entry, so a peer takes it by logging a statement without changes.
+ * Moves the leadership off a coordinator that is slow or about to exit. The leader is the writer of
+ * the last entry, so a peer takes it by logging a statement without changes.
  */
 final class LeaderHandover {
   private static final Logger LOGGER = LoggerFactory.getLogger(LeaderHandover.class);

@@ -1,10 +1,10 @@
 package io.wharf.coordinator.commit;
 
-import io.wharf.protocol.commit.CommitMessages.Health;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.protocol.commit.CommitMessages.FetchLogTail;
 import io.wharf.protocol.commit.CommitMessages.GetLogSequence;
+import io.wharf.protocol.commit.CommitMessages.Health;
 import io.wharf.protocol.commit.CommitMessages.LogReport;
 import io.wharf.protocol.commit.CommitMessages.LogTail;
 import io.wharf.protocol.commit.CommitMessages.PrefetchManifest;
@@ -328,7 +328,8 @@ final class LogFollower {
     return new LogTail(
         incarnationId,
         log.getLatest().getSequence(),
-        log.getEntriesAfter(fetch.afterSequence(), MAX_ENTRIES_PER_REPLY), getOwnHealth());
+        log.getEntriesAfter(fetch.afterSequence(), MAX_ENTRIES_PER_REPLY),
+        getOwnHealth());
   }
 
   private Acknowledgement handlePrefetch(PrefetchManifest prefetch) {

@@ -255,13 +255,19 @@ final class ReplacementScenario {
               .apply(request)
               .thenApply(LogTail.class::cast)
               .thenApply(
-                  tail -> new LogTail(findListedId(node, target), tail.sequence(), tail.entries(), tail.health()));
+                  tail ->
+                      new LogTail(
+                          findListedId(node, target),
+                          tail.sequence(),
+                          tail.entries(),
+                          tail.health()));
       case FetchLogTail(long sequence, boolean probesStore)
           when bug == ReplacementBug.WITNESS_WITHOUT_ENTRY && probesStore && node.service == null ->
           sender
               .apply(new FetchLogTail(sequence, false))
               .thenApply(LogTail.class::cast)
-              .thenApply(tail -> new LogTail(tail.incarnationId(), sequence, List.of(), tail.health()));
+              .thenApply(
+                  tail -> new LogTail(tail.incarnationId(), sequence, List.of(), tail.health()));
       default -> sender.apply(request);
     };
   }

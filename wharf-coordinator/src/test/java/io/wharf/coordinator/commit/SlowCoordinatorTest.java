@@ -9,8 +9,8 @@ import io.wharf.coordinator.simulation.SimulatedNetwork;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.storage.MemoryObjectStore;
 import io.wharf.storage.ObjectStore;
-import io.wharf.table.model.Change;
 import io.wharf.table.commit.CommitRequest;
+import io.wharf.table.model.Change;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,7 +93,12 @@ class SlowCoordinatorTest {
   private SimulatedCoordinator startNode(NodeAddress address) {
     SimulatedCoordinator node =
         new SimulatedCoordinator(
-            loop, network.startProcess(address), store, new CommitOracle(loop), CommitBug.NONE, () -> 0);
+            loop,
+            network.startProcess(address),
+            store,
+            new CommitOracle(loop),
+            CommitBug.NONE,
+            () -> 0);
     node.process.execute(
         () -> node.start(ADDRESSES, JoinOptions.DEFAULT, new SimulatedExitDetector(0, _ -> false)));
     loop.runFor(SECONDS.toNanos(5));
@@ -111,7 +116,8 @@ class SlowCoordinatorTest {
                 "CREATE SCHEMA",
                 new Change.CreateSchema("schema_" + commits.size()));
         commits.add(
-            CompletableFuture.runAsync(() -> node.service.commit(request, Duration.ZERO), node.process));
+            CompletableFuture.runAsync(
+                () -> node.service.commit(request, Duration.ZERO), node.process));
         node.process.pause(periodNanos * 9 / 10);
       }
       loop.runFor(periodNanos);

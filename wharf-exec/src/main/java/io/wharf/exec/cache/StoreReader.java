@@ -188,7 +188,7 @@ public final class StoreReader implements ManagedCache, AutoCloseable {
     }
   }
 
-  private boolean isRemote(String name) {
+  boolean isRemote(String name) {
     return ExternalFiles.isLocation(name) ? !name.startsWith("/") : isStoreRemote;
   }
 

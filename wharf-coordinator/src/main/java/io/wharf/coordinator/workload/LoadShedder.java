@@ -61,12 +61,16 @@ public final class LoadShedder {
   /** An overload ends after this time without a refusal. */
   private static final Duration RECOVERY_INTERVAL = Duration.ofSeconds(5);
 
+  /** After a restart, the waiting clients meet cold caches and compilers. That backlog ends. */
+  private static final Duration START_UP_PERIOD = Duration.ofSeconds(30);
+
   private static final int MAX_FINGERPRINT_COUNT = 4096;
 
   /** The time at which overdue queries were first observed, and the unfinished queries then. */
   private record Backlog(long startNanos, int queryCount) {}
 
   private final String userName;
+  private final long creationNanos;
   private final LongSupplier clockNanos;
   private final LoadingCache<Long, LatencyBaseline> baselinesByFingerprint =
       Caffeine.newBuilder()
@@ -99,6 +103,7 @@ public final class LoadShedder {
   public LoadShedder(String userName, LongSupplier clockNanos) {
     this.userName = userName;
     this.clockNanos = clockNanos;
+    this.creationNanos = clockNanos.getAsLong();
   }
 
   /** Returns a permit, which the caller awaits and closes. */
@@ -168,6 +173,10 @@ public final class LoadShedder {
   private synchronized void recordCompletion(Permit permit) {
     long nowNanos = clockNanos.getAsLong();
     if (permit.isDelayed(MIN_OVERDUE_LATENCY, nowNanos)) {
+      // The baseline must not learn this latency either, or a lasting overload would look usual.
+      if (nowNanos - creationNanos < START_UP_PERIOD.toNanos()) {
+        return;
+      }
       observeBacklog(nowNanos);
     }
     if (permit.updatesBaseline) {

@@ -79,6 +79,17 @@ class LoadShedderTest {
   }
 
   @Test
+  void backlogAfterStartIsRefusedOnlyIfItLasts() {
+    runOpenLoop(1, 50);
+    runOpenLoop(28, 300);
+    assertThat(outcomes).noneMatch(Outcome::isRefused);
+
+    runOpenLoop(8, 300);
+
+    assertThat(outcomes).anyMatch(Outcome::isRefused);
+  }
+
+  @Test
   void stallIsNotRefused() {
     runOpenLoop(60, 50);
     parallelism = 0;

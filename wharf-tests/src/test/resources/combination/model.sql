@@ -170,6 +170,26 @@ BEGIN
   INSERT INTO model.loaded_files SELECT NULL, relation, file FROM model.loaded_files WHERE (mark, relation) = (version, target);
 END $$;
 
+-- Inverts the commit between the marks `version` - 1 and `version`, in the rows that have its values.
+CREATE PROCEDURE model.revert_commit(target regclass, version int, reinserts boolean) LANGUAGE plpgsql AS $$
+BEGIN
+  EXECUTE format($query$
+    CREATE TABLE model.reverted_ids AS
+    SELECT _model_row FROM history.%2$I later JOIN %1$s present USING (_model_row)
+    LEFT JOIN history.%3$I earlier USING (_model_row)
+    WHERE present::text = later::text AND earlier::text IS DISTINCT FROM later::text
+    UNION ALL (
+      SELECT _model_row FROM history.%3$I WHERE %5$L
+      EXCEPT SELECT _model_row FROM history.%2$I
+      EXCEPT SELECT _model_row FROM %1$s
+      EXCEPT SELECT row_id FROM model.former_keys WHERE relation = %6$s AND mark >= %7$s);
+    CREATE TABLE model.restored_rows AS SELECT * FROM history.%4$I WHERE _model_row IN (TABLE model.reverted_ids);
+    DELETE FROM %1$s WHERE _model_row IN (TABLE model.reverted_ids);
+    INSERT INTO %1$s TABLE model.restored_rows;
+    DROP TABLE model.restored_rows, model.reverted_ids$query$,
+    target, target || '_' || version, target || '_' || version - 1, target || '@' || version - 1, reinserts, target::oid, version);
+END $$;
+
 -- A file's rows are in the table files.name. A table never adopts rows that it has received before.
 CREATE PROCEDURE model.add_file(target regclass, file_name text) LANGUAGE plpgsql AS $$
 DECLARE

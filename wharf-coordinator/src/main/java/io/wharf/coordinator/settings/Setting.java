@@ -115,6 +115,7 @@ public record Setting(
           RESULT_SPOOL_LIMIT,
           IGNORE_ERASURES,
           PROGRESS_INTERVAL,
+          RESERVATION_IDLE_TIMEOUT,
           new Setting("application_name", "", true, text -> text),
           new Setting("bytea_output", "hex", false, choose("hex")),
           new Setting(

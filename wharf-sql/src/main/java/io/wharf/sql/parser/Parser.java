@@ -13,6 +13,7 @@ import io.wharf.sql.ast.TypeName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 
 /** Parses SQL text, in time and memory linear in its length. */
@@ -133,6 +134,7 @@ public final class Parser {
       }
 
       case "restore" -> parseRestore();
+      case "revert" -> parseRevert();
       case "analyze", "analyse" -> {
         tokens.next();
         tokens.accept("verbose");
@@ -224,6 +226,17 @@ public final class Parser {
     tokens.expect("as", "of");
     return new Command.Restore(
         table, new FromItem.AsOf(byTimestamp, queries.getExpressionParser().parseExpression()));
+  }
+
+  private Command parseRevert() {
+    tokens.expect("revert");
+    tokens.accept("table");
+    QualifiedName table = tokens.parseQualifiedName();
+    tokens.expect("version");
+    return new Command.Revert(
+        table,
+        queries.getExpressionParser().parseExpression(),
+        tokens.accept("with") ? new DefinitionParser(tokens, queries).parseOptions() : Map.of());
   }
 
   private Command parseTruncate() {

@@ -9,11 +9,9 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
-import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -37,9 +35,9 @@ class IdempotencyTest extends InProcessClusterTest {
 
   @Test
   void reportsSnapshotAndCommitThatTimeTravelConfirms() throws SQLException {
-    assertThat(collectNotices(ROWS)).isEmpty();
+    assertThat(first.collectNotices(ROWS)).isEmpty();
     first.execute("SET wharf.report_versions = on");
-    List<String> notices = collectNotices(addKey(INCREMENT));
+    List<String> notices = first.collectNotices(addKey(INCREMENT));
     long sequence =
         first.queryLong(
             "SELECT sequence FROM system.commits WHERE idempotency_key = '%s'"
@@ -51,11 +49,11 @@ class IdempotencyTest extends InProcessClusterTest {
         .isEqualTo("0");
     assertThat(first.query(valueAt.replace("%s", Long.toString(sequence)))).isEqualTo("1");
     assertThat(second.query(resolveKey())).isEqualTo("t " + sequence + " 0 UPDATE 1 1");
-    assertThat(collectNotices("DELETE FROM t WHERE id = 9"))
+    assertThat(first.collectNotices("DELETE FROM t WHERE id = 9"))
         .singleElement()
         .asString()
         .startsWith("snapshot ");
-    assertThat(collectNotices(addKey(INCREMENT))).contains(notices.getLast());
+    assertThat(first.collectNotices(addKey(INCREMENT))).contains(notices.getLast());
   }
 
   @Test
@@ -360,7 +358,8 @@ class IdempotencyTest extends InProcessClusterTest {
     String create = addKey("CREATE TABLE IF NOT EXISTS staging (id int)");
     first.execute(create);
 
-    assertThat(collectNotices(create)).anyMatch(notice -> notice.contains("already committed"));
+    assertThat(first.collectNotices(create))
+        .anyMatch(notice -> notice.contains("already committed"));
   }
 
   private void insertBatch(int firstId, int rowCount) throws SQLException {
@@ -390,14 +389,5 @@ class IdempotencyTest extends InProcessClusterTest {
 
   private String resolveKey() {
     return "RESOLVE IDEMPOTENCY KEY '%s'".formatted(getSchemaName());
-  }
-
-  private List<String> collectNotices(String sql) throws SQLException {
-    try (Statement statement = first.getConnection().createStatement()) {
-      statement.execute(sql);
-      return Stream.iterate(statement.getWarnings(), Objects::nonNull, SQLWarning::getNextWarning)
-          .map(SQLWarning::getMessage)
-          .toList();
-    }
   }
 }

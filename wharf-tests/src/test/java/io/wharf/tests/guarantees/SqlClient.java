@@ -6,11 +6,14 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.postgresql.PGConnection;
 
 /** One connection. Failures are unchecked, so that its calls fit in lambdas. */
@@ -131,5 +134,19 @@ final class SqlClient implements AutoCloseable {
     } catch (SQLException e) {
       throw new IllegalStateException("SQLSTATE " + e.getSQLState() + ": " + e.getMessage(), e);
     }
+  }
+
+  /** Runs {@code sql}, and returns the messages of its notices. */
+  List<String> collectNotices(String sql) {
+    return call(
+        () -> {
+          try (Statement statement = connection.createStatement()) {
+            statement.execute(sql);
+            return Stream.iterate(
+                    statement.getWarnings(), Objects::nonNull, SQLWarning::getNextWarning)
+                .map(SQLWarning::getMessage)
+                .toList();
+          }
+        });
   }
 }

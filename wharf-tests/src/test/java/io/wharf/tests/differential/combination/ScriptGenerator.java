@@ -39,6 +39,7 @@ final class ScriptGenerator {
         register(3, TRANSACTION, new ChangeFeed()),
         register(2, AUTOCOMMIT, new RowHistory()),
         register(1, AUTOCOMMIT, new ReviewedMerge()),
+        register(2, AUTOCOMMIT, new Reversal()),
         register(3, AUTOCOMMIT, new FileLoad()),
         register(3, AUTOCOMMIT, new TransactionBlock()),
         register(3, AUTOCOMMIT, new ConcurrentTransactions()),

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -22,6 +23,7 @@ import java.util.stream.Stream;
 final class ScriptRun implements AutoCloseable {
   static final int SESSION_COUNT = 2;
 
+  private static final Pattern COMMIT_REFERENCE = Pattern.compile("VERSION #(\\d+)");
   private static final Pattern MARK_REFERENCE = Pattern.compile("(\\w*)@(\\d+)(?:\\.\\.(\\d+))?");
 
   final Servers servers;
@@ -33,6 +35,9 @@ final class ScriptRun implements AutoCloseable {
   private final Path fileDirectory;
   private final List<Session> sessions = new ArrayList<>();
   private final Map<String, Long> versionsByMark = new HashMap<>();
+
+  /** The version of the last DML commit before a mark, if one followed the previous mark. */
+  private final Map<String, Long> commitsByMark = new HashMap<>();
 
   private ScriptRun(Servers servers, Map<String, Integer> statementCounts)
       throws IOException, SQLException {
@@ -86,6 +91,14 @@ final class ScriptRun implements AutoCloseable {
 
   /** Skips a statement whose mark shrinking has removed. */
   private Optional<Difference> execute(Statement statement) {
+    Matcher commit = COMMIT_REFERENCE.matcher(statement.sql());
+    if (commit.find()) {
+      Long version = commitsByMark.get(commit.group(1));
+      return version == null
+          ? Optional.empty()
+          : execute(
+              statement.withSql(commit.replaceFirst("VERSION " + version), statement.modelSql()));
+    }
     if (!MARK_REFERENCE
         .matcher(statement.sql())
         .results()
@@ -141,6 +154,11 @@ final class ScriptRun implements AutoCloseable {
         executeRequired(postgres, "CALL model.mark_version(" + mark + ")");
       }
       versionsByMark.put(mark, sessions.getFirst().fetchVersion());
+      Long previous = versionsByMark.get(String.valueOf(Integer.parseInt(mark) - 1));
+      long commit = sessions.getFirst().fetchLastCommit();
+      if (previous != null && commit > previous) {
+        commitsByMark.put(mark, commit);
+      }
     }
   }
 

@@ -7,6 +7,7 @@ import io.wharf.tests.differential.Outcome;
 import io.wharf.tuning.FastPath;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -109,6 +110,19 @@ final class Session implements AutoCloseable {
     try (PreparedStatement query = wharf.prepareStatement("SELECT count(*) FROM system.schemas")) {
       query.execute();
       return Long.parseLong(query.getWarnings().getMessage().replace("snapshot ", ""));
+    }
+  }
+
+  /**
+   * Returns the version of the last INSERT, UPDATE, DELETE, MERGE or REVERT that changed a row, or
+   * 0.
+   */
+  long fetchLastCommit() throws SQLException {
+    try (PreparedStatement query =
+            wharf.prepareStatement(
+                "SELECT max(sequence) FROM system.commits WHERE row_count > 0 AND command ~ '^(INSERT|UPDATE|DELETE|MERGE|REVERT)'");
+        ResultSet row = query.executeQuery()) {
+      return row.next() ? row.getLong(1) : 0;
     }
   }
 

@@ -13,7 +13,8 @@ import java.util.stream.Stream;
  * SQL for one session, written as {@code session [flags] [refusals]: sql [=> modelSql]}.
  *
  * <p>{@code t@3} is the table at mark 3, {@code t@1..3} its changes between two marks, {@code @3}
- * that mark's version, and {@code $FILES} a directory.
+ * that mark's version, {@code VERSION #3} that of the commit between marks 2 and 3, and {@code
+ * $FILES} a directory.
  *
  * @param sql empty if Wharf has nothing to do
  * @param modelSql empty if the model has nothing to do, and the statement must succeed

@@ -5,6 +5,8 @@ import io.wharf.coordinator.scheduler.ResultCursor;
 import io.wharf.coordinator.scheduler.Scheduler;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.schema.Field;
+import io.wharf.schema.TableKeys;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.binder.RevertOptions;
 import io.wharf.sql.binder.RevertOptions.Decision;
@@ -111,6 +113,17 @@ record UndoModification(BoundStatement.Undo statement) implements ModificationKi
           case APPLY -> notices.add("REVERT restores " + rows);
         }
       }
+    }
+    long replacementCount = rowCounts[UndoneRow.INSERTED_AND_DELETED.ordinal()];
+    List<Field> uniqueKey = TableKeys.getUniqueKey(modification().table());
+    if (deletedCount > 0
+        && replacementCount > 0
+        && mayReinsertRows()
+        && !options.reinsertsReplacedRows()
+        && uniqueKey.isEmpty()) {
+      refusals.add(
+          "%d rows that the commit inserted were deleted later, and without a unique key any row that it deleted may be an earlier copy of one, so those need deleted_rows = 'reinsert_all' or 'skip'"
+              .formatted(replacementCount));
     }
     if (!refusals.isEmpty()) {
       throw WharfException.format(

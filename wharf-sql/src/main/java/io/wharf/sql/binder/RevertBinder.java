@@ -145,7 +145,7 @@ final class RevertBinder {
     PlanNode rows = joinByRowId(JoinKind.LEFT, pairs.build(), rowId, present, getRowId(present));
 
     PlanNode.Scan reinserted = scanRows(new ScanVersion.Reinserted(new ScanVersion.Past(sequence)));
-    Expression wasReinserted = Expression.FALSE;
+    Expression wasDeletedLater = Expression.FALSE;
     if (options.deletedRows() == RevertOptions.Decision.APPLY) {
       rows =
           joinByRowId(
@@ -155,7 +155,28 @@ final class RevertBinder {
               new PlanNode.Aggregate(
                   reinserted, List.of(getRowId(reinserted)), List.of(), PlanNode.Step.SINGLE),
               getRowId(reinserted));
-      wasReinserted = testPresent(reinserted);
+      wasDeletedLater = testPresent(reinserted);
+      List<Field> uniqueKey = TableKeys.getUniqueKey(table);
+      if (!uniqueKey.isEmpty() && !options.reinsertsReplacedRows()) {
+        PlanNode keys = selectDeletedKeys(uniqueKey);
+        rows =
+            PlanBuilders.createJoin(
+                JoinKind.LEFT,
+                rows,
+                keys,
+                Expressions.combineConjuncts(
+                    Lists.mapAll(
+                        uniqueKey,
+                        field ->
+                            KeyLookups.equate(
+                                KeyLookups.getColumn(removed, field),
+                                keys.outputs().get(uniqueKey.indexOf(field))))));
+        wasDeletedLater =
+            new Expression.Or(
+                List.of(
+                    wasDeletedLater,
+                    new Expression.Not(new Expression.IsNull(keys.outputs().getFirst()))));
+      }
     }
 
     Expression deletedKind =
@@ -163,7 +184,7 @@ final class RevertBinder {
             List.of(
                 createBranch(UndoneRow.UNAFFECTED, testPresent(present)),
                 createBranch(UndoneRow.UNAFFECTED, testAbsent(visible)),
-                createBranch(UndoneRow.DELETED_LATER, wasReinserted)),
+                createBranch(UndoneRow.DELETED_LATER, wasDeletedLater)),
             UndoneRow.DELETED.createCode());
     Expression isUpdatedLater =
         new Expression.Not(
@@ -175,6 +196,8 @@ final class RevertBinder {
         PlanBuilders.createCase(
             List.of(
                 new Expression.When(testAbsent(added), deletedKind),
+                createBranch(
+                    UndoneRow.INSERTED_AND_DELETED, testAbsent(present), testAbsent(removed)),
                 createBranch(UndoneRow.UNAFFECTED, testAbsent(present), testAbsent(visible)),
                 createBranch(UndoneRow.DELETED_LATER, testAbsent(present)),
                 createBranch(
@@ -204,6 +227,18 @@ final class RevertBinder {
         HistoryBinder.countRows(classifiedRows, kindColumn, state),
         previousVersion.sequence(),
         options);
+  }
+
+  /** Returns the distinct unique keys of the rows that the commit wrote and a later one deleted. */
+  private PlanNode selectDeletedKeys(List<Field> uniqueKey) {
+    PlanNode.Scan added = scanRows(new ScanVersion.Difference(after, before));
+    PlanNode.Scan present = scanRows(new ScanVersion.Difference(PRESENT, before));
+    return new PlanNode.Aggregate(
+        KeyLookups.filterByMatch(
+            JoinKind.ANTI, added, present, KeyLookups.equate(getRowId(added), getRowId(present))),
+        Lists.mapAll(uniqueKey, field -> KeyLookups.getColumn(added, field)),
+        List.of(),
+        PlanNode.Step.SINGLE);
   }
 
   private LogicalStatement.Modification buildModification(

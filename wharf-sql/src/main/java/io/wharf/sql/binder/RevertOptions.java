@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param updatedRows for the rows that later commits updated; never {@link Decision#APPLY}
  * @param deletedRows for the rows that the commit deleted
  * @param eraseKeys for the rows whose erase key the commit changed
+ * @param reinsertsReplacedRows whether a deleted row comes back even if the commit may have
+ *     replaced it by a row that was deleted later
  * @param comparesValues whether a row that has the commit's values again counts as not updated
  */
 public record RevertOptions(
@@ -21,6 +23,7 @@ public record RevertOptions(
     Decision updatedRows,
     Decision deletedRows,
     Decision eraseKeys,
+    boolean reinsertsReplacedRows,
     boolean comparesValues) {
   /** The value of an option. */
   public enum Decision {
@@ -42,11 +45,14 @@ public record RevertOptions(
             String.join(", ", NAMES));
       }
     }
+    int deletedRows =
+        findValueIndex(options, "deleted_rows", "refuse", "skip", "reinsert", "reinsert_all");
     return new RevertOptions(
         options.get("statement_id"),
         Decision.values()[findValueIndex(options, "updated_rows", "refuse", "skip")],
-        Decision.values()[findValueIndex(options, "deleted_rows", "refuse", "skip", "reinsert")],
+        Decision.values()[Math.min(deletedRows, Decision.APPLY.ordinal())],
         Decision.values()[findValueIndex(options, "erase_keys", "refuse", "skip", "restore")],
+        deletedRows > Decision.APPLY.ordinal(),
         findValueIndex(options, "compare_values", "false", "true") == 1);
   }
 

@@ -18,8 +18,13 @@ public enum UndoneRow {
   DELETED,
   /** A later commit updated it. */
   UPDATED_LATER,
-  /** A later commit deleted it. */
-  DELETED_LATER;
+  /** A later commit deleted it, or the row that replaced it. */
+  DELETED_LATER,
+  /**
+   * The commit inserted it, perhaps in place of a row that it deleted, and a later commit deleted
+   * it.
+   */
+  INSERTED_AND_DELETED;
 
   Expression createCode() {
     return PlanBuilders.createInteger(ordinal());

@@ -71,6 +71,23 @@ class RevertTest extends InProcessClusterTest {
   }
 
   @Test
+  void reinsertsNoRowWhoseReplacementWasDeleted() {
+    createKeyedTable("");
+    String revert =
+        commitAndFormatRevert(
+                "BEGIN; DELETE FROM t; INSERT INTO t VALUES (1, 10, 1), (2, 20, 1); COMMIT")
+            + " WITH (deleted_rows = 'reinsert')";
+    first.execute("DELETE FROM t WHERE customer = 10", "BEGIN", revert);
+    assertThat(first.query(ROWS)).isEqualTo("2:20:0 3:30:0 4:40:0 5:50:0");
+    first.execute("ROLLBACK", "ALTER TABLE t SET (unique_key = '')");
+
+    assertThatThrownBy(() -> first.execute(revert))
+        .hasMessageContaining("1 rows that the commit inserted were deleted later");
+    first.execute(revert.replace("reinsert", "reinsert_all"));
+    assertDurableResult("SELECT count(*), sum(v) FROM t", "5 0");
+  }
+
+  @Test
   void restoresNoErasedRowOrKey() {
     createKeyedTable(", erase_key = 'customer'");
     String revert =

@@ -31,7 +31,7 @@ final class Reversal implements Operation {
           script
               .createStatement(
                   "REVERT TABLE %s VERSION #%d WITH (compare_values, updated_rows = 'skip', erase_keys = 'restore', deleted_rows = '%s')"
-                      .formatted(table.name, mark, reinserts ? "reinsert" : "skip"))
+                      .formatted(table.name, mark, reinserts ? "reinsert_all" : "skip"))
               .withModel(
                   "CALL model.revert_commit('%s', %d, %b)".formatted(table.name, mark, reinserts)));
       script.addContentCheck(table);

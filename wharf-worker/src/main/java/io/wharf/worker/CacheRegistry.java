@@ -110,6 +110,16 @@ public final class CacheRegistry {
     return directoryId;
   }
 
+  LocalDirectoryId getDirectoryId() {
+    return directoryId;
+  }
+
+  /** Empties every cache, as a purge of all tables and objects would. */
+  void clearCaches() {
+    long[] none = new long[0];
+    LocalDirectoryId _ = applyPurge(new RetainCachedFiles(none, none, none, Map.of()));
+  }
+
   Acknowledgement applyDrop(EvictCachedFiles request) {
     invalidateCaches(
         new ManagedCache.Drop(

@@ -1,10 +1,13 @@
 package io.wharf.worker;
 
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.protocol.task.ReleaseAttempts;
 import io.wharf.rpc.MembershipAgent;
 import io.wharf.rpc.PeriodicTask;
 import io.wharf.rpc.SystemClock;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -16,12 +19,14 @@ public final class Worker implements AutoCloseable {
   private static final Duration DRAIN_NOTICE_PERIOD = Duration.ofSeconds(1);
 
   private final Node node;
+  private final Path localDirectory;
   private final MembershipAgent membership;
   private final PeriodicTask replication;
   private final PeriodicTask peerConnection;
 
   private Worker(NodeConfiguration configuration, Node node) {
     this.node = node;
+    this.localDirectory = configuration.localDirectory();
     this.membership =
         new MembershipAgent(
             node.rpc(),
@@ -67,6 +72,25 @@ public final class Worker implements AutoCloseable {
     node.reporter().markDraining();
     Thread.sleep(DRAIN_NOTICE_PERIOD);
     return node.tasks().drain(timeout);
+  }
+
+  /**
+   * Follows {@link #drain}, and makes purges stop waiting for this worker. Its registration is
+   * deleted only once its caches are empty and the disk cache refuses writes. Spill files need no
+   * deletion, because each is unlinked as it is opened.
+   */
+  public void decommission() {
+    try {
+      node.storeReader().refuseDiskWrites();
+      node.caches().clearCaches();
+      node.store().delete(node.caches().getDirectoryId().getObjectName());
+    } catch (IOException | WharfException e) {
+      throw new WharfException(
+          SqlState.IO_ERROR,
+          "node %s has drained, but is not decommissioned: %s. Wipe %s, and run 'wharf forget-node'"
+              .formatted(node.rpc().getAddress(), e.getMessage(), localDirectory),
+          e);
+    }
   }
 
   /** Returns whether a coordinator has recently probed this worker. */

@@ -52,6 +52,11 @@ public final class WorkerSupervisor implements AutoCloseable {
     return stopFollowing().drain(timeout);
   }
 
+  /** See {@link Worker#decommission}. */
+  public void decommission() {
+    stopFollowing().decommission();
+  }
+
   @Override
   public void close() {
     stopFollowing().close();

@@ -56,19 +56,29 @@ final class CacheEvictor {
    * Evicts on every coordinator and every known worker, or throws 58030.
    *
    * @param purgeSequences of the purges that this completes, by table id
+   * @param registered the directories in the store. A worker that has left and has none there was
+   *     decommissioned or forgotten, and is not asked.
    * @return the directories of those nodes
    */
-  Set<LocalDirectoryId> evictOnAllNodes(Map<Long, Long> purgeSequences) {
+  Set<LocalDirectoryId> evictOnAllNodes(
+      Map<Long, Long> purgeSequences, Set<LocalDirectoryId> registered) {
     Snapshot snapshot = commits.getLastKnownSnapshot();
     Map<Long, Long> allSequences = getPurgeSequences(snapshot);
     purgeSequences.forEach((id, sequence) -> allSequences.merge(id, sequence, Math::max));
     RetainCachedFiles request = createRequest(snapshot, allSequences, purgeSequences.keySet());
     List<NodeAddress> coordinators =
         snapshot.getCoordinators().active().stream().map(NodeAddress::parse).toList();
+    Set<NodeAddress> registeredAddresses =
+        registered.stream().map(LocalDirectoryId::address).collect(Collectors.toSet());
     return awaitReplies(
         Stream.concat(
                 coordinators.stream(),
-                membership.getStatuses().stream().map(status -> status.member().address()))
+                membership.getStatuses().stream()
+                    .filter(
+                        status ->
+                            (status.reachable() && !status.member().draining())
+                                || registeredAddresses.contains(status.member().address()))
+                    .map(status -> status.member().address()))
             .map(node -> callWithRetries(node, request))
             .toList());
   }

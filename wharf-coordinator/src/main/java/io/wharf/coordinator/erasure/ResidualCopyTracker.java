@@ -89,7 +89,8 @@ final class ResidualCopyTracker {
     missed.removeAll(
         evictor.evictOnAllNodes(
             ranges.stream()
-                .collect(Collectors.toMap(PurgeRange::tableId, PurgeRange::lastSequence))));
+                .collect(Collectors.toMap(PurgeRange::tableId, PurgeRange::lastSequence)),
+            Set.copyOf(missed)));
     List<Change> changes = new ArrayList<>(deletions);
     changes.addAll(planRemovalsFromOtherTables(snapshot, deletions));
     for (PurgeRange range : ranges) {

@@ -19,6 +19,8 @@ import java.util.NavigableSet;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -53,6 +55,11 @@ public final class DiskCache {
   private final NavigableSet<Extent> extents = new ConcurrentSkipListSet<>();
 
   private final AtomicLong purgeCount = new AtomicLong();
+
+  /** Writers of files share it, and {@link #refuseWrites} excludes them. */
+  private final ReadWriteLock writeLock = new ReentrantReadWriteLock();
+
+  private boolean refusesWrites;
   final PurgeFence fence = new PurgeFence();
 
   /** Opens the cache in {@code directory}, which it creates if necessary and then owns. */
@@ -86,7 +93,8 @@ public final class DiskCache {
         Extent extent = Extent.parseFileName(fileName);
         if (extent != null) {
           extents.add(extent);
-          useTimes.put(extent, Files.getLastModifiedTime(file).toInstant());
+          // A file that has vanished gets the time 0, and so expires.
+          useTimes.put(extent, Instant.ofEpochMilli(file.toFile().lastModified()));
         } else if (isCacheFile(fileName)) {
           // No purge would find a file of another format version.
           Files.delete(file);
@@ -115,6 +123,16 @@ public final class DiskCache {
       if (!isLive.test(extent.objectHash())) {
         removeExtent(extent);
       }
+    }
+  }
+
+  /** Waits for the files that are being written. No file is created afterward. */
+  void refuseWrites() {
+    writeLock.writeLock().lock();
+    try {
+      refusesWrites = true;
+    } finally {
+      writeLock.writeLock().unlock();
     }
   }
 
@@ -230,7 +248,11 @@ public final class DiskCache {
         return;
       }
       updateLimit();
+      writeLock.readLock().lock();
       try {
+        if (refusesWrites) {
+          return;
+        }
         added.writeFile(directory, content);
       } catch (IOException e) {
         LOGGER.warn(
@@ -240,6 +262,8 @@ public final class DiskCache {
             e.toString());
         removeExtent(added);
         return;
+      } finally {
+        writeLock.readLock().unlock();
       }
       extents.add(added);
       useTimes.put(added, Instant.now());

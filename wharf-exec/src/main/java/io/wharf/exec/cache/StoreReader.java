@@ -180,6 +180,13 @@ public final class StoreReader implements ManagedCache, AutoCloseable {
     }
   }
 
+  /** See {@link DiskCache#refuseWrites}. */
+  public void refuseDiskWrites() {
+    if (disk != null) {
+      disk.cache().refuseWrites();
+    }
+  }
+
   /** Stops filling the disk cache. It does not close the store. */
   @Override
   public void close() {

@@ -42,6 +42,20 @@ final class DiskCacheTest {
     remote.put(OBJECT.name(), List.of(ByteBuffer.wrap(content)));
   }
 
+  @Test
+  void cacheThatRefusesWritesCreatesNoFile() throws IOException {
+    DiskCache cache = new DiskCache(directory, "warehouse", SIZE);
+    DiskCache.Entry entry = cache.openEntry(OBJECT.name(), "");
+    entry.write(0, 100, content);
+
+    cache.refuseWrites();
+    entry.write(200, 100, content);
+
+    try (Stream<Path> files = Files.list(directory)) {
+      assertThat(files).hasSize(1);
+    }
+  }
+
   private StoreReader openReader(ObjectStore store, String warehouseId, long maxBytes)
       throws IOException {
     return new StoreReader(

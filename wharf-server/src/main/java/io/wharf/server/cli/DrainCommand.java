@@ -2,8 +2,10 @@ package io.wharf.server.cli;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.protocol.admin.DecommissionNode;
 import io.wharf.protocol.admin.DrainNode;
 import io.wharf.rpc.NodeAddress;
+import io.wharf.rpc.NodeUnreachableException;
 import io.wharf.rpc.Polling;
 import io.wharf.rpc.RpcNode;
 import java.io.IOException;
@@ -41,25 +43,38 @@ final class DrainCommand implements Callable<Integer> {
       description = "The directory of a cluster on this machine.")
   Optional<Path> directory = Optional.empty();
 
+  @Option(
+      names = "--decommission",
+      description =
+          "Retires a worker: it then deletes its caches and confirms that, and purges no longer wait for it.")
+  boolean decommissions;
+
   @Mixin PeerOptions peerOptions = new PeerOptions();
   @Spec CommandSpec specification = CommandSpec.create();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     int abortedCount = 0;
-    if (directory.isPresent()) {
-      ClusterCommand.openCluster(directory.get()).drain(node);
+    if (directory.isEmpty()) {
+      abortedCount = drainRemoteNode(parseAddress(), peerOptions);
     } else {
-      abortedCount = drainRemoteNode(parseAddress());
+      LocalCluster cluster = ClusterCommand.openCluster(directory.get());
+      if (decommissions) {
+        abortedCount =
+            drainRemoteNode(cluster.getNode(node).peerAddress(), cluster.getPeerOptions());
+      }
+      cluster.drain(node);
     }
+    String outcome = decommissions ? "has deleted its caches and exited" : "has exited";
     if (abortedCount > 0) {
       throw WharfException.format(
           SqlState.QUERY_CANCELED,
-          "%s has exited, but aborted %d sessions or tasks that outlasted its --drain-timeout",
+          "%s %s, but aborted %d sessions or tasks that outlasted its --drain-timeout",
           node,
+          outcome,
           abortedCount);
     }
-    specification.commandLine().getOut().println(node + " has exited");
+    specification.commandLine().getOut().println(node + " " + outcome);
     return 0;
   }
 
@@ -72,9 +87,11 @@ final class DrainCommand implements Callable<Integer> {
     }
   }
 
-  private int drainRemoteNode(NodeAddress address) throws IOException, InterruptedException {
-    try (RpcNode rpc = peerOptions.createClient()) {
-      int abortedCount = rpc.call(address, new DrainNode()).join();
+  private int drainRemoteNode(NodeAddress address, PeerOptions credentials)
+      throws IOException, InterruptedException {
+    try (RpcNode rpc = credentials.createClient()) {
+      int abortedCount =
+          rpc.call(address, decommissions ? new DecommissionNode() : new DrainNode()).join();
       if (!Polling.waitUntil(EXIT_TIMEOUT, () -> !ReadinessProbe.isListening(address))) {
         throw WharfException.format(
             SqlState.IO_ERROR, "%s has drained, but its port is still open", address);
@@ -82,6 +99,9 @@ final class DrainCommand implements Callable<Integer> {
       return abortedCount;
     } catch (CompletionException e) {
       WharfException failure = WharfException.from(e);
+      if (!(failure instanceof NodeUnreachableException)) {
+        throw failure;
+      }
       throw new WharfException(
           failure.getSqlState(),
           failure.getMessage()

@@ -98,17 +98,28 @@ final class LocalCluster {
 
   /** Returns once the node called {@code nodeName} has drained and exited. */
   void drain(String nodeName) throws IOException, InterruptedException {
-    drain(
-        nodes.stream()
-            .filter(node -> node.getName().equals(nodeName))
-            .findFirst()
-            .orElseThrow(
-                () ->
-                    WharfException.format(
-                        SqlState.CONFIG_FILE_ERROR,
-                        "the cluster has no node \"%s\": expected one of %s",
-                        nodeName,
-                        nodes.stream().map(LocalNode::getName).toList())));
+    drain(getNode(nodeName));
+  }
+
+  LocalNode getNode(String nodeName) {
+    return nodes.stream()
+        .filter(node -> node.getName().equals(nodeName))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                WharfException.format(
+                    SqlState.CONFIG_FILE_ERROR,
+                    "the cluster has no node \"%s\": expected one of %s",
+                    nodeName,
+                    nodes.stream().map(LocalNode::getName).toList()));
+  }
+
+  /** Returns the options with which a command reaches the cluster's nodes. */
+  PeerOptions getPeerOptions() {
+    PeerOptions peerOptions = options.nodeOptions.peerOptions;
+    peerOptions.secretFile =
+        peerOptions.secretFile.or(() -> options.findGeneratedSecretFile(directory));
+    return peerOptions;
   }
 
   private void drain(LocalNode node) throws IOException, InterruptedException {

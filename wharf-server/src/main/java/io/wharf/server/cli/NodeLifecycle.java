@@ -1,5 +1,8 @@
 package io.wharf.server.cli;
 
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.protocol.admin.DecommissionNode;
 import io.wharf.protocol.admin.DrainNode;
 import io.wharf.rpc.Transport;
 import java.nio.file.Files;
@@ -7,6 +10,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,9 +36,21 @@ final class NodeLifecycle {
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
   private volatile boolean skipsDrain;
 
+  /** Null for a coordinator, and until a worker has started. */
+  private volatile @Nullable Runnable decommissionAction;
+
+  /** The exit waits for a decommissioning that holds it. */
+  private final ReentrantLock decommissionLock = new ReentrantLock();
+
   /** Lets {@code wharf node drain} stop the node through {@code transport}. */
   void registerHandler(Transport transport) {
     transport.register(DrainNode.class, _ -> handleDrainRequest());
+    transport.register(DecommissionNode.class, _ -> handleDecommissionRequest());
+  }
+
+  /** {@code action} runs after the drain, if {@code --decommission} asked for that. */
+  void setDecommissionAction(Runnable action) {
+    decommissionAction = action;
   }
 
   /** Blocks until the node has stopped, and returns the exit code. */
@@ -56,6 +73,24 @@ final class NodeLifecycle {
     return abortedCount.join();
   }
 
+  private int handleDecommissionRequest() {
+    Runnable action = decommissionAction;
+    if (action == null) {
+      throw new WharfException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "--decommission needs a running worker, and this node was not drained; retire a coordinator with 'node drain' and 'forget-node'");
+    }
+    decommissionLock.lock();
+    try {
+      int count = handleDrainRequest();
+      action.run();
+      LOG.info("decommissioned");
+      return count;
+    } finally {
+      decommissionLock.unlock();
+    }
+  }
+
   private void handleSignal(Path skipDrainFile) {
     skipsDrain = Files.exists(skipDrainFile);
     exitRequested.countDown();
@@ -76,6 +111,11 @@ final class NodeLifecycle {
       LOG.warn("--drain-timeout has expired: aborting {} sessions or tasks", count);
     }
     abortedCount.complete(count);
-    Thread.sleep(REPLY_DELAY);
+    decommissionLock.lock();
+    try {
+      Thread.sleep(REPLY_DELAY);
+    } finally {
+      decommissionLock.unlock();
+    }
   }
 }

@@ -32,6 +32,7 @@ final class WorkerCommand extends NodeCommand {
       BackgroundThreads.enable();
     }
     WorkerSupervisor worker = new WorkerSupervisor(configuration, lifecycle::registerHandler);
+    lifecycle.setDecommissionAction(worker::decommission);
     warmUp.continueWhileIdle(worker::getActivity);
     LOG.info("worker {} started", address);
     return lifecycle.run(localDirectory, () -> worker.drain(getDrainTimeout()), worker::close);

@@ -1,0 +1,26 @@
+# A large result that survives a lost worker
+
+**Problem.** A query failed with 58030 if it lost a worker after its first megabyte of rows. Pages were already numbered and acknowledged, which repairs a broken
+connection. But a rerun has other pages, because threads take morsels in any order, so it cannot resume at a page or a row number.
+
+| Option | Result |
+|---|---|
+| Store the whole result in the object store first | Not built. The first row waits for the last, a cursor on a large table computes all of it, and purges must find the objects. |
+| Remember a hash of each delivered row, and drop those rows from a rerun | Not built. Every result pays for hashing, the hashes need 16 bytes for each row, and it is wrong for `random()`, `LIMIT` and floating-point sums. |
+| Tag pages with their morsel | Not built. It holds only for pipelines without state, and needs changes in every sink. |
+| Copy a task's rows to the coordinator's disk, and deliver complete tasks | Chosen. The session ends with that node anyway, and the existing retries do the rest. |
+
+A task's first reply decides. If it has all rows, nothing new runs, so a short query pays one test of its replies. An `ORDER BY` needed no change: the coordinator
+has read all of its input when it returns the first row.
+
+A scan's task can be terabytes, so it is canceled and divided into parts of about 16 MiB of output. The first reply gives an estimate of the bytes for each scanned row, and each
+finished part corrects it. If the rerun of an earlier stage may give other rows, no task is delivered before all are complete.
+
+**Cost.** Each such row is written to the coordinator's disk once. A divided task's first two megabytes are computed twice, and each part builds its broadcast joins again.
+The first row of a large join, aggregation or `generate_series` waits for a whole task, or for 1 GB of it. That delay was not measured.
+
+**Bugs that the tests found before the cursor was used.**
+
+- The first simulated seed returned rows twice. While the read-ahead was full, the stage had no task, and the state machine took that for a stage that had not started.
+- The combination test, with a window of a few bytes, failed with "did not finish in 12 attempts". A part of a tiny file and a large one overflowed, and was divided into itself.
+  A division now also halves the splits.

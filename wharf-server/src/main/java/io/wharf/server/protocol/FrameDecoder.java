@@ -39,6 +39,9 @@ final class FrameDecoder extends ByteToMessageDecoder {
   private static final int MAX_UNAUTHENTICATED_MESSAGE_BYTES = 10_000;
   private static final int HEADER_BYTES = 5;
 
+  /** A greater length ends the connection, because the client has probably lost the framing. */
+  private static final int MAX_DISCARDED_MESSAGE_BYTES = 1 << 30;
+
   /** Exceeds any receive buffer, so that later bytes had not arrived when a read began. */
   private static final int MAX_ARRIVED_BYTES = 64 << 20;
 
@@ -183,8 +186,16 @@ final class FrameDecoder extends ByteToMessageDecoder {
     if (length < (startupReceived ? 4 : 8)) {
       throw WharfException.format(SqlState.PROTOCOL_VIOLATION, "invalid message length %d", length);
     }
-    int limit =
-        startupReceived && authenticated ? MAX_MESSAGE_BYTES : MAX_UNAUTHENTICATED_MESSAGE_BYTES;
+    if (!startupReceived || !authenticated) {
+      requireLengthWithin(length, MAX_UNAUTHENTICATED_MESSAGE_BYTES);
+    } else if (length > MAX_DISCARDED_MESSAGE_BYTES) {
+      requireLengthWithin(length, MAX_MESSAGE_BYTES);
+    }
+    bodyLength = length - 4;
+    receivedLength = 0;
+  }
+
+  private static void requireLengthWithin(int length, int limit) {
     if (length > limit) {
       throw WharfException.format(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -192,13 +203,12 @@ final class FrameDecoder extends ByteToMessageDecoder {
           length,
           limit);
     }
-    bodyLength = length - 4;
-    receivedLength = 0;
   }
 
   /** A message that does not fit fails its statement, and the connection continues after it. */
   private boolean tryReserveBody() {
     try {
+      requireLengthWithin(bodyLength + 4, MAX_MESSAGE_BYTES);
       charge = memory.reserveBytesIfLarge(bodyLength);
       return true;
     } catch (WharfException e) {

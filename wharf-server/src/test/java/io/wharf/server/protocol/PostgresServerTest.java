@@ -326,6 +326,18 @@ class PostgresServerTest {
   }
 
   @Test
+  void messageAboveTheLimitFailsOnlyItsStatement() throws Exception {
+    try (Connection connection = connect("");
+        Statement statement = connection.createStatement()) {
+      String query = "SELECT 1 -- " + "x".repeat(FrameDecoder.MAX_MESSAGE_BYTES);
+
+      assertSqlState(() -> statement.execute(query), "54000");
+
+      assertThat(connection.isValid(0)).isTrue();
+    }
+  }
+
+  @Test
   void requiresThePasswordAndLimitsConnections() throws Exception {
     server.close();
     server = startServer("pässword", null, 1);

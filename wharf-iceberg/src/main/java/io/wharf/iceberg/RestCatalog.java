@@ -98,6 +98,10 @@ public final class RestCatalog {
           : createReply(Map.of("namespace", List.of(schemaName), "properties", Map.of()));
     } catch (IOException | RuntimeException e) {
       WharfException failure = WharfException.from(e);
+      if (failure.getSqlState() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE) {
+        // Clients retry a 5xx status, but this refusal lasts until the table's files change.
+        return createError(400, "BadRequestException", String.valueOf(failure.getMessage()));
+      }
       LOGGER.warn("catalog request {} failed", path, e);
       return failure.getSqlState() == SqlState.CANNOT_CONNECT_NOW
           ? createError(503, "ServiceUnavailableException", String.valueOf(failure.getMessage()))

@@ -51,7 +51,7 @@ class PublishedValuesTest extends ExternalFileTestBase {
     client.execute(
         "CREATE TABLE t (v " + type + ") WITH (auto_compaction = false)", formatAddFiles(""));
 
-    assertThat(loadPublishedTable()).contains("cannot publish", "run OPTIMIZE");
+    assertThat(loadPublishedTable()).contains("statusCode=400", "cannot publish", "run OPTIMIZE");
     client.execute("OPTIMIZE t");
     assertThat(loadPublishedTable()).contains("cannot publish", "UPDATE those rows");
   }

@@ -1,6 +1,7 @@
 package io.wharf.coordinator;
 
 import io.wharf.coordinator.access.Authorizer;
+import io.wharf.coordinator.access.LocationGuard;
 import io.wharf.coordinator.adopt.AdoptionService;
 import io.wharf.coordinator.adopt.LedgerUpgrade;
 import io.wharf.coordinator.adopt.TableImporter;
@@ -153,7 +154,13 @@ public final class Coordinator implements SessionService, AutoCloseable {
             .toList();
     this.sessions = new SessionDirectory(node.rpc(), commits::listCoordinators);
     SystemTables systemTables = new SystemTables(commits, monitoring, sessions, views);
-    CatalogSources catalogSources = new CatalogSources(commits, systemTables, scheduler);
+    CatalogSources catalogSources =
+        new CatalogSources(
+            commits,
+            systemTables,
+            scheduler,
+            new LocationGuard(
+                node.externalFiles(), ObjectStores.getLocation(configuration.storeUri())));
     views.start(new DeclaredViewPlanner(catalogSources));
     TemporarySchemas temporarySchemas = new TemporarySchemas(commits, node.rpc().getAddress());
     this.temporaryTableSweep = temporarySchemas.startSweeping();
@@ -161,7 +168,7 @@ public final class Coordinator implements SessionService, AutoCloseable {
         new StatementExecutor(scheduler, fileFinder, readPredicates, systemTables);
     KeyConstraints keyConstraints = new KeyConstraints(executor);
     ModificationRunner modifications =
-        new ModificationRunner(executor, keyConstraints, scheduler, views, node.externalFiles());
+        new ModificationRunner(executor, keyConstraints, scheduler, views);
     AdoptionService adoptions =
         new AdoptionService(
             scheduler,

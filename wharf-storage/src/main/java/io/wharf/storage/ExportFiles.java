@@ -52,13 +52,50 @@ public final class ExportFiles {
   public void create(String location, MemoryReservation memory, Content content)
       throws IOException {
     if (!FILE_NAME.matcher(location).matches()) {
-      throw createNameError(location, "it must end in .csv, .tsv, .txt or .parquet");
+      throw createNameError(
+          location, "it must end in .csv, .tsv, .txt or .parquet, or in / for a directory");
     }
     Matcher s3 = ExternalFiles.S3_LOCATION.matcher(location);
     if (s3.matches()) {
       createObject(location, s3.group(1), s3.group(2), memory, content);
     } else {
       createLocalFile(location, content);
+    }
+  }
+
+  /** Returns the acquired directory at {@code location}, which ends with '/'. */
+  public ExportDirectory acquireDirectory(String location, UUID exportId) throws IOException {
+    Matcher s3 = ExternalFiles.S3_LOCATION.matcher(location);
+    if (s3.matches()) {
+      checkKey(location, s3.group(1), s3.group(2) + exportId);
+    } else {
+      Path path = Path.of(ExternalFiles.removeFileScheme(location));
+      if (!path.isAbsolute() || !path.equals(path.normalize())) {
+        throw createNameError(
+            location, "it must be an s3:// URI, or an absolute path without \".\" and \"..\"");
+      }
+      checkDirectory(location, LocalFiles.resolveExistingPart(path));
+    }
+    ExportDirectory directory = new ExportDirectory(externalFiles, location, exportId);
+    directory.acquire();
+    return directory;
+  }
+
+  private void checkDirectory(String location, Path realPath) throws IOException {
+    if (!"s3".equals(storeUri.getScheme())
+        && realPath.startsWith(Path.of(storeUri.getPath()).toRealPath())) {
+      throw createStoreError(location);
+    }
+  }
+
+  private void checkKey(String location, String bucket, String key) {
+    if (Arrays.stream(key.split("/", -1)).anyMatch(Set.of("", ".", "..")::contains)) {
+      throw createNameError(location, "no part of the key may be empty, \".\" or \"..\"");
+    }
+    if ("s3".equals(storeUri.getScheme())
+        && bucket.equals(storeUri.getAuthority())
+        && Path.of("/", key).startsWith(Path.of("/", storeUri.getPath()))) {
+      throw createStoreError(location);
     }
   }
 
@@ -70,10 +107,7 @@ public final class ExportFiles {
           location, "it must be an s3:// URI, or an absolute path in a directory that exists");
     }
     Path directory = parent.toRealPath();
-    if (!"s3".equals(storeUri.getScheme())
-        && directory.startsWith(Path.of(storeUri.getPath()).toRealPath())) {
-      throw createStoreError(location);
-    }
+    checkDirectory(location, directory);
     if (Files.exists(path)) {
       throw createExistsError(location);
     }
@@ -96,14 +130,7 @@ public final class ExportFiles {
   private void createObject(
       String location, String bucket, String key, MemoryReservation memory, Content content)
       throws IOException {
-    if (Arrays.stream(key.split("/", -1)).anyMatch(Set.of("", ".", "..")::contains)) {
-      throw createNameError(location, "no part of the key may be empty, \".\" or \"..\"");
-    }
-    if ("s3".equals(storeUri.getScheme())
-        && bucket.equals(storeUri.getAuthority())
-        && Path.of("/", key).startsWith(Path.of("/", storeUri.getPath()))) {
-      throw createStoreError(location);
-    }
+    checkKey(location, bucket, key);
     ByteArrayOutputStream buffer =
         new ByteArrayOutputStream() {
           @Override
@@ -112,7 +139,7 @@ public final class ExportFiles {
             if (byteCount > MAX_OBJECT_BYTES) {
               throw WharfException.format(
                   SqlState.PROGRAM_LIMIT_EXCEEDED,
-                  "\"%s\" would exceed the limit of %d bytes: export it in parts",
+                  "\"%s\" would exceed the limit of %d bytes: export to a prefix that ends in /",
                   location,
                   MAX_OBJECT_BYTES);
             }

@@ -26,6 +26,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Finds and reads files outside the warehouse. One instance serves a node. Thread-safe. */
 public final class ExternalFiles implements AutoCloseable {
@@ -173,11 +174,12 @@ public final class ExternalFiles implements AutoCloseable {
         : Path.of(removeFileScheme(location)).toAbsolutePath().normalize().toString();
   }
 
-  static String removeFileScheme(String location) {
+  public static String removeFileScheme(String location) {
     return location.startsWith(FILE_SCHEME) ? location.substring(FILE_SCHEME.length()) : location;
   }
 
-  private static int findLiteralLength(String glob) {
+  /** Returns the index of the first wildcard of {@code glob}, or its length. */
+  public static int findLiteralLength(String glob) {
     Matcher special = GLOB_CHARACTER.matcher(glob);
     return special.find() ? special.start() : glob.length();
   }
@@ -257,7 +259,25 @@ public final class ExternalFiles implements AutoCloseable {
 
   /** Returns a reader that fails with 55000 rather than read two versions of {@code file}. */
   public RangeReader open(ExternalFile file) {
-    return new SingleVersionReader(this, file);
+    return open(file, null);
+  }
+
+  /** Unless {@code root} is null, the reader follows no symbolic link below that directory. */
+  public RangeReader open(ExternalFile file, @Nullable String root) {
+    return new SingleVersionReader(this, file, root);
+  }
+
+  /** Returns whether S3 has refused a request for lack of a permission. */
+  public static boolean isAccessDenied(IOException failure) {
+    return failure.getCause() instanceof S3Exception refusal && refusal.statusCode() == 403;
+  }
+
+  /** Returns whether a path or an S3 URI names a file. It reads an object whole. */
+  public boolean exists(String location) throws IOException {
+    Matcher s3 = S3_LOCATION.matcher(location);
+    return s3.matches()
+        ? openBucket(s3.group(1)).get(s3.group(2)) != null
+        : Files.isRegularFile(Path.of(location));
   }
 
   /** Reads exactly {@code length} bytes of an immutable file. */
@@ -285,7 +305,10 @@ public final class ExternalFiles implements AutoCloseable {
   }
 
   private static SingleVersionReader.Version readVersion(Path path) throws IOException {
-    BasicFileAttributes file = Files.readAttributes(path, BasicFileAttributes.class);
+    return describeVersion(Files.readAttributes(path, BasicFileAttributes.class));
+  }
+
+  static SingleVersionReader.Version describeVersion(BasicFileAttributes file) {
     return new SingleVersionReader.Version(
         file.fileKey() + " " + file.lastModifiedTime(), file.size());
   }

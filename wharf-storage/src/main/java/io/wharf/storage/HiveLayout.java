@@ -10,6 +10,7 @@ import io.wharf.text.TextCodec;
 import io.wharf.type.Value;
 import java.io.IOException;
 import java.net.URLDecoder;
+import java.net.URLEncoder;
 import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -104,7 +105,7 @@ public final class HiveLayout {
 
   /** Returns, by column name, the unparsed values in the directory names of {@code path}. */
   public static Map<String, String> parseAssignments(String path) {
-    Map<String, String> values = new HashMap<>();
+    Map<String, String> values = new LinkedHashMap<>();
     ASSIGNMENT
         .matcher(path)
         .results()
@@ -126,6 +127,24 @@ public final class HiveLayout {
       }
     }
     return values;
+  }
+
+  /** Returns the directory name for a column's value, whose {@code text} is null for NULL. */
+  public static String formatAssignment(String columnName, @Nullable String text) {
+    String value =
+        text == null
+            ? NULL_TEXT
+            : text.equals(NULL_TEXT) ? "%5F" + text.substring(1) : encodeEscapes(text);
+    return encodeEscapes(columnName).replace(".", "%2E") + "=" + value;
+  }
+
+  /** Returns the text of a value of {@link #parseAssignments}, or null for NULL. */
+  public static @Nullable String decodeValue(String value) {
+    return value.equals(NULL_TEXT) ? null : decodeName(value);
+  }
+
+  private static String encodeEscapes(String text) {
+    return URLEncoder.encode(text, UTF_8).replace("+", "%20").replace("*", "%2A");
   }
 
   /** Some writers do not escape names, so a '%' may stand for itself. */

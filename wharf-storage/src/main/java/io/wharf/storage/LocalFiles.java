@@ -1,5 +1,7 @@
 package io.wharf.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -31,6 +33,15 @@ public final class LocalFiles {
   public static Path createPrivateDirectory(Path directory) throws IOException {
     Files.createDirectories(directory.toAbsolutePath().resolve("..").normalize());
     return Files.createDirectories(directory, PRIVATE_DIRECTORY_MODE);
+  }
+
+  /** Returns the absolute {@code path} without the symbolic links of its part that exists. */
+  public static Path resolveExistingPart(Path path) throws IOException {
+    Path existing = path;
+    while (!Files.exists(existing)) {
+      existing = requireNonNull(existing.getParent());
+    }
+    return existing.toRealPath().resolve(existing.relativize(path));
   }
 
   static void createStoreDirectory(Path directory) throws IOException {

@@ -174,6 +174,21 @@ public final class S3ObjectStore implements ObjectStore {
     };
   }
 
+  /** Copies an object within the service. */
+  void copyObject(String sourceName, String targetName) throws IOException {
+    try {
+      client.copyObject(
+          request ->
+              request
+                  .sourceBucket(bucket)
+                  .sourceKey(keyPrefix + sourceName)
+                  .destinationBucket(bucket)
+                  .destinationKey(keyPrefix + targetName));
+    } catch (SdkException e) {
+      throw createFailure("create", targetName, e);
+    }
+  }
+
   private PutOutcome putConditionally(String name, byte[] content) throws IOException {
     for (int attempt = 1; ; attempt++) {
       try {

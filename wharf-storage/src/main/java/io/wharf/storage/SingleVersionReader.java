@@ -5,6 +5,7 @@ import io.wharf.error.WharfException;
 import io.wharf.storage.ExternalFiles.ExternalFile;
 import java.io.EOFException;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +28,11 @@ final class SingleVersionReader implements RangeReader {
   private final ExternalFile file;
   private final AtomicReference<@Nullable Version> firstVersion = new AtomicReference<>();
 
-  SingleVersionReader(ExternalFiles externalFiles, ExternalFile file) {
+  /** Null unless the file must be reached from this directory without a symbolic link. */
+  private final @Nullable String root;
+
+  SingleVersionReader(ExternalFiles externalFiles, ExternalFile file, @Nullable String root) {
+    this.root = root;
     this.externalFiles = externalFiles;
     this.file = file;
   }
@@ -64,7 +69,11 @@ final class SingleVersionReader implements RangeReader {
   private boolean tryRead(long offset, int length, byte[] target) throws IOException {
     Version version;
     try {
-      version = externalFiles.readVersionedRange(file.location(), offset, length, target);
+      version =
+          root != null && root.startsWith("/")
+              ? LinkFreeFiles.readVersionedRange(
+                  Path.of(root), Path.of(file.location()), offset, length, target)
+              : externalFiles.readVersionedRange(file.location(), offset, length, target);
     } catch (EOFException _) {
       return false;
     }

@@ -3,9 +3,11 @@ package io.wharf.storage;
 import static io.wharf.storage.SqlStateAssertions.assertFailsWith;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wharf.error.SqlState;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -79,5 +81,19 @@ class ExternalFilesTest {
     Files.writeString(path, "longer than its listed size");
     assertFailsWith(
         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, () -> files.open(file).read(0, 1, new byte[1]));
+  }
+
+  @Test
+  void followsNoLinkThatReplacesADirectoryAfterTheListing(@TempDir Path root) throws IOException {
+    Path directory = Files.createDirectory(root.resolve("in"));
+    RangeReader reader =
+        files.open(
+            files.expand(Files.writeString(directory.resolve("a"), "x").toString()).getFirst(),
+            root.toString());
+    reader.read(0, 1, new byte[1]);
+    Files.createSymbolicLink(directory, Files.move(directory, root.resolve("moved")));
+
+    assertThatThrownBy(() -> reader.read(0, 1, new byte[1]))
+        .isInstanceOf(FileSystemException.class);
   }
 }

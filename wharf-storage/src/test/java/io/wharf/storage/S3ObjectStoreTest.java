@@ -300,4 +300,31 @@ class S3ObjectStoreTest extends ObjectStoreContract {
       assertThat(files.listAbsentLocations(locations)).isEqualTo(locations);
     }
   }
+
+  @Test
+  void publishesOnlyTheAcceptedFilesOfAnExport() throws IOException {
+    try (ExternalFiles files = new ExternalFiles(options)) {
+      ExportFiles exports = new ExportFiles(files, URI.create(location));
+      String prefix = location + "-export/";
+      UUID exportId = UUID.randomUUID();
+      ExportDirectory directory = exports.acquireDirectory(prefix, exportId);
+      String _ = directory.stageFile(new byte[3], ".csv");
+      assertThatThrownBy(() -> exports.acquireDirectory(prefix, UUID.randomUUID()))
+          .hasMessageContaining("another COPY TO");
+      directory.publishFile(
+          new ExportDirectory.StagedFile(directory.stageFile(new byte[5], ".csv"), "hub=a%20b/"),
+          0);
+      directory.release(true);
+
+      assertThatThrownBy(() -> exports.acquireDirectory(prefix, UUID.randomUUID()))
+          .hasMessageContaining("not empty");
+      assertThat(files.expand(prefix + "**"))
+          .containsExactly(
+              new ExternalFiles.ExternalFile(prefix + "_SUCCESS", 0),
+              new ExternalFiles.ExternalFile(
+                  prefix + "hub=a%20b/part-00000-" + exportId + ".csv", 5));
+      assertThat(List.of(files.exists(prefix + "_SUCCESS"), files.exists(prefix + "absent")))
+          .containsExactly(true, false);
+    }
+  }
 }

@@ -59,6 +59,13 @@ public final class FileLedger {
     return getLoads(tableId).digests().contains(LocationAliases.computeDigest(location));
   }
 
+  /** Returns whether {@code location} is in the set of any table. */
+  public boolean isAdopted(String location) {
+    UUID digest = LocationAliases.computeDigest(location);
+    return digests.contains(digest)
+        && tables.values().stream().anyMatch(loads -> loads.digests().contains(digest));
+  }
+
   public boolean hasAdoptedFiles(long tableId) {
     return getLoads(tableId).digests().getSize() > 0;
   }

@@ -51,6 +51,14 @@ public record ResidualCopies(
     return getCopies(tableId).values().stream().reduce(firstDroppedSequence, Math::min);
   }
 
+  /** Returns whether {@code location} is the original of a file that has left some table. */
+  public boolean hasOriginal(String location) {
+    ResidualCopy copy = new ResidualCopy(ResidualCopy.Kind.ADOPTED_FILE, location);
+    ResidualCopy alias = copy.toRedacted();
+    return sequencesByTable.values().stream()
+        .anyMatch(copies -> copies.containsKey(copy) || copies.containsKey(alias));
+  }
+
   /** Returns the changes that remove the original at {@code location}, or those below it. */
   public List<Change.RemoveResidualCopies> planDismissal(String location) {
     String directory = location.endsWith("/") ? location : location + "/";

@@ -337,7 +337,7 @@ public final class SnapshotEditor {
 
   private boolean hasObject(Securable object) {
     return switch (object.kind()) {
-      case DATABASE -> true;
+      case DATABASE, LOCATION -> true;
       case SCHEMA -> namespace.schemaNames().contains(object.schemaName());
       case TABLE, ERASE_DOMAIN -> tables.containsKey(object.tableId());
       case COLUMN ->

@@ -1,6 +1,6 @@
 package io.wharf.schema;
 
-/** What GRANT can allow on a table, a view, a schema or the database. */
+/** What GRANT can allow on a table, a view, a schema, a location or the database. */
 public enum Privilege {
   INSERT('a'),
   SELECT('r'),
@@ -12,7 +12,9 @@ public enum Privilege {
   USAGE('U'),
   CREATE('C'),
   TEMPORARY('T'),
-  CONNECT('c');
+  CONNECT('c'),
+  READ('R'),
+  WRITE('W');
 
   private final char abbreviation;
 

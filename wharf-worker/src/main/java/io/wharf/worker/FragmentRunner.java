@@ -1,5 +1,6 @@
 package io.wharf.worker;
 
+import io.wharf.exec.copy.ExportWriter;
 import io.wharf.exec.scan.KeySetStore;
 import io.wharf.exec.write.DataFileWriter;
 import io.wharf.exec.write.PositionDeleteWriter;
@@ -11,6 +12,7 @@ import io.wharf.sql.plan.Exchange;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.Variable;
+import io.wharf.storage.ExternalFiles;
 import io.wharf.table.format.FileCodec;
 import io.wharf.type.Type;
 import io.wharf.vector.Batch;
@@ -45,7 +47,7 @@ final class FragmentRunner {
   /**
    * Blocks until the output is complete or, for a client's rows, until the first of them are ready.
    */
-  TaskOutput run(WriteContext writeContext) {
+  TaskOutput run(WriteContext writeContext, ExternalFiles externalFiles) {
     if (task.statement().profilesOperators()) {
       attempt.startProfiling(task.fragment().root());
     }
@@ -68,6 +70,12 @@ final class FragmentRunner {
           execute(() -> List.of(writer.createSink()));
           yield new TaskOutput.Written(
               FileCodec.serializeFiles(writer.finish().join()), rowCount.sum());
+        }
+      }
+      case Fragment.ToExport export -> {
+        try (ExportWriter writer = new ExportWriter(export, columns, externalFiles, attempt)) {
+          execute(() -> List.of(writer.createSink()));
+          yield new TaskOutput.Exported(writer.finish(), rowCount.sum());
         }
       }
       case Fragment.ToPositionDeletes destination -> {

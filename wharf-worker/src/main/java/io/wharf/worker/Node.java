@@ -70,6 +70,10 @@ public record Node(
         isRemote
             ? new RelayingObjectStore(meteredStore, rpc, configuration.coordinators())
             : meteredStore;
+    Files.write(
+        Files.createDirectories(configuration.localDirectory())
+            .resolve(LocalDirectoryId.MARKER_FILE_NAME),
+        new byte[0]);
     Path spillDirectory =
         LocalFiles.createPrivateDirectory(configuration.localDirectory().resolve("spill"));
     try (Stream<Path> staleFiles = Files.list(spillDirectory)) {

@@ -323,11 +323,14 @@ public final class TaskService implements AutoCloseable {
                           context.getProducerLosses(),
                           fetchBudget);
                   case PlanNode.ExternalInput input ->
-                      selectColumns(
-                          input.distributed()
-                              ? openImport(requireNonNull(task.fileImport()), rejectedRows, context)
-                              : localInputs.open(input.sourceName(), context),
-                          input.columnIndexes());
+                      input.distributed()
+                          ? openImport(
+                              requireNonNull(task.fileImport()),
+                              input.columnIndexes(),
+                              rejectedRows,
+                              context)
+                          : selectColumns(
+                              localInputs.open(input.sourceName(), context), input.columnIndexes());
                   default ->
                       throw new IllegalArgumentException(
                           leaf.getClass().getSimpleName() + " is not a leaf");
@@ -340,7 +343,7 @@ public final class TaskService implements AutoCloseable {
                   task,
                   attempt,
                   sinks -> executor.execute(task.fragment().root(), attempt, sinks, account))
-              .run(createWriteContext(attempt));
+              .run(createWriteContext(attempt), externalFiles);
       if (!attempt.tryForbidPreemption()) {
         throw new TaskPreemptedException();
       }
@@ -444,7 +447,7 @@ public final class TaskService implements AutoCloseable {
                   sinks ->
                       executor.mergeStates(
                           merge.node(), merge, attempt, sinks, getCpuAccount(template.statement())))
-              .run(context);
+              .run(context, externalFiles);
         };
     return CompletableFuture.supplyAsync(
         () -> runMaintenance(template.statement(), template.attemptNumber(), action),
@@ -537,16 +540,28 @@ public final class TaskService implements AutoCloseable {
         attempt);
   }
 
+  /** Only Parquet can skip the fields that {@code columnIndexes} omit. */
   private BatchSource openImport(
-      FileImport fileImport, List<RejectedRow> rejectedRows, TaskContext context) {
-    return CopyReaders.openFiles(
-        externalFiles,
-        fileImport.pattern(),
-        fileImport.files(),
-        fileImport.fields(),
-        CopyOptions.parse(fileImport.options()),
-        rejectedRows,
-        context);
+      FileImport fileImport,
+      List<Integer> columnIndexes,
+      List<RejectedRow> rejectedRows,
+      TaskContext context) {
+    CopyOptions options = CopyOptions.parse(fileImport.options());
+    boolean skipsFields = options.format() == CopyOptions.Format.PARQUET;
+    BatchSource source =
+        CopyReaders.openFiles(
+            fileImport.pattern(),
+            fileImport.files().stream()
+                .map(file -> externalFiles.open(file, fileImport.root()))
+                .toList(),
+            skipsFields
+                ? columnIndexes.stream().map(fileImport.fields()::get).toList()
+                : fileImport.fields(),
+            fileImport.isInferred(),
+            options,
+            rejectedRows,
+            context);
+    return skipsFields ? source : selectColumns(source, columnIndexes);
   }
 
   private static BatchSource selectColumns(BatchSource source, List<Integer> columnIndexes) {

@@ -13,6 +13,7 @@ import io.wharf.schema.ViewDefinition;
 import io.wharf.sql.ast.AccessCommand;
 import io.wharf.sql.binder.AccessPolicy;
 import io.wharf.sql.binder.BuiltinCatalog;
+import io.wharf.storage.ExternalFiles;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.access.AccessControl;
@@ -21,6 +22,7 @@ import io.wharf.table.model.Change;
 import io.wharf.table.model.IdempotencyKey;
 import io.wharf.table.model.Role;
 import io.wharf.table.model.Securable;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -292,6 +294,35 @@ public record Authorizer(
     } else {
       requireOnSchema(schemaName, Privilege.CREATE);
     }
+  }
+
+  /**
+   * Returns the longest granted prefix of {@code location}, or null for an administrator, who needs
+   * none. Throws 42501 if there is none.
+   */
+  @Nullable String requireOnLocation(String location, Privilege privilege) {
+    if (role.isAdministrator()) {
+      requireAdministrator("name any location");
+      return null;
+    }
+    Securable granted =
+        getAccess().getStoredLists().keySet().stream()
+            .filter(
+                object ->
+                    object.kind() == Securable.Kind.LOCATION
+                        && ExternalFiles.removeFileScheme(location).startsWith(object.name())
+                        && getAccess().hasPrivilege(role, object, privilege))
+            .max(Comparator.comparingInt(object -> object.name().length()))
+            .orElseThrow(
+                () ->
+                    WharfException.format(
+                        SqlState.INSUFFICIENT_PRIVILEGE,
+                        "permission denied for \"%s\": role \"%s\" lacks %s on a LOCATION that contains it (STDIN, STDOUT and psql's \\copy need none)",
+                        location,
+                        role.name(),
+                        privilege));
+    require(granted, privilege, "location " + granted.name());
+    return granted.name();
   }
 
   public boolean canConnect() {

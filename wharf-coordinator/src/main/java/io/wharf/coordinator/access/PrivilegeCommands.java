@@ -178,7 +178,7 @@ public record PrivilegeCommands(Authorizer user) {
       case SCHEMA -> new Change.DropSchema(object.schemaName());
       case TABLE, ERASE_DOMAIN -> new Change.DropTable(object.tableId());
       case VIEW -> new Change.DropView(object.schemaName(), object.name());
-      case DATABASE, COLUMN, FUTURE_RELATIONS ->
+      case DATABASE, COLUMN, FUTURE_RELATIONS, LOCATION ->
           throw new IllegalArgumentException(object + " always belongs to the built-in role");
     };
   }
@@ -237,6 +237,10 @@ public record PrivilegeCommands(Authorizer user) {
         TableDefinition domain = ((Catalog.Table) relations.getFirst()).definition();
         user.requireDomainOwner(domain);
         yield List.of(Securable.of(domain));
+      }
+      case AccessCommand.Location(String prefix) -> {
+        user.requireAdministrator("grant or revoke privileges on a location");
+        yield List.of(LocationGuard.identifyPrefix(prefix, user.getAccess()));
       }
       case AccessCommand.Database(String name) -> {
         user.requireOwner(Securable.DATABASE, "database " + name);

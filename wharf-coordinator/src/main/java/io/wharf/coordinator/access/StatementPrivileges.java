@@ -12,7 +12,7 @@ import io.wharf.table.model.Securable;
  * that it reads and changes. The switch has no default, so that a new kind cannot go unchecked.
  */
 public final class StatementPrivileges {
-  private static final String USE_LOCATIONS = "name a server path or a store URI";
+  private static final String USE_LOCATIONS = "adopt files by their path or URI";
 
   private StatementPrivileges() {}
 
@@ -34,12 +34,12 @@ public final class StatementPrivileges {
       case BoundStatement.Execute execute -> check(execute.statement(), user);
       case BoundStatement.CopyFrom copy -> {
         if (copy.location() != null) {
-          user.requireAdministrator(USE_LOCATIONS + " (COPY FROM STDIN and psql's \\copy work)");
+          var _ = user.requireOnLocation(copy.location(), Privilege.READ);
         }
       }
       case BoundStatement.CopyTo copy -> {
         if (copy.location() != null) {
-          user.requireAdministrator(USE_LOCATIONS + " (COPY TO STDOUT and psql's \\copy work)");
+          var _ = user.requireOnLocation(copy.location(), Privilege.WRITE);
         }
       }
       case BoundStatement.AddFiles _, BoundStatement.ImportTable _ ->

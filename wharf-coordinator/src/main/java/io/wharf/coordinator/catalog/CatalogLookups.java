@@ -1,5 +1,6 @@
 package io.wharf.coordinator.catalog;
 
+import io.wharf.protocol.task.FileImport;
 import io.wharf.schema.TableKeys;
 import io.wharf.schema.TableKind;
 import io.wharf.schema.TombstoneSet;
@@ -11,10 +12,12 @@ import io.wharf.table.model.Change;
 import io.wharf.table.model.ScanRead;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one statement has looked up in its {@link SnapshotCatalog}. Thread-safe, because tasks bind
@@ -35,6 +38,7 @@ public final class CatalogLookups {
   private final Set<CatalogRead> otherReads = ConcurrentHashMap.newKeySet();
   private final Set<Long> historyTableIds = ConcurrentHashMap.newKeySet();
   private final Set<String> settingNames = ConcurrentHashMap.newKeySet();
+  private final Map<String, FileImport> fileImports = new ConcurrentHashMap<>();
   private volatile boolean requiresFreshSnapshot;
   private volatile boolean listsDefinitions;
   private volatile boolean listsSchemas;
@@ -46,6 +50,18 @@ public final class CatalogLookups {
   public CatalogLookups(Snapshot committed, Supplier<List<Change>> uncommittedChanges) {
     this.committed = committed;
     this.uncommittedChanges = uncommittedChanges;
+  }
+
+  /** Records the files of a file function, and returns the name of their source. */
+  public String addFileImport(FileImport files) {
+    String sourceName = "files " + (fileImports.size() + 1);
+    fileImports.put(sourceName, files);
+    return sourceName;
+  }
+
+  /** Returns the files of the statement's file functions by source name, or null if it has none. */
+  public @Nullable Map<String, FileImport> findFileImports() {
+    return fileImports.isEmpty() ? null : fileImports;
   }
 
   public List<CatalogRead> listCatalogReads() {

@@ -2,6 +2,7 @@ package io.wharf.coordinator.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import io.wharf.coordinator.access.LocationGuard;
 import io.wharf.coordinator.progress.StatementProgress;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
@@ -193,6 +194,10 @@ public final class SnapshotCatalog implements Catalog, Statistics {
       erasureSnapshot = services.commits().getLastKnownSnapshot();
     }
     return erasureSnapshot;
+  }
+
+  public LocationGuard getLocations() {
+    return services.locations();
   }
 
   public CatalogLookups getLookups() {

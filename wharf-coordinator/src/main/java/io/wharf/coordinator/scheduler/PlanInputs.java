@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param fileLister returns a superset of the files that hold rows of a scan, given its key sets by
  *     filter id
- * @param fileImport the files of a distributed ExternalInput; null if the plan has none
+ * @param fileImports the files of each distributed ExternalInput, by source name; null if the plan
+ *     has none
  * @param keySets serialized key sets that no fragment of the plan produces, by filter id
  * @param keySetObjectNames likewise, the key sets that are in the store
  * @param knownKeySets likewise, the key sets of an earlier execution, which also prune files
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public record PlanInputs(
     BiFunction<PlanNode.Scan, Map<Integer, KeySet>, List<FileVersion>> fileLister,
     LocalInputs localInputs,
-    @Nullable FileImport fileImport,
+    @Nullable Map<String, FileImport> fileImports,
     Map<Integer, byte[]> keySets,
     Map<Integer, String> keySetObjectNames,
     Map<Integer, MergedKeySet> knownKeySets) {
@@ -31,11 +32,11 @@ public record PlanInputs(
   public static PlanInputs ofFiles(
       BiFunction<PlanNode.Scan, Map<Integer, KeySet>, List<FileVersion>> fileLister,
       LocalInputs localInputs,
-      @Nullable FileImport fileImport) {
-    return new PlanInputs(fileLister, localInputs, fileImport, Map.of(), Map.of(), Map.of());
+      @Nullable Map<String, FileImport> fileImports) {
+    return new PlanInputs(fileLister, localInputs, fileImports, Map.of(), Map.of(), Map.of());
   }
 
   public PlanInputs withKnownKeySets(Map<Integer, MergedKeySet> known) {
-    return new PlanInputs(fileLister, localInputs, fileImport, keySets, keySetObjectNames, known);
+    return new PlanInputs(fileLister, localInputs, fileImports, keySets, keySetObjectNames, known);
   }
 }

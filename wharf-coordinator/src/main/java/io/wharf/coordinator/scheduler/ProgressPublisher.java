@@ -112,6 +112,7 @@ final class ProgressPublisher {
     switch (stage.fragment.destination()) {
       case Fragment.ToClient _ -> steps.add("return rows");
       case Fragment.ToDataFiles _ -> steps.add("write files");
+      case Fragment.ToExport _ -> steps.add("export files");
       case Fragment.ToPositionDeletes _ -> steps.add("mark deleted rows");
       case Fragment.ToUpdates _ -> steps.addAll(List.of("mark deleted rows", "write files"));
       case Fragment.ToExchanges _ -> {}

@@ -100,7 +100,7 @@ final class TaskFactory {
                 scheduler.getNodes().getCoordinator(),
                 files,
                 getInputBucketCount(stage),
-                inputs.fileImport()))
+                findImport(stage)))
         : assignments;
   }
 
@@ -227,7 +227,7 @@ final class TaskFactory {
               Set.of());
     }
     List<Membership.Member> workers = scheduler.getNodes().listWorkers();
-    FileImport fileImport = inputs.fileImport();
+    FileImport fileImport = findImport(stage);
     int assignmentCount =
         fileImport == null ? workers.size() : Math.min(workers.size(), fileImport.files().size());
     for (int index = 0; index < assignmentCount; index++) {
@@ -247,7 +247,19 @@ final class TaskFactory {
             .subList(
                 (int) ((long) index * fileCount / assignmentCount),
                 (int) ((index + 1L) * fileCount / assignmentCount));
-    return new FileImport(all.pattern(), files, all.fields(), all.options());
+    return all.withFiles(files);
+  }
+
+  /** Returns null unless the stage reads external files. */
+  private @Nullable FileImport findImport(Stage stage) {
+    Map<String, FileImport> imports = inputs.fileImports();
+    return imports == null
+        ? null
+        : PlanNodes.collect(stage.fragment.root(), PlanNode.ExternalInput.class).stream()
+            .filter(PlanNode.ExternalInput::distributed)
+            .map(input -> requireNonNull(imports.get(input.sourceName())))
+            .findFirst()
+            .orElse(null);
   }
 
   /**

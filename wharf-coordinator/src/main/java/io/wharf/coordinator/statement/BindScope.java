@@ -11,6 +11,7 @@ import io.wharf.exec.expression.ExpressionCompiler;
 import io.wharf.sql.ast.SessionCommand;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.binder.Catalog;
+import io.wharf.sql.binder.ResultColumn;
 import io.wharf.sql.parser.SourceStatement;
 import io.wharf.sql.plan.ConstantEvaluator;
 import io.wharf.sql.plan.EvaluationContext.Conventions;
@@ -158,6 +159,12 @@ record BindScope(
         ExpressionCompiler.createConstantEvaluator(session.transactions().getEvaluationContext()),
         session.objects().getStatementMemory(),
         source.text().length());
+  }
+
+  @Override
+  public Catalog.External openFiles(
+      String pattern, Map<String, String> options, List<ResultColumn> declaredColumns) {
+    return FileFunctions.openFiles(this, pattern, options, declaredColumns);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.wharf.coordinator.statement;
 
+import io.wharf.coordinator.access.LocationGuard;
 import io.wharf.coordinator.adopt.FileFingerprints;
 import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.coordinator.scheduler.PlanInputs;
@@ -12,10 +13,7 @@ import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.plan.LogicalStatement.Modification;
-import io.wharf.storage.ExternalFiles;
-import io.wharf.storage.HiveLayout;
 import io.wharf.storage.parquet.ParquetIdentity;
-import io.wharf.table.Snapshot;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.DigestBuilder;
 import io.wharf.table.model.LoadedFile;
@@ -40,20 +38,21 @@ final class CopyModification implements ModificationKind {
   private final BoundStatement.CopyFrom copy;
   private final boolean isBinary;
   private final SessionContext session;
-  private final ExternalFiles externalFiles;
+  private final LocationGuard locations;
   private final DigestBuilder clientRowsDigest = new DigestBuilder();
   private final CopyOptions options;
   private final List<RejectedRow> rejectedRows = new ArrayList<>();
-  private List<ExternalFiles.ExternalFile> inputFiles = List.of();
+
+  /** Null unless the rows come from files. */
+  private @Nullable FileImport inputFiles;
 
   /** Null unless the client has sent a Parquet file. */
   private volatile @Nullable ParquetIdentity clientFile;
 
   private InputStream clientBytes = InputStream.nullInputStream();
 
-  CopyModification(
-      BoundStatement.CopyFrom copy, SessionContext session, ExternalFiles externalFiles) {
-    this.externalFiles = externalFiles;
+  CopyModification(BoundStatement.CopyFrom copy, SessionContext session, LocationGuard locations) {
+    this.locations = locations;
     this.copy = copy;
     this.session = session;
     this.isBinary = copy.location() == null && CopyOptions.isBinaryFormat(copy.options());
@@ -133,31 +132,44 @@ final class CopyModification implements ModificationKind {
                   task),
           null);
     }
-    try {
-      inputFiles = HiveLayout.listDataFiles(externalFiles, copy.location());
-      FileImport files = new FileImport(copy.location(), inputFiles, copy.fields(), copy.options());
-      return PlanInputs.ofFiles(tableInputs.fileLister(), LocalInputs.NONE, files);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    LocationGuard.Listing listing =
+        locations.listReadableFiles(session.user().getAuthorizer(), copy.location());
+    inputFiles =
+        new FileImport(
+            copy.location(), listing.files(), copy.fields(), copy.options(), listing.root(), false);
+    return PlanInputs.ofFiles(
+        tableInputs.fileLister(),
+        LocalInputs.NONE,
+        Map.of(BoundStatement.CopyFrom.SOURCE_NAME, inputFiles));
   }
 
   @Override
   public List<Change> planLedgerChanges(StatementScope scope, Scheduler scheduler) {
-    if (options.format() != CopyOptions.Format.PARQUET) {
-      return List.of();
-    }
-    Snapshot snapshot = scope.catalog().getSnapshot();
     TableDefinition table = modification().table();
     ParquetIdentity streamed = clientFile;
-    List<UUID> digests =
-        streamed != null
-            ? List.of(streamed.contentDigest())
-            : LoadedFile.listDigests(
-                new FileFingerprints(snapshot, table)
-                    .readFiles(inputFiles, scheduler, scope.cancellation())
-                    .keySet());
-    return digests.stream().allMatch(snapshot.getFileLedger()::contains)
+    if (streamed != null) {
+      return planDigests(scope, table, List.of(streamed.contentDigest()));
+    }
+    return inputFiles == null ? List.of() : planLoadRecord(scope, scheduler, table, inputFiles);
+  }
+
+  /** Returns the changes after which ADD FILES knows that rows of {@code files} were written. */
+  static List<Change> planLoadRecord(
+      StatementScope scope, Scheduler scheduler, TableDefinition table, FileImport files) {
+    return CopyOptions.parse(files.options()).format() != CopyOptions.Format.PARQUET
+        ? List.of()
+        : planDigests(
+            scope,
+            table,
+            LoadedFile.listDigests(
+                new FileFingerprints(scope.catalog().getSnapshot(), table)
+                    .readFiles(files.files(), scheduler, scope.cancellation())
+                    .keySet()));
+  }
+
+  private static List<Change> planDigests(
+      StatementScope scope, TableDefinition table, List<UUID> digests) {
+    return digests.stream().allMatch(scope.catalog().getSnapshot().getFileLedger()::contains)
         ? List.of()
         : List.of(new Change.AddLedgerDigests(table.id(), digests));
   }

@@ -16,6 +16,7 @@ import io.wharf.sql.binder.BindContext;
 import io.wharf.sql.binder.Binder;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.binder.Catalog;
+import io.wharf.sql.binder.ResultColumn;
 import io.wharf.sql.distribution.Planner;
 import io.wharf.sql.parser.Parser;
 import io.wharf.sql.plan.ConstantEvaluator;
@@ -25,6 +26,7 @@ import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.table.Snapshot;
 import io.wharf.text.DateOrder;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Binds and plans the query of a materialized view for its maintenance, which no session runs. */
@@ -147,5 +149,11 @@ public final class DeclaredViewPlanner implements ViewPlanner {
 
     @Override
     public void hideProgress() {}
+
+    @Override
+    public Catalog.External openFiles(
+        String pattern, Map<String, String> options, List<ResultColumn> declaredColumns) {
+      throw new IllegalStateException("a view's query reads no files");
+    }
   }
 }

@@ -12,22 +12,21 @@ import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.plan.LogicalStatement.Modification;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
-import io.wharf.storage.ExternalFiles;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.ScanRead;
 import java.util.List;
 
 /** What differs between the statements that a {@link ModificationRunner} runs. */
 interface ModificationKind {
-  static ModificationKind of(
-      BoundStatement statement, SessionContext session, ExternalFiles externalFiles) {
+  static ModificationKind of(BoundStatement statement, StatementScope scope) {
     return switch (statement) {
       case BoundStatement.Undo undo -> new UndoModification(undo);
       case BoundStatement.Modify modify ->
           new Plain(modify.modification(), modify.kind(), modify.reservesReads());
       case BoundStatement.CreateTableAs create -> new CreateTableAs(create.modification());
       case BoundStatement.StoreView store -> new StoreView(store);
-      case BoundStatement.CopyFrom copy -> new CopyModification(copy, session, externalFiles);
+      case BoundStatement.CopyFrom copy ->
+          new CopyModification(copy, scope.session(), scope.catalog().getLocations());
       default ->
           throw new IllegalArgumentException(
               statement.getClass().getSimpleName() + " changes no rows");

@@ -8,12 +8,12 @@ import io.wharf.coordinator.transaction.WriteResult;
 import io.wharf.coordinator.view.MaterializedViews;
 import io.wharf.coordinator.view.RowCapture;
 import io.wharf.error.WharfException;
+import io.wharf.protocol.task.FileImport;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.collection.Lists;
 import io.wharf.sql.plan.DistributedPlan;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.LogicalStatement;
-import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.file.DataFile;
 import io.wharf.table.TableState;
 import io.wharf.table.model.Change;
@@ -21,6 +21,7 @@ import io.wharf.table.model.ScanRead;
 import io.wharf.worker.LocalInputs;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -47,24 +48,20 @@ public final class ModificationRunner {
   private final KeyConstraints keyConstraints;
   private final WriteCaches caches;
   private final Scheduler scheduler;
-  private final ExternalFiles externalFiles;
 
   public ModificationRunner(
       StatementExecutor executor,
       KeyConstraints keyConstraints,
       Scheduler scheduler,
-      MaterializedViews views,
-      ExternalFiles externalFiles) {
+      MaterializedViews views) {
     this.executor = executor;
     this.keyConstraints = keyConstraints;
     this.caches = new WriteCaches(scheduler, views);
     this.scheduler = scheduler;
-    this.externalFiles = externalFiles;
   }
 
   DistributedPlan plan(StatementScope scope, BoundStatement statement) {
-    return scope.plan(
-        ModificationKind.of(statement, scope.session(), externalFiles).modification());
+    return scope.plan(ModificationKind.of(statement, scope).modification());
   }
 
   boolean maySetErasedKey(StatementScope scope, LogicalStatement.Modification modification) {
@@ -81,7 +78,7 @@ public final class ModificationRunner {
       StatementScope scope,
       BoundStatement statement,
       BiConsumer<DistributedPlan, Execution> observer) {
-    ModificationKind kind = ModificationKind.of(statement, scope.session(), externalFiles);
+    ModificationKind kind = ModificationKind.of(statement, scope);
     scope.transactions().requireWritable(kind.commandName());
     DistributedPlan plan = scope.plan(kind.modification());
     PlannedWrite write = new PlannedWrite(scope, kind, plan, kind.listImplicitReads());
@@ -229,6 +226,15 @@ public final class ModificationRunner {
     write.kind().recordEffects(scope);
     List<Change> changes = new ArrayList<>(write.listChanges());
     changes.addAll(write.kind().planLedgerChanges(scope, scheduler));
+    Map<String, FileImport> imports = scope.catalog().getLookups().findFileImports();
+    if (imports != null) {
+      imports
+          .values()
+          .forEach(
+              files ->
+                  changes.addAll(
+                      CopyModification.planLoadRecord(scope, scheduler, write.table(), files)));
+    }
     scope.transactions().recordChanges(reads, changes);
   }
 }

@@ -38,7 +38,10 @@ final class StatementBinder {
       if (statement instanceof BoundStatement.Select select) {
         collectLeaves(select.query().root(), leaves);
       }
-      return !leaves.isEmpty() && leaves.stream().noneMatch(PlanNode.Scan.class::isInstance);
+      return !leaves.isEmpty()
+          && leaves.stream()
+              .allMatch(
+                  leaf -> leaf instanceof PlanNode.ExternalInput input && !input.distributed());
     }
   }
 

@@ -109,7 +109,7 @@ public final class StatementExecutor {
         (scan, keySets) -> listFiles(scope, scan, keySets),
         (sourceName, _) ->
             Objects.requireNonNull(systemTables.findTable(sourceName)).open(scope.binding()),
-        null);
+        scope.catalog().getLookups().findFileImports());
   }
 
   List<FileVersion> listFiles(

@@ -168,7 +168,10 @@ final class AccessTables {
         .forEach(table -> objects.add(Securable.ofTable(table.id())));
     new DomainIndex(snapshot).listDomains().forEach(domain -> objects.add(Securable.of(domain)));
     access.getStoredLists().keySet().stream()
-        .filter(object -> object.kind() == Securable.Kind.FUTURE_RELATIONS)
+        .filter(
+            object ->
+                object.kind() == Securable.Kind.FUTURE_RELATIONS
+                    || object.kind() == Securable.Kind.LOCATION)
         .forEach(objects::add);
     List<PrivilegeRow> rows = new ArrayList<>();
     for (Securable object : objects) {

@@ -155,7 +155,8 @@ public final class RewrittenQuery {
               ? statement.inputs().localInputs().open(name, context)
               : new MorselSource(1, () -> (_, sink) -> output.stream().allMatch(sink::accept));
         };
-    return PlanInputs.ofFiles(statement.inputs().fileLister(), localInputs, null);
+    return PlanInputs.ofFiles(
+        statement.inputs().fileLister(), localInputs, statement.inputs().fileImports());
   }
 
   /** {@code taskBytes} summarizes what each task wrote to the exchange with an id. */

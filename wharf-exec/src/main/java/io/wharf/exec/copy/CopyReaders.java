@@ -5,7 +5,6 @@ import io.wharf.exec.pipeline.TaskContext;
 import io.wharf.exec.scan.ParquetImportSource;
 import io.wharf.schema.Field;
 import io.wharf.storage.ExternalFiles;
-import io.wharf.storage.ExternalFiles.ExternalFile;
 import io.wharf.storage.RangeReader;
 import io.wharf.storage.parquet.ParquetIdentity;
 import io.wharf.vector.BatchSource;
@@ -29,18 +28,23 @@ public final class CopyReaders {
 
   private CopyReaders() {}
 
+  /** If {@code isInferred}, a value that its field's type would change is an error. */
   public static BatchSource openFiles(
-      ExternalFiles externalFiles,
       String pattern,
-      List<ExternalFile> files,
+      List<RangeReader> readers,
       List<Field> fields,
+      boolean isInferred,
       CopyOptions options,
       List<RejectedRow> rejectedRows,
       TaskContext context) {
-    List<RangeReader> readers = files.stream().map(externalFiles::open).toList();
+
     if (options.format() == CopyOptions.Format.PARQUET) {
       return new ParquetImportSource(
-          readers, location -> ExternalFiles.getMatchedPart(pattern, location), fields, context);
+          readers,
+          location -> ExternalFiles.getMatchedPart(pattern, location),
+          fields,
+          isInferred,
+          context);
     }
     List<RecordInput> morselInputs = new ArrayList<>();
     for (RangeReader file : readers) {
@@ -51,7 +55,7 @@ public final class CopyReaders {
           Collections.nCopies(
               Math.clamp(file.getSize() / BYTES_PER_MORSEL, 1, MAX_MORSELS_PER_INPUT), input));
     }
-    return new RecordSource(morselInputs, fields, options, rejectedRows, context);
+    return new RecordSource(morselInputs, fields, isInferred, options, rejectedRows, context);
   }
 
   /**
@@ -69,13 +73,14 @@ public final class CopyReaders {
           MorselScheduler.callBlocking(
               () -> ParquetStreams.bufferStream(STREAM_NAME, input, context));
       parquetListener.accept(ParquetIdentity.read(content));
-      return new ParquetImportSource(List.of(content), _ -> "", fields, context);
+      return new ParquetImportSource(List.of(content), _ -> "", fields, false, context);
     }
     return new RecordSource(
         Collections.nCopies(
             MAX_MORSELS_PER_INPUT,
             new RecordInput(STREAM_NAME, input, fields, options, context.getMemoryPool())),
         fields,
+        false,
         options,
         rejectedRows,
         context);

@@ -20,6 +20,7 @@ final class RecordConverter {
 
   private final Consumer<RejectedRow> rejectHandler;
   private final List<Field> fields;
+  private final boolean isInferred;
   private final CopyOptions options;
   private final TextCodec codec;
   private final BatchBuilder builder;
@@ -29,11 +30,13 @@ final class RecordConverter {
 
   RecordConverter(
       List<Field> fields,
+      boolean isInferred,
       CopyOptions options,
       EvaluationContext session,
       Consumer<RejectedRow> rejectHandler) {
     this.rejectHandler = rejectHandler;
     this.fields = fields;
+    this.isInferred = isInferred;
     this.options = options;
     codec =
         new TextCodec(
@@ -103,7 +106,8 @@ final class RecordConverter {
           throw row.toError("; set ENCODING if the input is not UTF-8");
         }
         if (options.rejectLimit() == 0) {
-          throw row.toError("");
+          throw row.toError(
+              isInferred && row.columnName() != null ? InferredTypes.formatHint(e) : "");
         }
         builder.discardRow();
         rejectHandler.accept(row);
@@ -165,6 +169,13 @@ final class RecordConverter {
     Field target = fields.get(column);
     boolean mayBeNull = chunk.isLiteral(record, field) ? forceNull[column] : !forceNotNull[column];
     if (!mayBeNull || !chunk.fieldEquals(record, field, nullMarker)) {
+      if (isInferred) {
+        InferredTypes.requireExact(
+            target.type(),
+            chunk.getBuffer().getData(),
+            chunk.getStart(record, field),
+            chunk.getEnd(record, field));
+      }
       codec.parse(
           target.type(),
           chunk.getBuffer().getData(),

@@ -22,10 +22,10 @@ import java.util.stream.IntStream;
  *     leaves the field unnamed
  */
 record RecordLayout(int firstRecord, int[] columnIndexes) {
-  private static final int MAX_TITLE_RECORD_COUNT = 20;
+  static final int MAX_TITLE_RECORD_COUNT = 20;
   private static final int MAX_HEADER_BYTES = 1 << 20;
-  private static final List<Character> DELIMITERS = List.of(',', '\t', ';', '|');
-  private static final Pattern WORD_SEPARATORS = Pattern.compile("[\\s_-]+");
+  static final List<Character> DELIMITERS = List.of(',', '\t', ';', '|');
+  static final Pattern WORD_SEPARATORS = Pattern.compile("[\\s_-]+");
 
   /** Derives the layout from the first chunk of an input. */
   static RecordLayout detect(RecordChunk chunk, List<Field> columns, CopyOptions options) {
@@ -237,7 +237,7 @@ record RecordLayout(int firstRecord, int[] columnIndexes) {
     return fields.size() > 1 && countValues(fields) == 1 && !fields.getFirst().isBlank();
   }
 
-  private static long countValues(List<String> fields) {
+  static long countValues(List<String> fields) {
     return fields.stream().filter(field -> !field.isBlank()).count();
   }
 

@@ -19,6 +19,7 @@ import java.util.Set;
 final class RecordSource implements BatchSource {
   private final List<RecordInput> morselInputs;
   private final List<Field> fields;
+  private final boolean isInferred;
   private final CopyOptions options;
   private final List<RejectedRow> rejectedRows;
   private final Set<String> warningMessages = new HashSet<>();
@@ -27,6 +28,7 @@ final class RecordSource implements BatchSource {
   RecordSource(
       List<RecordInput> morselInputs,
       List<Field> fields,
+      boolean isInferred,
       CopyOptions options,
       List<RejectedRow> rejectedRows,
       TaskContext context) {
@@ -41,6 +43,7 @@ final class RecordSource implements BatchSource {
     }
     this.morselInputs = morselInputs;
     this.fields = fields;
+    this.isInferred = isInferred;
     this.options = options;
     this.rejectedRows = rejectedRows;
     this.context = context;
@@ -63,7 +66,8 @@ final class RecordSource implements BatchSource {
   public Reader openReader() {
     RecordChunk chunk = new RecordChunk();
     RecordConverter converter =
-        new RecordConverter(fields, options, context.getEvaluationContext(), this::rejectRow);
+        new RecordConverter(
+            fields, isInferred, options, context.getEvaluationContext(), this::rejectRow);
     return (morselIndex, sink) -> {
       // Whichever way a morsel ends, its input has no more records to give.
       try (RecordInput input = morselInputs.get(morselIndex)) {

@@ -1,10 +1,13 @@
 package io.wharf.exec.scan;
 
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.exec.morsel.MorselScheduler;
 import io.wharf.exec.pipeline.TaskContext;
 import io.wharf.schema.Field;
 import io.wharf.storage.RangeReader;
 import io.wharf.storage.parquet.ColumnChunk;
+import io.wharf.storage.parquet.ParquetColumn;
 import io.wharf.storage.parquet.ParquetFooter;
 import io.wharf.storage.parquet.RowGroup;
 import io.wharf.vector.Batch;
@@ -17,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of foreign Parquet files, for COPY FROM. Columns are matched by name and converted with
@@ -45,6 +49,7 @@ public final class ParquetImportSource implements BatchSource {
   private final List<Field> fields;
   private final Map<String, Integer> fieldCountsByName =
       new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+  private final boolean isInferred;
   private final TaskContext context;
   private final DecoderMemory decoderMemory;
 
@@ -53,12 +58,15 @@ public final class ParquetImportSource implements BatchSource {
    *
    * @param matchedPartFinder returns the part of a location that the wildcards of the pattern
    *     matched
+   * @param isInferred whether a column that would need a cast is an error
    */
   public ParquetImportSource(
       List<RangeReader> files,
       UnaryOperator<String> matchedPartFinder,
       List<Field> fields,
+      boolean isInferred,
       TaskContext context) {
+    this.isInferred = isInferred;
     this.matchedPartFinder = matchedPartFinder;
     this.fields = fields;
     fields.forEach(field -> fieldCountsByName.merge(field.name(), 1, Integer::sum));
@@ -91,6 +99,10 @@ public final class ParquetImportSource implements BatchSource {
 
   private boolean readMorsel(Morsel morsel, BatchSink sink) {
     ParquetFooter footer = ParquetFooter.read(morsel.file());
+    if (isInferred) {
+      fields.forEach(
+          field -> requireReadable(morsel.file(), footer.findColumn(field.name()), field));
+    }
     String matchedPart = matchedPartFinder.apply(morsel.file().getName());
     List<ColumnImport.Source> sources =
         fields.stream()
@@ -149,6 +161,23 @@ public final class ParquetImportSource implements BatchSource {
       }
     }
     prefetches.forEach(ChunkPrefetch::awaitLocations);
+  }
+
+  /** {@code column} is null if the file lacks it. */
+  private static void requireReadable(
+      RangeReader file, @Nullable ParquetColumn column, Field field) {
+    if (column != null
+        && !column.hasNullType()
+        && !column.getType().equals(field.type())
+        && !column.isReadableAs(field.type())) {
+      throw WharfException.format(
+          SqlState.DATATYPE_MISMATCH,
+          "column \"%s\" has the type %s in file \"%s\", but %s in the first file: list the columns with their types, as in AS s (id bigint, ...)",
+          field.name(),
+          column.getType(),
+          file.getName(),
+          field.type());
+    }
   }
 
   private boolean readGroups(

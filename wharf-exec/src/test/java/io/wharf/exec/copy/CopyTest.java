@@ -340,10 +340,10 @@ class CopyTest {
     try (ExternalFiles files = new ExternalFiles(S3Options.DEFAULT)) {
       BatchSource source =
           CopyReaders.openFiles(
-              files,
               directory + "/*.csv",
-              files.expand(directory + "/*.csv"),
+              files.expand(directory + "/*.csv").stream().map(files::open).toList(),
               FIELDS,
+              false,
               parseOptions("format=csv"),
               new ArrayList<>(),
               new SingleTaskContext(POOL));

@@ -285,7 +285,7 @@ final class ScanServiceTest {
     Function<Field, List<List<Value>>> importColumn =
         field ->
             TestWarehouse.readRows(
-                new ParquetImportSource(inputs, _ -> "", List.of(field), warehouse));
+                new ParquetImportSource(inputs, _ -> "", List.of(field), false, warehouse));
 
     assertThat(
             importColumn.apply(

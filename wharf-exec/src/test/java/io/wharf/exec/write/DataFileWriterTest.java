@@ -217,7 +217,7 @@ final class DataFileWriterTest {
 
     List<List<Value>> rows =
         TestWarehouse.readRows(
-            new ParquetImportSource(List.of(remote), _ -> "", FIELDS, warehouse));
+            new ParquetImportSource(List.of(remote), _ -> "", FIELDS, false, warehouse));
 
     assertThat(rows)
         .isEqualTo(

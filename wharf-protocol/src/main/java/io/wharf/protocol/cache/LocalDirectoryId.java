@@ -19,6 +19,9 @@ import java.util.regex.Pattern;
  * @param pathDigest distinguishes the directories that were used at one address
  */
 public record LocalDirectoryId(NodeAddress address, UUID pathDigest) {
+  /** An empty file in each local directory, by which location grants exclude it. */
+  public static final String MARKER_FILE_NAME = ".wharf-node";
+
   private static final String OBJECT_PREFIX = "nodes/";
 
   /** A cluster's directory, which may be the store's too, has other files under the prefix. */

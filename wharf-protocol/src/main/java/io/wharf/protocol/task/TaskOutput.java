@@ -1,6 +1,7 @@
 package io.wharf.protocol.task;
 
 import io.wharf.exec.write.PositionDeleteResult;
+import io.wharf.storage.ExportDirectory;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +23,7 @@ public sealed interface TaskOutput {
       case Exchanged exchanged ->
           exchanged.exchanges().values().stream().anyMatch(ExchangeOutput::isRetained);
       case Results results -> !results.finished();
-      case Written _, Marked _, Updated _ -> false;
+      case Exported _, Written _, Marked _, Updated _ -> false;
     };
   }
 
@@ -62,6 +63,9 @@ public sealed interface TaskOutput {
    * their stored form, which takes a fraction of the heap.
    */
   record Written(List<byte[]> encodedFiles, long rowCount) implements TaskOutput {}
+
+  /** The staged files of COPY TO, which hold {@code rowCount} rows. */
+  record Exported(List<ExportDirectory.StagedFile> files, long rowCount) implements TaskOutput {}
 
   /** Position deletes. */
   record Marked(PositionDeleteResult positionDeletes, long rowCount) implements TaskOutput {}

@@ -202,6 +202,9 @@ public sealed interface AccessCommand extends Statement {
   /** An erase domain. */
   record EraseDomain(String name) implements Target {}
 
+  /** A directory or an S3 prefix. */
+  record Location(String prefix) implements Target {}
+
   /** The database. */
   record Database(String name) implements Target {}
 

@@ -2,6 +2,7 @@ package io.wharf.sql.ast;
 
 import io.wharf.sql.plan.PlanNode;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** An entry of a FROM clause. A null {@code alias} means that none was written. */
@@ -30,8 +31,30 @@ public sealed interface FromItem {
   /** A subquery. */
   record Derived(Query query, boolean lateral, @Nullable Alias alias) implements FromItem {}
 
-  /** A function call, whose arguments may refer to earlier entries. */
-  record FunctionTable(Expr.FunctionCall call, boolean hasOrdinality, @Nullable Alias alias)
+  /**
+   * {@code read_parquet} or {@code read_csv}.
+   *
+   * @param options as those of COPY, with the format
+   * @param columnTypes those of the alias's columns; empty without a column definition list
+   */
+  record Files(
+      String functionName,
+      String pattern,
+      Map<String, String> options,
+      @Nullable Alias alias,
+      List<TypeName> columnTypes)
+      implements FromItem {}
+
+  /**
+   * A function call, whose arguments may refer to earlier entries.
+   *
+   * @param columnTypes as in {@link Files}
+   */
+  record FunctionTable(
+      Expr.FunctionCall call,
+      boolean hasOrdinality,
+      @Nullable Alias alias,
+      List<TypeName> columnTypes)
       implements FromItem {}
 
   /**

@@ -46,6 +46,7 @@ final class AccessCommandBinder {
       case AccessCommand.FutureRelations future -> checkSchemas(future.schemaNames(), resolver);
       case AccessCommand.EraseDomain(String name) ->
           relations.add(new Catalog.Table(DomainBinder.resolveDomain(name, catalog)));
+      case AccessCommand.Location _ -> {}
       case AccessCommand.Database database -> resolver.checkDatabase(database.name());
     }
     return relations;

@@ -3,6 +3,7 @@ package io.wharf.sql.binder;
 import io.wharf.sql.plan.ConstantEvaluator;
 import io.wharf.sql.plan.EvaluationContext.Conventions;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The session state that binding reads. */
@@ -62,6 +63,13 @@ public interface BindContext {
 
   /** Hides the statement's stages from its user, because they count rows that a view omits. */
   void hideProgress();
+
+  /**
+   * Lists the files of a file function with the user's privileges, and returns their source. It
+   * infers the columns if {@code declaredColumns} is empty.
+   */
+  Catalog.External openFiles(
+      String pattern, Map<String, String> options, List<ResultColumn> declaredColumns);
 
   /** Charges what the plan holds beyond the statement's own text, or throws 53200. */
   default void reservePlanMemory(long byteCount) {}

@@ -10,6 +10,7 @@ import io.wharf.sql.ast.Statement;
 import io.wharf.sql.plan.EvaluationContext.Conventions;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.LogicalStatement;
+import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.Variable;
 import io.wharf.type.Type;
 import java.time.Duration;
@@ -285,7 +286,7 @@ public sealed interface BoundStatement {
       @Nullable String location,
       Map<String, String> options)
       implements BoundStatement {
-    public static final String SOURCE_NAME = "copy";
+    public static final String SOURCE_NAME = PlanNode.ExternalInput.COPY_SOURCE_NAME;
   }
 
   /**
@@ -293,8 +294,13 @@ public sealed interface BoundStatement {
    *
    * @param location a path or URI; null for STDOUT
    * @param options as in {@link CopyFrom}
+   * @param partitionKeys the columns of PARTITION_BY
    */
-  record CopyTo(Select select, @Nullable String location, Map<String, String> options)
+  record CopyTo(
+      Select select,
+      @Nullable String location,
+      Map<String, String> options,
+      List<Variable> partitionKeys)
       implements BoundStatement {}
 
   /** EXPLAIN of a Select, Modify, CreateTableAs or Execute. */

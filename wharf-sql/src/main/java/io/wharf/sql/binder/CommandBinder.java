@@ -42,11 +42,7 @@ final class CommandBinder {
   BoundStatement bind(Command command) {
     return switch (command) {
       case Command.CopyFrom copy -> bindCopyFrom(copy);
-      case Command.CopyTo copy -> {
-        BoundStatement.Select select = Binder.bindSelect(copy.query(), state);
-        state.getParameters().checkUnused();
-        yield new BoundStatement.CopyTo(select, copy.location(), copy.options());
-      }
+      case Command.CopyTo copy -> FilesBinder.bindCopyTo(copy, state);
       case Command.Explain explain -> {
         state.setExplained(true);
         yield new BoundStatement.Explain(

@@ -140,7 +140,8 @@ final class EraseBinder {
                     new FromItem.FunctionTable(
                         Expr.FunctionCall.ofScalar("unnest", List.of(array), array.position()),
                         false,
-                        null)));
+                        null,
+                        List.of())));
     return new BoundQuery(source.plan(), source.namespace().columns());
   }
 

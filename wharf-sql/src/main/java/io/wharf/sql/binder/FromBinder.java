@@ -57,6 +57,7 @@ final class FromBinder {
         switch (item) {
           case FromItem.Named named -> RelationBinder.bind(named, outer);
           case FromItem.Sampled sample -> SampleBinder.bind(sample, outer);
+          case FromItem.Files files -> FilesBinder.bind(files, state);
           case FromItem.Joined join -> bindJoin(join, lateralNames);
           case FromItem.FunctionTable function ->
               bindFunction(function, outer.createChild(lateralNames, Clause.FROM));
@@ -73,6 +74,11 @@ final class FromBinder {
   /** The only column is named after the alias, or else the function. */
   private Source bindFunction(FromItem.FunctionTable function, Scope scope) {
     Expr.FunctionCall call = function.call();
+    if (!function.columnTypes().isEmpty()) {
+      throw WharfException.format(
+              SqlState.SYNTAX_ERROR, "%s takes no column definition list", call.name())
+          .withPosition(call.position());
+    }
     if (call.name().equals("pg_get_keywords") && call.arguments().isEmpty()) {
       return listKeywords(function);
     }

@@ -48,6 +48,12 @@ public final class Planner {
     switch (statement) {
       case LogicalStatement.Query _, LogicalStatement.KeyLookup _ ->
           graph.emit(result, new ToClient());
+      case LogicalStatement.Export(_, Fragment.ToExport export, _) ->
+          graph.emit(
+              export.partitionKeys().isEmpty() || result.isSingle()
+                  ? result
+                  : graph.repartition(List.of(result), export.partitionKeys()),
+              export);
       case Modification modification ->
           new ModificationPlanner(modification, root, context, graph).emitFragments(result);
     }
@@ -65,6 +71,7 @@ public final class Planner {
                 node ->
                     node instanceof PlanNode.Values
                         || node instanceof PlanNode.Series
+                        || (node instanceof PlanNode.ExternalInput input && input.isFileFunction())
                         || (node instanceof PlanNode.Scan scan
                             && !(scan.version() instanceof ScanVersion.Current)))
             .mapToDouble(context.getEstimator()::estimateRowCount)

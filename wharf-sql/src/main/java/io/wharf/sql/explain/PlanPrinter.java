@@ -80,6 +80,7 @@ public final class PlanPrinter {
       case Fragment.ToClient _ ->
           List.of("To client: " + expressions.printAll(fragment.root().outputs()));
       case Fragment.ToDataFiles files -> List.of("To data files of " + files.table().name());
+      case Fragment.ToExport _ -> List.of("To exported files");
       case Fragment.ToPositionDeletes positionDeletes ->
           List.of("To deletion vectors of " + positionDeletes.table().name());
       case Fragment.ToUpdates updates ->

@@ -80,8 +80,20 @@ final class ColumnPruner {
             retain(scan.outputs(), required),
             /* buckets= */ null);
       }
-      // COPY validates the columns that it reads, so a discarded one must still be read.
+
       case TopKeys _ -> throw new IllegalArgumentException("not a node of a logical plan: " + node);
+      case ExternalInput input when input.isFileFunction() -> {
+        List<Variable> outputs = retain(input.outputs(), required);
+        yield new ExternalInput(
+            input.sourceName(),
+            outputs.stream()
+                .map(output -> input.columnIndexes().get(input.outputs().indexOf(output)))
+                .toList(),
+            true,
+            input.estimatedRowCount(),
+            outputs);
+      }
+      // COPY validates the columns that it reads, so a discarded one must still be read.
       case ExternalInput _, ExchangeInput _, PlanNode.WorkingTable _ -> node;
       case PlanNode.Recursion _ ->
           PlanNodes.mapChildren(node, child -> prune(child, child.outputs()));

@@ -89,7 +89,8 @@ final class FromParser {
     }
     if (calls.isAtCall()) {
       Expr.FunctionCall call = calls.parseCall();
-      return new FromItem.FunctionTable(call, tokens.accept("with", "ordinality"), parseAlias());
+      return new FromItem.FunctionTable(
+          call, tokens.accept("with", "ordinality"), parseAlias(), List.of());
     }
     tokens.require(!lateral);
     tokens.accept("only");

@@ -2,6 +2,8 @@ package io.wharf.sql.plan;
 
 import io.wharf.schema.TableDefinition;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 
 /**
  * The part of a plan that one set of tasks runs. Tasks start when the fragments that produce their
@@ -11,7 +13,7 @@ public record Fragment(int id, PlanNode root, Distribution distribution, Destina
   public boolean writesTable() {
     return switch (destination) {
       case ToDataFiles _, ToPositionDeletes _, ToUpdates _ -> true;
-      case ToExchanges _, ToClient _ -> false;
+      case ToExchanges _, ToClient _, ToExport _ -> false;
     };
   }
 
@@ -63,6 +65,22 @@ public record Fragment(int id, PlanNode root, Distribution distribution, Destina
 
   /** To the client: the root's outputs, in order if the fragment is SINGLE. */
   public record ToClient() implements Destination {}
+
+  /**
+   * To staged files of the directory {@code location}, which COPY TO fills.
+   *
+   * @param columnNames those of the root's outputs
+   * @param partitionKeys the outputs whose values name a file's subdirectories
+   * @param options those of COPY
+   */
+  public record ToExport(
+      String location,
+      UUID exportId,
+      UUID warehouseId,
+      List<String> columnNames,
+      List<Variable> partitionKeys,
+      Map<String, String> options)
+      implements Destination {}
 
   /** To new data files. */
   public record ToDataFiles(TableDefinition table, LogicalStatement.RowColumns columns)

@@ -15,6 +15,10 @@ public sealed interface LogicalStatement {
   record Query(PlanNode root, List<String> columnNames, int nextVariableId)
       implements LogicalStatement {}
 
+  /** Writes the outputs of {@code root} to files. */
+  record Export(PlanNode root, Fragment.ToExport destination, int nextVariableId)
+      implements LogicalStatement {}
+
   /**
    * INSERT, COPY FROM, CREATE TABLE AS, UPDATE, DELETE or MERGE. Each row of {@code root} is one
    * {@link RowOperation}.

@@ -113,7 +113,8 @@ public sealed interface PlanNode {
   }
 
   /**
-   * Rows that the coordinator supplies by name: a system table, or the input of COPY.
+   * Rows that the coordinator supplies by name: a system table, the input of COPY, or the files of
+   * {@code read_parquet} or {@code read_csv}.
    *
    * @param columnIndexes for each output, its index among the source's columns
    * @param distributed whether tasks on workers each read a share, instead of one task on the
@@ -125,7 +126,14 @@ public sealed interface PlanNode {
       boolean distributed,
       long estimatedRowCount,
       List<Variable> outputs)
-      implements PlanNode {}
+      implements PlanNode {
+    /** The source name of COPY FROM. */
+    public static final String COPY_SOURCE_NAME = "copy";
+
+    public boolean isFileFunction() {
+      return distributed && !sourceName.equals(COPY_SOURCE_NAME);
+    }
+  }
 
   /** Rows of expressions. One row without columns is the input of a SELECT without FROM. */
   record Values(List<List<Expression>> rows, List<Variable> outputs) implements PlanNode {

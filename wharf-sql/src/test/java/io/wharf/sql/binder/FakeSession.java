@@ -252,4 +252,10 @@ public final class FakeSession implements BindContext, Catalog {
   public List<TableCommit> listCommits(long tableId, long sequence) {
     return List.of();
   }
+
+  @Override
+  public External openFiles(
+      String pattern, Map<String, String> options, List<ResultColumn> declaredColumns) {
+    throw new UnsupportedOperationException("the fake has no files");
+  }
 }

@@ -135,7 +135,8 @@ final class ClusterSimulator {
 
   private void write(Fragment fragment, Map<Variable, Value> row) {
     switch (fragment.destination()) {
-      case ToClient _ -> effects.add(expressions.evaluateAll(fragment.root().outputs(), row));
+      case ToClient _, Fragment.ToExport _ ->
+          effects.add(expressions.evaluateAll(fragment.root().outputs(), row));
       case ToDataFiles files -> addEffect("row", files.columns().values(), row);
       case ToPositionDeletes positionDeletes -> markRow(positionDeletes, row);
       case Fragment.ToUpdates(var positionDeletes, var files) -> {

@@ -80,7 +80,7 @@ final class DistributedPlanValidator {
 
     List<Variable> used = new ArrayList<>();
     switch (fragment.destination()) {
-      case ToClient _ -> {}
+      case ToClient _, Fragment.ToExport _ -> {}
       case ToPositionDeletes positionDeletes ->
           used.addAll(
               List.of(

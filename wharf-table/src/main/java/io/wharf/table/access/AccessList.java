@@ -26,7 +26,7 @@ public record AccessList(String ownerName, Map<String, Set<Privilege>> grants) {
     return switch (object.kind()) {
       case DATABASE -> OF_DATABASE;
       case SCHEMA -> object.schemaName().equals("public") ? OF_PUBLIC_SCHEMA : PRIVATE;
-      case TABLE, COLUMN, VIEW, FUTURE_RELATIONS, ERASE_DOMAIN -> PRIVATE;
+      case TABLE, COLUMN, VIEW, FUTURE_RELATIONS, ERASE_DOMAIN, LOCATION -> PRIVATE;
     };
   }
 

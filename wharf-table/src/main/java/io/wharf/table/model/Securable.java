@@ -32,7 +32,9 @@ public record Securable(Kind kind, long tableId, String schemaName, String name)
     COLUMN,
 
     /** An erase domain, whose id is a table id. */
-    ERASE_DOMAIN;
+    ERASE_DOMAIN,
+    /** A directory or an S3 prefix, whose name ends with '/'. The built-in role owns it. */
+    LOCATION;
 
     /** Returns the privileges that GRANT ALL gives. */
     public Set<Privilege> listPrivileges() {
@@ -40,6 +42,7 @@ public record Securable(Kind kind, long tableId, String schemaName, String name)
         case DATABASE -> EnumSet.of(Privilege.CREATE, Privilege.TEMPORARY, Privilege.CONNECT);
         case ERASE_DOMAIN -> EnumSet.of(Privilege.USAGE, Privilege.ERASE);
         case COLUMN -> EnumSet.of(Privilege.INSERT, Privilege.SELECT, Privilege.UPDATE);
+        case LOCATION -> EnumSet.of(Privilege.READ, Privilege.WRITE);
         case SCHEMA -> EnumSet.of(Privilege.USAGE, Privilege.CREATE);
         case TABLE, VIEW, FUTURE_RELATIONS -> EnumSet.range(Privilege.INSERT, Privilege.ERASE);
       };
@@ -48,6 +51,10 @@ public record Securable(Kind kind, long tableId, String schemaName, String name)
 
   public static Securable ofSchema(String schemaName) {
     return new Securable(Kind.SCHEMA, 0, schemaName, "");
+  }
+
+  public static Securable ofLocation(String prefix) {
+    return new Securable(Kind.LOCATION, 0, "", prefix);
   }
 
   public static Securable ofTable(long tableId) {

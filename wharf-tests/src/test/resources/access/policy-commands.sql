@@ -56,6 +56,14 @@ SELECT id FROM parcels
 RESET row_security
 RESET ROLE
 
+-- A setting need not exist until the policy is used.
+ALTER POLICY by_hub ON parcels USING (origin = current_setting('app.hub'))
+SET ROLE clerk
+SELECT id FROM parcels
+SET app.hub = 'south'
+SELECT id FROM parcels
+RESET ROLE
+
 -- Recursion, and a table without a policy
 ALTER POLICY by_hub ON parcels USING (id IN (SELECT id FROM parcels))
 SET ROLE clerk

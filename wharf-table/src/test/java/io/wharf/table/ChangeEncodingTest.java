@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.wharf.schema.Field;
 import io.wharf.schema.PartitionField;
 import io.wharf.schema.PartitionSpecs;
+import io.wharf.schema.Privilege;
+import io.wharf.schema.RowPolicy;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.ViewDefinition;
 import io.wharf.statistics.ColumnStatistics;
@@ -26,6 +28,7 @@ import io.wharf.table.model.LoadedFile;
 import io.wharf.table.model.ProcessIdentity;
 import io.wharf.table.model.Reservation;
 import io.wharf.table.model.ResidualCopy;
+import io.wharf.table.model.RowSecurity;
 import io.wharf.table.model.ScanRead;
 import io.wharf.table.model.Securable;
 import io.wharf.type.Type;
@@ -118,6 +121,28 @@ class ChangeEncodingTest {
     assertEncoding(
         new Change.SetCoordinators(new Coordinators(3, List.of("a:1"), List.of(incarnation))),
         "d2053608031203613a311a2d0a120901000000000000001102000000000000001203613a311a0841444d495454454420012a016c32016e3804");
+    assertEncoding(
+        new Change.SetRowSecurity(
+            7,
+            new RowSecurity(
+                1,
+                true,
+                true,
+                List.of(
+                    new RowPolicy(
+                        "p",
+                        true,
+                        Privilege.UPDATE,
+                        List.of("r"),
+                        new RowPolicy.Condition(
+                            new ViewDefinition("s", "t", List.of("c"), "c", List.of(), 0, null),
+                            List.of(1)),
+                        null)))),
+        "a20142"
+            + "0a100a055441424c45110700000000000000"
+            + "c20c2d080110011801"
+            + "22250a017010011a06555044415445220172"
+            + "2a130a0e0a01731201741a01632201632801120101");
     assertEncoding(Change.Erase.of(7, 2), "ca010b0907000000000000001002");
     assertEncoding(
         new Change.RecordAdoption(

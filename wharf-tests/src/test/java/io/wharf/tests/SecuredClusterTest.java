@@ -111,6 +111,35 @@ class SecuredClusterTest {
   }
 
   @Test
+  void icebergCatalogRefusesARoleThatMayReadOnlyAPartOfATable() throws Exception {
+    runPsql(
+        ADMINISTRATOR,
+        """
+        CREATE USER regional PASSWORD 'regional-s3cret';
+        CREATE TABLE by_row AS SELECT 1 AS id;
+        CREATE TABLE by_column AS SELECT 1 AS id, 2 AS amount;
+        GRANT SELECT ON by_row TO regional;
+        GRANT SELECT (id) ON by_column TO regional;
+        """);
+    String tables = "/iceberg/v1/namespaces/public/tables";
+    String login = "regional:regional-s3cret";
+    assertThat(fetchPath(tables + "/by_row", login).statusCode()).isEqualTo(200);
+
+    assertThat(
+            runPsql(
+                ADMINISTRATOR,
+                "ALTER TABLE by_row ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON by_row USING (id = 2);\n\\d by_row\n\\dp by_*\n"))
+        .doesNotContain("ERROR")
+        .contains("(u): id = 2", "id:\n  regional=r/wharf");
+
+    for (String name : List.of("by_row", "by_column")) {
+      assertThat(fetchPath(tables + "/" + name, login).statusCode()).isEqualTo(403);
+      assertThat(fetchPath(tables, login).body()).doesNotContain(name);
+      assertThat(fetchPath("/console/state", login).body()).doesNotContain(name);
+    }
+  }
+
+  @Test
   void httpHasTheSameLoginsAndPrivileges() throws Exception {
     String tables = "/iceberg/v1/namespaces/public/tables";
     String dashboard = "dashboard:dashboard-s3cret";

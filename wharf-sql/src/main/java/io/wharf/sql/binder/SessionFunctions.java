@@ -93,7 +93,8 @@ final class SessionFunctions {
     if (value != null) {
       return PlanBuilders.createText(value);
     }
-    if (missingOk.equals(Expression.TRUE)) {
+    // A policy is stored by another session than those that define its settings.
+    if (missingOk.equals(Expression.TRUE) || !state.executes()) {
       return PlanBuilders.createNull(Type.TEXT);
     }
     throw WharfException.format(

@@ -288,6 +288,25 @@ class DurableHistoryTest extends InProcessClusterTest {
   }
 
   @Test
+  void recordsTheTablesOfEachExecutionOfAPreparedStatement() throws SQLException {
+    createTable(1);
+    try (PreparedStatement query =
+        first.getConnection().prepareStatement("SELECT v AS alias FROM t WHERE id = ?")) {
+      for (int id = 0; id < 12; id++) {
+        query.setInt(1, id);
+        query.execute();
+      }
+    }
+    cluster.flushHistory();
+
+    assertThat(
+            second.query(
+                "SELECT query, tables, count(*) FROM system.query_history WHERE command = 'SELECT' AND pid = %d GROUP BY 1, 2"
+                    .formatted(first.getProcessId())))
+        .isEqualTo("SELECT v AS alias FROM t WHERE id = $1 %s.t 12".formatted(getSchemaName()));
+  }
+
+  @Test
   void copiesTheHistoryBesideItsAppends() {
     cluster.flushHistory();
     first.execute("BEGIN", "CREATE TABLE archive AS TABLE system.audit_log");

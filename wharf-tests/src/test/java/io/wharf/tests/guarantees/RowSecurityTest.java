@@ -9,7 +9,9 @@ import java.io.StringWriter;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.postgresql.PGConnection;
@@ -163,13 +165,42 @@ class RowSecurityTest extends InProcessClusterTest {
       for (int round = 0; round < 20; round++) {
         boolean isRestricted = round % 8 > 5;
         second.execute(isRestricted ? "SET ROLE " + analystName : "RESET ROLE");
-        try (ResultSet count = query.executeQuery()) {
-          assertThat(count.next()).isTrue();
-          assertThat(count.getInt(1)).isEqualTo(isRestricted ? 3 : 6);
-        }
+        assertThat(queryInteger(query)).isEqualTo(isRestricted ? 3 : 6);
         assertThat(second.query(sql)).isEqualTo(isRestricted ? "0 3 1" : "0 3 1, 1 3 hidden");
         assertThat(analyst.query(sql)).isEqualTo("0 3 1");
       }
+    }
+  }
+
+  @Test
+  void repeatedPreparedStatementFollowsEachChangeOfAccess() throws SQLException {
+    Map<String, Integer> sumsByChange = new LinkedHashMap<>();
+    sumsByChange.put("ALTER TABLE t DISABLE ROW LEVEL SECURITY", 21);
+    sumsByChange.put("ALTER TABLE t ENABLE ROW LEVEL SECURITY", 12);
+    sumsByChange.put("ALTER ROLE %s BYPASSRLS".formatted(analystName), 21);
+    sumsByChange.put("ALTER ROLE %s NOBYPASSRLS".formatted(analystName), 12);
+    sumsByChange.put(
+        "CREATE ROLE juniors; CREATE POLICY low ON t AS RESTRICTIVE TO juniors USING (id < 5)", 12);
+    sumsByChange.put("GRANT juniors TO " + analystName, 6);
+    sumsByChange.put(
+        "ALTER POLICY even ON t USING (region = current_setting('app.region')::integer)", 4);
+    analyst.execute("SET app.region = 1");
+
+    try (PreparedStatement query =
+        analyst.getConnection().prepareStatement("SELECT sum(id) FROM t WHERE id > ?")) {
+      query.setInt(1, 0);
+      for (Map.Entry<String, Integer> change : sumsByChange.entrySet()) {
+        first.execute(change.getKey());
+        for (int round = 0; round < 8; round++) {
+          assertThat(queryInteger(query)).as(change.getKey()).isEqualTo(change.getValue());
+        }
+      }
+      analyst.execute("SET app.region = 0");
+      assertThat(queryInteger(query)).isEqualTo(6);
+
+      first.execute(
+          "REVOKE ALL ON t FROM " + analystName, "GRANT SELECT (region) ON t TO " + analystName);
+      assertThatThrownBy(() -> queryInteger(query)).hasMessageContaining("column id");
     }
   }
 
@@ -230,6 +261,13 @@ class RowSecurityTest extends InProcessClusterTest {
     assertThat(client.query("SELECT id FROM t ORDER BY 1")).isEqualTo("2, 4, 6");
     assertThat(client.tryExecute("SELECT secret FROM t")).isEqualTo(DENIED);
     client.execute("DROP ROLE apprentice");
+  }
+
+  private static int queryInteger(PreparedStatement query) throws SQLException {
+    try (ResultSet result = query.executeQuery()) {
+      assertThat(result.next()).isTrue();
+      return result.getInt(1);
+    }
   }
 
   private long getVersion() {

@@ -41,6 +41,8 @@ public enum FastPath {
   SEPARATE_DISTINCT_CALLS(Kind.OPTIONAL, 50_000),
   /** Merges the sets of a distinct count on many workers, from this many gathered bytes. */
   SPLIT_DISTINCT_COUNT(Kind.OPTIONAL, (4 << 20) + 1),
+  /** Merges the threads' distinct sets in parallel, by group, from this many bytes in a thread. */
+  PARTITIONED_SET_MERGE(Kind.OPTIONAL, 2 << 20),
   /** Finds the largest groups in two scans, from this many groups. */
   TOP_GROUPS(Kind.OPTIONAL, 50_000),
   /** Divides a scan by its table's buckets instead of shuffling its rows, from this many keys. */

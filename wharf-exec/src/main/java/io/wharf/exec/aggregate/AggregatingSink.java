@@ -29,8 +29,8 @@ abstract class AggregatingSink implements BatchSink {
   /** Disposes of the final groups of this sink, which are merged with no other's. */
   abstract void finishAlone();
 
-  /** Returns false if this sink holds input that its aggregator lacks, and a merge would lose. */
-  boolean hasOnlyGroups() {
+  /** Returns false if a merge would lose input that the aggregator lacks, or take too long. */
+  boolean canMerge() {
     return true;
   }
 
@@ -41,7 +41,7 @@ abstract class AggregatingSink implements BatchSink {
 
   @Override
   public final void finish() {
-    while (hasOnlyGroups()
+    while (canMerge()
         && aggregator.getGroupCount() <= MAX_MERGED_GROUP_COUNT
         && aggregator.getRetainedBytes() <= MAX_MERGED_BYTES
         && lease.tryResize(aggregator.getRetainedBytes())) {

@@ -32,7 +32,6 @@ import org.jspecify.annotations.Nullable;
  * state of one group must fit, except for the values of percentiles.
  */
 public final class CompleteAggregation implements Producer {
-  private static final int GROUPS_PER_MORSEL = 4 * Batch.MAX_ROWS;
 
   /** Input is deferred beyond this many groups, or a quarter of them if rows are hardly reduced. */
   private static final int MAX_DRIVER_GROUP_COUNT = 1 << 17;
@@ -114,19 +113,7 @@ public final class CompleteAggregation implements Producer {
       aggregator.addGlobalGroup();
     }
     aggregator.prepareOutput();
-    int groupCount = aggregator.getGroupCount();
-    Supplier<BatchSource.Reader> readers =
-        () -> {
-          GroupedAggregator.Output output = aggregator.openResults();
-          return (morsel, sink) -> {
-            int start = morsel * GROUPS_PER_MORSEL;
-            int[] groups =
-                Buffers.createRange(start, Math.min(groupCount, start + GROUPS_PER_MORSEL));
-            return output.emit(groups, 0, groups.length, sink);
-          };
-        };
-    return runtime.run(
-        new MorselSource(Math.ceilDiv(groupCount, GROUPS_PER_MORSEL), readers), sinks);
+    return runtime.run(aggregator.divideOutput(aggregator::openResults), sinks);
   }
 
   private CompletableFuture<Void> mergeAndEmit(List<Resident> results, Supplier<BatchSink> sinks) {
@@ -299,7 +286,7 @@ public final class CompleteAggregation implements Producer {
     }
 
     @Override
-    boolean hasOnlyGroups() {
+    boolean canMerge() {
       return deferred == null;
     }
 

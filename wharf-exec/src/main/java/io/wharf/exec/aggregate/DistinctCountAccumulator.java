@@ -138,14 +138,14 @@ final class DistinctCountAccumulator implements Accumulator {
     }
   }
 
-  /** Merges the set of group {@code firstGroup + i} of {@code other} into the group of row i. */
-  void addSets(GroupIds groups, DistinctCountAccumulator other, int firstGroup) {
+  /** Merges the set of group {@code otherGroups[start + i]} into the group of row i. */
+  void addSets(GroupIds groups, DistinctCountAccumulator other, int[] otherGroups, int start) {
     reserveGroups(groups.getGroupCount());
     int[] ids = groups.getIds();
     for (int row = 0; row < groups.getRowCount(); row++) {
       AdaptiveLongSet set = sets[ids[row]];
       setBytes -= set.getRetainedBytes();
-      set.addAll(other.sets[firstGroup + row]);
+      set.addAll(other.sets[otherGroups[start + row]]);
       setBytes += set.getRetainedBytes();
     }
   }

@@ -1,5 +1,8 @@
 package io.wharf.exec.aggregate;
 
+import java.util.function.Supplier;
+import io.wharf.exec.morsel.MorselSource;
+import io.wharf.vector.BatchSource;
 import io.wharf.exec.pipeline.Batches;
 import io.wharf.exec.pipeline.Buffers;
 import io.wharf.exec.spill.Partitioning;
@@ -27,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GroupedAggregator {
   private static final long MAX_RECYCLED_BYTES = 8 << 20;
+  private static final long BYTES_PER_MORSEL = 1 << 20;
+  private static final int MAX_GROUPS_PER_MORSEL = 4 * Batch.MAX_ROWS;
 
   private final PlanNode.Aggregate node;
   private final List<Type> keyTypes;
@@ -158,18 +163,27 @@ public final class GroupedAggregator {
    */
   public void addStatesOf(GroupedAggregator other) {
     other.prepareOutput();
-    for (int start = 0; start < other.getGroupCount(); start += Batch.MAX_ROWS) {
-      int end = Math.min(other.getGroupCount(), start + Batch.MAX_ROWS);
-      GroupIds groups = table.assignGroups(Batches.slice(other.table.getKeys(), start, end));
+    int groupCount = other.getGroupCount();
+    addStatesOf(other, Buffers.createRange(0, groupCount), 0, groupCount);
+  }
+
+  /** Merges {@code otherGroups[startIndex, endIndex)} of {@code other}, whose output is prepared. */
+  void addStatesOf(GroupedAggregator other, int[] otherGroups, int startIndex, int endIndex) {
+    Gatherer[] gatherers = Gatherer.createArray(keyTypes.size());
+    for (int start = startIndex; start < endIndex; start += Batch.MAX_ROWS) {
+      int end = Math.min(endIndex, start + Batch.MAX_ROWS);
+      GroupIds groups =
+          table.assignGroups(
+              Gatherer.gatherBatch(gatherers, other.table.getKeys(), otherGroups, start, end - start));
       for (int i = 0; i < accumulators.length; i++) {
         if (accumulators[i] instanceof DistinctCountAccumulator sets) {
-          sets.addSets(groups, (DistinctCountAccumulator) other.accumulators[i], start);
+          sets.addSets(groups, (DistinctCountAccumulator) other.accumulators[i], otherGroups, start);
         } else if (accumulators[i] instanceof PercentileAccumulator values) {
-          values.addWordsOf(groups, (PercentileAccumulator) other.accumulators[i], start);
+          values.addWordsOf(groups, (PercentileAccumulator) other.accumulators[i], otherGroups, start);
         } else {
           ColumnBuilder states = new ColumnBuilder(Accumulators.getStateType(node.calls().get(i)));
-          for (int group = start; group < end; group++) {
-            other.accumulators[i].appendState(group, states);
+          for (int index = start; index < end; index++) {
+            other.accumulators[i].appendState(otherGroups[index], states);
           }
           inputs[i].addStates(accumulators[i], groups, states.getView());
         }
@@ -230,6 +244,29 @@ public final class GroupedAggregator {
   /** Returns a reader of the node's outputs, unless it is a PARTIAL or INTERMEDIATE step. */
   public Output openResults() {
     return new Output(node.calls().stream().map(call -> call.output().type()).toList(), true);
+  }
+
+  /**
+   * Returns all groups in morsels of about equal bytes, so that even a few large states are emitted
+   * by several threads. {@code outputs} opens the reader of each thread.
+   */
+  BatchSource divideOutput(Supplier<Output> outputs) {
+    int groupCount = getGroupCount();
+    int groupsPerMorsel =
+        Math.clamp(
+            BYTES_PER_MORSEL * groupCount / Math.max(1, getRetainedBytes()),
+            1,
+            MAX_GROUPS_PER_MORSEL);
+    return new MorselSource(
+        Math.ceilDiv(groupCount, groupsPerMorsel),
+        () -> {
+          Output output = outputs.get();
+          return (morsel, sink) -> {
+            int start = morsel * groupsPerMorsel;
+            int[] groups = Buffers.createRange(start, Math.min(groupCount, start + groupsPerMorsel));
+            return output.emit(groups, 0, groups.length, sink);
+          };
+        });
   }
 
   /** Emits groups in reused buffers. Each method returns false if the sink needs no more input. */

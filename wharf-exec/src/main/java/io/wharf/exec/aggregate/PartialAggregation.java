@@ -1,5 +1,13 @@
 package io.wharf.exec.aggregate;
 
+import io.wharf.sql.plan.AggregateCall;
+import io.wharf.exec.morsel.MorselSource;
+import io.wharf.exec.spill.Partitioning;
+import io.wharf.tuning.FastPath;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
+import java.util.List;
+import io.wharf.vector.BatchSource;
 import io.wharf.exec.pipeline.LazySink;
 import io.wharf.exec.pipeline.Producer;
 import io.wharf.exec.pipeline.TaskRuntime;
@@ -48,6 +56,7 @@ public final class PartialAggregation implements Producer {
 
   private final boolean mergesStates;
   private final boolean keepsValues;
+  private final boolean countsDistinctValues;
 
   public PartialAggregation(TaskRuntime runtime, PlanNode.Aggregate node, Producer input) {
     this(runtime, node, input, false);
@@ -60,6 +69,7 @@ public final class PartialAggregation implements Producer {
     this.input = input;
     this.mergesStates = mergesStates;
     this.keepsValues = node.keepsValues();
+    this.countsDistinctValues = node.calls().stream().anyMatch(AggregateCall::isDistinctCount);
   }
 
   /** Returns a step whose input is keys and states of {@code node}, instead of its rows. */
@@ -72,18 +82,45 @@ public final class PartialAggregation implements Producer {
   public CompletableFuture<Void> produce(Supplier<BatchSink> sinks) {
     MemoryBudget budget = runtime.createMemoryBudget("aggregation");
     AtomicReference<@Nullable AggregatingSink> mergeSlot = new AtomicReference<>();
+    Queue<DividedSets> largeSets = new ConcurrentLinkedQueue<>();
     return input
-        .produce(() -> new PartialSink(budget, mergeSlot, new LazySink(sinks)))
-        .thenRun(
-            () -> {
+        .produce(() -> new PartialSink(budget, mergeSlot, largeSets, new LazySink(sinks)))
+        .thenCompose(
+            _ -> {
               AggregatingSink merged = mergeSlot.get();
               if (merged != null) {
                 merged.finishAlone();
               }
+              return FastPath.PARTITIONED_SET_MERGE.recordUseIf(!largeSets.isEmpty())
+                  ? mergeLargeSets(List.copyOf(largeSets), sinks)
+                  : TaskRuntime.complete();
             });
   }
 
+  /** Merges and emits one partition of the groups at a time, on all threads. */
+  private CompletableFuture<Void> mergeLargeSets(List<DividedSets> parts, Supplier<BatchSink> sinks) {
+    BatchSource.Reader merger =
+        (partition, sink) -> {
+          GroupedAggregator total = new GroupedAggregator(node);
+          for (DividedSets part : parts) {
+            runtime.checkpoint();
+            Partitioning groups = part.groups();
+            total.addStatesOf(
+                part.driver().aggregator, groups.rows(), groups.getStart(partition), groups.getEnd(partition));
+          }
+          total.prepareOutput();
+          return total.openStates().emitAll(sink);
+        };
+    return runtime
+        .run(new MorselSource(Partitioning.PARTITION_COUNT, () -> merger), sinks)
+        .thenRun(() -> parts.forEach(part -> part.driver().finishMerged()));
+  }
+
+  /** A finished driver with few groups and large sets, which one thread would merge too slowly. */
+  private record DividedSets(PartialSink driver, Partitioning groups) {}
+
   private final class PartialSink extends AggregatingSink {
+    private final Queue<DividedSets> largeSets;
     private final BatchSink downstream;
     private long bufferedRowCount;
     private long bypassRowCount;
@@ -105,8 +142,10 @@ public final class PartialAggregation implements Producer {
     PartialSink(
         MemoryBudget budget,
         AtomicReference<@Nullable AggregatingSink> mergeSlot,
+        Queue<DividedSets> largeSets,
         BatchSink downstream) {
       super(new GroupedAggregator(node), budget, mergeSlot);
+      this.largeSets = largeSets;
       this.downstream = downstream;
     }
 
@@ -188,9 +227,28 @@ public final class PartialAggregation implements Producer {
     }
 
     @Override
+    boolean canMerge() {
+      return !hasLargeSets();
+    }
+
+    private boolean hasLargeSets() {
+      return countsDistinctValues
+          && aggregator.getGroupCount() > 1
+          && aggregator.getGroupCount() <= MAX_MERGED_GROUP_COUNT
+          && FastPath.PARTITIONED_SET_MERGE.admits(aggregator.getRetainedBytes());
+    }
+
+    @Override
     void finishAlone() {
-      emitGroups();
-      finishMerged();
+      aggregator.prepareOutput();
+      // The merge copies the sets.
+      if (needsInput && hasLargeSets() && lease.tryResize(2 * aggregator.getRetainedBytes())) {
+        largeSets.add(
+            new DividedSets(this, aggregator.partitionGroups(0, Partitioning.PARTITION_COUNT)));
+      } else {
+        emitGroups();
+        finishMerged();
+      }
     }
 
     @Override

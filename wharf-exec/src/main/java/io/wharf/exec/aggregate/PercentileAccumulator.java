@@ -216,17 +216,18 @@ final class PercentileAccumulator implements Accumulator {
     sourceIndex = index == OWN_WORDS ? sourceIndex : index;
   }
 
-  /** Appends the words of all groups of {@code other} from {@code start} to {@code groups}. */
-  void addWordsOf(GroupIds groups, PercentileAccumulator other, int start) {
+  /** Appends the words of group {@code otherGroups[start + i]} to the group of row i. */
+  void addWordsOf(GroupIds groups, PercentileAccumulator other, int[] otherGroups, int start) {
     reserveGroups(groups.getGroupCount());
     adoptSource(other.sourceIndex);
     int[] ids = groups.getIds();
     for (int row = 0; row < groups.getRowCount(); row++) {
-      if (other.valueFlags[start + row]) {
-        fractions[ids[row]] = other.fractions[start + row];
+      int otherGroup = otherGroups[start + row];
+      if (other.valueFlags[otherGroup]) {
+        fractions[ids[row]] = other.fractions[otherGroup];
         valueFlags[ids[row]] = true;
       }
-      WordList added = other.lists[start + row];
+      WordList added = other.lists[otherGroup];
       if (added != null) {
         WordList list = openList(ids[row]);
         list.addAll(added);

@@ -165,6 +165,24 @@ public final class PackedIntegers {
     retainMatches(matches, nullAllowed, mask);
   }
 
+  /**
+   * Returns the first row in [startRow, endRow) whose value is above {@code limit}, or {@code
+   * endRow}. No later row may have a value up to {@code limit}.
+   */
+  public int findFirstAbove(int startRow, int endRow, long limit) {
+    int low = startRow;
+    int high = endRow;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (array.get(middle) <= limit) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
   /** Removes from {@code mask} the blocks whose statistics fail {@code mayMatch}. */
   public void retainBlocks(int fieldId, Predicate<ColumnStatistics> mayMatch, RowMask mask) {
     long nullCount = nullWords == null ? 0 : ColumnStatistics.UNKNOWN_COUNT;

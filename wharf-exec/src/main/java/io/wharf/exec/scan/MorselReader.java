@@ -78,7 +78,7 @@ public final class MorselReader implements BatchSource.Reader {
 
   /**
    * The positions of a read, and a hint that it needs only the rows whose LONG column at {@code
-   * columnIndex} is in [low, high].
+   * columnIndex} is in [low, high]. That column ascends, unless the range has all values.
    */
   record Slice(RowRange positions, int columnIndex, long low, long high) {
     static final Slice ALL = new Slice(RowRange.ALL, 0, Long.MIN_VALUE, Long.MAX_VALUE);
@@ -292,14 +292,15 @@ public final class MorselReader implements BatchSource.Reader {
       if (slice == null) {
         return;
       }
-      int firstPosition = columns.segment.firstPosition();
-      workspace.mask.retainRange(
-          slice.positions().start() - firstPosition, slice.positions().end() - firstPosition);
+      CachedFile.Segment segment = columns.segment;
+      int start = Math.max(0, slice.positions().start() - segment.firstPosition());
+      int end = Math.min(segment.rowCount(), slice.positions().end() - segment.firstPosition());
       if (columns.getCursor(slice.columnIndex()) instanceof StoredColumn column
-          && column.findPacked() instanceof PackedColumn.Longs(PackedIntegers values)) {
-        values.retainRanges(
-            new long[] {slice.low(), slice.high()}, true, workspace.mask, workspace.matchWords);
+          && column.findPacked() instanceof PackedColumn.Longs(PackedIntegers keys)) {
+        start = slice.low() == Long.MIN_VALUE ? start : keys.findFirstAbove(start, end, slice.low() - 1);
+        end = keys.findFirstAbove(start, end, slice.high());
       }
+      workspace.mask.retainRange(start, end);
     }
 
     private boolean emitMatches(ScanColumns columns) {

@@ -25,7 +25,7 @@ class PercentileAccumulatorTest {
             new DoubleColumn(new double[] {0.5, 0.5, 0.5}, null)));
 
     PercentileAccumulator merged = createAccumulator();
-    merged.addWordsOf(new GroupIds().setConstant(new int[1], 20, 1, 21), other, 99);
+    merged.addWordsOf(new GroupIds().setConstant(new int[1], 20, 1, 21), other, new int[] {99}, 0);
     ColumnBuilder result = new ColumnBuilder(Type.BIGINT);
     merged.appendResult(20, result);
 

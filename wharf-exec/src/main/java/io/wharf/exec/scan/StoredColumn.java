@@ -119,7 +119,7 @@ final class StoredColumn implements ColumnCursor {
         packed = isAdmitted ? cache.getColumn(key, () -> stored) : stored;
         return;
       }
-      if (isCacheable && (isAdmitted || readsMostPages) && cache.isFull()) {
+      if (isCacheable && (isAdmitted || (readsMostPages && !mustRecur())) && cache.isFull()) {
         diskSlot = slot;
         isAdmitted |= slot.accepts(owner.segment.rowCount());
       }
@@ -172,8 +172,13 @@ final class StoredColumn implements ColumnCursor {
     return rowCount >= DataCache.FULL_READ_COST && owner.scan.isCopiedColumn(columnIndex);
   }
 
+  /** A change may scan a column that nothing else reads, such as the join key of a MERGE. */
+  private boolean mustRecur() {
+    return owner.scan.context.modifiesRows() && !owner.scan.cache.isHalfEmpty();
+  }
+
   private boolean shouldCache(int rowCount) {
-    return rowCount >= owner.segment.rowCount() / DENSE_ROW_RATIO
+    return (rowCount >= owner.segment.rowCount() / DENSE_ROW_RATIO && !mustRecur())
         || (rowCount >= MIN_ROWS_IN_ALL_PAGES && owner.scan.cache.isHalfEmpty())
         || (owner.scan.cache.recordPartialRead(key, rowCount)
             && (rowCount >= DataCache.FULL_READ_COST || owner.scan.tryAcquireLookupAdmission()));

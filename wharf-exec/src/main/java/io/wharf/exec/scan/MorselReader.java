@@ -301,6 +301,7 @@ public final class MorselReader implements BatchSource.Reader {
         end = keys.findFirstAbove(start, end, slice.high());
       }
       workspace.mask.retainRange(start, end);
+      columns.setSliceRowCount(end - start);
     }
 
     private boolean emitMatches(ScanColumns columns) {

@@ -35,6 +35,9 @@ final class SegmentColumns implements ScanColumns, AutoCloseable {
   private long prefetchedBytes;
   private int pagedColumnCount;
 
+  /** The rows that this read covers. Other reads of the scan cover the rest of the segment. */
+  private int sliceRowCount;
+
   /** Null until a column of an adopted file is read page by page. */
   private DecoderMemory.@Nullable Lease decoderLease;
 
@@ -54,6 +57,7 @@ final class SegmentColumns implements ScanColumns, AutoCloseable {
     this.version = version;
     this.file = file;
     this.segment = segment;
+    this.sliceRowCount = segment.rowCount();
     this.cursors = new ColumnCursor[scan.filter.getFields().size()];
   }
 
@@ -64,6 +68,15 @@ final class SegmentColumns implements ScanColumns, AutoCloseable {
   @Override
   public void recordSelection(int columnIndex, int scannedCount, int matchCount) {
     SegmentLookup.recordSelection(this, columnIndex, scannedCount, matchCount);
+  }
+
+  void setSliceRowCount(int rowCount) {
+    sliceRowCount = Math.max(1, rowCount);
+  }
+
+  /** Returns the rows that the scan needs of the segment, if this read needs {@code rowCount}. */
+  int extrapolateRowCount(int rowCount) {
+    return (int) Math.min(segment.rowCount(), (long) rowCount * segment.rowCount() / sliceRowCount);
   }
 
   RangeReader openInput() {

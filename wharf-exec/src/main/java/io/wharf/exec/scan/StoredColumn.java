@@ -101,10 +101,11 @@ final class StoredColumn implements ColumnCursor {
   }
 
   @Override
-  public void startFetch(int rowCount) {
+  public void startFetch(int selectedRowCount) {
     if (packed != null || input != null) {
       return;
     }
+    int rowCount = owner.extrapolateRowCount(selectedRowCount);
     DataCache cache = owner.scan.cache;
     boolean isCacheable = owner.scan.admitsFile(owner.version.file()) && !isCopied(rowCount);
     boolean readsMostPages = rowCount >= DataCache.FULL_READ_COST;

@@ -324,7 +324,9 @@ final class AdaptiveLongSet {
     if (other.hasWindow()) {
       addWords(other.firstWord, other.words, 0, other.words.length);
     }
-    if (!hasWindow() && listCount >= MIN_COMPACTED_COUNT && other.listCount > list.length - listCount) {
+    if (!hasWindow()
+        && listCount >= MIN_COMPACTED_COUNT
+        && other.listCount > list.length - listCount) {
       // One compaction for the output replaces those of each merge.
       list = States.grow(list, (long) listCount + other.listCount);
     }

@@ -1,7 +1,6 @@
 package io.wharf.exec.aggregate;
 
 import io.wharf.exec.morsel.MorselSource;
-import io.wharf.exec.pipeline.Buffers;
 import io.wharf.exec.pipeline.Producer;
 import io.wharf.exec.pipeline.TaskRuntime;
 import io.wharf.exec.spill.MemoryBudget;

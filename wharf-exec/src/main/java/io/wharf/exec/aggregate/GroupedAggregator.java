@@ -1,8 +1,6 @@
 package io.wharf.exec.aggregate;
 
-import java.util.function.Supplier;
 import io.wharf.exec.morsel.MorselSource;
-import io.wharf.vector.BatchSource;
 import io.wharf.exec.pipeline.Batches;
 import io.wharf.exec.pipeline.Buffers;
 import io.wharf.exec.spill.Partitioning;
@@ -15,11 +13,13 @@ import io.wharf.type.Type;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchBuilder;
 import io.wharf.vector.BatchSink;
+import io.wharf.vector.BatchSource;
 import io.wharf.vector.ColumnBuilder;
 import io.wharf.vector.Gatherer;
 import io.wharf.vector.Hashing;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -167,19 +167,24 @@ public final class GroupedAggregator {
     addStatesOf(other, Buffers.createRange(0, groupCount), 0, groupCount);
   }
 
-  /** Merges {@code otherGroups[startIndex, endIndex)} of {@code other}, whose output is prepared. */
+  /**
+   * Merges {@code otherGroups[startIndex, endIndex)} of {@code other}, whose output is prepared.
+   */
   void addStatesOf(GroupedAggregator other, int[] otherGroups, int startIndex, int endIndex) {
     Gatherer[] gatherers = Gatherer.createArray(keyTypes.size());
     for (int start = startIndex; start < endIndex; start += Batch.MAX_ROWS) {
       int end = Math.min(endIndex, start + Batch.MAX_ROWS);
       GroupIds groups =
           table.assignGroups(
-              Gatherer.gatherBatch(gatherers, other.table.getKeys(), otherGroups, start, end - start));
+              Gatherer.gatherBatch(
+                  gatherers, other.table.getKeys(), otherGroups, start, end - start));
       for (int i = 0; i < accumulators.length; i++) {
         if (accumulators[i] instanceof DistinctCountAccumulator sets) {
-          sets.addSets(groups, (DistinctCountAccumulator) other.accumulators[i], otherGroups, start);
+          sets.addSets(
+              groups, (DistinctCountAccumulator) other.accumulators[i], otherGroups, start);
         } else if (accumulators[i] instanceof PercentileAccumulator values) {
-          values.addWordsOf(groups, (PercentileAccumulator) other.accumulators[i], otherGroups, start);
+          values.addWordsOf(
+              groups, (PercentileAccumulator) other.accumulators[i], otherGroups, start);
         } else {
           ColumnBuilder states = new ColumnBuilder(Accumulators.getStateType(node.calls().get(i)));
           for (int index = start; index < end; index++) {
@@ -263,7 +268,8 @@ public final class GroupedAggregator {
           Output output = outputs.get();
           return (morsel, sink) -> {
             int start = morsel * groupsPerMorsel;
-            int[] groups = Buffers.createRange(start, Math.min(groupCount, start + groupsPerMorsel));
+            int[] groups =
+                Buffers.createRange(start, Math.min(groupCount, start + groupsPerMorsel));
             return output.emit(groups, 0, groups.length, sink);
           };
         });

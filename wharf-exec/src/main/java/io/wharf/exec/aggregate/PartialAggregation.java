@@ -1,21 +1,21 @@
 package io.wharf.exec.aggregate;
 
-import io.wharf.sql.plan.AggregateCall;
 import io.wharf.exec.morsel.MorselSource;
-import io.wharf.exec.spill.Partitioning;
-import io.wharf.tuning.FastPath;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
-import java.util.List;
-import io.wharf.vector.BatchSource;
 import io.wharf.exec.pipeline.LazySink;
 import io.wharf.exec.pipeline.Producer;
 import io.wharf.exec.pipeline.TaskRuntime;
 import io.wharf.exec.spill.MemoryBudget;
+import io.wharf.exec.spill.Partitioning;
+import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.plan.PlanNode;
+import io.wharf.tuning.FastPath;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSink;
+import io.wharf.vector.BatchSource;
+import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -98,7 +98,8 @@ public final class PartialAggregation implements Producer {
   }
 
   /** Merges and emits one partition of the groups at a time, on all threads. */
-  private CompletableFuture<Void> mergeLargeSets(List<DividedSets> parts, Supplier<BatchSink> sinks) {
+  private CompletableFuture<Void> mergeLargeSets(
+      List<DividedSets> parts, Supplier<BatchSink> sinks) {
     BatchSource.Reader merger =
         (partition, sink) -> {
           GroupedAggregator total = new GroupedAggregator(node);
@@ -106,7 +107,10 @@ public final class PartialAggregation implements Producer {
             runtime.checkpoint();
             Partitioning groups = part.groups();
             total.addStatesOf(
-                part.driver().aggregator, groups.rows(), groups.getStart(partition), groups.getEnd(partition));
+                part.driver().aggregator,
+                groups.rows(),
+                groups.getStart(partition),
+                groups.getEnd(partition));
           }
           total.prepareOutput();
           return total.openStates().emitAll(sink);

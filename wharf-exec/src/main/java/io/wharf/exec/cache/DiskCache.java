@@ -160,6 +160,11 @@ public final class DiskCache {
     return getUsedBytes() < getLimitBytes() - getLimitBytes() / 10;
   }
 
+  /** Returns whether it takes content that no query has asked for. */
+  boolean admitsCopies() {
+    return getUsedBytes() < getLimitBytes() - getLimitBytes() / 4;
+  }
+
   boolean isHalfEmpty() {
     return getUsedBytes() < getLimitBytes() / 2;
   }

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * <p>While queries miss the cache, or none arrives, it copies at full speed: a few large requests
  * cost far less than the small ones that they prevent. Beside queries that hit, it sends smaller
  * requests and pauses after each in proportion to its duration, so it slows down with the store. It
- * sends none while the store throttles, and uses only the first half of the cache.
+ * sends none while the store throttles, and uses only three quarters of the cache.
  */
 final class DiskCacheFiller {
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskCacheFiller.class);
@@ -69,7 +69,7 @@ final class DiskCacheFiller {
 
   synchronized void addObject(ObjectVersion object) {
     if (queue.size() < MAX_QUEUED_OBJECTS
-        && cache.isHalfEmpty()
+        && cache.admitsCopies()
         && !runningCopies.contains(object)
         && queue.add(object)
         && threadCount < MAX_CONCURRENT_COPIES) {
@@ -142,7 +142,7 @@ final class DiskCacheFiller {
       // Opened before the check of the queue, so that any later purge discards the write.
       DiskCache.Entry entry = object.openEntry(cache);
       offset = entry.findGapStart(offset, object.size());
-      if (offset == object.size() || !isRunning(object) || !cache.isHalfEmpty()) {
+      if (offset == object.size() || !isRunning(object) || !cache.admitsCopies()) {
         return byteCount;
       }
       if (store.isThrottled()) {

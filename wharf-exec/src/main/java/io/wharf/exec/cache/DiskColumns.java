@@ -16,8 +16,8 @@ import org.slf4j.LoggerFactory;
  * Keeps packed columns in the disk cache once memory is full, so that a miss costs a read instead
  * of a decode. Thread-safe.
  *
- * <p>A full disk takes only the columns that are decoded twice within its capacity, so a scan of
- * more than that writes nothing.
+ * <p>A disk that is half full takes only the columns that are decoded twice within its capacity. So
+ * a scan of more than that writes nothing, and leaves the space to ranges, whose miss costs more.
  */
 public final class DiskColumns {
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskColumns.class);
@@ -86,7 +86,7 @@ public final class DiskColumns {
 
     /** Returns whether any column of {@code rowCount} rows would be written. */
     public boolean accepts(int rowCount) {
-      return FastPath.DISK_COLUMN.admits(rowCount) && disk.hasFreeSpace() && hasQueueSpace();
+      return FastPath.DISK_COLUMN.admits(rowCount) && disk.isHalfEmpty() && hasQueueSpace();
     }
 
     /** Returns null if the column is not on disk. */
@@ -107,7 +107,7 @@ public final class DiskColumns {
           && byteCount <= 2L * CachedFile.MAX_SEGMENT_STRING_BYTES
           && hasQueueSpace()
           && !disk.fence.rejectsCurrentTask()
-          && (disk.hasFreeSpace() || recentlyDecodedBytes.asMap().put(key, byteCount) != null)) {
+          && (disk.isHalfEmpty() || recentlyDecodedBytes.asMap().put(key, byteCount) != null)) {
         addWrite(new Write(entry, column, byteCount));
       }
     }

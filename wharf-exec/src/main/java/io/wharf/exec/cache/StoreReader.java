@@ -131,7 +131,7 @@ public final class StoreReader implements ManagedCache, AutoCloseable {
 
   /** Returns whether {@code object} is on a local disk, or a miss would copy it there. */
   boolean keepsLocally(ObjectVersion object) {
-    return (disk != null && disk.cache().isHalfEmpty()) || !needsNetwork(object);
+    return (disk != null && disk.cache().admitsCopies()) || !needsNetwork(object);
   }
 
   private boolean needsNetwork(ObjectVersion object) {

@@ -297,7 +297,10 @@ public final class MorselReader implements BatchSource.Reader {
       int end = Math.min(segment.rowCount(), slice.positions().end() - segment.firstPosition());
       if (columns.getCursor(slice.columnIndex()) instanceof StoredColumn column
           && column.findPacked() instanceof PackedColumn.Longs(PackedIntegers keys)) {
-        start = slice.low() == Long.MIN_VALUE ? start : keys.findFirstAbove(start, end, slice.low() - 1);
+        start =
+            slice.low() == Long.MIN_VALUE
+                ? start
+                : keys.findFirstAbove(start, end, slice.low() - 1);
         end = keys.findFirstAbove(start, end, slice.high());
       }
       workspace.mask.retainRange(start, end);

@@ -203,11 +203,11 @@ final class DiskCacheTest {
   }
 
   @Test
-  void stopsCopyingAtHalfOfItsLimit() throws IOException {
-    StoreReader reader = openReader(remote, "a", 4 << 20);
+  void stopsCopyingAtThreeQuartersOfItsLimit() throws IOException {
+    StoreReader reader = openReader(remote, "a", 5 << 20);
     reader.fillDiskCache(OBJECT);
     fillJobs.forEach(Runnable::run);
-    assertThat(readRange(reader, 0, 2 << 20)).isZero();
+    assertThat(readRange(reader, 0, 3 << 20)).isZero();
     assertThat(listFiles()).hasSize(1);
   }
 

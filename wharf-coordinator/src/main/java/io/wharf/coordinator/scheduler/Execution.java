@@ -242,22 +242,6 @@ public final class Execution implements AutoCloseable {
     progress.publishEnd();
   }
 
-  /**
-   * Returns whether a fused stage has more rows for the client, which only an unfused plan can
-   * deliver reliably.
-   */
-  boolean streamsFusedResult() {
-    return stages.stream()
-        .filter(stage -> stage.isFused() && stage.consumers.isEmpty())
-        .anyMatch(
-            stage -> {
-              Task.Result result = stage.tasks.getFirst().getResult();
-              return result.reply().output().isRetained()
-                  && (stage.partitionedScan != null
-                      || !result.node().equals(transport.getAddress()));
-            });
-  }
-
   /** Returns once every final stage is complete. */
   void run() {
     while (!advance(/* mayWait= */ true)) {}

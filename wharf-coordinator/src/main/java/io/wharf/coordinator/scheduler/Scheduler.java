@@ -158,8 +158,7 @@ public final class Scheduler implements AutoCloseable {
   /**
    * Like {@link #execute}, but starts again without a slow input of a join whose other input turns
    * out to be empty. That changes the read set: see {@link Execution#skipsScan} and {@link
-   * Execution#dependsOnEmptyScan}. It also {@link StageFuser fuses} the stages of a short query,
-   * and starts again without that if the result is too large for one reply.
+   * Execution#dependsOnEmptyScan}. It also {@link StageFuser fuses} the stages of a short query.
    *
    * @param plan all fragments of the statement, of which {@code fragments} may be a part
    * @param contexts creates a new context at each call
@@ -173,11 +172,12 @@ public final class Scheduler implements AutoCloseable {
     List<SkippableInput> skippedInputs = new ArrayList<>();
     List<Fragment> remainingPlan = plan;
     List<Fragment> remaining = fragments;
-    boolean mayFuseStages = true;
+
     while (true) {
       ScanAdmission.Ticket ticket = admission.createTicket(true);
       Execution execution =
-          createExecution(remaining, inputs, contexts.get(), ticket, mayFuseStages, cancellation);
+          createExecution(
+              remaining, inputs, contexts.get(), ticket, /* mayFuseStages= */ true, cancellation);
       skippedInputs.forEach(input -> execution.recordSkippedInput(input, plan));
       SkippableInput skipped = null;
       try (ticket;
@@ -197,7 +197,7 @@ public final class Scheduler implements AutoCloseable {
         while (skipped == null && !execution.advance(/* mayWait= */ true)) {
           skipped = monitor.findSkippableInput(execution);
         }
-        if (skipped == null && !execution.streamsFusedResult()) {
+        if (skipped == null) {
           return execution;
         }
       } catch (RuntimeException | Error e) {
@@ -205,10 +205,7 @@ public final class Scheduler implements AutoCloseable {
         throw e;
       }
       execution.abandon();
-      if (skipped == null) {
-        mayFuseStages = false;
-        continue;
-      }
+
       skippedInputs.add(skipped);
       remainingPlan = skipped.pruneFragments(remainingPlan);
       remaining = skipped.pruneFragments(remaining);

@@ -16,7 +16,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,9 +44,6 @@ final class StageFuser {
   private final boolean isStoreRemote;
   private final Set<Stage> undecidedStages;
 
-  /** A local input cannot be read twice, so its plan cannot start again. */
-  private final boolean isRestartable;
-
   /** {@code stages} is changed in place. It must pass {@link #acceptsPlan}. */
   StageFuser(List<Stage> stages, TaskFactory taskFactory, Scheduler scheduler) {
     this.stages = stages;
@@ -55,12 +51,6 @@ final class StageFuser {
     this.nodes = scheduler.getNodes();
     this.isStoreRemote = scheduler.getStore().isRemote();
     this.undecidedStages = new HashSet<>(stages);
-    this.isRestartable =
-        stages.stream()
-            .noneMatch(
-                stage ->
-                    PlanNodes.containsMatch(
-                        stage.fragment.root(), PlanNode.ExternalInput.class::isInstance));
   }
 
   /**
@@ -101,19 +91,13 @@ final class StageFuser {
     if (whole == null) {
       return;
     }
-    if ((stage.partitionedScan != null || !whole.node().equals(nodes.getCoordinator()))
-        && consumers.getLast().consumers.isEmpty()
-        && !(isRestartable && mayHaveSmallResult(stage, consumers))) {
-      consumers.removeLast();
-    }
-    if (FastPath.FUSED_STAGES.recordUseIf(!consumers.isEmpty())) {
-      FastPath.SINGLE_WORKER_SCAN.recordUseIf(assignments.size() > 1);
-      Stage fused = stage.fuseWith(consumers);
-      fused.plannedAssignments = List.of(whole);
-      consumers.forEach(undecidedStages::remove);
-      stages.removeAll(consumers);
-      stages.set(stages.indexOf(stage), fused);
-    }
+    FastPath.FUSED_STAGES.recordUse();
+    FastPath.SINGLE_WORKER_SCAN.recordUseIf(assignments.size() > 1);
+    Stage fused = stage.fuseWith(consumers);
+    fused.plannedAssignments = List.of(whole);
+    consumers.forEach(undecidedStages::remove);
+    stages.removeAll(consumers);
+    stages.set(stages.indexOf(stage), fused);
   }
 
   /**
@@ -147,16 +131,6 @@ final class StageFuser {
       node = PlanNodes.getChildren(node).getFirst();
     }
     return node instanceof PlanNode.ExchangeInput;
-  }
-
-  /** A large result comes from the coordinator, so that no worker's loss interrupts it. */
-  private static boolean mayHaveSmallResult(Stage first, List<Stage> consumers) {
-    return Stream.concat(Stream.of(first), consumers.stream())
-        .anyMatch(
-            stage ->
-                PlanNodes.containsMatch(
-                    stage.fragment.root(),
-                    node -> node instanceof PlanNode.Aggregate || node instanceof PlanNode.Limit));
   }
 
   /** Returns all of {@code assignments} on one node, or null if they are too large or far apart. */

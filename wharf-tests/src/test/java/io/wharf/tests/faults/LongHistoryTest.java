@@ -1,5 +1,6 @@
 package io.wharf.tests.faults;
 
+import java.util.stream.IntStream;
 import static io.wharf.tests.faults.PartitionableCluster.COORDINATORS;
 import static io.wharf.tests.faults.PartitionableCluster.STORE;
 import static io.wharf.tests.faults.PartitionableCluster.deleteDirectory;
@@ -98,7 +99,7 @@ final class LongHistoryTest {
   }
 
   private Process startChecker(int durationSeconds, Path outputFile) throws IOException {
-    return new ProcessBuilder(
+    List<String> command = new ArrayList<>(List.of(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
             "-Xmx" + System.getProperty("wharf.history.checkerHeap", "8g"),
             "-XX:+UseZGC",
@@ -112,9 +113,9 @@ final class LongHistoryTest {
             "--store=" + cluster.getBucketUrl(),
             "--data-directory=" + directory.resolve("generated"),
             "--calls=" + directory.resolve("calls.log"),
-            "--record=" + directory.resolve("record"),
-            "--url=" + cluster.getUrl(0),
-            "--url=" + cluster.getUrl(1))
+            "--record=" + directory.resolve("record")));
+    IntStream.range(0, COORDINATORS.size()).forEach(index -> command.add("--url=" + cluster.getUrl(index)));
+    return new ProcessBuilder(command)
         .redirectErrorStream(true)
         .redirectOutput(outputFile.toFile())
         .start();
@@ -138,7 +139,7 @@ final class LongHistoryTest {
     List<String> targets =
         switch (fault) {
           case KILL_OF_ALL_NODES -> cluster.nodes;
-          case ISOLATED_COORDINATOR -> List.of(COORDINATORS.get(random.nextInt(2)));
+          case ISOLATED_COORDINATOR -> List.of(COORDINATORS.get(random.nextInt(COORDINATORS.size())));
           case PARTITION, ONE_WAY_PARTITION -> drawHosts(List.of(STORE));
           case PAUSE, KILL, KILL_WITH_OLD_DISK, KILL_WITH_EMPTY_DISK -> drawHosts(List.of());
         };

@@ -46,3 +46,19 @@ same count and sum. Nothing larger was measured. One process does all the work, 
 `backup --update` and `verify` then ran 8 times each during the demo's writes, MERGE and compaction, beside
 `VACUUM RETAIN '3 seconds'` about once a second, which deleted up to 440 objects a run. Every backup completed, no verification
 reported damage, and the last backup verified.
+
+## Updates that cost what has changed
+
+An update verified every object that it kept, after [a truncated one had passed](bug-backup-update-keeps-damage.md). So an unchanged update cost about as much as a new backup, and it also listed every slot of the log.
+
+| Option | Verdict |
+|---|---|
+| Trust every listed name | It brings that bug back |
+| Compare sizes | It finds truncation with two listings, but no other damage |
+| Compare the store's checksums | A directory has none, and S3's differ for multipart uploads |
+| Sizes, and a random sample of 1 GiB | Chosen. A small backup is verified whole, as before, and damage to many objects of a large one is found. `--verify-all` reads everything |
+
+The listing of the log was redundant: opening it already refuses a later slot after a gap.
+
+Copying on the workers would need their credentials for the target, a running cluster, and CPU time beside its queries. Since runs need no lock, `--shard-count` divides the objects among
+any machines by the hash of their names, and a last run completes the backup. It has run only in tests, in one process.

@@ -170,3 +170,20 @@ tests, without faults under load.
 
 The simulated store served 17,000 ranges of 4 KiB a second, or 0.95 GB/s in ranges of 1 MiB, to one `curl` with 32
 connections on a loaded machine. It has not been measured with several shards.
+
+## Upserts, buckets, domains and views
+
+A comparison of the checker with the manual found that it sent no `ON CONFLICT` and no driver batch, and had no bucketed table or erase domain. Its comparison of views with tables would also have passed if no view had
+ever been used. The new workloads are in [docs/testing.md](../docs/testing.md#the-history-checker). Six bugs were planted in the engine, in three runs of `HistoryTest`:
+
+| Planted bug | Reported by |
+|---|---|
+| A view skips a delta that is still being computed | The streams' model 49 times, the comparison with the tables twice |
+| A bucketed scan omits the files without a bucket | The bucket audits, 55 times |
+| A table that joins a domain keeps its erased rows | The domain audit, 104 times |
+| `ERASE FROM DOMAIN` skips one member | The domain audit and the reads of past versions, over 250 times |
+| A read does not wait for the coordinators' reports | The read after each write, 39 times, and the list reads |
+| A batch runs its rounds in reverse | **Nothing at first:** the only upsert with several rounds was an addition, which commutes. With an operation that does not, the streams' model, 397 times |
+
+At 0156631e, with a store of 20 ms reads and 50 ms writes, 2 coordinators and 4 workers on a busy machine, the checker passed 990 s with 33 faults, 13,802 writes of lists, 1,545 unknown outcomes and 20,080 `mixed` answers.
+That run still had the commutative upsert.

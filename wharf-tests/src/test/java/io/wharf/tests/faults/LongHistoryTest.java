@@ -1,6 +1,5 @@
 package io.wharf.tests.faults;
 
-import java.util.stream.IntStream;
 import static io.wharf.tests.faults.PartitionableCluster.COORDINATORS;
 import static io.wharf.tests.faults.PartitionableCluster.STORE;
 import static io.wharf.tests.faults.PartitionableCluster.deleteDirectory;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -99,22 +99,25 @@ final class LongHistoryTest {
   }
 
   private Process startChecker(int durationSeconds, Path outputFile) throws IOException {
-    List<String> command = new ArrayList<>(List.of(
-            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-            "-Xmx" + System.getProperty("wharf.history.checkerHeap", "8g"),
-            "-XX:+UseZGC",
-            "--enable-native-access=ALL-UNNAMED",
-            "-cp",
-            System.getProperty("java.class.path"),
-            BenchCommand.class.getName(),
-            "history",
-            "--rows=400000",
-            "--duration=" + durationSeconds,
-            "--store=" + cluster.getBucketUrl(),
-            "--data-directory=" + directory.resolve("generated"),
-            "--calls=" + directory.resolve("calls.log"),
-            "--record=" + directory.resolve("record")));
-    IntStream.range(0, COORDINATORS.size()).forEach(index -> command.add("--url=" + cluster.getUrl(index)));
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx" + System.getProperty("wharf.history.checkerHeap", "8g"),
+                "-XX:+UseZGC",
+                "--enable-native-access=ALL-UNNAMED",
+                "-cp",
+                System.getProperty("java.class.path"),
+                BenchCommand.class.getName(),
+                "history",
+                "--rows=400000",
+                "--duration=" + durationSeconds,
+                "--store=" + cluster.getBucketUrl(),
+                "--data-directory=" + directory.resolve("generated"),
+                "--calls=" + directory.resolve("calls.log"),
+                "--record=" + directory.resolve("record")));
+    IntStream.range(0, COORDINATORS.size())
+        .forEach(index -> command.add("--url=" + cluster.getUrl(index)));
     return new ProcessBuilder(command)
         .redirectErrorStream(true)
         .redirectOutput(outputFile.toFile())
@@ -139,7 +142,8 @@ final class LongHistoryTest {
     List<String> targets =
         switch (fault) {
           case KILL_OF_ALL_NODES -> cluster.nodes;
-          case ISOLATED_COORDINATOR -> List.of(COORDINATORS.get(random.nextInt(COORDINATORS.size())));
+          case ISOLATED_COORDINATOR ->
+              List.of(COORDINATORS.get(random.nextInt(COORDINATORS.size())));
           case PARTITION, ONE_WAY_PARTITION -> drawHosts(List.of(STORE));
           case PAUSE, KILL, KILL_WITH_OLD_DISK, KILL_WITH_EMPTY_DISK -> drawHosts(List.of());
         };

@@ -28,12 +28,15 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Some coordinators and workers as processes, and a simulated store, all connected through a
- * {@link ProxyNetwork}.
+ * Some coordinators and workers as processes, and a simulated store, all connected through a {@link
+ * ProxyNetwork}.
  */
 final class PartitionableCluster implements AutoCloseable {
   static final String STORE = "store";
-  static final List<String> COORDINATORS = IntStream.range(0, Integer.getInteger("wharf.history.coordinators", 2)).mapToObj(index -> "coordinator-" + index).toList();
+  static final List<String> COORDINATORS =
+      IntStream.range(0, Integer.getInteger("wharf.history.coordinators", 2))
+          .mapToObj(index -> "coordinator-" + index)
+          .toList();
 
   final List<String> nodes;
   final StoreServer store;

@@ -5,8 +5,10 @@ import io.wharf.exec.morsel.StoreThrottle;
 import io.wharf.storage.ObjectStore;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
@@ -20,8 +22,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>While queries miss the cache, or none arrives, it copies at full speed: a few large requests
  * cost far less than the small ones that they prevent. Beside queries that hit, it sends smaller
- * requests and pauses after each in proportion to its duration, so it slows down with the store. It
- * sends none while the store throttles, and uses only three quarters of the cache.
+ * requests and pauses after each. It always backs off when requests are slow, sends none while the
+ * store throttles, and uses only three quarters of the cache.
  */
 final class DiskCacheFiller {
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskCacheFiller.class);
@@ -40,6 +42,10 @@ final class DiskCacheFiller {
   /** The average number of running requests of paced copies. */
   private static final int PACED_REQUEST_COUNT = 3;
 
+  /** Slower requests show an overloaded store or network, so pauses grow with their square. */
+  private static final Duration CONGESTED_REQUEST_DURATION = Duration.ofMillis(500);
+
+  private static final Duration MAX_PAUSE = Duration.ofMinutes(1);
   private static final int MAX_QUEUED_OBJECTS = 16_384;
   private static final Duration THROTTLED_PAUSE = Duration.ofMillis(100);
   private static final long ACTIVITY_NANOS = Duration.ofSeconds(3).toNanos();
@@ -135,6 +141,15 @@ final class DiskCacheFiller {
     LOGGER.debug("copied {} bytes into the disk cache", byteCount);
   }
 
+  /** Returns the pause after a request that took {@code duration} to succeed or fail. */
+  static Duration computePause(Duration duration, boolean isPaced) {
+    long ratio =
+        Math.max(
+            isPaced ? MAX_CONCURRENT_COPIES / PACED_REQUEST_COUNT - 1 : 0,
+            2 * duration.dividedBy(CONGESTED_REQUEST_DURATION));
+    return Collections.min(List.of(duration.multipliedBy(ratio), MAX_PAUSE));
+  }
+
   private long copyObject(ObjectVersion object, byte[] buffer)
       throws IOException, InterruptedException {
     long byteCount = 0;
@@ -154,12 +169,11 @@ final class DiskCacheFiller {
           Math.min(object.size(), offset + (isPaced ? PACED_REQUEST_BYTES : REQUEST_BYTES));
       int length = (int) (entry.findGapEnd(offset, endOffset, MIN_SKIPPED_BYTES) - offset);
       long startNanos = System.nanoTime();
-      store.readRange(object.name(), offset, length, buffer);
-      entry.write(offset, length, buffer);
-      if (isPaced) {
-        Thread.sleep(
-            Duration.ofNanos(System.nanoTime() - startNanos)
-                .multipliedBy(MAX_CONCURRENT_COPIES / PACED_REQUEST_COUNT - 1));
+      try {
+        store.readRange(object.name(), offset, length, buffer);
+        entry.write(offset, length, buffer);
+      } finally {
+        Thread.sleep(computePause(Duration.ofNanos(System.nanoTime() - startNanos), isPaced));
       }
       offset += length;
       byteCount += length;

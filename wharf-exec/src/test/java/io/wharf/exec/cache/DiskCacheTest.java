@@ -203,6 +203,15 @@ final class DiskCacheTest {
   }
 
   @Test
+  void copiesBackOffWhenTheStoreIsSlow() {
+    assertThat(DiskCacheFiller.computePause(Duration.ofMillis(100), false)).isZero();
+    assertThat(DiskCacheFiller.computePause(Duration.ofMillis(100), true)).isPositive();
+    assertThat(DiskCacheFiller.computePause(Duration.ofSeconds(1), false)).hasSeconds(4);
+    assertThat(DiskCacheFiller.computePause(Duration.ofSeconds(2), false)).hasSeconds(16);
+    assertThat(DiskCacheFiller.computePause(Duration.ofSeconds(60), false)).hasMinutes(1);
+  }
+
+  @Test
   void stopsCopyingAtThreeQuartersOfItsLimit() throws IOException {
     StoreReader reader = openReader(remote, "a", 5 << 20);
     reader.fillDiskCache(OBJECT);

@@ -73,7 +73,8 @@ final class DomainWorkload implements Workload {
         Actor.of(300, this::runWrite),
         Actor.of(2000, this::runErase),
         Actor.of(6000, this::runRebuild),
-        Actor.of(15_000, this::runPurge),
+        Actor.of(15_000, DomainWorkload::runPurge),
+        Actor.of(2000, this::findPurgedBatch),
         Actor.of(1500, this::readPastVersion),
         Actor.of(
             400,
@@ -201,21 +202,35 @@ final class DomainWorkload implements Workload {
         });
   }
 
-  private void runPurge(RecordingSession session) {
+  private static void runPurge(RecordingSession session) {
     session.call(
         "member purge",
         Category.OTHER,
         () -> {
           session.execute("OPTIMIZE history_orders PURGE");
-          session.execute("VACUUM DROPPED");
+          try {
+            session.execute("VACUUM DROPPED");
+          } catch (SQLException error) {
+            // A running write's reservation is older than a drop.
+            if (!"55000".equals(error.getSQLState())) {
+              throw error;
+            }
+          }
           session.execute("VACUUM history_orders");
-          recorder.recordUseIf(
-              Mechanism.PURGED_BATCH,
-              !session
-                  .query(
-                      "SELECT 1 FROM system.erasures WHERE table_name = 'history_orders' AND state = 'purged'")
-                  .isEmpty());
         });
+  }
+
+  /** Any VACUUM may complete a purge. */
+  private void findPurgedBatch(RecordingSession session) {
+    session.call(
+        "purge probe",
+        Category.OTHER,
+        () ->
+            recorder.recordUseIf(
+                Mechanism.PURGED_BATCH,
+                !session
+                    .query("SELECT 1 FROM system.erasures WHERE state = 'purged' LIMIT 1")
+                    .isEmpty()));
   }
 
   private void readPastVersion(RecordingSession session) {

@@ -111,13 +111,12 @@ public final class HistoryRun implements AutoCloseable {
         .count();
   }
 
-  /**
-   * Returns whether every kind of call that was tried has had its intended result, and every {@link
-   * Mechanism} was used.
-   */
-  public boolean isEveryKindExercised() {
-    return CallChecker.findUnexercisedKinds(recorder.calls).isEmpty()
-        && recorder.findUnusedMechanisms().isEmpty();
+  /** Returns the kinds of call that never had their intended result, and the unused mechanisms. */
+  public List<String> listUnexercisedKinds() {
+    return Stream.concat(
+            CallChecker.findUnexercisedKinds(recorder.calls).stream(),
+            recorder.findUnusedMechanisms().stream().map(Mechanism::name))
+        .toList();
   }
 
   /**

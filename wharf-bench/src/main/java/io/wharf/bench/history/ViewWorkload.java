@@ -68,15 +68,16 @@ final class ViewWorkload implements Workload {
         Actor.of(
             300,
             session ->
-                session.call(
-                    "view audit",
-                    Category.OTHER,
-                    () ->
-                        recorder.violations.addAll(
-                            compareWithTables(
-                                session,
-                                QUERIES.get(
-                                    ThreadLocalRandom.current().nextInt(QUERIES.size())))))));
+                runAudit(
+                    session, QUERIES.get(ThreadLocalRandom.current().nextInt(QUERIES.size() - 1)))),
+        Actor.of(500, session -> runAudit(session, QUERIES.getLast())));
+  }
+
+  private void runAudit(RecordingSession session, String query) {
+    session.call(
+        "view audit",
+        Category.OTHER,
+        () -> recorder.violations.addAll(compareWithTables(session, query)));
   }
 
   @Override

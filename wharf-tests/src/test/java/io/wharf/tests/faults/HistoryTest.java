@@ -71,7 +71,11 @@ final class HistoryTest {
       injectPauses();
       injectCrashes();
     }
-    waitUntil("every kind of statement succeeds", run::isEveryKindExercised);
+    try {
+      waitUntil("every kind of statement succeeds", () -> run.listUnexercisedKinds().isEmpty());
+    } catch (AssertionError e) {
+      throw new AssertionError("these kinds are unexercised: " + run.listUnexercisedKinds(), e);
+    }
     for (String node : cluster.nodes) {
       cluster.killNode(node);
       deleteDirectory(cluster.getLocalDirectory(node));

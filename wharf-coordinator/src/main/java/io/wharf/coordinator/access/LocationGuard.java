@@ -26,13 +26,21 @@ import org.jspecify.annotations.Nullable;
  * Confines the files that a role reads and writes to its granted locations. Thread-safe.
  *
  * <p>Invariant: unless the role is an administrator, each file is below a granted prefix, is
- * reached without a symbolic link, is not and was not adopted by a table, and is in no directory of
- * a warehouse, a backup or a node.
+ * reached without a symbolic link, is no {@link SecretFiles secret}, is not and was not adopted by
+ * a table, and is in no directory of a warehouse, a backup or a node.
  */
 public final class LocationGuard {
   private static final Pattern LOCATION =
       Pattern.compile("(s3://[^/]+)?(/(?!\\.\\.?(/|$))[^/\\x00]+)*+/?");
   private static final int MAX_PARALLEL_PROBE_COUNT = 32;
+
+  /** The kernel's directories show the environment and the memory of each node. */
+  private static final Pattern KERNEL_LOCATION =
+      Pattern.compile("/(proc|sys)(/.*)?", Pattern.DOTALL);
+
+  /** The files that mark the directory of a node, and that of {@code wharf cluster}. */
+  private static final List<String> MARKER_FILE_NAMES =
+      List.of(LocalDirectoryId.MARKER_FILE_NAME, "cluster.options");
 
   /**
    * The files that match a pattern.
@@ -138,6 +146,11 @@ public final class LocationGuard {
       if (location.startsWith(storeDirectory)) {
         throw createError(text, "it reaches the warehouse's store");
       }
+      if (location.startsWith("/")
+          && (KERNEL_LOCATION.matcher(location).matches()
+              || SecretFiles.contains(Path.of(location)))) {
+        throw createError(text, "it reaches a file with a node's secrets");
+      }
       if (user.snapshot().getFileLedger().isAdopted(location)
           || user.snapshot().getResidualCopies().hasOriginal(location)) {
         throw createError(
@@ -161,9 +174,12 @@ public final class LocationGuard {
   /** The first log slot marks both a warehouse and a backup. */
   private boolean isProtected(String directory, String root) {
     try {
-      return externalFiles.exists(directory + SlotNames.FIRST_NAME)
-          || (directory.startsWith("/")
-              && externalFiles.exists(directory + LocalDirectoryId.MARKER_FILE_NAME));
+      for (String name : directory.startsWith("/") ? MARKER_FILE_NAMES : List.<String>of()) {
+        if (externalFiles.exists(directory + name)) {
+          return true;
+        }
+      }
+      return externalFiles.exists(directory + SlotNames.FIRST_NAME);
     } catch (IOException e) {
       // The nodes' credentials may cover only the prefix that an administrator has granted.
       if (directory.length() < root.length() && ExternalFiles.isAccessDenied(e)) {

@@ -201,6 +201,15 @@ public final class QueryRunner {
       return runBinaryCopyTo(scope, copy.select());
     }
     CopyOptions options = CopyOptions.parse(copy.options());
+    if (copy.location() != null) {
+      scope
+          .catalog()
+          .getLocations()
+          .requireWritable(scope.binding().getAccessPolicy(), copy.location());
+      if (copy.location().endsWith("/")) {
+        return new DirectoryExport(executor, exportFiles).run(scope, copy, copy.location());
+      }
+    }
     AtomicLong rowCount = new AtomicLong();
     try (Results rows = runSelect(scope, copy.select());
         MemoryReservation writerMemory = memory.createReservation();

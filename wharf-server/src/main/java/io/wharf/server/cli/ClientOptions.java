@@ -2,6 +2,7 @@ package io.wharf.server.cli;
 
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.wharf.coordinator.access.SecretFiles;
 import io.wharf.coordinator.workload.AdmissionLimits;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
@@ -130,7 +131,8 @@ final class ClientOptions {
           SqlState.CONFIG_FILE_ERROR, "--tls-certificate and --tls-key must be given together");
     }
     try {
-      return SslContextBuilder.forServer(certificateFile.get().toFile(), keyFile.get().toFile())
+      return SslContextBuilder.forServer(
+              certificateFile.get().toFile(), SecretFiles.register(keyFile.get()).toFile())
           .build();
     } catch (IllegalArgumentException e) {
       throw new WharfException(

@@ -1,5 +1,6 @@
 package io.wharf.server.cli;
 
+import io.wharf.coordinator.access.SecretFiles;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.rpc.NodeAddress;
@@ -50,7 +51,8 @@ final class PeerOptions {
           SqlState.CONFIG_FILE_ERROR,
           "--node-tls-certificate, --node-tls-key and --node-tls-ca must be given together");
     }
-    return NodeTls.load(certificateFile.get(), keyFile.get(), authorityFile.get());
+    return NodeTls.load(
+        certificateFile.get(), SecretFiles.register(keyFile.get()), authorityFile.get());
   }
 
   boolean hasSecret() {

@@ -1,5 +1,6 @@
 package io.wharf.server.cli;
 
+import io.wharf.coordinator.access.SecretFiles;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import java.io.IOException;
@@ -25,7 +26,8 @@ final class Secrets {
   static Optional<String> read(Optional<Path> file, String variableName) throws IOException {
     Optional<String> secret =
         file.isPresent()
-            ? Optional.of(Files.readString(file.get()).lines().findFirst().orElse(""))
+            ? Optional.of(
+                Files.readString(SecretFiles.register(file.get())).lines().findFirst().orElse(""))
             : Optional.ofNullable(System.getenv(variableName));
     if (secret.isPresent() && secret.get().isEmpty()) {
       throw WharfException.format(

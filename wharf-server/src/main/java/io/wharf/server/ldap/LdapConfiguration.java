@@ -4,6 +4,7 @@ import com.unboundid.ldap.sdk.DN;
 import com.unboundid.ldap.sdk.Filter;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.LDAPURL;
+import io.wharf.coordinator.access.SecretFiles;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import java.io.IOException;
@@ -145,7 +146,8 @@ public record LdapConfiguration(
   private static SearchLogin readSearchLogin(Map<String, String> values, Path file)
       throws LDAPException, IOException {
     String password =
-        Files.readString(file.resolveSibling(getValue(values, "bind-password-file")))
+        Files.readString(
+                SecretFiles.register(file.resolveSibling(getValue(values, "bind-password-file"))))
             .lines()
             .findFirst()
             .orElse("");

@@ -296,6 +296,9 @@ final class AccessParser {
       tokens.expect("in", "schema");
       return new AccessCommand.AllRelations(tokens.parseList(tokens::expectIdentifier));
     }
+    if (tokens.peek(1).kind() == Token.Kind.STRING && tokens.accept("location")) {
+      return new AccessCommand.Location(tokens.expectLocation());
+    }
     // None of these keywords is reserved, so each may also be the name of a table.
     if (tokens.peek(1).isIdentifier()) {
       if (tokens.accept("schema")) {

@@ -6,9 +6,13 @@ import io.wharf.sql.ast.FromItem;
 import io.wharf.sql.ast.FromItem.Alias;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.Query;
+import io.wharf.sql.ast.TypeName;
 import io.wharf.sql.plan.PlanNode.JoinKind;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -87,10 +91,15 @@ final class FromParser {
     if (tokens.accept("(")) {
       return parseParenthesized();
     }
+    if (tokens.isAt("read_parquet", "(") || tokens.isAt("read_csv", "(")) {
+      return parseFiles();
+    }
     if (calls.isAtCall()) {
       Expr.FunctionCall call = calls.parseCall();
+      boolean hasOrdinality = tokens.accept("with", "ordinality");
+      List<TypeName> columnTypes = new ArrayList<>();
       return new FromItem.FunctionTable(
-          call, tokens.accept("with", "ordinality"), parseAlias(), List.of());
+          call, hasOrdinality, parseFunctionAlias(call.name(), columnTypes), columnTypes);
     }
     tokens.require(!lateral);
     tokens.accept("only");
@@ -108,6 +117,55 @@ final class FromParser {
     Expr percentage = parseSampleArgument();
     return new FromItem.Sampled(
         table, percentage, tokens.accept("repeatable") ? parseSampleArgument() : null);
+  }
+
+  private FromItem parseFiles() {
+    String functionName = tokens.next().text();
+    tokens.expect("(");
+    if (!tokens.isAt(Token.Kind.STRING)) {
+      throw tokens.createError(
+          SqlState.SYNTAX_ERROR,
+          "the first argument of " + functionName + " must be a path or a URI in single quotes");
+    }
+    String pattern = tokens.expectLocation();
+    Map<String, String> options =
+        new LinkedHashMap<>(Map.of("format", functionName.substring("read_".length())));
+    while (tokens.accept(",")) {
+      String name = tokens.expectLabel();
+      tokens.require(tokens.acceptEither("=>", "="));
+      if (options.put(name, tokens.expectOptionValue()) != null) {
+        throw tokens.createError(
+            SqlState.SYNTAX_ERROR, "conflicting or redundant options: \"" + name + "\"");
+      }
+    }
+    tokens.expect(")");
+    List<TypeName> columnTypes = new ArrayList<>();
+    return new FromItem.Files(
+        functionName, pattern, options, parseFunctionAlias(functionName, columnTypes), columnTypes);
+  }
+
+  /**
+   * Like {@link #parseAlias}, but adds the types of a column definition list to {@code
+   * columnTypes}.
+   */
+  private @Nullable Alias parseFunctionAlias(String functionName, List<TypeName> columnTypes) {
+    boolean hasKeyword = tokens.accept("as");
+    if (!hasKeyword && !tokens.peek().isIdentifier()) {
+      return null;
+    }
+    boolean isAnonymous = tokens.isAt("(");
+    String name = isAnonymous ? functionName : tokens.expectIdentifier();
+    if (!tokens.isAt("(") || (!isAnonymous && (tokens.peek(2).is(",") || tokens.peek(2).is(")")))) {
+      return new Alias(name, tokens.parseColumnNames());
+    }
+    return new Alias(
+        name,
+        tokens.parseParenthesizedList(
+            () -> {
+              String columnName = tokens.expectIdentifier();
+              columnTypes.add(new TypeParser(tokens).parseType());
+              return columnName;
+            }));
   }
 
   private Expr parseSampleArgument() {

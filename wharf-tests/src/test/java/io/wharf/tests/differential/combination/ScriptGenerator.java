@@ -41,6 +41,7 @@ final class ScriptGenerator {
         register(1, AUTOCOMMIT, new ReviewedMerge()),
         register(2, AUTOCOMMIT, new Reversal()),
         register(3, AUTOCOMMIT, new FileLoad()),
+        register(2, AUTOCOMMIT, new FileRoundTrip()),
         register(3, AUTOCOMMIT, new TransactionBlock()),
         register(3, AUTOCOMMIT, new ConcurrentTransactions()),
         register(2, AUTOCOMMIT, new KeyedTransaction()),

@@ -26,6 +26,18 @@ public record ViewDefinition(
     @Nullable ZoneId materializedTimeZone) {
   public static final int CURRENT_DIALECT_VERSION = 2;
 
+  /** The {@code columnNames} of a view that stores a SQL function, as docs/format.md describes. */
+  public static final List<String> FUNCTION_COLUMN_NAMES = List.of("function()");
+
+  /** Returns the name of the view that stores a function. */
+  public static String formatFunctionName(String name, int parameterCount) {
+    return name + "/" + parameterCount;
+  }
+
+  public boolean isFunction() {
+    return columnNames.equals(FUNCTION_COLUMN_NAMES);
+  }
+
   public boolean isMaterialized() {
     return materializedTimeZone != null;
   }

@@ -250,7 +250,7 @@ public record Authorizer(
   public void requireOwner(ViewDefinition view) {
     if (!isTemporary(view)) {
       requireOnSchema(view.schemaName(), Privilege.USAGE);
-      requireOwner(identifyView(view), "view " + view.name());
+      requireOwner(identifyView(view), (view.isFunction() ? "function " : "view ") + view.name());
     }
   }
 
@@ -323,6 +323,11 @@ public record Authorizer(
                         privilege));
     require(granted, privilege, "location " + granted.name());
     return granted.name();
+  }
+
+  @Override
+  public void requireSchemaUsage(String schemaName) {
+    requireOnSchema(schemaName, Privilege.USAGE);
   }
 
   public boolean canConnect() {

@@ -36,7 +36,9 @@ public record PrivilegeCommands(Authorizer user) {
       } else if (change instanceof Change.CreateTable(TableDefinition table)) {
         completed.addAll(planNewRelation(Securable.ofTable(table.id()), table.schemaName()));
       } else if (change instanceof Change.CreateView(ViewDefinition view)) {
-        completed.addAll(planNewRelation(Securable.ofView(view), view.schemaName()));
+        planNewRelation(Securable.ofView(view), view.schemaName()).stream()
+            .filter(planned -> !view.isFunction() || planned instanceof Change.SetOwner)
+            .forEach(completed::add);
       }
     }
     return completed;
@@ -268,7 +270,7 @@ public record PrivilegeCommands(Authorizer user) {
             .filter(table -> TableKind.of(table) == TableKind.USER)
             .map(Catalog.Table::new),
         user.snapshot().getViews().stream()
-            .filter(view -> schemaNames.contains(view.schemaName()))
+            .filter(view -> schemaNames.contains(view.schemaName()) && !view.isFunction())
             .map(Catalog.View::new));
   }
 

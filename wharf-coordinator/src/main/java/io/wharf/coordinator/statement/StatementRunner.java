@@ -7,6 +7,7 @@ import io.wharf.coordinator.workload.SessionDirectory;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.EraseDomains;
+import io.wharf.schema.ViewDefinition;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.explain.PlanPrinter;
 import io.wharf.sql.plan.LogicalStatement;
@@ -168,7 +169,9 @@ public final class StatementRunner {
       case BoundStatement.CreateView create ->
           definitions.define(
               scope,
-              create.view().isMaterialized() ? "CREATE MATERIALIZED VIEW" : "CREATE VIEW",
+              create.view().isFunction()
+                  ? "CREATE FUNCTION"
+                  : create.view().isMaterialized() ? "CREATE MATERIALIZED VIEW" : "CREATE VIEW",
               create.replace()
                   ? List.of(new Change.ReplaceView(create.view().name(), create.view()))
                   : List.of(new Change.CreateView(create.view())));
@@ -189,7 +192,11 @@ public final class StatementRunner {
                   .toList());
       case BoundStatement.DropViews drop ->
           definitions.define(
-              scope, "DROP VIEW", drop.views().stream().map(DefinitionRunner::dropView).toList());
+              scope,
+              drop.views().stream().anyMatch(ViewDefinition::isFunction)
+                  ? "DROP FUNCTION"
+                  : "DROP VIEW",
+              drop.views().stream().map(DefinitionRunner::dropView).toList());
     };
   }
 

@@ -161,7 +161,9 @@ final class AccessTables {
     AccessControl access = snapshot.getAccess();
     List<Securable> objects = new ArrayList<>(List.of(Securable.DATABASE));
     snapshot.getSchemaNames().forEach(name -> objects.add(Securable.ofSchema(name)));
-    snapshot.getViews().forEach(view -> objects.add(Securable.ofView(view)));
+    snapshot.getViews().stream()
+        .filter(view -> !view.isFunction())
+        .forEach(view -> objects.add(Securable.ofView(view)));
     snapshot.getTables().stream()
         .map(TableState::getDefinition)
         .filter(table -> snapshot.getSchemaNames().contains(table.schemaName()))

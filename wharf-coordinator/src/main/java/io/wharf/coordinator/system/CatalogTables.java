@@ -314,6 +314,9 @@ final class CatalogTables {
       }
     }
     for (ViewDefinition view : snapshot.getViews()) {
+      if (view.isFunction()) {
+        continue;
+      }
       relations
           .computeIfAbsent(view.schemaName(), _ -> new HashMap<>())
           .put(view.name(), new Catalog.View(view));

@@ -56,6 +56,7 @@ public final class SystemTables {
                 createFiles(),
                 SpanningIndexesTable.create(),
                 MaterializedViewsTable.create(views),
+                FunctionsTable.create(),
                 ErasuresTable.create(),
                 ErasuresTable.createResidualCopies(),
                 DomainTables.createDomains(),

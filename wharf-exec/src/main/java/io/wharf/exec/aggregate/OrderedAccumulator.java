@@ -5,8 +5,11 @@ import io.wharf.exec.sort.RowSorter;
 import io.wharf.exec.sort.SortColumn;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.text.TextBuffer;
+import io.wharf.type.Int128;
+import io.wharf.type.IntervalArithmetic;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
+import io.wharf.type.Value;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchBuilder;
 import io.wharf.vector.BytesColumn;
@@ -97,12 +100,17 @@ final class OrderedAccumulator extends RowListAccumulator {
       case STRING_AGG -> appendConcatenation(allRows, sorted, output);
       case FIRST_ELEMENT -> output.appendRow(values, sorted[0]);
       case MODE -> output.appendRow(values, findMode(values, sorted));
-      case PERCENTILE_CONT ->
-          output.appendDouble(
-              PercentileAccumulator.interpolate(
-                  readFraction(allRows, sorted[0]),
-                  sorted.length,
-                  index -> ((DoubleColumn) values).values()[sorted[(int) index]]));
+      case PERCENTILE_CONT -> {
+        if (kind == TypeKind.INTERVAL) {
+          appendInterpolatedInterval(values, sorted, readFraction(allRows, sorted[0]), output);
+          return;
+        }
+        output.appendDouble(
+            PercentileAccumulator.interpolate(
+                readFraction(allRows, sorted[0]),
+                sorted.length,
+                index -> ((DoubleColumn) values).values()[sorted[(int) index]]));
+      }
       case PERCENTILE_DISC ->
           output.appendRow(
               values,
@@ -169,6 +177,20 @@ final class OrderedAccumulator extends RowListAccumulator {
       text.append(values.data(), values.getStart(row), values.getEnd(row));
     }
     output.appendBytes(text.getData(), 0, text.getLength());
+  }
+
+  private static void appendInterpolatedInterval(
+      ColumnVector values, int[] sorted, double fraction, ColumnBuilder output) {
+    double position =
+        PercentileAccumulator.interpolate(fraction, sorted.length, index -> (double) index);
+    Value.Int128Value low = (Value.Int128Value) values.getValue(sorted[(int) position]);
+    Value.Int128Value high = (Value.Int128Value) values.getValue(sorted[(int) Math.ceil(position)]);
+    Int128 result = new Int128().set(low.high(), low.low());
+    IntervalArithmetic.negate(result);
+    IntervalArithmetic.add(result, high.high(), high.low());
+    IntervalArithmetic.multiply(result, position - Math.floor(position));
+    IntervalArithmetic.add(result, low.high(), low.low());
+    output.appendInt128(result.getHigh(), result.getLow());
   }
 
   /** Returns the first row of the first longest run of equal values. */

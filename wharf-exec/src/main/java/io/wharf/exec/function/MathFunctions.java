@@ -38,6 +38,17 @@ final class MathFunctions {
     };
   }
 
+  /**
+   * {@code degrees} is between -360 and 360. The result is exact where it is 0, 0.5 or 1 in
+   * magnitude.
+   */
+  static double computeSineOfDegrees(double degrees) {
+    double angle = Math.abs(degrees) % 180;
+    double acute = Math.min(angle, 180 - angle);
+    double magnitude = acute == 30 ? 0.5 : Math.sin(Math.toRadians(acute));
+    return (degrees < 0) != (Math.abs(degrees) > 180) ? -magnitude : magnitude;
+  }
+
   static RowFunction createAngleConversion(DoubleUnaryOperator operator) {
     return call -> {
       double angle = call.getDouble(0);

@@ -14,6 +14,7 @@ import java.util.Deque;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Regular-expression functions on {@link RegexMatcher}, which searches in linear time. The first
@@ -61,21 +62,68 @@ final class RegexFunctions {
       call.returnNull();
       return;
     }
+    appendGroups(matcher, call.startBuffer());
+    call.returnBuffer();
+  }
+
+  /** Returns the text of each match's groups, or of only the first without the flag g. */
+  void listMatches(Invocation call) {
+    String text = call.getString(0);
+    String flags = call.getString(2, "");
+    RegexMatcher matcher = startMatcher(call, flags.replace("g", ""), text);
     TextBuffer array = call.startBuffer();
+    TextBuffer groups = new TextBuffer();
+    array.appendByte('{');
+    String separator = "";
+    for (boolean found = matcher.find(0);
+        found;
+        found = flags.contains("g") && findNext(matcher, text)) {
+      groups.reset();
+      appendGroups(matcher, groups);
+      array.append(separator);
+      ArrayText.appendElement(groups.getData(), 0, groups.getLength(), array);
+      separator = ",";
+    }
+    array.appendByte('}');
+    call.returnBuffer();
+  }
+
+  /** An empty match does not split at either end of the string, or directly after a match. */
+  void splitString(Invocation call) {
+    String text = call.getString(0);
+    RegexMatcher matcher = startMatcher(call, call.getString(2, ""), text);
+    TextBuffer array = call.startBuffer();
+    array.appendByte('{');
+    int partStart = 0;
+    for (boolean found = matcher.find(0); found; found = findNext(matcher, text)) {
+      if (matcher.getStart() < text.length() && matcher.getEnd() > partStart) {
+        appendElement(text.substring(partStart, matcher.getStart()), array);
+        array.appendByte(',');
+        partStart = matcher.getEnd();
+      }
+    }
+    appendElement(text.substring(partStart), array);
+    array.appendByte('}');
+    call.returnBuffer();
+  }
+
+  private static void appendGroups(RegexMatcher matcher, TextBuffer array) {
     for (int group = Math.min(matcher.getGroupCount(), 1);
         group <= matcher.getGroupCount();
         group++) {
       array.appendByte(group <= 1 ? '{' : ',');
-      String text = matcher.getGroup(group);
-      if (text == null) {
-        array.append("NULL");
-      } else {
-        byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
-        ArrayText.appendElement(bytes, 0, bytes.length, array);
-      }
+      appendElement(matcher.getGroup(group), array);
     }
     array.appendByte('}');
-    call.returnBuffer();
+  }
+
+  private static void appendElement(@Nullable String text, TextBuffer array) {
+    if (text == null) {
+      array.append("NULL");
+    } else {
+      byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+      ArrayText.appendElement(bytes, 0, bytes.length, array);
+    }
   }
 
   void countMatches(Invocation call) {

@@ -94,6 +94,12 @@ final class RowFunctions {
       case ACOS -> MathFunctions.createFloatFunction(Math::acos);
       case ATAN -> MathFunctions.createFloatFunction(Math::atan);
       case ATAN2 -> call -> call.returnDouble(Math.atan2(call.getDouble(0), call.getDouble(1)));
+      case SIND ->
+          MathFunctions.createFloatFunction(
+              degrees -> MathFunctions.computeSineOfDegrees(degrees % 360));
+      case COSD ->
+          MathFunctions.createFloatFunction(
+              degrees -> MathFunctions.computeSineOfDegrees(90 - Math.abs(degrees % 360)) + 0.0);
       case SINH -> MathFunctions.createFloatFunction(Math::sinh);
       case COSH -> MathFunctions.createFloatFunction(Math::cosh);
       case TANH -> MathFunctions.createFloatFunction(Math::tanh);
@@ -191,6 +197,10 @@ final class RowFunctions {
               call.returnLong(
                   PartitionField.computeBucket(
                       call.getType(0), call.getColumn(0).getValue(call.getRow()), call.getInt(1)));
+      case HASHTEXT ->
+          call ->
+              call.returnLong(
+                  JenkinsHash.hashBytes(call.getData(0), call.getStart(0), call.getEnd(0)));
       case SHA256 -> EncodingFunctions.createDigest("SHA-256");
       case TO_HEX ->
           call ->
@@ -221,6 +231,8 @@ final class RowFunctions {
       case REGEXP_REPLACE -> new RegexFunctions()::replaceMatches;
       case REGEXP_MATCH -> new RegexFunctions()::listGroups;
       case TRY_CAST -> throw new IllegalArgumentException("a cast needs its evaluation context");
+      case REGEXP_MATCH_TEXTS -> new RegexFunctions()::listMatches;
+      case REGEXP_SPLIT_TO_ARRAY -> new RegexFunctions()::splitString;
       case REGEXP_SUBSTR -> new RegexFunctions()::takeMatch;
       case REGEXP_COUNT -> new RegexFunctions()::countMatches;
 
@@ -243,6 +255,7 @@ final class RowFunctions {
           NumberTemplate.supports(expression.arguments().getFirst().type())
               ? NumberTemplate.createFormatter()
               : DateTimeTemplate.createFormatter();
+      case TO_NUMBER_TEXT -> NumberParser.createParser();
       case TO_DATE -> TemplateParser.createParser();
       case TO_TIMESTAMP ->
           expression.arguments().size() == 2

@@ -79,30 +79,41 @@ final class BuiltinEvaluator {
                 .getColumn(chunk.columns.indexOf(call.arguments().getFirst()));
         yield row -> appendTile(row, tileCounts);
       }
-      case LAG, LEAD -> {
+      case LAG, LEAD, LAG_IGNORE_NULLS, LEAD_IGNORE_NULLS -> {
         IntToLongFunction neighbors = findNeighbors(chunk, call);
         yield row -> appendNeighbor(row, neighbors.applyAsLong(row));
       }
-      case FIRST_VALUE, LAST_VALUE, NTH_VALUE -> {
+      case FIRST_VALUE,
+          LAST_VALUE,
+          NTH_VALUE,
+          FIRST_VALUE_IGNORE_NULLS,
+          LAST_VALUE_IGNORE_NULLS,
+          NTH_VALUE_IGNORE_NULLS -> {
+        CountedRows counted = CountedRows.of(chunk, call);
         WindowChunk.Frames frames = chunk.getFrames(call.frame());
-        yield row -> appendFrameValue(call.function(), row, frames);
+        yield row -> appendFrameValue(call.function(), row, frames, counted);
       }
     };
   }
 
   /** Maps a row to the one that lag or lead reads, which may be outside the chunk. */
   static IntToLongFunction findNeighbors(WindowChunk chunk, WindowCall.Builtin call) {
-    long direction = call.function() == WindowFunction.LAG ? -1 : 1;
+    long direction =
+        call.function() == WindowFunction.LAG || call.function() == WindowFunction.LAG_IGNORE_NULLS
+            ? -1
+            : 1;
+    CountedRows counted = CountedRows.of(chunk, call);
     if (call.arguments().size() == 1) {
-      return row -> row + direction;
+      return row -> counted.findAtDistance(row, direction);
     }
     LongColumn offsets = (LongColumn) chunk.getColumn(call.arguments().get(1));
     return row ->
         offsets.isNull(row)
             ? row
-            : row
-                + direction
-                    * Math.clamp(offsets.values()[row], Integer.MIN_VALUE, Integer.MAX_VALUE);
+            : counted.findAtDistance(
+                row,
+                direction
+                    * Math.clamp(offsets.values()[row], Integer.MIN_VALUE, Integer.MAX_VALUE));
   }
 
   private void appendTile(int row, ColumnVector tileCounts) {
@@ -135,15 +146,19 @@ final class BuiltinEvaluator {
     }
   }
 
-  private void appendFrameValue(WindowFunction function, int row, WindowChunk.Frames frames) {
+  private void appendFrameValue(
+      WindowFunction function, int row, WindowChunk.Frames frames, CountedRows counted) {
     long position = 1;
-    if (function == WindowFunction.LAST_VALUE) {
+    if (function == WindowFunction.LAST_VALUE
+        || function == WindowFunction.LAST_VALUE_IGNORE_NULLS) {
       position = 0;
       for (int range = 0; range < frames.getRangeCount(); range++) {
-        position += frames.getEnd(row, range) - frames.getStart(row, range);
+        position +=
+            counted.countBefore(frames.getEnd(row, range))
+                - counted.countBefore(frames.getStart(row, range));
       }
     }
-    if (function == WindowFunction.NTH_VALUE) {
+    if (function == WindowFunction.NTH_VALUE || function == WindowFunction.NTH_VALUE_IGNORE_NULLS) {
       position =
           arguments.get(1).isNull(row)
               ? 0
@@ -154,10 +169,10 @@ final class BuiltinEvaluator {
                   SqlState.INVALID_ARGUMENT_FOR_NTH_VALUE_FUNCTION);
     }
     for (int range = 0; range < frames.getRangeCount() && position >= 1; range++) {
-      int start = frames.getStart(row, range);
-      int length = frames.getEnd(row, range) - start;
+      int start = counted.countBefore(frames.getStart(row, range));
+      int length = counted.countBefore(frames.getEnd(row, range)) - start;
       if (position <= length) {
-        output.appendRow(arguments.getFirst(), start + (int) position - 1);
+        output.appendRow(arguments.getFirst(), counted.getRow(start + (int) position - 1));
         return;
       }
       position -= length;

@@ -124,7 +124,16 @@ final class SlidingEvaluator {
                   case WindowCall.Builtin builtin ->
                       switch (builtin.function()) {
                         case ROW_NUMBER, NTILE, RANK, PERCENT_RANK, CUME_DIST, LAG, LEAD -> true;
-                        case DENSE_RANK, FIRST_VALUE, LAST_VALUE, NTH_VALUE -> false;
+                        case DENSE_RANK,
+                            LAG_IGNORE_NULLS,
+                            LEAD_IGNORE_NULLS,
+                            FIRST_VALUE,
+                            LAST_VALUE,
+                            NTH_VALUE,
+                            FIRST_VALUE_IGNORE_NULLS,
+                            LAST_VALUE_IGNORE_NULLS,
+                            NTH_VALUE_IGNORE_NULLS ->
+                            false;
                       };
                 });
   }
@@ -219,12 +228,25 @@ final class SlidingEvaluator {
     if (call instanceof WindowCall.Builtin builtin) {
       return switch (builtin.function()) {
         case ROW_NUMBER, DENSE_RANK, NTILE, RANK, PERCENT_RANK, CUME_DIST -> _ -> true;
-        case LAG, LEAD -> {
+        case LAG, LEAD, LAG_IGNORE_NULLS, LEAD_IGNORE_NULLS -> {
           IntToLongFunction neighbors = BuiltinEvaluator.findNeighbors(chunk, builtin);
           yield row ->
               isExact.test(Math.clamp(neighbors.applyAsLong(row), 0, chunk.rows.rowCount()));
         }
-        case FIRST_VALUE, LAST_VALUE, NTH_VALUE -> createFrameCheck(chunk, call, isExact);
+        case LAST_VALUE_IGNORE_NULLS -> {
+          // A frame's start is irrelevant once a value lies between it and the frame's end.
+          WindowChunk.Frames frames = chunk.getFrames(call.frame());
+          CountedRows values = CountedRows.of(chunk, builtin);
+          yield createFrameCheck(chunk, call, isExact)
+              .or(
+                  row ->
+                      frames.exclusion() == WindowCall.Exclusion.NO_OTHERS
+                          && isExact.test(frames.ends()[row])
+                          && values.countBefore(frames.ends()[row])
+                              > values.countBefore(frames.starts()[row]));
+        }
+        case FIRST_VALUE, LAST_VALUE, NTH_VALUE, FIRST_VALUE_IGNORE_NULLS, NTH_VALUE_IGNORE_NULLS ->
+            createFrameCheck(chunk, call, isExact);
       };
     }
     return createFrameCheck(chunk, call, isExact);

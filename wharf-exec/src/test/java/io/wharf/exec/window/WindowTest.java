@@ -145,7 +145,7 @@ class WindowTest extends OperatorTestBase {
                       case WindowCall.Aggregated aggregated ->
                           aggregated.call().function() != AggregateFunction.STRING_AGG;
                       case WindowCall.Builtin builtin ->
-                          isBounded || !builtin.function().name().endsWith("_VALUE");
+                          isBounded || !builtin.function().name().contains("_VALUE");
                     })
             .toList();
     PlanNode window =
@@ -471,9 +471,15 @@ class WindowTest extends OperatorTestBase {
       List<Variable> arguments =
           switch (function) {
             case NTILE -> List.of(offset);
-            case LAG -> List.of(text, offset, text);
-            case LEAD, FIRST_VALUE, LAST_VALUE -> List.of(text);
-            case NTH_VALUE -> List.of(text, offset);
+            case LAG, LAG_IGNORE_NULLS -> List.of(text, offset, text);
+            case LEAD,
+                FIRST_VALUE,
+                LAST_VALUE,
+                LEAD_IGNORE_NULLS,
+                FIRST_VALUE_IGNORE_NULLS,
+                LAST_VALUE_IGNORE_NULLS ->
+                List.of(text);
+            case NTH_VALUE, NTH_VALUE_IGNORE_NULLS -> List.of(text, offset);
             default -> List.of();
           };
       calls.add(createBuiltin(function, arguments, frame));
@@ -577,7 +583,21 @@ class WindowTest extends OperatorTestBase {
         case FIRST_VALUE -> readText(members, 0);
         case LAST_VALUE -> readText(members, members.size() - 1);
         case NTH_VALUE -> readText(members, offset - 1);
+        case LAG_IGNORE_NULLS -> {
+          List<List<Value>> preceding = removeNullTexts(rows.subList(0, row));
+          yield preceding.size() < offset
+              ? readText(rows, row)
+              : readText(preceding, preceding.size() - offset);
+        }
+        case LEAD_IGNORE_NULLS -> readText(removeNullTexts(rows.subList(row + 1, rows.size())), 0);
+        case FIRST_VALUE_IGNORE_NULLS -> readText(removeNullTexts(members), 0);
+        case LAST_VALUE_IGNORE_NULLS -> readText(removeNullTexts(members).reversed(), 0);
+        case NTH_VALUE_IGNORE_NULLS -> readText(removeNullTexts(members), offset - 1);
       };
+    }
+
+    private static List<List<Value>> removeNullTexts(List<List<Value>> source) {
+      return source.stream().filter(row -> !row.get(TEXT).isNull()).toList();
     }
 
     private int countRowsBelow(int denseRank) {

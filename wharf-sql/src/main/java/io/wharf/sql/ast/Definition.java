@@ -58,6 +58,22 @@ public sealed interface Definition extends Statement {
   record CreateSchema(String name, boolean ifNotExists, @Nullable String ownerName)
       implements Definition {}
 
+  /**
+   * CREATE [OR REPLACE] FUNCTION.
+   *
+   * @param queryText selects the result from one row of NULLs with the parameters' names and types
+   */
+  record CreateFunction(QualifiedName name, boolean orReplace, String queryText)
+      implements Definition {}
+
+  /**
+   * DROP FUNCTION.
+   *
+   * @param parameterCount null without a parameter list
+   */
+  record DropFunction(QualifiedName name, @Nullable Integer parameterCount, boolean ifExists)
+      implements Definition {}
+
   /** CREATE MATERIALIZED VIEW. */
   record CreateMaterializedView(
       TableHeader header, List<String> columnNames, Query query, String queryText, boolean withData)

@@ -123,16 +123,31 @@ public sealed interface Expr {
       boolean withinGroup,
       @Nullable Expr filter,
       @Nullable WindowSpecification window,
+      boolean ignoresNulls,
       int position)
       implements Expr {
     public FunctionCall withArguments(List<Expr> newArguments) {
       return new FunctionCall(
-          name, newArguments, star, distinct, orderBy, withinGroup, filter, window, position);
+          name,
+          newArguments,
+          star,
+          distinct,
+          orderBy,
+          withinGroup,
+          filter,
+          window,
+          ignoresNulls,
+          position);
+    }
+
+    /** Returns whether the call has none of the clauses of aggregates and window functions. */
+    public boolean isScalar() {
+      return !star && !distinct && orderBy.isEmpty() && filter == null && window == null;
     }
 
     public static FunctionCall ofScalar(String name, List<Expr> arguments, int position) {
       return new FunctionCall(
-          name, arguments, false, false, List.of(), false, null, null, position);
+          name, arguments, false, false, List.of(), false, null, null, false, position);
     }
   }
 }

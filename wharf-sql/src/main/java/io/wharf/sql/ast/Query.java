@@ -46,6 +46,7 @@ public record Query(
    * @param where null without a WHERE clause
    * @param groupBy null without a GROUP BY clause; else its grouping sets, fully expanded
    * @param having null without a HAVING clause
+   * @param qualify null without a QUALIFY clause
    */
   public record Select(
       boolean distinct,
@@ -55,7 +56,8 @@ public record Query(
       @Nullable Expr where,
       @Nullable List<List<Expr>> groupBy,
       @Nullable Expr having,
-      Map<String, WindowSpecification> windows)
+      Map<String, WindowSpecification> windows,
+      @Nullable Expr qualify)
       implements Body {}
 
   /** VALUES. All rows have the same length. */

@@ -49,6 +49,10 @@ final class AccessChecker {
     this.policy = policy;
   }
 
+  void requireSchemaUsage(String schemaName) {
+    policy.requireSchemaUsage(schemaName);
+  }
+
   void requireOwner(ViewDefinition view) {
     policy.requireOwner(view);
   }

@@ -45,6 +45,9 @@ public interface AccessPolicy {
         public void requireOwner(ViewDefinition view) {}
 
         @Override
+        public void requireSchemaUsage(String schemaName) {}
+
+        @Override
         public AccessPolicy enterView(ViewDefinition view) {
           return this;
         }
@@ -82,6 +85,8 @@ public interface AccessPolicy {
   boolean canMonitor();
 
   void requireOwner(ViewDefinition view);
+
+  void requireSchemaUsage(String schemaName);
 
   /** Requires SELECT on {@code view}, and returns the policy for its query: that of its owner. */
   AccessPolicy enterView(ViewDefinition view);

@@ -37,6 +37,18 @@ final class AggregateBinder {
     return getOwnerCalls(aggregate.getInputs(), scope).addAggregate(aggregate);
   }
 
+  /** Returns the scope of the inputs of {@code call}, which may have an OVER clause. */
+  static Scope getInputScope(Expr.FunctionCall call, Scope scope) {
+    return scope.withClause(call.window() == null ? Clause.AGGREGATE : Clause.WINDOW);
+  }
+
+  /** Adds {@code aggregate}, as a window function if {@code call} has an OVER clause. */
+  static Expression addCall(BoundAggregate aggregate, Expr.FunctionCall call, Scope scope) {
+    return call.window() == null
+        ? addAggregate(aggregate, scope)
+        : WindowBinder.addAggregate(aggregate, call, call.window(), scope);
+  }
+
   static Expression bindGrouping(Expr.FunctionCall call, Scope scope) {
     List<Expression> arguments = scope.withClause(Clause.AGGREGATE).bindAll(call.arguments());
     if (arguments.isEmpty() || arguments.size() > MAX_GROUPING_ARGUMENT_COUNT) {
@@ -62,8 +74,8 @@ final class AggregateBinder {
         Lists.mapAll(
             call.arguments(),
             argument ->
-                function == AggregateFunction.COUNT && argument instanceof Expr.Row row
-                    ? DerivedCalls.bindRowKey(row, scope)
+                function == AggregateFunction.COUNT
+                    ? DerivedCalls.bindCounted(argument, call.distinct(), scope)
                     : scope.bind(argument));
     if ((function == AggregateFunction.MIN || function == AggregateFunction.MAX)
         && !scope.state().getRelations().isInInitialDialect()) {

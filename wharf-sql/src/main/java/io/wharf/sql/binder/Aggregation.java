@@ -2,6 +2,9 @@ package io.wharf.sql.binder;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.schema.Field;
+import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TableKeys;
 import io.wharf.sql.collection.Lists;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.plan.AggregateCall;
@@ -11,6 +14,7 @@ import io.wharf.sql.plan.Expression.Subquery;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.ScanVersion;
 import io.wharf.sql.plan.Variable;
 import io.wharf.type.Type;
 import java.util.ArrayList;
@@ -31,13 +35,62 @@ final class Aggregation {
   private final List<Variable> keyColumns = new ArrayList<>();
   private final PlanNode plan;
 
+  /** {@code results} are the expressions that will be rewritten. */
   Aggregation(
-      PlanNode input, List<List<Expression>> groupingSets, SelectCalls calls, BindState state) {
+      PlanNode input,
+      List<List<Expression>> groupingSets,
+      List<Expression> results,
+      SelectCalls calls,
+      BindState state) {
     this.state = state;
     this.groupingSets = groupingSets;
     this.keys = groupingSets.stream().flatMap(List::stream).distinct().toList();
     this.ungroupedColumns = new HashSet<>(input.outputs());
+    addDependentColumns(input, results, calls);
     this.plan = groupingSets.size() == 1 ? planSingleSet(input, calls) : planSets(input, calls);
+  }
+
+  /** A group has one value of each column of a table whose primary key every grouping set has. */
+  private void addDependentColumns(PlanNode node, List<Expression> results, SelectCalls calls) {
+    if (node instanceof PlanNode.Join
+        || node instanceof PlanNode.Filter
+        || node instanceof PlanNode.Barrier
+        || node instanceof PlanNode.Project) {
+      PlanNodes.getChildren(node).forEach(child -> addDependentColumns(child, results, calls));
+    } else if (node instanceof PlanNode.Scan scan && isGroupedByKey(scan)) {
+      Set<Variable> used = new HashSet<>();
+      results.forEach(result -> state.getSharedOperands().collectColumns(result, used));
+      for (Variable column : scan.outputs()) {
+        if (used.contains(column) && !keys.contains(column) && ungroupedColumns.remove(column)) {
+          groupingValues.put(
+              column,
+              calls.addAggregate(
+                  new BoundAggregate(
+                      AggregateFunction.ANY_VALUE,
+                      List.of(column),
+                      false,
+                      null,
+                      List.of(),
+                      column.type())));
+        }
+      }
+    }
+  }
+
+  /** Rows with a NULL in a unique key are distinct, but would form one group. */
+  private boolean isGroupedByKey(PlanNode.Scan scan) {
+    TableDefinition table = state.getContext().getCatalog().findDefinition(scan.tableId());
+    List<Field> key =
+        table != null && scan.version() instanceof ScanVersion.Current
+            ? TableKeys.getUniqueKey(table)
+            : List.of();
+    return !key.isEmpty()
+        && key.stream()
+            .allMatch(
+                field ->
+                    !field.nullable()
+                        && groupingSets.stream()
+                            .allMatch(set -> set.contains(KeyLookups.getColumn(scan, field))));
   }
 
   /** Returns the plan of the groups that satisfy {@code having}. */

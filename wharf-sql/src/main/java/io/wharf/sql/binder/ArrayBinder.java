@@ -172,10 +172,11 @@ final class ArrayBinder {
     BoundAggregate elements = bindElements(call, scope);
     Expression index = scope.bind(subscript.subscript());
     if (elements.distinct()
+        || call.window() != null
         || elements.ordering().isEmpty()
         || BlankPadding.toStoredType(elements.resultType()).isBlankPadded()
         || !index.equals(PlanBuilders.createInteger(1))) {
-      return ArrayCalls.getElement(addArrayAggregate(elements, scope), index);
+      return ArrayCalls.getElement(addArrayAggregate(elements, call, scope), index);
     }
     Type type = elements.arguments().getFirst().type();
     BoundAggregate first =
@@ -207,28 +208,29 @@ final class ArrayBinder {
 
   /** Binds {@code array_agg} to a {@code string_agg} of the elements' texts. */
   static Expression bindAggregate(Expr.FunctionCall call, Scope scope) {
-    return addArrayAggregate(bindElements(call, scope), scope);
+    return addArrayAggregate(bindElements(call, scope), call, scope);
   }
 
   private static BoundAggregate bindElements(Expr.FunctionCall call, Scope scope) {
-    if (call.window() != null || call.withinGroup() || call.arguments().size() != 1) {
+    if (call.withinGroup() || call.arguments().size() != 1) {
       throw new WharfException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "array_agg takes one argument, and neither OVER nor WITHIN GROUP");
+          SqlState.FEATURE_NOT_SUPPORTED, "array_agg takes one argument, and no WITHIN GROUP");
     }
     return AggregateBinder.bindCall(
-            AggregateFunction.ANY_VALUE, call, scope.withClause(Clause.AGGREGATE))
+            AggregateFunction.ANY_VALUE, call, AggregateBinder.getInputScope(call, scope))
         // DISTINCT compares the elements' texts, so mixed lengths must lose their padding.
         .mapInputs(input -> call.distinct() ? BlankPadding.removePadding(input) : input)
         .shareDistinctArguments(scope.state());
   }
 
-  private static Expression addArrayAggregate(BoundAggregate elements, Scope scope) {
+  private static Expression addArrayAggregate(
+      BoundAggregate elements, Expr.FunctionCall call, Scope scope) {
     Expression element = elements.arguments().getFirst();
     Expression joined =
-        AggregateBinder.addAggregate(
+        AggregateBinder.addCall(
             joinElements(
                 element, elements.distinct(), elements.filter(), elements.ordering(), scope),
+            call,
             scope);
     return scope.state().getCatalogColumns().isOid(element)
         ? PlanBuilders.encloseText("{", joined, "}", Type.OID_ARRAY)

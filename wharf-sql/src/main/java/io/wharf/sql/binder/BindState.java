@@ -43,6 +43,7 @@ final class BindState {
   private IntConsumer viewMemoryCheck;
   private boolean reusable = true;
   private boolean explained;
+  private boolean hasInlinedFunction;
   private boolean needsRowPresence;
   private Map<Expr.Literal, String> literalTexts = Map.of();
 
@@ -195,6 +196,15 @@ final class BindState {
 
   void setExplained(boolean explained) {
     this.explained = explained;
+  }
+
+  void markFunctionInlined() {
+    hasInlinedFunction = true;
+  }
+
+  /** Returns whether the text that has been bound calls a function of CREATE FUNCTION. */
+  boolean hasInlinedFunction() {
+    return hasInlinedFunction;
   }
 
   boolean isReusable() {

@@ -175,7 +175,8 @@ public final class Binder {
             select.where(),
             select.groupBy(),
             select.having(),
-            select.windows());
+            select.windows(),
+            select.qualify());
     return bindSelect(
         new Query(
             query.with(), body, query.orderBy(), query.limit(), query.withTies(), query.offset()),

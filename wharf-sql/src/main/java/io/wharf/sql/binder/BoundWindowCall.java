@@ -82,6 +82,17 @@ record BoundWindowCall(
     return plan;
   }
 
+  List<Expression> listInputs() {
+    List<Expression> inputs = new ArrayList<>(partitioning.keys);
+    partitioning.ordering.forEach(key -> inputs.add(key.expression()));
+    inputs.addAll(
+        switch (target) {
+          case Builtin builtin -> builtin.arguments();
+          case Aggregated aggregated -> aggregated.aggregate().getInputs();
+        });
+    return inputs;
+  }
+
   BoundWindowCall mapArguments(UnaryOperator<List<Expression>> mapper) {
     Target mapped =
         switch (target) {

@@ -24,6 +24,15 @@ final class CallBinder {
   private CallBinder() {}
 
   static Expression bind(Expr.FunctionCall call, Scope scope) {
+    if (call.ignoresNulls()) {
+      WindowFunction function = WindowFunction.find(call.name());
+      if (function == null || function.findNullSkippingForm() == null) {
+        throw WharfException.format(
+            SqlState.WRONG_OBJECT_TYPE,
+            "IGNORE NULLS applies to lag, lead, first_value, last_value and nth_value, not to %s",
+            call.name());
+      }
+    }
     Expression derived = DerivedCalls.tryBind(call, scope);
     if (derived != null) {
       return derived;
@@ -104,12 +113,14 @@ final class CallBinder {
       return CatalogCalls.expand(function, scope.bindAll(call.arguments()), scope.state());
     }
     return bindScalar(
-        call.name(),
+        call,
         Lists.mapAll(call.arguments(), argument -> CatalogCalls.bindDisplayed(argument, scope)),
         scope);
   }
 
-  private static Expression bindScalar(String name, List<Expression> arguments, Scope scope) {
+  private static Expression bindScalar(
+      Expr.FunctionCall call, List<Expression> arguments, Scope scope) {
+    String name = call.name();
     BindState state = scope.state();
     int argumentCount = arguments.size();
     if (name.equals("coalesce") && argumentCount > 0) {
@@ -122,6 +133,18 @@ final class CallBinder {
     }
     if (name.equals("date") && argumentCount == 1) {
       return Coercions.coerce(arguments.getFirst(), Type.DATE, CastContext.EXPLICIT);
+    }
+    if (name.equals("isfinite")
+        && argumentCount == 1
+        && (Coercions.isDateTime(arguments.getFirst().type())
+            || arguments.getFirst().type().kind() == TypeKind.INTERVAL)) {
+      // No date, timestamp or interval is infinite.
+      return PlanBuilders.createCase(
+          List.of(
+              new Expression.When(
+                  new Expression.IsNull(arguments.getFirst()),
+                  PlanBuilders.createNull(Type.BOOLEAN))),
+          Expression.TRUE);
     }
     if (name.equals("pg_typeof") && argumentCount == 1) {
       return PlanBuilders.createText(arguments.getFirst().type().kind().getSqlName());
@@ -142,7 +165,22 @@ final class CallBinder {
           "set_config takes three arguments, and must be the whole last item of the outermost SELECT list");
     }
     Expression sessionValue = SessionFunctions.findValue(name, arguments, state);
-    return sessionValue != null ? sessionValue : FunctionCatalog.resolveFunction(name, arguments);
+    if (sessionValue != null) {
+      return sessionValue;
+    }
+    try {
+      return FunctionCatalog.resolveFunction(name, arguments);
+    } catch (WharfException e) {
+      // A built-in function that accepts the arguments has precedence.
+      Expression inlined =
+          e.getSqlState() == SqlState.UNDEFINED_FUNCTION
+              ? UserFunctions.tryInline(call, arguments, state)
+              : null;
+      if (inlined == null) {
+        throw e;
+      }
+      return inlined;
+    }
   }
 
   /**

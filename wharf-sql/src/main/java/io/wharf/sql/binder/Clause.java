@@ -22,6 +22,7 @@ enum Clause {
   UPDATE("UPDATE"),
   MERGE_WHEN("MERGE WHEN conditions"),
   RETURNING("RETURNING"),
+  FUNCTION("the body of a function"),
   LIMIT("LIMIT or OFFSET"),
   /** A default, or an operand of AS OF, RETAIN or EXECUTE. */
   CONSTANT("constant expressions");

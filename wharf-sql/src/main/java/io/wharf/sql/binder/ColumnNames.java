@@ -40,7 +40,7 @@ final class ColumnNames {
       case Expr.FunctionCall call ->
           call.name().equals("array_slice")
               ? findOwnName(call.arguments().getFirst())
-              : call.name();
+              : call.name().substring(call.name().indexOf('.') + 1);
       case Expr.FieldSelection selection -> selection.name();
       case Expr.Cast cast -> findOwnName(cast.operand());
       case Expr.TryCast cast -> findOwnName(cast.operand());

@@ -60,6 +60,8 @@ final class DefinitionBinder {
       case Definition.CreateView create -> bindCreateView(create);
       case Definition.CreateMaterializedView create -> bindCreateMaterializedView(create);
       case Definition.RefreshView refresh -> new MaterializedViewBinder(state).bindRefresh(refresh);
+      case Definition.CreateFunction create -> UserFunctions.bindCreate(create, state);
+      case Definition.DropFunction drop -> UserFunctions.bindDrop(drop, state);
       case Definition.CreateSchema create -> bindCreateSchema(create);
       case Definition.DropRelations drop -> bindDropRelations(drop);
       case Definition.DropSchemas drop -> bindDropSchemas(drop);
@@ -215,6 +217,10 @@ final class DefinitionBinder {
     }
     List<NamedValue> columns = NamedValue.rename(query.columns(), columnNames, name.name());
     checkDistinctNames(NamedValue.getNames(columns));
+    if (columnNames.equals(ViewDefinition.FUNCTION_COLUMN_NAMES)) {
+      throw WharfException.format(
+          SqlState.RESERVED_NAME, "the column name \"%s\" is reserved", columnNames.getFirst());
+    }
     return new BoundQuery(query.plan(), columns);
   }
 

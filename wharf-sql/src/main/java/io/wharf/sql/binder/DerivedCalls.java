@@ -45,6 +45,7 @@ final class DerivedCalls {
               call.withinGroup(),
               condition,
               call.window(),
+              call.ignoresNulls(),
               call.position()));
     }
     if (PERCENTILE_NAMES.contains(call.name())
@@ -53,16 +54,45 @@ final class DerivedCalls {
         && !fractions.elements().isEmpty()) {
       return bindPercentiles(call, fractions.elements(), scope);
     }
+    if ((call.name().equals("num_nulls") || call.name().equals("num_nonnulls"))
+        && !arguments.isEmpty()
+        && call.isScalar()) {
+      return countNulls(arguments, call.name().equals("num_nulls"), scope);
+    }
+    if (JsonPaths.isCall(call)) {
+      return JsonPaths.bindCall(call, scope);
+    }
     return call.name().equals("overlaps") && arguments.size() == 4
         ? bindOverlaps(arguments, scope)
         : null;
   }
 
+  /** Binds the argument of {@code count}, which may be a row or the name of a FROM entry. */
+  static Expression bindCounted(Expr argument, boolean distinct, Scope scope) {
+    if (argument instanceof Expr.Row row) {
+      return createRowKey(scope.bindAll(row.elements()), scope);
+    }
+    Namespace.Table table = JsonBinder.findRecord(argument, scope);
+    if (table == null) {
+      return scope.bind(argument);
+    }
+    List<Expression> columns =
+        Lists.mapAll(
+            table.columns(),
+            column -> scope.state().getAccess().checkColumn(column.requireValue()));
+    // Without DISTINCT, the first column only decides which query the aggregate belongs to.
+    Expression key =
+        distinct
+            ? createRowKey(columns, scope)
+            : columns.isEmpty() ? Expression.TRUE : new Expression.IsNull(columns.getFirst());
+    return JsonBinder.guardAbsentRow(table, key, scope);
+  }
+
   /** Returns a value that is equal for two rows if they are not distinct. It is never NULL. */
-  static Expression bindRowKey(Expr.Row row, Scope scope) {
+  private static Expression createRowKey(List<Expression> elements, Scope scope) {
     List<Expression> texts = new ArrayList<>();
-    for (Expr element : row.elements()) {
-      Expression value = scope.state().resolveUnknown(scope.bind(element));
+    for (Expression element : elements) {
+      Expression value = scope.state().resolveUnknown(element);
       if (value.type().hasUnequalEquivalents() && !ComparisonKeys.isHeldAsText(value.type())) {
         value = ArrayCalls.construct(List.of(value));
       }
@@ -71,6 +101,25 @@ final class DerivedCalls {
               ComparisonKeys.createKey(value, false), Type.TEXT, CastContext.EXPLICIT));
     }
     return ArrayCalls.construct(texts);
+  }
+
+  private static Expression countNulls(List<Expr> arguments, boolean countsNulls, Scope scope) {
+    scope.state().addDepth(arguments.size());
+    Expression sum = PlanBuilders.createInteger(0);
+    for (Expr argument : arguments) {
+      Expression isNull = new Expression.IsNull(scope.state().resolveUnknown(scope.bind(argument)));
+      sum =
+          FunctionCatalog.resolveOperator(
+              "+",
+              List.of(
+                  sum,
+                  Coercions.coerce(
+                      countsNulls ? isNull : new Expression.Not(isNull),
+                      Type.INTEGER,
+                      CastContext.EXPLICIT)));
+    }
+    scope.state().addDepth(-arguments.size());
+    return sum;
   }
 
   /** The result is NULL for a group without values. */

@@ -17,6 +17,7 @@ import io.wharf.sql.resolution.JsonCalls;
 import io.wharf.type.Type;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 
@@ -38,12 +39,37 @@ record Expansion(Expression rowCount, List<UnaryOperator<Expression>> columns) {
           "json_each_text",
           "json_object_keys");
 
+  /** The functions that return the elements of another function's array. */
+  private static final Map<String, String> ARRAY_FUNCTIONS_BY_NAME =
+      Map.of(
+          "regexp_matches",
+          "regexp_match_texts",
+          "regexp_split_to_table",
+          "regexp_split_to_array",
+          "string_to_table",
+          "string_to_array");
+
   static boolean isExpansion(Expr.FunctionCall call) {
-    return FUNCTION_NAMES.contains(JsonCalls.getJsonName(call.name()));
+    return ARRAY_FUNCTIONS_BY_NAME.containsKey(call.name())
+        || FUNCTION_NAMES.contains(JsonCalls.getJsonName(call.name()));
   }
 
   /** {@code sharer} returns an equivalent of an argument that may occur several times. */
   static Expansion bind(Expr.FunctionCall call, Scope scope, UnaryOperator<Expression> sharer) {
+    String arrayFunction = ARRAY_FUNCTIONS_BY_NAME.get(call.name());
+    if (arrayFunction != null) {
+      Expression array =
+          sharer.apply(
+              scope.bind(
+                  Expr.FunctionCall.ofScalar(arrayFunction, call.arguments(), call.position())));
+      Type type = call.name().equals("regexp_matches") ? array.type() : Type.TEXT;
+      return new Expansion(
+          ArrayCalls.countElements(array),
+          List.of(
+              number ->
+                  Coercions.coerce(
+                      ArrayCalls.getElement(array, number), type, CastContext.EXPLICIT)));
+    }
     List<Expression> arguments = Lists.mapAll(scope.bindAll(call.arguments()), sharer);
     String name = call.name();
     if (name.equals("unnest")

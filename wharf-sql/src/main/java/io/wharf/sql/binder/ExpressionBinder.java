@@ -136,9 +136,13 @@ final class ExpressionBinder {
     if (bound instanceof Constant constant && isConvertible(constant, cast.type(), scope.state())) {
       return TypeResolver.castTo(constant, cast.type());
     }
-    Expression operand = scope.state().resolveUnknown(bound);
-    Variable placeholder = scope.state().allocateVariable("operand", operand.type());
-    return suppressFailures(TypeResolver.castTo(placeholder, cast.type()), operand);
+    return tryCast(scope.state().resolveUnknown(bound), cast.type(), scope.state());
+  }
+
+  /** Returns the cast of {@code operand}, which is NULL where it fails. */
+  static Expression tryCast(Expression operand, TypeName type, BindState state) {
+    return suppressFailures(
+        TypeResolver.castTo(state.allocateVariable("operand", operand.type()), type), operand);
   }
 
   /** An ordinary cast takes its scale from a literal, and {@link StoredText} stores its value. */
@@ -181,7 +185,7 @@ final class ExpressionBinder {
   }
 
   static void checkSubqueryAllowed(Scope scope) {
-    if (scope.clause() == Clause.CONSTANT) {
+    if (scope.clause() == Clause.CONSTANT || scope.clause() == Clause.FUNCTION) {
       throw scope.clause().createMisplacedError(SqlState.FEATURE_NOT_SUPPORTED, "subqueries");
     }
   }

@@ -74,10 +74,8 @@ final class FromBinder {
   /** The only column is named after the alias, or else the function. */
   private Source bindFunction(FromItem.FunctionTable function, Scope scope) {
     Expr.FunctionCall call = function.call();
-    if (!function.columnTypes().isEmpty()) {
-      throw WharfException.format(
-              SqlState.SYNTAX_ERROR, "%s takes no column definition list", call.name())
-          .withPosition(call.position());
+    if (!function.columnTypes().isEmpty() || JsonRecords.isCall(call)) {
+      return JsonRecords.bind(function, scope);
     }
     if (call.name().equals("pg_get_keywords") && call.arguments().isEmpty()) {
       return listKeywords(function);

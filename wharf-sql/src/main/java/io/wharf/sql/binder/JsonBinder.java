@@ -49,15 +49,15 @@ final class JsonBinder {
                       new NamedValue("f" + (fields.size() + 1), bindArgument(element, scope))));
       return convertFields(fields, scope);
     }
-    if (argument instanceof Expr.Star star && !star.qualifiers().isEmpty()) {
-      return convertRow(scope.resolveTable(star.qualifiers()), scope);
-    }
     Namespace.Table table = findRecord(argument, scope);
     return table == null ? CatalogCalls.bindDisplayed(argument, scope) : convertRow(table, scope);
   }
 
   /** Returns null unless {@code argument} is the name of a FROM entry that stands for its rows. */
-  private static Namespace.@Nullable Table findRecord(Expr argument, Scope scope) {
+  static Namespace.@Nullable Table findRecord(Expr argument, Scope scope) {
+    if (argument instanceof Expr.Star star && !star.qualifiers().isEmpty()) {
+      return scope.resolveTable(star.qualifiers());
+    }
     Namespace.Table table =
         argument instanceof Expr.ColumnReference column && column.qualifiers().isEmpty()
             ? scope.findTableAsValue(column.name())
@@ -66,14 +66,20 @@ final class JsonBinder {
   }
 
   private static Expression convertRow(Namespace.Table table, Scope scope) {
-    Expression json = convertFields(table.columns(), scope);
+    return guardAbsentRow(table, convertFields(table.columns(), scope), scope);
+  }
+
+  /** Returns {@code value}, or NULL in the rows that an outer join adds for {@code table}. */
+  static Expression guardAbsentRow(Namespace.Table table, Expression value, Scope scope) {
     if (!(table.rowValue() instanceof Namespace.NullableRow(Expression presence))) {
-      return json;
+      return value;
     }
     scope.state().requireRowPresence();
-    Expression isAdded = new Expression.IsNull(presence);
     return PlanBuilders.createCase(
-        List.of(new Expression.When(isAdded, PlanBuilders.createNull(Type.JSON))), json);
+        List.of(
+            new Expression.When(
+                new Expression.IsNull(presence), PlanBuilders.createNull(value.type()))),
+        value);
   }
 
   private static Expression convertFields(List<NamedValue> fields, Scope scope) {
@@ -91,14 +97,14 @@ final class JsonBinder {
   /** Binds the call to a {@code string_agg} of the members' texts. */
   static Expression bindAggregate(Expr.FunctionCall call, Scope scope) {
     boolean isObject = call.name().endsWith("object_agg");
-    if (call.window() != null || call.arguments().size() != (isObject ? 2 : 1)) {
+    if (call.arguments().size() != (isObject ? 2 : 1)) {
       throw WharfException.format(
           SqlState.FEATURE_NOT_SUPPORTED,
-          "%s takes %s, and no OVER clause",
+          "%s takes %s",
           call.name(),
           isObject ? "a key and a value" : "one argument");
     }
-    Scope inputScope = scope.withClause(Clause.AGGREGATE);
+    Scope inputScope = AggregateBinder.getInputScope(call, scope);
     List<Expression> arguments =
         Lists.mapAll(bindArguments(call, inputScope), scope.state()::resolveUnknown);
     BoundAggregate inputs =
@@ -128,8 +134,8 @@ final class JsonBinder {
                     PlanBuilders.createText("null")),
                 Type.TEXT);
     Expression members =
-        AggregateBinder.addAggregate(
-            inputs.toStringAggregate(member, breaksLines ? ", \n " : ", "), scope);
+        AggregateBinder.addCall(
+            inputs.toStringAggregate(member, breaksLines ? ", \n " : ", "), call, scope);
     return PlanBuilders.encloseText(
         isObject ? "{ " : "[", members, isObject ? " }" : "]", JsonCalls.getJsonType(call.name()));
   }

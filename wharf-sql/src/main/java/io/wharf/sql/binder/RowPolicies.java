@@ -202,6 +202,11 @@ public final class RowPolicies {
     Set<Variable> used = new HashSet<>();
     state.getSharedOperands().collectColumns(bindText(written, sources, row, state), used);
     state.getParameters().checkUnused();
+    if (state.hasInlinedFunction()) {
+      throw new WharfException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "a policy cannot call a function of CREATE FUNCTION, which another role could create again after a DROP: write its expression");
+    }
 
     List<Field> fields =
         IntStream.range(0, row.size())

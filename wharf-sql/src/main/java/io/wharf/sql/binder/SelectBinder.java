@@ -1,5 +1,7 @@
 package io.wharf.sql.binder;
 
+import static java.util.Objects.requireNonNull;
+
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Expr;
@@ -90,6 +92,7 @@ final class SelectBinder {
     List<NamedValue> outputs = bindItems(select.items(), scope);
     Expression where = scope.withClause(Clause.WHERE).bindCondition(select.where(), "WHERE");
     Expression having = scope.withClause(Clause.HAVING).bindCondition(select.having(), "HAVING");
+    Expression qualify = bindQualify(outputs);
     checkColumnCount(Math.max(query.orderBy().size(), select.distinctOn().size()));
     separateEqualGroupingKeys(outputs);
     calls.reuseVolatileCalls();
@@ -112,11 +115,19 @@ final class SelectBinder {
         || select.having() != null
         || !calls.getAggregates().isEmpty()
         || !calls.getGroupings().isEmpty()) {
-      Aggregation aggregation = new Aggregation(plan, groupingSets, calls, state);
+      List<Expression> results = new ArrayList<>(List.of(having, qualify));
+      results.addAll(NamedValue.getValues(outputs));
+      results.addAll(distinctOn);
+      ordering.forEach(key -> results.add(key.expression()));
+      calls.getWindowCalls().keySet().forEach(call -> results.addAll(call.listInputs()));
+      Aggregation aggregation = new Aggregation(plan, groupingSets, results, calls, state);
       rewriter = aggregation::rewrite;
       plan = aggregation.filterGroups(having);
     }
     plan = BoundWindowCall.createPlan(plan, calls.getWindowCalls(), rewriter, state);
+    if (select.qualify() != null) {
+      plan = PlanBuilders.createFilter(plan, rewriter.apply(qualify), state);
+    }
     List<Expression> values = Lists.mapAll(NamedValue.getValues(outputs), rewriter);
     BoundQuery result =
         expandAndSort(
@@ -125,6 +136,49 @@ final class SelectBinder {
             SortExpression.mapAll(ordering, rewriter),
             rewriter);
     return new BoundQuery(LimitBinder.bind(result.plan(), query, scope), result.columns());
+  }
+
+  /** A name in QUALIFY is that of an input column, or else of an output. */
+  private Expression bindQualify(List<NamedValue> outputs) {
+    if (select.qualify() == null) {
+      return Expression.TRUE;
+    }
+    Expression condition =
+        requireNonNull(scope.parent())
+            .createChild(Namespace.of(outputs, null), Clause.WHERE)
+            .createSelectChild(scope.namespace(), calls)
+            .bindCondition(select.qualify(), "QUALIFY");
+    if (calls.getWindowCalls().isEmpty()) {
+      throw new WharfException(
+          SqlState.WINDOWING_ERROR,
+          "QUALIFY needs a window function, in itself or in the select list: use WHERE or HAVING");
+    }
+    Set<Variable> windowInputs = new HashSet<>();
+    calls
+        .getWindowCalls()
+        .keySet()
+        .forEach(
+            call ->
+                call.listInputs()
+                    .forEach(
+                        input -> state.getSharedOperands().collectColumns(input, windowInputs)));
+    calls
+        .getAggregates()
+        .keySet()
+        .forEach(
+            call ->
+                call.getInputs()
+                    .forEach(
+                        input -> state.getSharedOperands().collectColumns(input, windowInputs)));
+    if (!Collections.disjoint(windowInputs, calls.getWindowCalls().values())) {
+      throw Clause.WINDOW.createMisplacedError(SqlState.WINDOWING_ERROR, "window functions");
+    }
+    state.getSharedOperands().collectColumns(condition, windowInputs);
+    if (!Collections.disjoint(windowInputs, calls.getSeries().values())) {
+      throw new WharfException(
+          SqlState.FEATURE_NOT_SUPPORTED, "set-returning functions are not allowed in QUALIFY");
+    }
+    return condition;
   }
 
   /** Applies the set-returning function, DISTINCT and ORDER BY, in PostgreSQL's order. */

@@ -267,6 +267,12 @@ final class TableDefinitionBuilder {
   /** Copies the keys of {@code source}, whose columns this table has, and what looks them up. */
   void copyKeys(TableDefinition source) {
     Function<Integer, Integer> mapFieldId = id -> resolveField(source.getField(id).name()).id();
+    partitioning =
+        Lists.mapAll(
+            source.partitioning(),
+            field ->
+                new PartitionField(
+                    mapFieldId.apply(field.fieldId()), field.transform(), field.bucketCount()));
     sortFieldIds = Lists.mapAll(source.sortFieldIds(), mapFieldId);
     indexFieldIds = Lists.mapAll(source.indexFieldIds(), mapFieldId);
     setUniqueKey(

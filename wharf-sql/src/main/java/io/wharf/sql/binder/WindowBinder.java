@@ -1,5 +1,7 @@
 package io.wharf.sql.binder;
 
+import static java.util.Objects.requireNonNull;
+
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Expr;
@@ -58,7 +60,13 @@ final class WindowBinder {
   static Expression bindAggregate(
       AggregateFunction function, Expr.FunctionCall call, WindowSpecification window, Scope scope) {
     WindowBinder binder = new WindowBinder(scope);
-    BoundAggregate aggregate = AggregateBinder.bindCall(function, call, binder.scope);
+    return addAggregate(
+        AggregateBinder.bindCall(function, call, binder.scope), call, window, scope);
+  }
+
+  static Expression addAggregate(
+      BoundAggregate aggregate, Expr.FunctionCall call, WindowSpecification window, Scope scope) {
+    WindowBinder binder = new WindowBinder(scope);
     if (call.distinct() || !call.orderBy().isEmpty()) {
       throw new WharfException(
           SqlState.FEATURE_NOT_SUPPORTED,
@@ -82,7 +90,8 @@ final class WindowBinder {
     ResolvedSignature signature = function.resolve(types);
     BoundWindowCall.Target target =
         new BoundWindowCall.Builtin(
-            function, CallBinder.coerceArguments(arguments, signature, scope.state()));
+            call.ignoresNulls() ? requireNonNull(function.findNullSkippingForm()) : function,
+            CallBinder.coerceArguments(arguments, signature, scope.state()));
     return binder.addCall(target, window, call.name(), signature.resultType());
   }
 

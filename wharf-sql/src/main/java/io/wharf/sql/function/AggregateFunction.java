@@ -180,6 +180,9 @@ public enum AggregateFunction {
 
   /** Returns null if the function does not accept the types. */
   private @Nullable ResolvedSignature resolveBinary(Type first, Type second) {
+    if (this == PERCENTILE_CONT && first.kind() == TypeKind.INTERVAL && convertsToDouble(second)) {
+      return ResolvedSignature.of(Type.INTERVAL, first, Type.DOUBLE);
+    }
     boolean numeric = convertsToDouble(first) && convertsToDouble(second);
     return switch (this) {
       case COVAR_POP,

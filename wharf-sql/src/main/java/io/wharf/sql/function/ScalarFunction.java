@@ -69,6 +69,8 @@ public enum ScalarFunction {
   ACOS("acos", "float8 -> float8"),
   ATAN("atan", "float8 -> float8"),
   ATAN2("atan2", "float8 float8 -> float8"),
+  SIND("sind", "float8 -> float8"),
+  COSD("cosd", "float8 -> float8"),
   SINH("sinh", "float8 -> float8"),
   COSH("cosh", "float8 -> float8"),
   TANH("tanh", "float8 -> float8"),
@@ -112,6 +114,7 @@ public enum ScalarFunction {
   ASCII("ascii", "text -> int4"),
   CHR("chr", "int4 -> text"),
   MD5("md5", "text -> text; bytea -> text"),
+  HASHTEXT("hashtext", "text -> int4"),
   SHA256("sha256", "bytea -> bytea"),
   /** The first 128 bits of the HMAC-SHA-256 of the second argument, with the first as its key. */
   KEYED_HASH("keyed_hash", "text text -> uuid"),
@@ -138,13 +141,17 @@ public enum ScalarFunction {
       "text text -> text; text text int4 -> text; text text int4 int4 -> text;"
           + "text text int4 int4 text -> text; text text int4 int4 text int4 -> text"),
   REGEXP_MATCH("regexp_match", "text text -> text_array; text text text -> text_array"),
+  /** Returns for each row of {@code regexp_matches} the text of its array. */
+  REGEXP_MATCH_TEXTS("regexp_match_texts", "text text -> text_array; text text text -> text_array"),
+  REGEXP_SPLIT_TO_ARRAY(
+      "regexp_split_to_array", "text text -> text_array; text text text -> text_array"),
   REGEXP_COUNT(
       "regexp_count", "text text -> int4; text text int4 -> int4; text text int4 text -> int4"),
 
   NOW("now transaction_timestamp current_timestamp", "-> timestamptz"),
   CURRENT_DATE("current_date", "-> date"),
   LOCALTIMESTAMP("localtimestamp", "-> timestamp"),
-  LOCALTIME("localtime", "-> time"),
+  LOCALTIME("localtime current_time", "-> time"),
   CLOCK_TIMESTAMP("clock_timestamp", "-> timestamptz"),
   EXTRACT(
       "extract",
@@ -174,6 +181,8 @@ public enum ScalarFunction {
   TO_CHAR(
       "to_char",
       "timestamp text -> text; timestamptz text -> text; interval text -> text; N text -> text"),
+  /** Returns the text of the result of {@code to_number}. */
+  TO_NUMBER_TEXT("to_number_text", "text text -> text"),
   TO_DATE("to_date", "text text -> date"),
   TO_TIMESTAMP("to_timestamp", "float8 -> timestamptz; text text -> timestamptz"),
   /** {@code AT TIME ZONE}: the zone, then the value. */

@@ -4,6 +4,7 @@ import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Functions that exist only with an OVER clause, and their type rules. */
@@ -18,12 +19,30 @@ public enum WindowFunction {
   LEAD,
   FIRST_VALUE,
   LAST_VALUE,
-  NTH_VALUE;
+  NTH_VALUE,
+  // The forms with IGNORE NULLS, which SQL cannot call by name.
+  LAG_IGNORE_NULLS,
+  LEAD_IGNORE_NULLS,
+  FIRST_VALUE_IGNORE_NULLS,
+  LAST_VALUE_IGNORE_NULLS,
+  NTH_VALUE_IGNORE_NULLS;
+
+  /** Returns null if the function takes no IGNORE NULLS. */
+  public @Nullable WindowFunction findNullSkippingForm() {
+    return Stream.of(values())
+        .filter(form -> form.name().equals(name() + "_IGNORE_NULLS"))
+        .findFirst()
+        .orElse(null);
+  }
+
+  public boolean ignoresNulls() {
+    return compareTo(LAG_IGNORE_NULLS) >= 0;
+  }
 
   /** Returns null if no window function has the lower-case {@code name}. */
   public static @Nullable WindowFunction find(String name) {
     for (WindowFunction function : values()) {
-      if (function.getSqlName().equals(name)) {
+      if (!function.ignoresNulls() && function.getSqlName().equals(name)) {
         return function;
       }
     }
@@ -53,13 +72,14 @@ public enum WindowFunction {
               count == 1 && convertsToBigint(argumentTypes.getFirst())
                   ? ResolvedSignature.of(Type.INTEGER, Type.BIGINT)
                   : null;
-          case LAG, LEAD ->
+          case LAG, LEAD, LAG_IGNORE_NULLS, LEAD_IGNORE_NULLS ->
               count == 1 || (hasOffset && count <= 3)
                   ? new ResolvedSignature(
                       List.copyOf(List.of(value, Type.BIGINT, value).subList(0, count)), value)
                   : null;
-          case FIRST_VALUE, LAST_VALUE -> count == 1 ? ResolvedSignature.of(value, value) : null;
-          case NTH_VALUE ->
+          case FIRST_VALUE, LAST_VALUE, FIRST_VALUE_IGNORE_NULLS, LAST_VALUE_IGNORE_NULLS ->
+              count == 1 ? ResolvedSignature.of(value, value) : null;
+          case NTH_VALUE, NTH_VALUE_IGNORE_NULLS ->
               count == 2 && hasOffset ? ResolvedSignature.of(value, value, Type.BIGINT) : null;
         };
     if (signature == null) {

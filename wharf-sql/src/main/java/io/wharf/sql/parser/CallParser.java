@@ -26,7 +26,14 @@ final class CallParser {
           current_user localtime localtimestamp session_user user""");
   private static final Map<String, String> TIME_TYPES_BY_FUNCTION =
       Map.of(
-          "current_timestamp", "timestamptz", "localtimestamp", "timestamp", "localtime", "time");
+          "current_timestamp",
+          "timestamptz",
+          "localtimestamp",
+          "timestamp",
+          "localtime",
+          "time",
+          "current_time",
+          "time");
   private static final Set<String> FRAME_UNITS = Keywords.splitWords("rows range groups");
 
   private final TokenStream tokens;
@@ -87,6 +94,7 @@ final class CallParser {
           case "position" -> FunctionCall.ofScalar(name, parsePositionArguments(), position);
           case "overlay" -> FunctionCall.ofScalar(name, parseOverlayArguments(), position);
           case "trim" -> parseTrim(position);
+          case "json_value" -> FunctionCall.ofScalar(name, parseJsonValueArguments(), position);
           default -> null;
         };
     if (call == null) {
@@ -145,6 +153,24 @@ final class CallParser {
     return arguments;
   }
 
+  /** RETURNING becomes a third argument, which is a NULL of that type. */
+  private List<Expr> parseJsonValueArguments() {
+    List<Expr> arguments = expressions.parseExpressions();
+    tokens.require(arguments.size() == 2);
+    int position = tokens.peek().position();
+    if (tokens.accept("returning")) {
+      arguments.add(
+          new Expr.Cast(
+              new Expr.Literal(Expr.LiteralKind.NULL, "", position),
+              new TypeParser(tokens).parseType(),
+              position));
+    }
+    if (tokens.isAt(Token.Kind.WORD)) {
+      throw tokens.createUnsupportedError("PASSING, ON EMPTY or ON ERROR in json_value");
+    }
+    return arguments;
+  }
+
   private FunctionCall parseTrim(int position) {
     String name = "btrim";
     if (tokens.accept("leading")) {
@@ -171,7 +197,9 @@ final class CallParser {
       arguments = tokens.parseList(this::parseArgument);
       orderBy = expressions.parseOrderBy();
     }
+    boolean ignoresNulls = parseNullTreatment();
     tokens.expect(")");
+    ignoresNulls |= parseNullTreatment();
     boolean withinGroup = tokens.isAt("within", "group");
     if (withinGroup) {
       tokens.require(orderBy.isEmpty() && !distinct);
@@ -195,7 +223,21 @@ final class CallParser {
                   tokens.expectIdentifier(), false, List.of(), List.of(), null);
     }
     return new FunctionCall(
-        name, arguments, star, distinct, orderBy, withinGroup, filter, window, position);
+        name,
+        arguments,
+        star,
+        distinct,
+        orderBy,
+        withinGroup,
+        filter,
+        window,
+        ignoresNulls,
+        position);
+  }
+
+  /** Returns true after IGNORE NULLS. RESPECT NULLS is the default. */
+  private boolean parseNullTreatment() {
+    return !tokens.accept("respect", "nulls") && tokens.accept("ignore", "nulls");
   }
 
   private Expr parseArgument() {

@@ -17,7 +17,6 @@ import io.wharf.sql.ast.TypeName;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -56,6 +55,9 @@ final class DefinitionParser {
     if (tokens.accept("view")) {
       return parseCreateView(orReplace, temporary);
     }
+    if (!temporary && tokens.accept("function")) {
+      return new FunctionParser(tokens, expressions).parseCreate(orReplace);
+    }
     if (orReplace || temporary) {
       throw createObjectError("CREATE");
     }
@@ -82,6 +84,9 @@ final class DefinitionParser {
 
   Definition parseDrop() {
     tokens.expect("drop");
+    if (tokens.accept("function")) {
+      return new FunctionParser(tokens, expressions).parseDrop();
+    }
     if (tokens.accept("index")) {
       return indexes.parseDropIndexes();
     }
@@ -159,8 +164,7 @@ final class DefinitionParser {
 
   private WharfException createObjectError(String command) {
     return tokens.peek().isKeywordIn(UNSUPPORTED_OBJECTS)
-        ? tokens.createUnsupportedError(
-            command + " " + tokens.peek().text().toUpperCase(Locale.ROOT))
+        ? tokens.createUnsupportedError(command + " " + tokens.describeCommand())
         : tokens.createSyntaxError();
   }
 
@@ -331,7 +335,12 @@ final class DefinitionParser {
   private Definition parseCreateView(boolean orReplace, boolean temporary) {
     QualifiedName name = tokens.parseQualifiedName();
     List<String> columnNames = tokens.parseColumnNames();
-    tokens.refuse("with", "a view option");
+    for (String option : tokens.accept("with") ? parseOptions().keySet() : Set.<String>of()) {
+      // A view is a barrier for each user who may not read its tables.
+      if (!option.equals("security_barrier")) {
+        throw tokens.createUnsupportedError("the view option " + option);
+      }
+    }
     tokens.expect("as");
     Token first = tokens.peek();
     Query query = expressions.getCollations().parseStoredColumns(queries::parseQuery);
@@ -361,6 +370,7 @@ final class DefinitionParser {
   }
 
   private Alteration parseAlteration() {
+    String form = tokens.describeCommand();
     if (tokens.accept("drop", "constraint")) {
       boolean ifExists = tokens.accept("if", "exists");
       String constraintName = tokens.expectIdentifier();
@@ -391,6 +401,7 @@ final class DefinitionParser {
     if (tokens.accept("alter")) {
       tokens.accept("column");
       String columnName = tokens.expectIdentifier();
+      form = "ALTER COLUMN ... " + tokens.describeCommand();
       if (tokens.accept("set", "default")) {
         return new Definition.SetDefault(columnName, parseStoredExpression());
       }
@@ -413,6 +424,6 @@ final class DefinitionParser {
       }
     }
     tokens.require(tokens.isAt(Token.Kind.WORD));
-    throw tokens.createUnsupportedError("this form of ALTER TABLE");
+    throw tokens.createUnsupportedError("ALTER TABLE ... " + form);
   }
 }

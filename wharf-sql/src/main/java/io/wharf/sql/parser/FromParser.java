@@ -150,7 +150,7 @@ final class FromParser {
    */
   private @Nullable Alias parseFunctionAlias(String functionName, List<TypeName> columnTypes) {
     boolean hasKeyword = tokens.accept("as");
-    if (!hasKeyword && !tokens.peek().isIdentifier()) {
+    if (!hasKeyword && !isAtBareAlias()) {
       return null;
     }
     boolean isAnonymous = tokens.isAt("(");
@@ -212,9 +212,24 @@ final class FromParser {
     return new FromItem.AsOf(byTimestamp, expressions.parseOperand());
   }
 
+  /** QUALIFY is not reserved. It starts a clause if an expression, and no column list, follows. */
+  private boolean isAtBareAlias() {
+    if (!tokens.isAt("qualify")) {
+      return tokens.peek().isIdentifier();
+    }
+    Token next = tokens.peek(1);
+    return next.is("(")
+        ? tokens.peek(3).is(",") || tokens.peek(3).is(")")
+        : next.is("tablesample")
+            || !(next.isIdentifier()
+                || next.kind() == Token.Kind.NUMBER
+                || next.is("not")
+                || next.is("case"));
+  }
+
   /** Returns null without an alias. */
   private @Nullable Alias parseAlias() {
-    return tokens.accept("as") || tokens.peek().isIdentifier()
+    return tokens.accept("as") || isAtBareAlias()
         ? new Alias(tokens.expectIdentifier(), tokens.parseColumnNames())
         : null;
   }

@@ -90,7 +90,7 @@ public final class Parser {
   private Statement parseStatement() {
     Token first = tokens.peek();
     if (first.isKeywordIn(UNSUPPORTED_STATEMENTS)) {
-      throw tokens.createUnsupportedError(first.text().toUpperCase(Locale.ROOT));
+      throw tokens.createUnsupportedError(tokens.describeCommand());
     }
     if (first.isKeywordIn(SessionCommandParser.KEYWORDS)) {
       return new SessionCommandParser(tokens).parseSessionCommand();

@@ -220,7 +220,7 @@ final class QueryParser {
     }
     List<FromItem> from = List.of(new FromItem.Named(table, null, null));
     return Query.ofBody(
-        new Query.Select(false, List.of(), items, from, null, null, null, Map.of()));
+        new Query.Select(false, List.of(), items, from, null, null, null, Map.of(), null));
   }
 
   private Query.ValuesList parseValuesList() {
@@ -256,8 +256,18 @@ final class QueryParser {
             ? new GroupingParser(tokens, expressions).parseGroupingSets()
             : null;
     Expr having = expressions.parseClause("having");
+    Expr qualify = expressions.parseClause("qualify");
+    Map<String, WindowSpecification> windows = parseWindowClause();
     return new Query.Select(
-        distinct, distinctOn, items, from, where, groupBy, having, parseWindowClause());
+        distinct,
+        distinctOn,
+        items,
+        from,
+        where,
+        groupBy,
+        having,
+        windows,
+        qualify == null ? expressions.parseClause("qualify") : qualify);
   }
 
   List<SelectItem> parseSelectItems() {

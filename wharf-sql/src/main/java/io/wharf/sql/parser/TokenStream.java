@@ -7,6 +7,8 @@ import io.wharf.sql.ast.QualifiedName;
 import io.wharf.text.UriCredentials;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /** A cursor over tokens with bounded lookahead. It never backtracks, so parsing is linear. */
@@ -14,6 +16,10 @@ final class TokenStream {
   private static final int LOOKAHEAD_COUNT = 4;
   private static final int MAX_NESTING_DEPTH = 400;
   private static final int MAX_QUOTED_LENGTH = 60;
+
+  private static final Set<String> INCOMPLETE_COMMAND_WORDS =
+      Keywords.splitWords(
+          "attach data detach disable drop enable event foreign import no recursive replica search security set text unlogged validate");
 
   private final String text;
   private final Lexer lexer;
@@ -200,6 +206,21 @@ final class TokenStream {
         token.kind() == Token.Kind.END
             ? "syntax error at end of input"
             : "syntax error at or near \"" + quotedText.substring(0, length) + "\"");
+  }
+
+  /**
+   * Returns the next word in upper case, with those after it that continue the name of a command.
+   */
+  String describeCommand() {
+    StringBuilder name = new StringBuilder(peek().text());
+    for (int distance = 1;
+        distance < LOOKAHEAD_COUNT
+            && peek(distance - 1).isKeywordIn(INCOMPLETE_COMMAND_WORDS)
+            && peek(distance).kind() == Token.Kind.WORD;
+        distance++) {
+      name.append(' ').append(peek(distance).text());
+    }
+    return name.toString().toUpperCase(Locale.ROOT);
   }
 
   WharfException createUnsupportedError(String feature) {

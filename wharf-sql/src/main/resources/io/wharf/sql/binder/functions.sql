@@ -174,3 +174,7 @@ CREATE FUNCTION pg_relation_is_publishable(id regclass) RETURN false;
 CREATE FUNCTION pg_tablespace_location(id oid) RETURN NULL::text;
 -- Index scans are not counted.
 CREATE FUNCTION pg_stat_get_numscans(id oid) RETURN NULL::bigint;
+
+-- Numbers.
+
+CREATE FUNCTION to_number(input text, template text) RETURN to_number_text(input, template)::numeric;

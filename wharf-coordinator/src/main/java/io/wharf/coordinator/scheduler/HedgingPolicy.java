@@ -107,7 +107,7 @@ final class HedgingPolicy {
       if (attempt == null
           || !task.hedges.isEmpty()
           || task.hedgeCount >= MAX_HEDGES_PER_TASK
-          || task.exits.count() > 0) {
+          || task.exits.count() > 1) {
         continue;
       }
       long elapsedNanos = nowNanos - attempt.startNanos;
@@ -116,6 +116,9 @@ final class HedgingPolicy {
         if (budget.tryAcquire(true)) {
           assignments = nodes.moveAssignment(stage, task.getAssignment(), Set.of());
         }
+      } else if (task.exits.count() > 0) {
+        // The task may be fatal, so being slow earns it no further worker.
+        continue;
       } else if (elapsedNanos < MAX_SLOW_WORKER_ATTEMPT_NANOS && hasFasterAlternative(attempt)) {
         // Few workers can be slow, and they get no further tasks, so these hedges need no budget.
         assignments = nodes.moveAssignment(stage, task.getAssignment(), listExcludedNodes(attempt));

@@ -76,14 +76,14 @@ public final class PastVersions implements ManagedCache {
   @Override
   public void invalidate(Invalidation invalidation) {
     switch (invalidation) {
-      case Purge purge -> forgetHistory(purge.sequence());
+      case Purge purge -> forgetHistory(purge);
       case Drop _ -> {}
     }
   }
 
-  /** Drops the commits up to {@code sequence}, and all past snapshots, from memory. */
-  private void forgetHistory(long sequence) {
-    log.forgetHistory(sequence);
+  /** Drops the commits that {@code purge} concerns, and all past snapshots, from memory. */
+  private void forgetHistory(Purge purge) {
+    log.forgetHistory(purge.sequence(), purge.isUnaffectedTable());
     oldSnapshots.invalidateAll();
     pastSnapshots.clear();
   }

@@ -1,5 +1,6 @@
 package io.wharf.table.log;
 
+import java.util.function.LongPredicate;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
@@ -378,15 +379,18 @@ public final class CommitLog {
     return sequence >= latest.getSequence() || history.hasEntry(sequence + 1);
   }
 
-  /** Drops the entries up to {@code sequence}, and older snapshots, from memory. */
-  public synchronized void forgetHistory(long sequence) {
-    history.removeUpTo(sequence, latest);
+  /**
+   * Drops the entries up to {@code sequence}, and older snapshots, from memory. {@link
+   * #getRecentCommits} keeps the statements of the tables that {@code isSparedTable} accepts.
+   */
+  public synchronized void forgetHistory(long sequence, LongPredicate isSparedTable) {
+    history.removeUpTo(sequence, latest, isSparedTable);
     decoder.forgetManifests();
   }
 
   /** Returns the statements that are still in memory, oldest first. */
   public synchronized List<CommitRecord> getRecentCommits() {
-    return history.getCommits(0, Long.MAX_VALUE);
+    return history.listCommits(latest.getWarehouseWatermark().snapshotSequence());
   }
 
   /** Returns the stored entries that follow {@code sequence}, if they are still in memory. */
@@ -521,7 +525,7 @@ public final class CommitLog {
     }
     slots.advanceTo(entry.snapshot());
     if (entry.bytes().length == 0) {
-      history.removeUpTo(sequence, entry.snapshot());
+      history.removeUpTo(sequence, entry.snapshot(), _ -> false);
       position = slots.getCheckpointPosition(sequence);
     } else {
       history.addEntry(latest, entry);

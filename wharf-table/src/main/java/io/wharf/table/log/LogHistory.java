@@ -1,5 +1,9 @@
 package io.wharf.table.log;
 
+import java.util.stream.Stream;
+import java.util.function.LongPredicate;
+import java.util.Deque;
+import java.util.ArrayDeque;
 import io.wharf.table.HeapSizes;
 import io.wharf.table.Snapshot;
 import io.wharf.table.model.Change;
@@ -36,6 +40,11 @@ final class LogHistory {
   /** Consecutive entries that end at the newest snapshot. */
   private final NavigableMap<Long, RetainedEntry> entries = new TreeMap<>();
 
+  /** The statements of other tables in the entries that purges have dropped, oldest first. */
+  private final Deque<CommitRecord> sparedCommits = new ArrayDeque<>();
+
+  private long sparedBytes;
+
   /** Snapshots spaced along the log, so that replay starts nearby. */
   private final RetainedSnapshots replayStarts;
 
@@ -69,6 +78,7 @@ final class LogHistory {
     appliedBytes += heapBytes;
     entryBytes += weightBytes;
     entryHeapBytes += heapBytes;
+    removeExcessSparedCommits();
     while ((entryBytes > maxEntryBytes || entryHeapBytes > MAX_ENTRY_HEAP_BYTES)
         && entries.size() > 1) {
       removeOldestEntry();
@@ -83,8 +93,14 @@ final class LogHistory {
     }
   }
 
-  /** Drops the entries up to {@code sequence}, and the snapshots before it. */
-  void removeUpTo(long sequence, Snapshot latest) {
+  /**
+   * Drops the entries up to {@code sequence}, and the snapshots before it. The statements that
+   * change only tables which {@code isSparedTable} accepts stay in {@link #listCommits}.
+   */
+  void removeUpTo(long sequence, Snapshot latest, LongPredicate isSparedTable) {
+    sparedCommits.addAll(getCommits(0, sequence));
+    sparedCommits.removeIf(commit -> !changesOnly(commit, isSparedTable));
+    sparedBytes = sparedCommits.stream().mapToLong(HeapSizes::estimateCommit).sum();
     while (!entries.isEmpty() && entries.firstKey() <= sequence) {
       removeOldestEntry();
     }
@@ -92,6 +108,36 @@ final class LogHistory {
     recentSnapshots.removeBefore(sequence);
     if (lastReplayStart.getSequence() < sequence) {
       lastReplayStart = latest;
+    }
+    removeExcessSparedCommits();
+  }
+
+  /**
+   * Returns the retained statements, oldest first. Purges may have left gaps.
+   *
+   * @param minSparedSequence the oldest version that can still be read
+   */
+  List<CommitRecord> listCommits(long minSparedSequence) {
+    return Stream.concat(sparedCommits.stream().filter(commit -> commit.sequence() >= minSparedSequence), getCommits(0, Long.MAX_VALUE).stream()).toList();
+  }
+
+  /** Any other kind of change, such as a reservation or a view, may hold a value of any table. */
+  private static boolean changesOnly(CommitRecord commit, LongPredicate tableFilter) {
+    List<Change> changes =
+        commit.changes().stream().filter(change -> !(change instanceof Change.Release)).toList();
+    return !changes.isEmpty()
+        && changes.stream()
+            .allMatch(
+                change ->
+                    change instanceof Change.CreateTable create
+                        ? tableFilter.test(create.definition().id())
+                        : change instanceof Change.TableChange table
+                            && tableFilter.test(table.tableId()));
+  }
+
+  private void removeExcessSparedCommits() {
+    while (!sparedCommits.isEmpty() && entryHeapBytes + sparedBytes > maxEntryBytes) {
+      sparedBytes -= HeapSizes.estimateCommit(sparedCommits.removeFirst());
     }
   }
 

@@ -119,7 +119,7 @@ class CommitLogTest {
           byte[] original = node.store.get(name);
           purgeOnPeer();
           assertThat(node.store.get(name)).isNotEqualTo(original);
-          node.log.forgetHistory(node.log.readToTail().getSequence());
+          node.log.forgetHistory(node.log.readToTail().getSequence(), _ -> false);
           node.store.interceptOnce(
               Operation.LIST,
               (_, _, _) -> {

@@ -83,7 +83,7 @@ public final class CommitService implements AutoCloseable {
     readBarrier = new ReadBarrier(log, follower, membership, runtime.clock(), timers);
     reservations = new PredicateLockManager(log, runtime, follower, router, waiters);
     LogSummaries summaries = new LogSummaries(log, LogSummaries.DEFAULT_SEGMENT_ENTRIES);
-    maintenance = new LogMaintenance(log, summaries, router, membership, runtime.clock());
+    maintenance = new LogMaintenance(log, summaries, router, membership, new SlotReclaimer(log, runtime, follower), runtime.clock());
     history = new PastVersions(log, summaries);
   }
 

@@ -135,9 +135,9 @@ final class CoordinatorMembership {
       if (needsNoLiveWitness(view)
           || (isJoining && (hasLiveWitness(known) || hasDeclaredStoppedWitness(view)))) {
         logView(
-            known, view.admitJoiner(self, hasBeenAdmitted ? view.active() : configuredAddresses));
+            known, view.admitJoiner(self, hasBeenAdmitted ? view.active() : configuredAddresses).forgetRemoved(this::hasExited));
       } else if (!isJoining) {
-        logView(known, view.addJoiner(self));
+        logView(known, view.addJoiner(self).forgetRemoved(this::hasExited));
       } else if (log.getLatest().getCoordinators().version() == view.version()) {
         return;
       }
@@ -157,15 +157,15 @@ final class CoordinatorMembership {
     Coordinators view = first.getCoordinators();
     if (!hasJoined) {
       // This takes the version of a join whose entry is still being written, or else follows it.
-      logView(first, new Coordinators(view.version() + 1, view.active(), view.incarnations()));
+      logView(first, new Coordinators(view.version() + 1, view.active(), view.incarnations(), view.removed()));
     }
     while (true) {
       Snapshot known = log.getLatest();
-      Incarnation listed = known.getCoordinators().findIncarnation(self.id());
-      if (listed == null || listed.state() == State.STOPPED) {
+      Incarnation logged = known.getCoordinators().findUnstopped(self.id());
+      if (logged == null) {
         return;
       }
-      logView(known, known.getCoordinators().recordStop(listed));
+      logView(known, known.getCoordinators().recordStop(logged));
     }
   }
 
@@ -194,7 +194,11 @@ final class CoordinatorMembership {
   boolean needsNoLiveWitness(Coordinators view) {
     return !view.allowsReports()
         || view.listWitnesses().stream()
-            .anyMatch(witness -> runtime.exitDetector().hasExited(witness.process()));
+            .anyMatch(this::hasExited);
+  }
+
+  private boolean hasExited(Incarnation other) {
+    return runtime.exitDetector().hasExited(other.process());
   }
 
   private boolean hasLiveWitness(Snapshot known) {

@@ -203,7 +203,8 @@ final class LogFollower {
             .toList());
   }
 
-  private CompletableFuture<Void> replicateTo(Incarnation witness, long sequence) {
+  /** Completes once {@code witness} has applied the entry {@code sequence}. */
+  CompletableFuture<Void> replicateTo(Incarnation witness, long sequence) {
     return transport
         .call(NodeAddress.parse(witness.address()), new FetchLogTail(sequence, true))
         .thenAccept(

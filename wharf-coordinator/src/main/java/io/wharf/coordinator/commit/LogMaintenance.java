@@ -23,10 +23,14 @@ public final class LogMaintenance {
   private static final Duration FIRST_COLLECTION_DELAY = Duration.ofMinutes(1);
   private static final Duration COLLECTION_RETRY_DELAY = Duration.ofMinutes(5);
 
+  /** By their tokens, a node that was away for some time still tells its history from another. */
+  private static final long KEPT_STUB_COUNT = 100_000;
+
   private final CommitLog log;
   private final LogSummaries summaries;
   private final CommitRouter router;
   private final CoordinatorMembership membership;
+  private final SlotReclaimer reclaimer;
   private final Clock clock;
   private final GarbageCollector collector;
   private final Checkpointer checkpointer;
@@ -41,7 +45,9 @@ public final class LogMaintenance {
       LogSummaries summaries,
       CommitRouter router,
       CoordinatorMembership membership,
+      SlotReclaimer reclaimer,
       Clock clock) {
+    this.reclaimer = reclaimer;
     this.log = log;
     this.summaries = summaries;
     this.router = router;
@@ -64,6 +70,11 @@ public final class LogMaintenance {
       membership.requireAdmission();
     }
     return StoreCalls.call(() -> collector.collect(tableId, retention, dryRun));
+  }
+
+  /** See {@link SlotReclaimer#freeSlots}. */
+  public void freeSlots(long keptCount) {
+    reclaimer.freeSlots(keptCount);
   }
 
   /** See {@link GarbageCollector#expirePurgedHistory}. */
@@ -122,6 +133,7 @@ public final class LogMaintenance {
       nextCollection = Deadline.after(clock, COLLECTION_RETRY_DELAY);
       StoreCalls.run(this::collectExpired);
       isFirstCollection = false;
+      freeSlots(KEPT_STUB_COUNT);
       nextCollection = Deadline.after(clock, COLLECTION_INTERVAL);
     }
     StoreCalls.run(summaries::writeIfDue);

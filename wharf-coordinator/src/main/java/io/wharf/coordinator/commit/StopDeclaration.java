@@ -1,5 +1,6 @@
 package io.wharf.coordinator.commit;
 
+import io.wharf.table.model.Coordinators;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.table.Environment;
@@ -27,7 +28,9 @@ public final class StopDeclaration {
     CommitLog log = CommitLog.open(environment, CommitLog.DEFAULT_HISTORY_BYTES);
     while (true) {
       Snapshot tail = log.readToTail();
-      Incarnation listed = tail.getCoordinators().findIncarnation(incarnationId);
+      Coordinators view = tail.getCoordinators();
+      Incarnation unstopped = view.findUnstopped(incarnationId);
+      Incarnation listed = unstopped != null ? unstopped : view.findIncarnation(incarnationId);
       if (listed == null) {
         throw WharfException.format(
             SqlState.UNDEFINED_OBJECT, "the log does not list incarnation %s", incarnationId);

@@ -61,10 +61,30 @@ class CommitSimulationTest {
   }
 
   @ParameterizedTest
-  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = {"NONE", "FLOOR_WITHOUT_WAIT", "START_WITHOUT_FLOOR"})
   void catchesPlantedReplacementBug(ReplacementBug bug) {
     Seeds.assertAnyFails(createScenario(bug, false), "stale read");
     Seeds.assertAnyFails(createScenario(bug, true), "stale read");
+  }
+
+  @ParameterizedTest(name = "remote store: {0}")
+  @ValueSource(booleans = {false, true})
+  void noProcessTakesFreedSlotForTail(boolean isRemote) {
+    Seeds.assertAllPass(
+        100,
+        loop -> new ReplacementScenario(loop, ReplacementBug.NONE, isRemote).runWithFreedSlots(),
+        "Committed",
+        "DuplicateAddress",
+        "FreedSlot",
+        "WriteToFreedSlot");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"FLOOR_WITHOUT_WAIT", "START_WITHOUT_FLOOR"})
+  void catchesPlantedFloorBug(ReplacementBug bug) {
+    Seeds.assertAnyFails(
+        loop -> new ReplacementScenario(loop, bug, true).runWithFreedSlots(),
+        bug == ReplacementBug.FLOOR_WITHOUT_WAIT ? "stale read|which lacks it" : "is missing");
   }
 
   @Test

@@ -10,5 +10,9 @@ enum ReplacementBug {
   /** A witness confirms a join that it has not applied. */
   WITNESS_WITHOUT_ENTRY,
   /** A new process takes the previous one at its address for exited, as a cloned disk would. */
-  FALSE_EXIT_PROOF
+  FALSE_EXIT_PROOF,
+  /** Slots are freed whether or not all incarnations have applied the watermark. */
+  FLOOR_WITHOUT_WAIT,
+  /** A process that has not joined does not find the floor. */
+  START_WITHOUT_FLOOR
 }

@@ -1,5 +1,12 @@
 package io.wharf.coordinator.commit;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.OptionalLong;
+import io.wharf.table.log.SlotNames;
+import io.wharf.table.log.LogAudit;
+import io.wharf.error.SqlState;
+import io.wharf.storage.ObjectStore;
+import io.wharf.storage.ForwardingObjectStore;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -46,6 +53,9 @@ final class ReplacementScenario {
   private final List<SimulatedNetwork> networks;
   private final Environment environment;
 
+  /** The first content of each slot, for the oracle. */
+  private final ObjectStore completeLog = new MemoryObjectStore();
+
   /** Indexed by PID. */
   private final List<SimulatedCoordinator> nodes = new ArrayList<>();
 
@@ -53,6 +63,7 @@ final class ReplacementScenario {
   private double faultProbability;
   private double probeOnlyProbability;
   private boolean runsClients;
+  private boolean freesSlots;
 
   ReplacementScenario(EventLoop loop, ReplacementBug bug, boolean isRemote) {
     this.loop = loop;
@@ -61,10 +72,25 @@ final class ReplacementScenario {
     networks = List.of(new SimulatedNetwork(loop), new SimulatedNetwork(loop));
     environment =
         Environment.createSteady(
-            new MemoryObjectStore(isRemote),
+            new ForwardingObjectStore(new MemoryObjectStore(isRemote)) {
+              @Override
+              public boolean putIfAbsent(String name, byte[] content) throws IOException {
+                boolean isCreated = super.putIfAbsent(name, content);
+                if (isCreated && name.matches(SlotNames.PREFIX + ".*\\d") && !completeLog.putIfAbsent(name, content)) {
+                  loop.countEvent("WriteToFreedSlot");
+                }
+                return isCreated;
+              }
+            },
             loop.getRandom(),
             () -> loop.getNanos() / 1_000_000,
             Runnable::run);
+  }
+
+  /** Also expires the whole log and frees its slots, again and again. */
+  void runWithFreedSlots() {
+    freesSlots = true;
+    run();
   }
 
   void run() {
@@ -83,6 +109,11 @@ final class ReplacementScenario {
     runsClients = true;
     for (int count = 0; count < FAULT_COUNT; count++) {
       injectFault();
+      if (freesSlots && count % 3 == 2) {
+        // Without a quiet period, some incarnation nearly always keeps the slots.
+        declareAllExitedStopped();
+        loop.runFor(SECONDS.toNanos(5));
+      }
       loop.runFor(loop.drawNanos(MILLISECONDS.toNanos(10), SECONDS.toNanos(3)));
     }
 
@@ -97,8 +128,12 @@ final class ReplacementScenario {
         .getLast()
         .runToCompletion(node -> node.write(node.service.begin(false), 0, true, Duration.ZERO));
     try {
-      CommitLog log = CommitLog.open(environment, CommitLog.DEFAULT_HISTORY_BYTES);
+      CommitLog log = CommitLog.open(Environment.createSteady(completeLog, loop.getRandom(), () -> 0, Runnable::run), CommitLog.DEFAULT_HISTORY_BYTES);
       oracle.checkLog(log.readCommits(0, log.getLatest().getSequence()));
+      assertThat(LogAudit.findCorruption(environment)).isEmpty();
+      if (environment.store().get(SlotNames.of(log.getLatest()).getName(1)) == null) {
+        loop.countEvent("FreedSlot");
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -108,6 +143,11 @@ final class ReplacementScenario {
     List<SimulatedCoordinator> running = listRunningNodes();
     if (running.isEmpty() || (running.size() < MAX_RUNNING_COUNT && loop.drawBoolean(0.35))) {
       startReplacement(running);
+      if (freesSlots && loop.drawBoolean(0.5)) {
+        // The floor does not wait for a process that has read the log, but has not joined.
+        loop.runFor(loop.drawNanos(MILLISECONDS.toNanos(50), SECONDS.toNanos(1)));
+        nodes.getLast().process.pause(loop.drawNanos(SECONDS.toNanos(3), SECONDS.toNanos(10)));
+      }
       return;
     }
     SimulatedCoordinator node = loop.drawElement(running);
@@ -169,6 +209,18 @@ final class ReplacementScenario {
     return nodes.stream().filter(node -> node.process.isAlive()).toList();
   }
 
+  private void declareAllExitedStopped() {
+    StoreCalls.run(
+        () -> {
+          CommitLog log = CommitLog.open(environment, CommitLog.DEFAULT_HISTORY_BYTES);
+          for (Incarnation other : log.getLatest().getCoordinators().listUnstopped()) {
+            if (!nodes.get(Math.toIntExact(other.process().pid())).process.isAlive()) {
+              StopDeclaration.declareStopped(environment, other.id());
+            }
+          }
+        });
+  }
+
   private void declareExitedWitnessStopped() {
     try {
       CommitLog log = CommitLog.open(environment, CommitLog.DEFAULT_HISTORY_BYTES);
@@ -189,7 +241,7 @@ final class ReplacementScenario {
         new SimulatedCoordinator(
             loop,
             network.startProcess(address),
-            environment.store(),
+            createStoreWithBug(nodes.size()),
             oracle,
             CommitBug.NONE,
             () -> faultProbability);
@@ -222,8 +274,36 @@ final class ReplacementScenario {
             return;
           }
           node.process.execute(() -> runClient(node, () -> oracle.readFreshSnapshot(node.service)));
+          if (freesSlots) {
+            node.process.execute(() -> runClient(node, () -> freeSlots(node)));
+          }
           runClient(node, node::runRandomStatement);
         });
+  }
+
+  private void freeSlots(SimulatedCoordinator node) {
+    if (!node.service.isCommitter()) {
+      return;
+    }
+    LogMaintenance maintenance = node.service.getMaintenance();
+    long sequence = maintenance.collectGarbage(OptionalLong.empty(), Duration.ZERO, false).watermark().snapshotSequence();
+    if (bug == ReplacementBug.FLOOR_WITHOUT_WAIT) {
+      StoreCalls.run(() -> CommitLog.open(environment, CommitLog.DEFAULT_HISTORY_BYTES).getLogStore().getSlots().freeSlots(sequence));
+    } else {
+      maintenance.freeSlots(0);
+    }
+  }
+
+  /** Hides the floor from a process until its start has ended. */
+  private ObjectStore createStoreWithBug(int pid) {
+    return new ForwardingObjectStore(environment.store()) {
+      @Override
+      public byte[] get(String name) throws IOException {
+        return bug == ReplacementBug.START_WITHOUT_FLOOR && name.endsWith("/floor") && nodes.get(pid).service == null
+            ? null
+            : super.get(name);
+      }
+    };
   }
 
   private void runClient(SimulatedCoordinator node, Runnable statement) {
@@ -233,7 +313,9 @@ final class ReplacementScenario {
           statement.run();
         }
       } catch (WharfException e) {
-        oracle.recordError(e);
+        if (!freesSlots || e.getSqlState() != SqlState.SNAPSHOT_TOO_OLD) {
+          oracle.recordError(e);
+        }
       }
       node.process.sleep(loop.drawNanos(MILLISECONDS.toNanos(5), SECONDS.toNanos(1)));
     }

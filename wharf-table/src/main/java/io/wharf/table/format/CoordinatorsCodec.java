@@ -15,6 +15,7 @@ public final class CoordinatorsCodec {
         .addAllActive(coordinators.active())
         .addAllIncarnations(
             coordinators.incarnations().stream().map(CoordinatorsCodec::encodeIncarnation).toList())
+        .addAllRemoved(coordinators.removed().stream().map(CoordinatorsCodec::encodeIncarnation).toList())
         .build();
   }
 
@@ -22,7 +23,8 @@ public final class CoordinatorsCodec {
     return new Coordinators(
         stored.getVersion(),
         List.copyOf(stored.getActiveList()),
-        stored.getIncarnationsList().stream().map(CoordinatorsCodec::decodeIncarnation).toList());
+        stored.getIncarnationsList().stream().map(CoordinatorsCodec::decodeIncarnation).toList(),
+        stored.getRemovedList().stream().map(CoordinatorsCodec::decodeIncarnation).toList());
   }
 
   private static Stored.Incarnation encodeIncarnation(Incarnation incarnation) {

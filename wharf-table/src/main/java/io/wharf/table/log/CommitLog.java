@@ -1,5 +1,6 @@
 package io.wharf.table.log;
 
+import java.util.function.Predicate;
 import java.util.function.LongPredicate;
 import static java.util.Objects.requireNonNull;
 
@@ -112,6 +113,21 @@ public final class CommitLog {
   /** Returns the newest snapshot that this node knows, which may be stale. */
   public Snapshot getLatest() {
     return latest;
+  }
+
+  /**
+   * Spares this node the check of the log's floor after its requests to slots above the watermark.
+   *
+   * @param isAwaited accepts this node's newest snapshot only if no slot is freed before this node
+   *     has applied a watermark at or above that slot
+   */
+  public void setFloorWaitsForNode(Predicate<Snapshot> isAwaited) {
+    slots.setFloorCheckFilter(
+        sequence -> {
+          Snapshot known = latest;
+          return sequence <= known.getWarehouseWatermark().snapshotSequence()
+              || !isAwaited.test(known);
+        });
   }
 
   public LogPosition getPosition() {

@@ -52,8 +52,13 @@ public final class LogAudit {
         baseSequence >= 0
             ? baseSequence + 1
             : listed.stream().filter(sequence -> sequence > 0).findFirst().orElse(1L);
+    long lastSequence = listed.isEmpty() ? 0 : listed.getLast();
+    long lastFlatSequence = Math.min(lastSequence, audit.names.lastFlatSequence());
+    long lastSkippedSequence = Math.max(lastFlatSequence, audit.checkFloor());
     environment.runInParallel(
-        LongStream.rangeClosed(firstSequence, listed.isEmpty() ? 0 : listed.getLast())
+        LongStream.concat(
+                LongStream.rangeClosed(firstSequence, lastFlatSequence),
+                LongStream.rangeClosed(Math.max(firstSequence, lastSkippedSequence + 1), lastSequence))
             .boxed()
             .toList(),
         audit::checkSlot);
@@ -151,7 +156,32 @@ public final class LogAudit {
   }
 
   private Stored.Entry readEntry(long sequence) throws IOException {
-    return names.parseEntry(sequence, store.getExisting(names.getName(sequence)));
+    try {
+      return names.parseEntry(sequence, store.getExisting(names.getName(sequence)));
+    } catch (NoSuchFileException e) {
+      if (LogFloor.isFreed(store, names, sequence)) {
+        return Stored.Entry.newBuilder().setExpired(true).build();
+      }
+      throw e;
+    }
+  }
+
+  /** Returns the floor, or 0 if its object is damaged. */
+  private long checkFloor() throws IOException {
+    try {
+      return LogFloor.readSequence(store, names);
+    } catch (WharfException e) {
+      corruptions.add(Corruption.of(LogFloor.getName(names), e));
+      return 0;
+    }
+  }
+
+  private boolean hasExpired(long sequence) throws IOException {
+    try {
+      return readEntry(sequence).getExpired();
+    } catch (NoSuchFileException | WharfException _) {
+      return false;
+    }
   }
 
   private void checkManifest(String name, long sequence) {
@@ -172,13 +202,7 @@ public final class LogAudit {
   private void checkParts(Environment environment) throws IOException {
     for (Corruption corruption :
         new CheckpointParts(environment).checkParts(lastSequencesByPart.keySet())) {
-      Stored.Entry next =
-          MaintenanceObjects.findIntact(
-              store,
-              names.getName(requireNonNull(lastSequencesByPart.get(corruption.objectName())) + 1),
-              Envelope.ENTRY,
-              Stored.Entry.parser());
-      if (next == null || !next.getExpired()) {
+      if (!hasExpired(requireNonNull(lastSequencesByPart.get(corruption.objectName())) + 1)) {
         corruptions.add(corruption);
       }
     }

@@ -29,7 +29,9 @@ final class LogContinuity {
         List.of(LogStore.CHECKPOINT_PREFIX, SlotNames.PREFIX, ObjectNames.DATA_PREFIX)) {
       for (ObjectStore.ObjectInfo object : store.list(prefix)) {
         if (isNumbered(object.name()) || ObjectNames.parse(object.name()) != null) {
-          requireSlot(store, SlotNames.FIRST_NAME, object.name());
+          if (store.get(SlotNames.FIRST_NAME) == null) {
+            throw createGapError(SlotNames.FIRST_NAME, object.name());
+          }
           return;
         }
       }
@@ -53,22 +55,22 @@ final class LogContinuity {
               .filter(name -> isNumbered(name) && name.indexOf('/', prefix.length()) < 0)
               .toList();
       if (!names.isEmpty()) {
-        requireSlot(store, slotNames.getName(sequence), names.getFirst());
+        String name = slotNames.getName(sequence);
+        if (store.get(name) == null && !LogFloor.isFreed(store, slotNames, sequence)) {
+          throw createGapError(name, names.getFirst());
+        }
         highestSequence = Long.parseLong(names.getLast().substring(prefix.length()));
       }
     }
     return highestSequence;
   }
 
-  private static void requireSlot(ObjectStore store, String name, String laterName)
-      throws IOException {
-    if (store.get(name) == null) {
-      throw WharfException.format(
+  private static WharfException createGapError(String name, String laterName) {
+ return WharfException.format(
           SqlState.DATA_CORRUPTED,
           "object \"%s\" is missing, but the later object \"%s\" exists: put the log entry back, or restore a backup into an empty store",
           name,
           laterName);
-    }
   }
 
   private static boolean isNumbered(String name) {

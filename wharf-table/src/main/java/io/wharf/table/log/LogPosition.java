@@ -27,8 +27,22 @@ public record LogPosition(SlotNames names, long sequence, @Nullable UUID writerT
     return names.warehouseId();
   }
 
-  /** Returns the position of the entry's slot, or throws XX001 if that is absent or differs. */
+  /**
+   * Returns the position of the entry's slot, or throws XX001 if that is absent or differs, unless
+   * it was freed.
+   */
   public LogPosition requireStored(ObjectStore store) throws IOException {
+    try {
+      return readAndCompare(store);
+    } catch (WharfException e) {
+      if (e.getSqlState() == SqlState.DATA_CORRUPTED && LogFloor.isFreed(store, names, sequence)) {
+        return this;
+      }
+      throw e;
+    }
+  }
+
+  private LogPosition readAndCompare(ObjectStore store) throws IOException {
     byte[] bytes = store.get(names.getName(sequence));
     if (bytes == null) {
       throw createError("is missing");

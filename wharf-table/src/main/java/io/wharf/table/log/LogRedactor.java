@@ -131,7 +131,7 @@ public final class LogRedactor {
     RedactionProgress progress = readProgress(log.getEnvironment().store());
     LogRedactor redactor = new LogRedactor(log, summaries, vacuumedTableIds);
     redactor.expireEntries();
-    log.getLogStore().getSlots().deleteForeignSlots();
+    log.getLogStore().getSlots().deleteLateSlots();
     redactor.redactObjects(
         progress != null && progress.getCoversAdoptions()
             ? progress
@@ -156,7 +156,7 @@ public final class LogRedactor {
       }
     }
     redactor.expireEntries();
-    log.getLogStore().getSlots().deleteForeignSlots();
+    log.getLogStore().getSlots().deleteLateSlots();
     // A table that has been dropped since may have listed the locations too.
     redactor.redactEntries(
         summary -> summary.getAdoptionsList().stream().map(LogSummary.AddedFiles::getSequence));

@@ -1,5 +1,7 @@
 package io.wharf.table.log;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.storage.ObjectStore;
@@ -21,9 +23,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads, searches and expires the log's slots. Thread-safe.
  *
- * <p>Invariant: the filled slots are exactly 0 to the tail. A slot is never freed; an expired one
- * holds a stub, and a checkpoint at or after it exists. Entry 0 never expires. The stubs that
- * precede the first version of a restored warehouse are not stored.
+ * <p>Invariant: the filled slots are exactly 0 to the tail. An expired one holds a stub, and a
+ * checkpoint at or after it exists. Entry 0 never expires. The stubs up to the {@link LogFloor}, and
+ * those that precede the first version of a restored warehouse, are not stored.
  */
 public final class LogSlots {
   /** The leading digits of a warehouse id, which precede its first hyphen. */
@@ -35,6 +37,12 @@ public final class LogSlots {
 
   /** Right for the slots up to the one after the newest snapshot of the {@link CommitLog}. */
   private volatile SlotNames names;
+
+  /** The highest floor that this node has read. */
+  private final AtomicLong knownFloor = new AtomicLong();
+
+  /** Accepts the slots that may have been freed by now. */
+  private volatile LongPredicate floorCheckFilter = _ -> true;
 
   LogSlots(Environment environment, SlotNames names, long baseSequence) {
     this.environment = environment;
@@ -57,11 +65,15 @@ public final class LogSlots {
     return new LogPosition(names, sequence <= baseSequence ? 0 : sequence, null);
   }
 
+  void setFloorCheckFilter(LongPredicate filter) {
+    floorCheckFilter = filter;
+  }
+
   /** Returns null if the slot is absent. */
   byte @Nullable [] readSlot(long sequence) throws IOException {
-    return sequence > 0 && sequence <= baseSequence
-        ? encodeStub(sequence)
-        : store.get(names.getName(sequence));
+    byte[] bytes = getSlotObject(sequence);
+    refreshFloor(sequence);
+    return resolveSlot(sequence, bytes);
   }
 
   /** Reads {@code count} filled slots in parallel. */
@@ -69,8 +81,66 @@ public final class LogSlots {
     byte[][] slots = new byte[count][];
     environment.runInParallel(
         IntStream.range(0, count).boxed().toList(),
-        index -> slots[index] = readFilledSlot(first + index));
+        index -> slots[index] = getSlotObject(first + index));
+    try {
+      refreshFloor(Math.max(first, Math.min(first + count - 2, names.lastFlatSequence()) + 1));
+      for (int index = 0; index < count; index++) {
+        slots[index] = requireFilled(first + index, resolveSlot(first + index, slots[index]));
+      }
+    } catch (IOException e) {
+      throw WharfException.from(e);
+    }
     return slots;
+  }
+
+  /**
+   * Returns the content of a slot in which this node has just created {@code entry}. That is a stub
+   * if the slot had been freed, or has been since.
+   */
+  byte[] confirmWrite(long sequence, byte[] entry) throws IOException {
+    refreshFloor(sequence);
+    if (!isKnownFreed(sequence)) {
+      return entry;
+    }
+    store.delete(names.getName(sequence));
+    return encodeStub(sequence);
+  }
+
+  /**
+   * Deletes the stubs up to {@code sequence}. No process may be able to use one of these slots
+   * without a check of the floor: see {@link CommitLog#setFloorWaitsForNode}.
+   */
+  public void freeSlots(long sequence) throws IOException {
+    long lastStub = findLast(0, sequence, Stored.Entry::getExpired);
+    long lastKeptSequence = Math.max(baseSequence, names.lastFlatSequence());
+    if (lastStub > lastKeptSequence) {
+      LogFloor.raiseTo(store, names, lastKeptSequence + 1, lastStub);
+      knownFloor.accumulateAndGet(lastStub, Math::max);
+    }
+  }
+
+  private byte @Nullable [] getSlotObject(long sequence) throws IOException {
+    return isImplicitStub(sequence) ? null : store.get(names.getName(sequence));
+  }
+
+  /** Follows a request to slot {@code sequence}, which is valid only if the floor is below it. */
+  private void refreshFloor(long sequence) throws IOException {
+    if (sequence > names.lastFlatSequence() && floorCheckFilter.test(sequence)) {
+      knownFloor.accumulateAndGet(LogFloor.readSequence(store, names), Math::max);
+    }
+  }
+
+  /** A late write may have filled a freed slot again. */
+  private byte @Nullable [] resolveSlot(long sequence, byte @Nullable [] bytes) {
+    return isImplicitStub(sequence) ? encodeStub(sequence) : bytes;
+  }
+
+  private boolean isImplicitStub(long sequence) {
+    return (sequence > 0 && sequence <= baseSequence) || isKnownFreed(sequence);
+  }
+
+  private boolean isKnownFreed(long sequence) {
+    return sequence > names.lastFlatSequence() && sequence <= knownFloor.get();
   }
 
   /**
@@ -104,11 +174,17 @@ public final class LogSlots {
     return bytes != null && names.parseEntry(sequence + 1, bytes).getExpired();
   }
 
+  /** Deletes the entries that are no part of the log, and whose rows no purge would redact. */
+  void deleteLateSlots() throws IOException {
+    deleteForeignSlots();
+    LogFloor.deleteLateWrites(environment, names);
+  }
+
   /**
    * Deletes the entries that coordinators of a replaced warehouse have written since the restore of
    * this one. They may hold its rows. It lists only the prefixes that exclude this warehouse's id.
    */
-  void deleteForeignSlots() {
+  private void deleteForeignSlots() {
     if (baseSequence == 0 || !store.isRemote()) {
       return;
     }
@@ -137,6 +213,7 @@ public final class LogSlots {
   private void writeStubs(long firstSequence, long lastSequence) {
     environment.runInParallel(
         LongStream.rangeClosed(Math.max(baseSequence + 1, firstSequence), lastSequence)
+            .filter(slot -> !isKnownFreed(slot))
             .boxed()
             .toList(),
         slot ->
@@ -164,7 +241,7 @@ public final class LogSlots {
   /** Keeps the entry's tokens, by which a node that was away tells its history from another. */
   private byte[] encodeStubOfStoredEntry(long sequence) throws IOException {
     Stored.Entry.Builder stub = createStub(sequence);
-    byte[] bytes = readSlot(sequence);
+    byte[] bytes = getSlotObject(sequence);
     try {
       Stored.Entry entry =
           bytes == null ? Stored.Entry.getDefaultInstance() : names.parseEntry(sequence, bytes);
@@ -192,7 +269,10 @@ public final class LogSlots {
   }
 
   byte[] readFilledSlot(long sequence) throws IOException {
-    byte[] bytes = readSlot(sequence);
+    return requireFilled(sequence, readSlot(sequence));
+  }
+
+  private byte[] requireFilled(long sequence, byte @Nullable [] bytes) throws NoSuchFileException {
     if (bytes == null) {
       throw new NoSuchFileException(names.getName(sequence));
     }

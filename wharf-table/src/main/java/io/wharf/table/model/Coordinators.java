@@ -15,10 +15,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version the number of transitions that led to this view
  * @param active the sorted addresses of the coordinator list that is in effect
+ * @param removed the incarnations that were once listed, and may still run
  */
-public record Coordinators(long version, List<String> active, List<Incarnation> incarnations) {
+public record Coordinators(long version, List<String> active, List<Incarnation> incarnations, List<Incarnation> removed) {
   /** The view of a new or restored warehouse, and of one that an earlier release wrote. */
-  public static final Coordinators NONE = new Coordinators(0, List.of(), List.of());
+  public static final Coordinators NONE = new Coordinators(0, List.of(), List.of(), List.of());
 
   /** Returns null if the view does not list {@code id}. */
   public @Nullable Incarnation findIncarnation(UUID id) {
@@ -33,6 +34,18 @@ public record Coordinators(long version, List<String> active, List<Incarnation> 
   public boolean hasState(UUID id, State state) {
     Incarnation incarnation = findIncarnation(id);
     return incarnation != null && incarnation.state() == state;
+  }
+
+  /** Returns the listed and the removed incarnations that are not known to have stopped. */
+  public List<Incarnation> listUnstopped() {
+    return Stream.concat(incarnations.stream(), removed.stream())
+        .filter(other -> other.state() != State.STOPPED)
+        .toList();
+  }
+
+  /** Returns null unless {@link #listUnstopped} has {@code id}. */
+  public @Nullable Incarnation findUnstopped(UUID id) {
+    return listUnstopped().stream().filter(other -> other.id().equals(id)).findAny().orElse(null);
   }
 
   /** Returns the incarnations that are or were admitted. An admission relies on one of them. */
@@ -67,21 +80,37 @@ public record Coordinators(long version, List<String> active, List<Incarnation> 
         other -> addresses.contains(other.address()) && !other.address().equals(joiner.address()));
   }
 
-  /** Records the exit of {@code listed}. That of a joining incarnation proves nothing. */
-  public Coordinators recordStop(Incarnation listed) {
-    return listed.state() == State.JOINING
-        ? new Coordinators(
-            version + 1,
-            active,
-            incarnations.stream().filter(Predicate.not(listed::equals)).toList())
-        : putIncarnation(active, listed.withState(State.STOPPED), _ -> true);
+  /** Records the exit of {@code exited}. That of a joining or removed one admits nobody. */
+  public Coordinators recordStop(Incarnation exited) {
+    return hasState(exited.id(), State.ADMITTED)
+        ? putIncarnation(active, exited.withState(State.STOPPED), _ -> true)
+        : new Coordinators(
+                version + 1,
+                active,
+                incarnations.stream().filter(Predicate.not(exited::equals)).toList(),
+                removed)
+            .forgetRemoved(exited::equals);
+  }
+
+  /** Amends a transition: drops the removed incarnations that {@code hasExited} accepts. */
+  public Coordinators forgetRemoved(Predicate<Incarnation> hasExited) {
+    return new Coordinators(
+        version, active, incarnations, removed.stream().filter(hasExited.negate()).toList());
   }
 
   private Coordinators putIncarnation(
       List<String> addresses, Incarnation added, Predicate<Incarnation> isKept) {
-    Stream<Incarnation> others =
-        incarnations.stream().filter(other -> !other.id().equals(added.id())).filter(isKept);
+    List<Incarnation> listed =
+        Stream.concat(
+                incarnations.stream().filter(other -> !other.id().equals(added.id())).filter(isKept),
+                Stream.of(added))
+            .toList();
     return new Coordinators(
-        version + 1, addresses, Stream.concat(others, Stream.of(added)).toList());
+        version + 1,
+        addresses,
+        listed,
+        listUnstopped().stream()
+            .filter(other -> !other.id().equals(added.id()) && !listed.contains(other))
+            .toList());
   }
 }

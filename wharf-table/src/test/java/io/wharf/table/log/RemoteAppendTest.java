@@ -148,9 +148,12 @@ class RemoteAppendTest {
             return super.putIfAbsent(name, content);
           }
         };
-    return CommitLog.open(
+    CommitLog log = CommitLog.open(
         Environment.createSystem(hooked, Thread::startVirtualThread),
         CommitLog.DEFAULT_HISTORY_BYTES);
+    // A leader is listed, so it needs no request for the floor.
+    log.setFloorWaitsForNode(_ -> true);
+    return log;
   }
 
   private static boolean tryAppendEntry(CommitLog log) throws IOException {

@@ -77,6 +77,8 @@ public final class TestNode {
             clockMillis::get,
             Runnable::run);
     log = CommitLog.open(environment, CommitLog.DEFAULT_HISTORY_BYTES);
+    // Like a listed coordinator, it needs no request for the floor above its watermark.
+    log.setFloorWaitsForNode(_ -> true);
     summaries = new LogSummaries(log, SEGMENT_ENTRIES);
     collector = new GarbageCollector(log, summaries, this::commitOrThrow);
     engine = new FakeEngine(environment, MAX_INLINE_POSITION_DELETES);

@@ -252,9 +252,12 @@ public final class CommitService implements AutoCloseable {
     CommitOutcome.Committed committed = router.commit(request, lockTimeout, cancellationCheck);
     timers.recordEnd(Phase.COMMIT, startNanos);
     RoundTripCounter.getCurrent().addRoundTrips(1);
-    if (!isAdmitted()) {
+    try {
+      // A node that was removed meanwhile rejoins, after which every reader has this commit.
+      requireAdmission();
+    } catch (WharfException e) {
       throw CommitRouter.createUnknownError(
-          request, "this node was removed from the coordinator list");
+          request, "this node was removed from the coordinator list: " + e.getMessage());
     }
     return committed;
   }
@@ -360,6 +363,8 @@ public final class CommitService implements AutoCloseable {
         "reservation renewal", PredicateLockManager.TICK_INTERVAL, reservations::renewAndExpire);
     follower.startStallMonitor();
     startTask("leader replacement", LogFollower.HEARTBEAT_INTERVAL, handover::replaceSlowLeader);
+    CoordinatorEvictor evictor = new CoordinatorEvictor(log, follower, membership);
+    startTask("coordinator eviction", HOUSEKEEPING_INTERVAL, () -> StoreCalls.run(() -> evictor.checkPeers(isCommitter())));
     startTask("log probe", HOUSEKEEPING_INTERVAL, this::probeLog);
     startTask("store timeout", LogFollower.HEARTBEAT_INTERVAL, readBarrier::advanceTick);
     startTask("idempotency key archive", HOUSEKEEPING_INTERVAL, this::maintainKeyArchive);

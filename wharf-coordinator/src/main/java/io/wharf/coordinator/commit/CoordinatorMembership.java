@@ -144,6 +144,11 @@ final class CoordinatorMembership {
     }
   }
 
+  /** Has no effect if the view has changed since {@code known}. */
+  void logRemoval(Snapshot known, Incarnation lost) {
+    logView(known, known.getCoordinators().removeIncarnation(lost).forgetRemoved(this::hasExited));
+  }
+
   /** Ends this incarnation's reports, and logs that unless the store fails or is slow. */
   void logStop() {
     follower.stopReporting();

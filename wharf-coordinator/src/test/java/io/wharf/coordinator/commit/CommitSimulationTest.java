@@ -88,6 +88,16 @@ class CommitSimulationTest {
   }
 
   @Test
+  void noEvictionOfCoordinatorCausesStaleRead() {
+    Seeds.assertAllPass(
+        100,
+        loop -> new ReplacementScenario(loop, ReplacementBug.NONE, true).runWithThreeCoordinators(),
+        "Committed",
+        "DuplicateAddress",
+        "Eviction");
+  }
+
+  @Test
   void noCommitBuildsOnLostLog() {
     Seeds.assertAllPass(
         100,

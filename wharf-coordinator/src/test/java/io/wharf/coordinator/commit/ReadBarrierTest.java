@@ -205,6 +205,71 @@ class ReadBarrierTest {
   }
 
   @Test
+  void readsNeedNoStoreSoonAfterLossOfOneOfThreeCoordinators() {
+    store = new MemoryObjectStore(true);
+    loop.runScenario(
+        () -> {
+          List<SimulatedCoordinator> nodes = startThreeNodes();
+          nodes.getFirst().process.crash();
+          loop.runFor(2 * STEP_NANOS);
+          assertReadNeedsNoStore(nodes.getLast());
+
+          assertReadsCommit(nodes.getLast(), startNode(FIRST, List.of(FIRST, SECOND, THIRD)));
+        });
+  }
+
+  @Test
+  void evictedCoordinatorRejoinsAndAcknowledgesItsPendingCommit() {
+    store = new MemoryObjectStore(true);
+    loop.runScenario(
+        () -> {
+          List<SimulatedCoordinator> nodes = startThreeNodes();
+          SimulatedCoordinator paused = nodes.getLast();
+          CompletableFuture<?> commit = startTableCreation(paused);
+          loop.runFor(MILLISECONDS.toNanos(1));
+          paused.process.pause(3 * STEP_NANOS);
+          loop.runFor(2 * STEP_NANOS);
+          assertThat(nodes.getFirst().service.getLastKnownSnapshot().getCoordinators().removed()).hasSize(1);
+
+          loop.runFor(2 * STEP_NANOS);
+
+          assertThat(commit).isCompleted();
+          assertThat(paused.service.isAdmitted()).isTrue();
+          assertThat(readSnapshot(nodes.getFirst()).join().findTable(TestCluster.TABLE_ID)).isNotNull();
+        });
+  }
+
+  @Test
+  void coordinatorThatReachesOnlyTheStoreIsNotEvicted() {
+    store = new MemoryObjectStore(true);
+    loop.runScenario(
+        () -> {
+          List<SimulatedCoordinator> nodes = startThreeNodes();
+          isolateNode(THIRD);
+          loop.runFor(MINUTES.toNanos(1));
+
+          assertReadsCommit(nodes.getFirst(), nodes.getLast());
+        });
+  }
+
+  @Test
+  void lastTwoCoordinatorsAreNotEvicted() {
+    store = new MemoryObjectStore(true);
+    loop.runScenario(
+        () -> {
+          List<SimulatedCoordinator> nodes = startThreeNodes();
+          nodes.get(0).process.crash();
+          loop.runFor(MINUTES.toNanos(1));
+          nodes.get(1).process.pause(MINUTES.toNanos(1));
+          loop.runFor(MINUTES.toNanos(1) - STEP_NANOS);
+          nodes.get(2).process.crash();
+          loop.runFor(2 * STEP_NANOS);
+
+          assertReadsCommit(nodes.get(1), nodes.get(1));
+        });
+  }
+
+  @Test
   void probeOnlyReplacementsOfAllCoordinatorsReadAndCommit() {
     options = PROBE_ONLY;
     loop.runScenario(
@@ -456,6 +521,11 @@ class ReadBarrierTest {
           assertThat(successor.service.isAdmitted()).isFalse();
           assertThat(readSnapshot(successor)).isCompleted();
         });
+  }
+
+  private List<SimulatedCoordinator> startThreeNodes() {
+    List<NodeAddress> list = List.of(FIRST, SECOND, THIRD);
+    return list.stream().map(address -> startNode(address, list)).toList();
   }
 
   private void assertReadNeedsNoStore(SimulatedCoordinator node) {

@@ -1,5 +1,7 @@
 package io.wharf.coordinator.commit;
 
+import io.wharf.table.model.Coordinators;
+import io.wharf.table.model.CommitRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 import java.util.OptionalLong;
 import io.wharf.table.log.SlotNames;
@@ -64,6 +66,7 @@ final class ReplacementScenario {
   private double probeOnlyProbability;
   private boolean runsClients;
   private boolean freesSlots;
+  private boolean hasQuietPeriods;
 
   ReplacementScenario(EventLoop loop, ReplacementBug bug, boolean isRemote) {
     this.loop = loop;
@@ -90,6 +93,14 @@ final class ReplacementScenario {
   /** Also expires the whole log and frees its slots, again and again. */
   void runWithFreedSlots() {
     freesSlots = true;
+    hasQuietPeriods = true;
+    run();
+  }
+
+  /** Starts with enough coordinators for the removal of a lost one. */
+  void runWithThreeCoordinators() {
+    configuredList = ADDRESSES;
+    hasQuietPeriods = true;
     run();
   }
 
@@ -109,10 +120,12 @@ final class ReplacementScenario {
     runsClients = true;
     for (int count = 0; count < FAULT_COUNT; count++) {
       injectFault();
-      if (freesSlots && count % 3 == 2) {
-        // Without a quiet period, some incarnation nearly always keeps the slots.
-        declareAllExitedStopped();
-        loop.runFor(SECONDS.toNanos(5));
+      if (hasQuietPeriods && count % 3 == 2) {
+        // Otherwise some fault nearly always prevents an eviction, and keeps the slots.
+        if (freesSlots) {
+          declareAllExitedStopped();
+        }
+        loop.runFor(SECONDS.toNanos(7));
       }
       loop.runFor(loop.drawNanos(MILLISECONDS.toNanos(10), SECONDS.toNanos(3)));
     }
@@ -123,19 +136,38 @@ final class ReplacementScenario {
     loop.runFor(SECONDS.toNanos(10));
     startNode(new SimulatedNetwork(loop), configuredList.getFirst(), false);
     loop.runFor(SECONDS.toNanos(5));
+    if (hasQuietPeriods) {
+      // The log is long, and a simulated process reads one entry at a time.
+      assertThat(loop.runUntil(() -> nodes.getLast().service != null, SECONDS.toNanos(120))).isTrue();
+    }
     declareExitedWitnessStopped();
     nodes
         .getLast()
         .runToCompletion(node -> node.write(node.service.begin(false), 0, true, Duration.ZERO));
     try {
       CommitLog log = CommitLog.open(Environment.createSteady(completeLog, loop.getRandom(), () -> 0, Runnable::run), CommitLog.DEFAULT_HISTORY_BYTES);
-      oracle.checkLog(log.readCommits(0, log.getLatest().getSequence()));
+      List<CommitRecord> commits = log.readCommits(0, log.getLatest().getSequence());
+      oracle.checkLog(commits);
+      countEvictions(commits);
       assertThat(LogAudit.findCorruption(environment)).isEmpty();
       if (environment.store().get(SlotNames.of(log.getLatest()).getName(1)) == null) {
         loop.countEvent("FreedSlot");
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Counts the transitions that only remove a witness. */
+  private void countEvictions(List<CommitRecord> commits) {
+    Coordinators view = Coordinators.NONE;
+    for (Change change : commits.stream().flatMap(commit -> commit.changes().stream()).toList()) {
+      if (change instanceof Change.SetCoordinators(Coordinators next) && next.version() == view.version() + 1) {
+        if (view.incarnations().containsAll(next.incarnations()) && next.listWitnesses().size() < view.listWitnesses().size()) {
+          loop.countEvent("Eviction");
+        }
+        view = next;
+      }
     }
   }
 

@@ -10,8 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The membership view of the coordinators, and its transitions.
  *
- * <p>Invariant: once a view has a witness, every later view has one, because only an admission
- * removes witnesses.
+ * <p>Invariant: once a view has a witness, every later view has one.
  *
  * @param version the number of transitions that led to this view
  * @param active the sorted addresses of the coordinator list that is in effect
@@ -92,6 +91,14 @@ public record Coordinators(long version, List<String> active, List<Incarnation> 
             .forgetRemoved(exited::equals);
   }
 
+  /** Removes {@code lost}, whose address stays active. Another witness must be listed. */
+  public Coordinators removeIncarnation(Incarnation lost) {
+    if (listWitnesses().stream().allMatch(lost::equals)) {
+      throw new IllegalArgumentException("no witness would remain without " + lost);
+    }
+    return replaceIncarnations(active, incarnations.stream().filter(Predicate.not(lost::equals)).toList());
+  }
+
   /** Amends a transition: drops the removed incarnations that {@code hasExited} accepts. */
   public Coordinators forgetRemoved(Predicate<Incarnation> hasExited) {
     return new Coordinators(
@@ -105,12 +112,16 @@ public record Coordinators(long version, List<String> active, List<Incarnation> 
                 incarnations.stream().filter(other -> !other.id().equals(added.id())).filter(isKept),
                 Stream.of(added))
             .toList();
+    return replaceIncarnations(addresses, listed);
+  }
+
+  private Coordinators replaceIncarnations(List<String> addresses, List<Incarnation> listed) {
     return new Coordinators(
         version + 1,
         addresses,
         listed,
         listUnstopped().stream()
-            .filter(other -> !other.id().equals(added.id()) && !listed.contains(other))
+            .filter(other -> listed.stream().map(Incarnation::id).noneMatch(other.id()::equals))
             .toList());
   }
 }

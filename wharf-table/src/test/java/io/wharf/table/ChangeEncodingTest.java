@@ -119,7 +119,8 @@ class ChangeEncodingTest {
             true,
             new ProcessIdentity("l", "n", 4));
     assertEncoding(
-        new Change.SetCoordinators(new Coordinators(3, List.of("a:1"), List.of(incarnation), List.of())),
+        new Change.SetCoordinators(
+            new Coordinators(3, List.of("a:1"), List.of(incarnation), List.of())),
         "d2053608031203613a311a2d0a120901000000000000001102000000000000001203613a311a0841444d495454454420012a016c32016e3804");
     assertEncoding(
         new Change.SetRowSecurity(

@@ -83,7 +83,14 @@ public final class CommitService implements AutoCloseable {
     readBarrier = new ReadBarrier(log, follower, membership, runtime.clock(), timers);
     reservations = new PredicateLockManager(log, runtime, follower, router, waiters);
     LogSummaries summaries = new LogSummaries(log, LogSummaries.DEFAULT_SEGMENT_ENTRIES);
-    maintenance = new LogMaintenance(log, summaries, router, membership, new SlotReclaimer(log, runtime, follower), runtime.clock());
+    maintenance =
+        new LogMaintenance(
+            log,
+            summaries,
+            router,
+            membership,
+            new SlotReclaimer(log, runtime, follower),
+            runtime.clock());
     history = new PastVersions(log, summaries);
   }
 
@@ -364,7 +371,10 @@ public final class CommitService implements AutoCloseable {
     follower.startStallMonitor();
     startTask("leader replacement", LogFollower.HEARTBEAT_INTERVAL, handover::replaceSlowLeader);
     CoordinatorEvictor evictor = new CoordinatorEvictor(log, follower, membership);
-    startTask("coordinator eviction", HOUSEKEEPING_INTERVAL, () -> StoreCalls.run(() -> evictor.checkPeers(isCommitter())));
+    startTask(
+        "coordinator eviction",
+        HOUSEKEEPING_INTERVAL,
+        () -> StoreCalls.run(() -> evictor.checkPeers(isCommitter())));
     startTask("log probe", HOUSEKEEPING_INTERVAL, this::probeLog);
     startTask("store timeout", LogFollower.HEARTBEAT_INTERVAL, readBarrier::advanceTick);
     startTask("idempotency key archive", HOUSEKEEPING_INTERVAL, this::maintainKeyArchive);

@@ -55,9 +55,13 @@ final class CoordinatorEvictor {
     Snapshot known = log.getLatest();
     Coordinators view = known.getCoordinators();
     List<Incarnation> silent =
-        view.incarnations().stream().filter(other -> !follower.isResponsive(other.address())).toList();
+        view.incarnations().stream()
+            .filter(other -> !follower.isResponsive(other.address()))
+            .toList();
     observations.keySet().retainAll(silent);
-    if (silent.isEmpty() || !store.isRemote() || view.incarnations().size() <= MIN_REMAINING_COUNT) {
+    if (silent.isEmpty()
+        || !store.isRemote()
+        || view.incarnations().size() <= MIN_REMAINING_COUNT) {
       return;
     }
     store.put(
@@ -84,7 +88,8 @@ final class CoordinatorEvictor {
         view.listWitnesses().stream().filter(witness -> !silent.contains(witness)).toList();
     return FastPath.REPORT_BARRIER.isEnabled()
         && remaining.size() >= MIN_REMAINING_COUNT
-        && remaining.stream().allMatch(witness -> witness.state() == State.ADMITTED && !witness.isProbeOnly());
+        && remaining.stream()
+            .allMatch(witness -> witness.state() == State.ADMITTED && !witness.isProbeOnly());
   }
 
   private int countUnchangedHeartbeats(Incarnation other) throws IOException {

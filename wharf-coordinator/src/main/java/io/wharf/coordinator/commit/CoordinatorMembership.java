@@ -135,7 +135,9 @@ final class CoordinatorMembership {
       if (needsNoLiveWitness(view)
           || (isJoining && (hasLiveWitness(known) || hasDeclaredStoppedWitness(view)))) {
         logView(
-            known, view.admitJoiner(self, hasBeenAdmitted ? view.active() : configuredAddresses).forgetRemoved(this::hasExited));
+            known,
+            view.admitJoiner(self, hasBeenAdmitted ? view.active() : configuredAddresses)
+                .forgetRemoved(this::hasExited));
       } else if (!isJoining) {
         logView(known, view.addJoiner(self).forgetRemoved(this::hasExited));
       } else if (log.getLatest().getCoordinators().version() == view.version()) {
@@ -162,7 +164,9 @@ final class CoordinatorMembership {
     Coordinators view = first.getCoordinators();
     if (!hasJoined) {
       // This takes the version of a join whose entry is still being written, or else follows it.
-      logView(first, new Coordinators(view.version() + 1, view.active(), view.incarnations(), view.removed()));
+      logView(
+          first,
+          new Coordinators(view.version() + 1, view.active(), view.incarnations(), view.removed()));
     }
     while (true) {
       Snapshot known = log.getLatest();
@@ -197,9 +201,7 @@ final class CoordinatorMembership {
 
   /** Returns whether no round of reports can complete, with {@code view} or an earlier one. */
   boolean needsNoLiveWitness(Coordinators view) {
-    return !view.allowsReports()
-        || view.listWitnesses().stream()
-            .anyMatch(this::hasExited);
+    return !view.allowsReports() || view.listWitnesses().stream().anyMatch(this::hasExited);
   }
 
   private boolean hasExited(Incarnation other) {

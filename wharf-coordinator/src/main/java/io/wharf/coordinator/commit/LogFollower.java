@@ -70,7 +70,7 @@ final class LogFollower {
         new RequestCoalescer(
             () ->
                 CompletableFuture.runAsync(
-                    () -> readFromStore(Long.MAX_VALUE), runtime.executor()));
+                    () -> StoreCalls.run(log::probeTail), runtime.executor()));
   }
 
   void registerHandlers() {

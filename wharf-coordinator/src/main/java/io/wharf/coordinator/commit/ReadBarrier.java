@@ -156,7 +156,9 @@ final class ReadBarrier {
         log.getEnvironment().store().isRemote() && FastPath.REPORT_BARRIER.isEnabled();
     List<CompletableFuture<Void>> confirmations = new ArrayList<>();
     if (prefersReports
-        && known.getCoordinators().incarnations().stream().map(Incarnation::address).allMatch(follower::repliesPromptly)
+        && known.getCoordinators().incarnations().stream()
+            .map(Incarnation::address)
+            .allMatch(follower::repliesPromptly)
         && known.getCoordinators().allowsReports()
         && awaitConfirmation(confirmations, peerReports.requestRound(), REPORT_HEDGE_NANOS)) {
       FastPath.REPORT_BARRIER.recordUse();

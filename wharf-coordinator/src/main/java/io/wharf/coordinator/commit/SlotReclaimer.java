@@ -13,9 +13,9 @@ import org.slf4j.LoggerFactory;
  * Frees the slots of expired log entries. A paused process could take a freed slot for the tail, or
  * acknowledge a commit in it.
  *
- * <p>Invariant: a slot is freed only after each incarnation that the log has ever listed has applied
- * a watermark at or above that slot, or has stopped or provably exited. Any other process reads the
- * floor after each request to a slot: see {@link CommitLog#setFloorWaitsForNode}.
+ * <p>Invariant: a slot is freed only after each incarnation that the log has ever listed has
+ * applied a watermark at or above that slot, or has stopped or provably exited. Any other process
+ * reads the floor after each request to a slot: see {@link CommitLog#setFloorWaitsForNode}.
  */
 final class SlotReclaimer {
   private static final Logger LOGGER = LoggerFactory.getLogger(SlotReclaimer.class);

@@ -1,6 +1,5 @@
 package io.wharf.coordinator.commit;
 
-import io.wharf.table.model.Coordinators;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.table.Environment;
@@ -11,6 +10,7 @@ import io.wharf.table.log.CommitLog;
 import io.wharf.table.log.EntryBuilder;
 import io.wharf.table.log.WarehouseIds;
 import io.wharf.table.model.Change;
+import io.wharf.table.model.Coordinators;
 import io.wharf.table.model.Incarnation;
 import java.io.IOException;
 import java.util.UUID;

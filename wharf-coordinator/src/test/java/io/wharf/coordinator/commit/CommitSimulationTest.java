@@ -61,7 +61,9 @@ class CommitSimulationTest {
   }
 
   @ParameterizedTest
-  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = {"NONE", "FLOOR_WITHOUT_WAIT", "START_WITHOUT_FLOOR"})
+  @EnumSource(
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"NONE", "FLOOR_WITHOUT_WAIT", "START_WITHOUT_FLOOR"})
   void catchesPlantedReplacementBug(ReplacementBug bug) {
     Seeds.assertAnyFails(createScenario(bug, false), "stale read");
     Seeds.assertAnyFails(createScenario(bug, true), "stale read");

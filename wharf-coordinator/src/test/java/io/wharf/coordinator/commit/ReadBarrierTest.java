@@ -229,13 +229,15 @@ class ReadBarrierTest {
           loop.runFor(MILLISECONDS.toNanos(1));
           paused.process.pause(3 * STEP_NANOS);
           loop.runFor(2 * STEP_NANOS);
-          assertThat(nodes.getFirst().service.getLastKnownSnapshot().getCoordinators().removed()).hasSize(1);
+          assertThat(nodes.getFirst().service.getLastKnownSnapshot().getCoordinators().removed())
+              .hasSize(1);
 
           loop.runFor(2 * STEP_NANOS);
 
           assertThat(commit).isCompleted();
           assertThat(paused.service.isAdmitted()).isTrue();
-          assertThat(readSnapshot(nodes.getFirst()).join().findTable(TestCluster.TABLE_ID)).isNotNull();
+          assertThat(readSnapshot(nodes.getFirst()).join().findTable(TestCluster.TABLE_ID))
+              .isNotNull();
         });
   }
 
@@ -266,6 +268,26 @@ class ReadBarrierTest {
           loop.runFor(2 * STEP_NANOS);
 
           assertReadsCommit(nodes.get(1), nodes.get(1));
+        });
+  }
+
+  @Test
+  void coordinatorThatIsBehindRefusesReadsFromEmptiedStore() {
+    store = new MemoryObjectStore(true);
+    loop.runScenario(
+        () -> {
+          SimulatedCoordinator leader = startNode(FIRST, List.of(FIRST, SECOND));
+          SimulatedCoordinator follower = startNode(SECOND, List.of(FIRST, SECOND));
+          isolateNode(SECOND);
+          follower.store.outageEndNanos = Long.MAX_VALUE;
+          assertReadsCommit(leader, leader);
+          StoreCalls.run(
+              () ->
+                  store.deleteAll(
+                      store.list("").stream().map(ObjectStore.ObjectInfo::name).toList()));
+          follower.store.outageEndNanos = 0;
+
+          assertThat(readSnapshot(follower)).isCompletedExceptionally();
         });
   }
 

@@ -1,19 +1,12 @@
 package io.wharf.coordinator.commit;
 
-import io.wharf.table.model.Coordinators;
-import io.wharf.table.model.CommitRecord;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.util.OptionalLong;
-import io.wharf.table.log.SlotNames;
-import io.wharf.table.log.LogAudit;
-import io.wharf.error.SqlState;
-import io.wharf.storage.ObjectStore;
-import io.wharf.storage.ForwardingObjectStore;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.coordinator.simulation.EventLoop;
 import io.wharf.coordinator.simulation.SimulatedNetwork;
+import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.protocol.commit.CommitMessages.FetchLogTail;
 import io.wharf.protocol.commit.CommitMessages.GetLogSequence;
@@ -22,17 +15,24 @@ import io.wharf.protocol.commit.CommitMessages.LogTail;
 import io.wharf.protocol.commit.CommitMessages.PushLogEntry;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.Request;
+import io.wharf.storage.ForwardingObjectStore;
 import io.wharf.storage.MemoryObjectStore;
+import io.wharf.storage.ObjectStore;
 import io.wharf.table.Environment;
 import io.wharf.table.commit.CommitRequest;
 import io.wharf.table.log.CommitLog;
+import io.wharf.table.log.LogAudit;
+import io.wharf.table.log.SlotNames;
 import io.wharf.table.model.Change;
+import io.wharf.table.model.CommitRecord;
+import io.wharf.table.model.Coordinators;
 import io.wharf.table.model.Incarnation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -79,7 +79,9 @@ final class ReplacementScenario {
               @Override
               public boolean putIfAbsent(String name, byte[] content) throws IOException {
                 boolean isCreated = super.putIfAbsent(name, content);
-                if (isCreated && name.matches(SlotNames.PREFIX + ".*\\d") && !completeLog.putIfAbsent(name, content)) {
+                if (isCreated
+                    && name.matches(SlotNames.PREFIX + ".*\\d")
+                    && !completeLog.putIfAbsent(name, content)) {
                   loop.countEvent("WriteToFreedSlot");
                 }
                 return isCreated;
@@ -138,14 +140,18 @@ final class ReplacementScenario {
     loop.runFor(SECONDS.toNanos(5));
     if (hasQuietPeriods) {
       // The log is long, and a simulated process reads one entry at a time.
-      assertThat(loop.runUntil(() -> nodes.getLast().service != null, SECONDS.toNanos(120))).isTrue();
+      assertThat(loop.runUntil(() -> nodes.getLast().service != null, SECONDS.toNanos(120)))
+          .isTrue();
     }
     declareExitedWitnessStopped();
     nodes
         .getLast()
         .runToCompletion(node -> node.write(node.service.begin(false), 0, true, Duration.ZERO));
     try {
-      CommitLog log = CommitLog.open(Environment.createSteady(completeLog, loop.getRandom(), () -> 0, Runnable::run), CommitLog.DEFAULT_HISTORY_BYTES);
+      CommitLog log =
+          CommitLog.open(
+              Environment.createSteady(completeLog, loop.getRandom(), () -> 0, Runnable::run),
+              CommitLog.DEFAULT_HISTORY_BYTES);
       List<CommitRecord> commits = log.readCommits(0, log.getLatest().getSequence());
       oracle.checkLog(commits);
       countEvictions(commits);
@@ -162,8 +168,10 @@ final class ReplacementScenario {
   private void countEvictions(List<CommitRecord> commits) {
     Coordinators view = Coordinators.NONE;
     for (Change change : commits.stream().flatMap(commit -> commit.changes().stream()).toList()) {
-      if (change instanceof Change.SetCoordinators(Coordinators next) && next.version() == view.version() + 1) {
-        if (view.incarnations().containsAll(next.incarnations()) && next.listWitnesses().size() < view.listWitnesses().size()) {
+      if (change instanceof Change.SetCoordinators(Coordinators next)
+          && next.version() == view.version() + 1) {
+        if (view.incarnations().containsAll(next.incarnations())
+            && next.listWitnesses().size() < view.listWitnesses().size()) {
           loop.countEvent("Eviction");
         }
         view = next;
@@ -318,9 +326,18 @@ final class ReplacementScenario {
       return;
     }
     LogMaintenance maintenance = node.service.getMaintenance();
-    long sequence = maintenance.collectGarbage(OptionalLong.empty(), Duration.ZERO, false).watermark().snapshotSequence();
+    long sequence =
+        maintenance
+            .collectGarbage(OptionalLong.empty(), Duration.ZERO, false)
+            .watermark()
+            .snapshotSequence();
     if (bug == ReplacementBug.FLOOR_WITHOUT_WAIT) {
-      StoreCalls.run(() -> CommitLog.open(environment, CommitLog.DEFAULT_HISTORY_BYTES).getLogStore().getSlots().freeSlots(sequence));
+      StoreCalls.run(
+          () ->
+              CommitLog.open(environment, CommitLog.DEFAULT_HISTORY_BYTES)
+                  .getLogStore()
+                  .getSlots()
+                  .freeSlots(sequence));
     } else {
       maintenance.freeSlots(0);
     }
@@ -331,7 +348,9 @@ final class ReplacementScenario {
     return new ForwardingObjectStore(environment.store()) {
       @Override
       public byte[] get(String name) throws IOException {
-        return bug == ReplacementBug.START_WITHOUT_FLOOR && name.endsWith("/floor") && nodes.get(pid).service == null
+        return bug == ReplacementBug.START_WITHOUT_FLOOR
+                && name.endsWith("/floor")
+                && nodes.get(pid).service == null
             ? null
             : super.get(name);
       }

@@ -1,6 +1,5 @@
 package io.wharf.coordinator.commit;
 
-import java.util.ArrayList;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,6 +20,7 @@ import io.wharf.table.log.SlotNames;
 import io.wharf.table.model.Change;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.UUID;
@@ -116,7 +116,8 @@ class SlotReclaimerTest {
           commitAndFreeSlots(first);
           assertThat(hasFreedSlots(first)).isFalse();
 
-          UUID removedId = first.service.getLastKnownSnapshot().getCoordinators().removed().getFirst().id();
+          UUID removedId =
+              first.service.getLastKnownSnapshot().getCoordinators().removed().getFirst().id();
           StoreCalls.call(() -> StopDeclaration.declareStopped(environment, removedId));
           loop.runFor(STEP_NANOS);
           commitAndFreeSlots(first);
@@ -181,13 +182,15 @@ class SlotReclaimerTest {
     writer.runToCompletion(
         node ->
             node.service.commit(
-                CommitRequest.of(node.service.getFreshSnapshot().getSequence(), "CREATE SCHEMA", change),
+                CommitRequest.of(
+                    node.service.getFreshSnapshot().getSequence(), "CREATE SCHEMA", change),
                 Duration.ZERO));
   }
 
   private void assertHasAllSchemas(SimulatedCoordinator reader) {
     reader.runToCompletion(
-        node -> assertThat(node.service.getFreshSnapshot().getSchemaNames()).hasSize(1 + schemaCount));
+        node ->
+            assertThat(node.service.getFreshSnapshot().getSchemaNames()).hasSize(1 + schemaCount));
   }
 
   private int countSlots() {
@@ -195,11 +198,15 @@ class SlotReclaimerTest {
   }
 
   private boolean hasFreedSlots(SimulatedCoordinator node) {
-    return StoreCalls.call(() -> store.get(node.service.getLogPosition().names().getName(1))) == null;
+    return StoreCalls.call(() -> store.get(node.service.getLogPosition().names().getName(1)))
+        == null;
   }
 
   private SimulatedCoordinator startNode(
-      SimulatedNetwork nodeNetwork, NodeAddress address, List<NodeAddress> list, boolean detectsExit) {
+      SimulatedNetwork nodeNetwork,
+      NodeAddress address,
+      List<NodeAddress> list,
+      boolean detectsExit) {
     SimulatedProcess process = nodeNetwork.startProcess(address);
     ObjectStore nodeStore =
         new ForwardingObjectStore(store) {
@@ -212,8 +219,10 @@ class SlotReclaimerTest {
           }
         };
     SimulatedCoordinator node =
-        new SimulatedCoordinator(loop, process, nodeStore, new CommitOracle(loop), CommitBug.NONE, () -> 0);
-    ExitDetector detector = new SimulatedExitDetector(address.port(), pid -> detectsExit && pid == address.port());
+        new SimulatedCoordinator(
+            loop, process, nodeStore, new CommitOracle(loop), CommitBug.NONE, () -> 0);
+    ExitDetector detector =
+        new SimulatedExitDetector(address.port(), pid -> detectsExit && pid == address.port());
     process.execute(() -> node.start(list, JoinOptions.DEFAULT, detector));
     loop.runFor(STEP_NANOS);
     return node;

@@ -15,7 +15,8 @@ public final class CoordinatorsCodec {
         .addAllActive(coordinators.active())
         .addAllIncarnations(
             coordinators.incarnations().stream().map(CoordinatorsCodec::encodeIncarnation).toList())
-        .addAllRemoved(coordinators.removed().stream().map(CoordinatorsCodec::encodeIncarnation).toList())
+        .addAllRemoved(
+            coordinators.removed().stream().map(CoordinatorsCodec::encodeIncarnation).toList())
         .build();
   }
 

@@ -1,7 +1,5 @@
 package io.wharf.table.log;
 
-import java.util.function.Predicate;
-import java.util.function.LongPredicate;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
@@ -29,6 +27,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -142,11 +142,7 @@ public final class CommitLog {
     LogPosition expected = position;
     ObjectStore store = environment.store();
     try {
-      CompletableFuture<Void> firstEntryCheck =
-          store.isRemote()
-              ? environment.startAction(
-                  new LogPosition(expected.names(), 0, null), first -> first.requireStored(store))
-              : CompletableFuture.completedFuture(null);
+      CompletableFuture<Void> firstEntryCheck = startFirstEntryCheck();
       LogPosition stored = expected.requireStored(store);
       Environment.awaitAction(firstEntryCheck);
       tailFailure = null;
@@ -161,6 +157,14 @@ public final class CommitLog {
       }
       throw e;
     }
+  }
+
+  private CompletableFuture<Void> startFirstEntryCheck() {
+    ObjectStore store = environment.store();
+    return store.isRemote()
+        ? environment.startAction(
+            new LogPosition(position.names(), 0, null), first -> first.requireStored(store))
+        : CompletableFuture.completedFuture(null);
   }
 
   boolean hasLostTail() {
@@ -186,6 +190,16 @@ public final class CommitLog {
   /** Reads entries until a slot is absent, which proves that the result is fresh. */
   public Snapshot readToTail() throws IOException {
     return readUpTo(Long.MAX_VALUE);
+  }
+
+  /**
+   * Like {@link #readToTail}, but throws XX001 if a remote store was emptied or replaced before
+   * this call, because every slot is absent there. The check runs beside the reads.
+   */
+  public void probeTail() throws IOException {
+    CompletableFuture<Void> firstEntryCheck = startFirstEntryCheck();
+    readToTail();
+    Environment.awaitAction(firstEntryCheck);
   }
 
   /** Reads entries until {@code sequence} is applied or a slot is absent. */

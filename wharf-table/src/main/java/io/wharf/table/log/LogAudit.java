@@ -58,7 +58,8 @@ public final class LogAudit {
     environment.runInParallel(
         LongStream.concat(
                 LongStream.rangeClosed(firstSequence, lastFlatSequence),
-                LongStream.rangeClosed(Math.max(firstSequence, lastSkippedSequence + 1), lastSequence))
+                LongStream.rangeClosed(
+                    Math.max(firstSequence, lastSkippedSequence + 1), lastSequence))
             .boxed()
             .toList(),
         audit::checkSlot);

@@ -66,11 +66,11 @@ final class LogContinuity {
   }
 
   private static WharfException createGapError(String name, String laterName) {
- return WharfException.format(
-          SqlState.DATA_CORRUPTED,
-          "object \"%s\" is missing, but the later object \"%s\" exists: put the log entry back, or restore a backup into an empty store",
-          name,
-          laterName);
+    return WharfException.format(
+        SqlState.DATA_CORRUPTED,
+        "object \"%s\" is missing, but the later object \"%s\" exists: put the log entry back, or restore a backup into an empty store",
+        name,
+        laterName);
   }
 
   private static boolean isNumbered(String name) {

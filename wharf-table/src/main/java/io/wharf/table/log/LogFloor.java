@@ -1,12 +1,12 @@
 package io.wharf.table.log;
 
-import java.util.List;
-import java.util.ArrayList;
-import io.wharf.table.Environment;
 import io.wharf.storage.ObjectStore;
+import io.wharf.table.Environment;
 import io.wharf.table.format.Envelope;
 import io.wharf.table.format.StoredMaintenance.FloorRecord;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +33,8 @@ final class LogFloor {
 
   /**
    * Raises the floor to {@code sequence}, and deletes the slots up to it, including those that an
-   * interrupted call has left. The slots before {@code firstStoredSequence} are flat or were never stored.
+   * interrupted call has left. The slots before {@code firstStoredSequence} are flat or were never
+   * stored.
    */
   static void raiseTo(ObjectStore store, SlotNames names, long firstStoredSequence, long sequence)
       throws IOException {
@@ -68,7 +69,9 @@ final class LogFloor {
       return;
     }
     environment.runInParallel(
-        store.isRemote() ? listPrefixesBefore(names, floor + 1) : List.of(names.getWarehousePrefix()),
+        store.isRemote()
+            ? listPrefixesBefore(names, floor + 1)
+            : List.of(names.getWarehousePrefix()),
         prefix -> {
           for (ObjectStore.ObjectInfo object : store.list(prefix)) {
             SlotNames.ParsedName slot = SlotNames.parse(object.name());

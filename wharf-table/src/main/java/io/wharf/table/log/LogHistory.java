@@ -1,18 +1,18 @@
 package io.wharf.table.log;
 
-import java.util.stream.Stream;
-import java.util.function.LongPredicate;
-import java.util.Deque;
-import java.util.ArrayDeque;
 import io.wharf.table.HeapSizes;
 import io.wharf.table.Snapshot;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.CommitRecord;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,7 +118,10 @@ final class LogHistory {
    * @param minSparedSequence the oldest version that can still be read
    */
   List<CommitRecord> listCommits(long minSparedSequence) {
-    return Stream.concat(sparedCommits.stream().filter(commit -> commit.sequence() >= minSparedSequence), getCommits(0, Long.MAX_VALUE).stream()).toList();
+    return Stream.concat(
+            sparedCommits.stream().filter(commit -> commit.sequence() >= minSparedSequence),
+            getCommits(0, Long.MAX_VALUE).stream())
+        .toList();
   }
 
   /** Any other kind of change, such as a reservation or a view, may hold a value of any table. */

@@ -1,7 +1,5 @@
 package io.wharf.table.log;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongPredicate;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.storage.ObjectStore;
@@ -15,6 +13,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * Reads, searches and expires the log's slots. Thread-safe.
  *
  * <p>Invariant: the filled slots are exactly 0 to the tail. An expired one holds a stub, and a
- * checkpoint at or after it exists. Entry 0 never expires. The stubs up to the {@link LogFloor}, and
- * those that precede the first version of a restored warehouse, are not stored.
+ * checkpoint at or after it exists. Entry 0 never expires. The stubs up to the {@link LogFloor},
+ * and those that precede the first version of a restored warehouse, are not stored.
  */
 public final class LogSlots {
   /** The leading digits of a warehouse id, which precede its first hyphen. */

@@ -47,7 +47,10 @@ final class SlotWriter {
     for (int attempt = 0; attempt < attemptCount; attempt++) {
       try {
         // A collision may be with an earlier attempt of this write, so the slot's content decides.
-        byte[] winner = checkAndPut(entry) ? slots.confirmWrite(sequence, entry.bytes()) : slots.readSlot(sequence);
+        byte[] winner =
+            checkAndPut(entry)
+                ? slots.confirmWrite(sequence, entry.bytes())
+                : slots.readSlot(sequence);
         if (winner != null) {
           return winner;
         }

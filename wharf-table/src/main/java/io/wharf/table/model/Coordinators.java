@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param active the sorted addresses of the coordinator list that is in effect
  * @param removed the incarnations that were once listed, and may still run
  */
-public record Coordinators(long version, List<String> active, List<Incarnation> incarnations, List<Incarnation> removed) {
+public record Coordinators(
+    long version, List<String> active, List<Incarnation> incarnations, List<Incarnation> removed) {
   /** The view of a new or restored warehouse, and of one that an earlier release wrote. */
   public static final Coordinators NONE = new Coordinators(0, List.of(), List.of(), List.of());
 
@@ -96,7 +97,8 @@ public record Coordinators(long version, List<String> active, List<Incarnation> 
     if (listWitnesses().stream().allMatch(lost::equals)) {
       throw new IllegalArgumentException("no witness would remain without " + lost);
     }
-    return replaceIncarnations(active, incarnations.stream().filter(Predicate.not(lost::equals)).toList());
+    return replaceIncarnations(
+        active, incarnations.stream().filter(Predicate.not(lost::equals)).toList());
   }
 
   /** Amends a transition: drops the removed incarnations that {@code hasExited} accepts. */
@@ -109,7 +111,9 @@ public record Coordinators(long version, List<String> active, List<Incarnation> 
       List<String> addresses, Incarnation added, Predicate<Incarnation> isKept) {
     List<Incarnation> listed =
         Stream.concat(
-                incarnations.stream().filter(other -> !other.id().equals(added.id())).filter(isKept),
+                incarnations.stream()
+                    .filter(other -> !other.id().equals(added.id()))
+                    .filter(isKept),
                 Stream.of(added))
             .toList();
     return replaceIncarnations(addresses, listed);

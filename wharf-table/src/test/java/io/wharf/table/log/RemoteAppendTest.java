@@ -148,9 +148,10 @@ class RemoteAppendTest {
             return super.putIfAbsent(name, content);
           }
         };
-    CommitLog log = CommitLog.open(
-        Environment.createSystem(hooked, Thread::startVirtualThread),
-        CommitLog.DEFAULT_HISTORY_BYTES);
+    CommitLog log =
+        CommitLog.open(
+            Environment.createSystem(hooked, Thread::startVirtualThread),
+            CommitLog.DEFAULT_HISTORY_BYTES);
     // A leader is listed, so it needs no request for the floor.
     log.setFloorWaitsForNode(_ -> true);
     return log;

@@ -1,11 +1,11 @@
 package io.wharf.tests.guarantees;
 
-import io.wharf.table.backup.Restore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.storage.DirectoryObjectStore;
 import io.wharf.storage.ObjectStore;
 import io.wharf.table.backup.Backup;
+import io.wharf.table.backup.Restore;
 import io.wharf.table.backup.Verifier;
 import io.wharf.table.log.SlotNames;
 import java.io.IOException;
@@ -45,7 +45,8 @@ class FreedSlotsTest {
 
       client = cluster.connect(1);
       assertThat(client.tryExecute("SELECT * FROM t FOR VERSION AS OF 50")).isEqualTo("72000");
-      client.execute("ERASE FROM t WHERE id = 7", "OPTIMIZE t PURGE", "VACUUM t", "VACUUM RETAIN '0 seconds'");
+      client.execute(
+          "ERASE FROM t WHERE id = 7", "OPTIMIZE t PURGE", "VACUUM t", "VACUUM RETAIN '0 seconds'");
       assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("purged");
       assertThat(client.query("SELECT count(*), sum(id) FROM t")).isEqualTo("199 19893");
       assertThat(Verifier.verify(store, true).corruptions()).isEmpty();

@@ -162,12 +162,17 @@ class PurgeTest {
         "CREATE TABLE later (customer bigint) WITH (erase_key = 'customer')",
         "INSERT INTO later VALUES (1), (2), (3)",
         "BEGIN; INSERT INTO other VALUES (3); INSERT INTO t VALUES (1, 1, '', 0); COMMIT");
-    long mixedSequence = client.queryLong("SELECT max(sequence) FROM system.commits WHERE row_count > 0 OR command = 'COMMIT'");
+    long mixedSequence =
+        client.queryLong(
+            "SELECT max(sequence) FROM system.commits WHERE row_count > 0 OR command = 'COMMIT'");
 
     client.execute("ERASE FROM t WHERE customer = " + CUSTOMER, "OPTIMIZE t PURGE", "VACUUM t");
 
     assertThat(client.queryRows(query)).containsExactly("UPDATE 1", "INSERT 0 3");
-    assertThat(client.queryRows("SELECT command FROM system.commits WHERE sequence = " + mixedSequence)).isEmpty();
+    assertThat(
+            client.queryRows(
+                "SELECT command FROM system.commits WHERE sequence = " + mixedSequence))
+        .isEmpty();
 
     client.execute("ERASE FROM later WHERE customer = 1", "OPTIMIZE later PURGE", "VACUUM later");
 

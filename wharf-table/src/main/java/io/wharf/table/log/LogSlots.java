@@ -14,6 +14,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -78,14 +79,15 @@ public final class LogSlots {
 
   /** Reads {@code count} filled slots in parallel. */
   byte[][] readSlots(long first, int count) {
-    byte[][] slots = new byte[count][];
+    AtomicReferenceArray<byte @Nullable []> objects = new AtomicReferenceArray<>(count);
     environment.runInParallel(
         IntStream.range(0, count).boxed().toList(),
-        index -> slots[index] = getSlotObject(first + index));
+        index -> objects.set(index, getSlotObject(first + index)));
+    byte[][] slots = new byte[count][];
     try {
       refreshFloor(Math.max(first, Math.min(first + count - 2, names.lastFlatSequence()) + 1));
       for (int index = 0; index < count; index++) {
-        slots[index] = requireFilled(first + index, resolveSlot(first + index, slots[index]));
+        slots[index] = requireFilled(first + index, resolveSlot(first + index, objects.get(index)));
       }
     } catch (IOException e) {
       throw WharfException.from(e);

@@ -164,7 +164,7 @@ public final class FunctionParser {
               SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + number);
         }
         result
-            .append(text, copiedEnd, token.start())
+            .append(text, /* start= */ copiedEnd, /* end= */ token.start())
             .append(parameters.get(number - 1).quotedName());
         copiedEnd = token.end();
       }

@@ -732,6 +732,7 @@ class PurgeTest {
         if (containsValue(Files.readAllBytes(file))
             || (!file.endsWith("log-position")
                 && !file.endsWith("incarnation.lock")
+                && !file.endsWith(".wharf-node")
                 && cachePrefixes.stream().noneMatch(file.getFileName().toString()::startsWith))) {
           traces.add(file.toString());
         }

@@ -61,4 +61,8 @@ An update verified every object that it kept, after [a truncated one had passed]
 The listing of the log was redundant: opening it already refuses a later slot after a gap.
 
 Copying on the workers would need their credentials for the target, a running cluster, and CPU time beside its queries. Since runs need no lock, `--shard-count` divides the objects among
-any machines by the hash of their names, and a last run completes the backup. It has run only in tests, in one process.
+any machines by the hash of their names, and a last run completes the backup.
+
+On 40,000 adopted files of 4 KB in directory stores, two shards copied 19,955 and 20,045 objects, and the completing run copied none. Three unchanged updates took 15 to 16 CPU-s each, alternating with
+three of 23 to 25 CPU-s under `--verify-all`, which reads what every update used to. The rest is the JVM's start, the listings and the snapshot, which still grow with the number of files.
+Neither large files nor several machines were measured.

@@ -187,3 +187,6 @@ ever been used. The new workloads are in [docs/testing.md](../docs/testing.md#th
 
 At 0156631e, with a store of 20 ms reads and 50 ms writes, 2 coordinators and 4 workers on a busy machine, the checker passed 990 s with 33 faults, 13,802 writes of lists, 1,545 unknown outcomes and 20,080 `mixed` answers.
 That run still had the commutative upsert.
+
+A run of 600 s with 3 coordinators, on the first version of the removal of lost coordinators, **failed** with 32 violations of P7 and no other. In the four periods that were examined, single probes took 5 to 15 s and then succeeded.
+The machine had a load average of 100 to 260 on 32 cores, and the run committed at a fifth of the earlier rate. Starvation is the likely cause, but the record does not prove it.

@@ -1,5 +1,6 @@
 package io.wharf.exec.write;
 
+import io.wharf.exec.morsel.MorselScheduler;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.morsel.MorselScheduler;

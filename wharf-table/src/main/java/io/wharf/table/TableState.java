@@ -124,11 +124,20 @@ public final class TableState {
 
   /** Like {@link #countLiveRows}, for the files that have no bucket of {@code bucketing}. */
   public long countUnbucketedRows(Map<Integer, Domain> domains, Bucketing bucketing) {
+    return files.countLiveRows(listUnbucketedFilters(domains, bucketing));
+  }
+
+  /** Like {@link #prune}, for the files that have no bucket of {@code bucketing}. */
+  public List<FileVersion> listUnbucketedFiles(Map<Integer, Domain> domains, Bucketing bucketing) {
+    return files.prune(listUnbucketedFilters(domains, bucketing));
+  }
+
+  private List<KeyRanges> listUnbucketedFilters(Map<Integer, Domain> domains, Bucketing bucketing) {
     List<KeyRanges> filters = new ArrayList<>(listFilters(domains));
     bucketing
         .valueIndexes()
         .forEach((specId, index) -> filters.add(KeyRanges.excludeSpec(specId, index)));
-    return files.countLiveRows(filters);
+    return filters;
   }
 
   /** Returns null if the file is not live. */

@@ -27,6 +27,11 @@ public record Bucketing(int fieldId, int bucketCount, Map<Integer, Integer> valu
   /** Each bucket needs a shard of its own. */
   public static final int MAX_BUCKET_COUNT = 1 << 14;
 
+  /** Every worker scans a partition's rows without a bucket, so they must not grow with buckets. */
+  private static final int MAX_RESIDUAL_ROW_COUNT = 1 << 16;
+
+  private static final int MIN_FILE_ROW_COUNT = 64;
+
   /**
    * Returns null if the table has no buckets, or if they would leave more than half of {@code
    * workerCount} workers without a file.
@@ -55,8 +60,12 @@ public record Bucketing(int fieldId, int bucketCount, Map<Integer, Integer> valu
 
   /** Returns the fewest rows for which a writer or maintenance starts a file in a bucket. */
   public static long getMinFileRowCount(TableDefinition table) {
+    PartitionField key = table.partitionSpecs().findBucketField();
+    long bucketRowCount =
+        Math.max(MIN_FILE_ROW_COUNT, MAX_RESIDUAL_ROW_COUNT / (key == null ? 1 : key.bucketCount()));
     return Math.min(
-        FastPath.BUCKETED_FILE.getThreshold(), table.getProperty(TableProperty.TARGET_FILE_ROWS));
+        Math.min(FastPath.BUCKETED_FILE.getThreshold(), bucketRowCount),
+        table.getProperty(TableProperty.TARGET_FILE_ROWS));
   }
 
   /** Returns the bucket of {@code key}, which may be NULL. */

@@ -1,5 +1,6 @@
 package io.wharf.worker;
 
+import io.wharf.exec.scan.BucketFilter;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
@@ -280,6 +281,8 @@ final class Attempt implements TaskContext {
       if (!((PlanNode.Scan) leaf).replicated() && statement.priority() != Priority.BACKGROUND) {
         setClaims(scan.getClaims());
       }
+    } else if (source instanceof BucketFilter filter) {
+      scans.add(filter.getScan());
     } else if (source instanceof ExchangeSource input) {
       exchangeInputs.add(input);
     }

@@ -1,5 +1,6 @@
 package io.wharf.worker;
 
+import io.wharf.exec.scan.BucketFilter;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -314,7 +315,7 @@ public final class TaskService implements AutoCloseable {
                 switch (leaf) {
                   case PlanNode.Scan scan ->
                       openScan(
-                          task, scan, requireNonNull(files.get(scan.scanId())), keySets, context);
+                          task, scan, requireNonNull(files.get(scan.getFileListId())), keySets, context);
                   case PlanNode.ExchangeInput input ->
                       new ExchangeSource(
                           task,
@@ -416,14 +417,17 @@ public final class TaskService implements AutoCloseable {
     scheduler.close();
   }
 
-  private TableScan openScan(
+  private BatchSource openScan(
       RunTask task,
       PlanNode.Scan scan,
       List<FileVersion> files,
       Map<Integer, KeySet> keySets,
       Attempt attempt) {
     if (scan.replicated()) {
-      return scanService.openScan(scan, files, Map.of(), keySets, attempt);
+      TableScan rows = scanService.openScan(scan, files, Map.of(), keySets, attempt);
+      return scan.isReplicatedResidual() && !task.tableBuckets().isEmpty()
+          ? new BucketFilter(scan, rows, task.tableBuckets())
+          : rows;
     }
     if (!task.statement().coordinator().equals(rpc.getAddress())) {
       replicator.recordScan(scan.tableId(), files);

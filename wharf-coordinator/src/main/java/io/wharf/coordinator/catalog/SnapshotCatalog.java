@@ -41,6 +41,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One statement's snapshot, as the binder, the optimizer and the scheduler read it. */
 public final class SnapshotCatalog implements Catalog, Statistics {
+  /** A small residual has at most this many times the bucketed rows of one worker. */
+  private static final int MAX_RESIDUAL_SHARE_COUNT = 2;
+
+  private static final int MAX_RESIDUAL_FILE_COUNT = 128;
+
   private static final int MAX_REASSIGNING_ENTRY_COUNT = 100_000;
 
   private final CatalogSources services;
@@ -336,13 +341,21 @@ public final class SnapshotCatalog implements Catalog, Statistics {
   }
 
   @Override
-  public @Nullable Bucketing findBucketing(PlanNode.Scan scan, Map<Integer, Domain> domains) {
+  public @Nullable BucketLayout findBucketLayout(PlanNode.Scan scan, Map<Integer, Domain> domains) {
     TableState table = getTable(scan);
     Bucketing bucketing = services.scheduler().findPlacement(table.getDefinition());
-    return bucketing != null
-            && 2 * table.countUnbucketedRows(domains, bucketing) < table.countLiveRows(domains)
-        ? bucketing
-        : null;
+    if (bucketing == null) {
+      return null;
+    }
+    long residualRowCount = table.countUnbucketedRows(domains, bucketing);
+    long bucketedRowCount = table.countLiveRows(domains) - residualRowCount;
+    if (residualRowCount >= bucketedRowCount) {
+      return null;
+    }
+    return new BucketLayout(
+        bucketing,
+        residualRowCount * getWorkerCount() <= MAX_RESIDUAL_SHARE_COUNT * bucketedRowCount
+            && table.listUnbucketedFiles(domains, bucketing).size() <= MAX_RESIDUAL_FILE_COUNT);
   }
 
   @Override

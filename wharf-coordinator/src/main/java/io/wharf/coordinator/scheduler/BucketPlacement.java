@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
  * Divides a stage that scans tables by their buckets. Bucket b belongs to the holders of shard b.
  *
  * <p>Invariant: a task has whole buckets: all their files of every such scan, and all their rows of
- * every exchange that is no broadcast. That also holds for retries and hedges.
+ * every replicated residual and every exchange that is no broadcast. That also holds for retries and hedges.
  */
 final class BucketPlacement {
   /** Without files, the coordinator processes this many exchanged bytes itself. */
@@ -46,6 +46,9 @@ final class BucketPlacement {
     List<Integer> buckets = new ArrayList<>();
     boolean hasFiles = false;
     Set<Integer> exchangeIds = stage.listDividedInputIds();
+    boolean hasResidualFiles =
+        stage.scans.stream()
+            .anyMatch(scan -> scan.isReplicatedResidual() && !whole.getFiles(scan).isEmpty());
     for (int bucket = 0; bucket < rowCounts.length; bucket++) {
       long byteCount = 0;
       for (int exchangeId : exchangeIds) {
@@ -53,10 +56,10 @@ final class BucketPlacement {
             requireNonNull(stage.exchangeProducers.get(exchangeId))
                 .sumOutputBytes(exchangeId, bucket, bucket + 1);
       }
-      if (rowCounts[bucket] > 0 || byteCount > 0) {
+      if (rowCounts[bucket] > 0 || byteCount > 0 || hasResidualFiles) {
         buckets.add(bucket);
       }
-      hasFiles |= rowCounts[bucket] > 0;
+      hasFiles |= rowCounts[bucket] > 0 || hasResidualFiles;
       exchangedBytes += byteCount;
     }
     return whole.withTableBuckets(
@@ -74,7 +77,7 @@ final class BucketPlacement {
         .forEach(
             (node, buckets) -> {
               Map<Integer, List<FileVersion>> files = new HashMap<>(assignment.files());
-              stage.bucketedScans.forEach(scan -> files.put(scan.scanId(), new ArrayList<>()));
+              stage.bucketedScans.forEach(scan -> files.put(scan.getFileListId(), new ArrayList<>()));
               buckets.forEach(bucket -> partIndexes[bucket] = parts.size());
               parts.add(assignment.withNode(node).withTableBuckets(buckets, files));
             });

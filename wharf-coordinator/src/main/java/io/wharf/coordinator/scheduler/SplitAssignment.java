@@ -85,7 +85,7 @@ record SplitAssignment(
   }
 
   List<FileVersion> getFiles(PlanNode.Scan scan) {
-    return requireNonNull(files.get(scan.scanId()));
+    return requireNonNull(files.get(scan.getFileListId()));
   }
 
   Split getSplit(FileVersion version) {
@@ -136,7 +136,7 @@ record SplitAssignment(
   private SplitAssignment withScan(
       PlanNode.Scan scan, List<FileVersion> scanFiles, Map<Long, RowRange> ranges) {
     Map<Integer, List<FileVersion>> newFiles = new HashMap<>(files);
-    newFiles.put(scan.scanId(), scanFiles);
+    newFiles.put(scan.getFileListId(), scanFiles);
     return new SplitAssignment(
         node, newFiles, ranges, firstBucket, endBucket, fileImport, slice, tableBuckets);
   }

@@ -148,6 +148,7 @@ final class TaskDispatcher implements TaskCommands {
               request.attemptNumber(),
               request.taskIndex(),
               request.files(),
+              request.tableBuckets(),
               inputs,
               request.pushTargets()));
     }
@@ -162,6 +163,7 @@ final class TaskDispatcher implements TaskCommands {
                 ~relayed.attemptNumber(),
                 0,
                 Map.of(),
+                List.of(),
                 noInputs,
                 PushTargets.NONE));
     var _ =

@@ -82,7 +82,7 @@ final class TaskFactory {
   /** Returns the shares of {@code stage}, whose input is complete. It may wait for admission. */
   List<SplitAssignment> divideStage(Stage stage) {
     Map<Integer, List<FileVersion>> files = new HashMap<>();
-    stage.scans.forEach(scan -> files.put(scan.scanId(), listFiles(stage, scan)));
+    stage.scans.forEach(scan -> files.put(scan.getFileListId(), listFiles(stage, scan)));
     ticket.admitStage(files.values().stream().mapToLong(List::size).sum(), cancellation);
     List<SplitAssignment> assignments =
         switch (stage.fragment.distribution()) {
@@ -158,6 +158,7 @@ final class TaskFactory {
         inlineBytes,
         scheduler.getFileLists().encodeFiles(assignment),
         assignment.rowRanges(),
+        assignment.tableBuckets(),
         pages,
         stage.twoLevelExchange == null
             ? PushTargets.NONE

@@ -55,8 +55,8 @@ final class QueryStatistics implements Statistics {
   }
 
   @Override
-  public @Nullable Bucketing findBucketing(PlanNode.Scan scan, Map<Integer, Domain> domains) {
-    return scope.catalog().findBucketing(scan, domains);
+  public @Nullable BucketLayout findBucketLayout(PlanNode.Scan scan, Map<Integer, Domain> domains) {
+    return scope.catalog().findBucketLayout(scan, domains);
   }
 
   @Override

@@ -54,7 +54,7 @@ public record CanonicalStatistics(long largestTableId) implements Statistics {
   }
 
   @Override
-  public @Nullable Bucketing findBucketing(PlanNode.Scan scan, Map<Integer, Domain> domains) {
+  public @Nullable BucketLayout findBucketLayout(PlanNode.Scan scan, Map<Integer, Domain> domains) {
     return null;
   }
 }

@@ -83,7 +83,7 @@ public final class TaskRuntime {
 
   /** Returns the task's share of {@code scan}, which is opened once. */
   public BatchSource openScan(PlanNode.Scan scan) {
-    return scansById.computeIfAbsent(scan.scanId(), _ -> context.openSource(scan));
+    return scansById.computeIfAbsent(scan.getFileListId(), _ -> context.openSource(scan));
   }
 
   /** Returns the task's part of an exchange, which is opened once. */

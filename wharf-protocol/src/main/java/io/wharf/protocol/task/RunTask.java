@@ -1,5 +1,7 @@
 package io.wharf.protocol.task;
 
+import io.wharf.sql.plan.PlanNode;
+import java.util.List;
 import io.wharf.exec.scan.RowRange;
 import io.wharf.rpc.Encoded;
 import io.wharf.rpc.Request;
@@ -13,8 +15,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param bucketCount the buckets of each output exchange that is not a broadcast
  * @param inlineBytes the most output that the reply carries for one exchange
- * @param files by scan id
+ * @param files by {@link PlanNode.Scan#getFileListId}
  * @param rowRanges by file id, for the files of the partitioned scan that it reads only in part
+ * @param tableBuckets its buckets of the fragment's bucketed scans; empty if it has all
  * @param inputs by exchange id
  * @param keySets serialized, by filter id
  * @param keySetObjectNames the key sets that are in the store, by filter id
@@ -30,6 +33,7 @@ public record RunTask(
     int inlineBytes,
     Map<Integer, FileList> files,
     Map<Long, RowRange> rowRanges,
+    List<Integer> tableBuckets,
     Map<Integer, ExchangePages> inputs,
     PushTargets pushTargets,
     Map<Integer, byte[]> keySets,
@@ -54,6 +58,7 @@ public record RunTask(
         inlineBytes,
         member.files(),
         Map.of(),
+        member.tableBuckets(),
         allInputs,
         member.pushTargets(),
         keySets,
@@ -73,6 +78,7 @@ public record RunTask(
         Integer.MAX_VALUE,
         files,
         rowRanges,
+        tableBuckets,
         inputs,
         pushTargets,
         keySets,

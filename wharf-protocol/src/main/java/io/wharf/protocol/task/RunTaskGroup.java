@@ -23,6 +23,7 @@ public record RunTaskGroup(RunTask template, List<RunTaskGroup.Member> members)
       int attemptNumber,
       int taskIndex,
       Map<Integer, FileList> files,
+      List<Integer> tableBuckets,
       Map<Integer, ExchangePages> inputs,
       PushTargets pushTargets) {}
 

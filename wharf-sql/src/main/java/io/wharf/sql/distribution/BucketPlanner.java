@@ -1,5 +1,7 @@
 package io.wharf.sql.distribution;
 
+import io.wharf.statistics.Domain;
+import java.util.Map;
 import static io.wharf.sql.collection.Lists.mapAll;
 
 import io.wharf.schema.Bucketing;
@@ -30,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * Divides a scan by its table's buckets, where an operator would otherwise need an exchange.
  *
  * <p>Invariant: the plan is right for any set of files. Those without a bucket go to a residual
- * scan, whose rows are exchanged, so the layout and the estimates decide only the cost.
+ * scan, whose rows reach the tasks of their buckets, so the layout and the estimates decide only the cost.
  */
 final class BucketPlanner {
   private static final int MIN_GROUP_COUNT = 1000;
@@ -52,7 +54,7 @@ final class BucketPlanner {
   record DistinctCounts(Branch states, Aggregate total) {}
 
   /** A scan that can be divided, and the branch that its fragment would then be. */
-  private record Candidate(Scan scan, ScanBuckets buckets) {
+  private record Candidate(Scan scan, ScanBuckets buckets, boolean replicatesResidual) {
     Branch createBranch(PlanNode leaf) {
       return new Branch(
           leaf,
@@ -147,12 +149,11 @@ final class BucketPlanner {
     FastPath.BUCKETED_SCAN.recordUse();
     Scan scan = candidate.scan();
     ScanBuckets buckets = candidate.buckets();
+    Scan residualScan = scan.withBuckets(new ScanBuckets(buckets.key(), buckets.bucketing(), true));
     PlanNode residual =
+        candidate.replicatesResidual() && FastPath.REPLICATED_RESIDUAL.tryUse() ? residualScan.toReplicated() :
         graph.exchange(
-            List.of(
-                Branch.ofUnpartitioned(
-                    scan.withBuckets(new ScanBuckets(buckets.key(), buckets.bucketing(), true)),
-                    Distribution.SOURCE)),
+            List.of(Branch.ofUnpartitioned(residualScan, Distribution.SOURCE)),
             Exchange.Kind.BUCKET,
             List.of(buckets.key()));
     return replaceScan(
@@ -186,15 +187,24 @@ final class BucketPlanner {
         || !FastPath.BUCKETED_SCAN.isEnabled()) {
       return null;
     }
-    Bucketing bucketing = statistics.findBucketing(scan, DomainExtractor.extract(scan));
+    Map<Integer, Domain> domains = DomainExtractor.extract(scan);
+    Statistics.BucketLayout layout = statistics.findBucketLayout(scan, domains);
+    if (layout == null) {
+      return null;
+    }
+    Bucketing bucketing = layout.bucketing();
+    // A replicated residual starts tasks for all buckets, even for those that keys exclude.
+    boolean replicatesResidual =
+        layout.hasSmallResidual()
+            && !domains.containsKey(bucketing.fieldId())
+            && scan.dynamicFilters().isEmpty();
     for (PlanNode.ScanColumn column : scan.columns()) {
       Variable key = column.variable();
-      if (bucketing != null
-          && column.field().id() == bucketing.fieldId()
+      if (column.field().id() == bucketing.fieldId()
           && column.field().hasFileStatistics()
           && scan.outputs().contains(key)
           && !key.type().hasUnequalEquivalents()) {
-        Candidate candidate = new Candidate(scan, new ScanBuckets(key, bucketing, false));
+        Candidate candidate = new Candidate(scan, new ScanBuckets(key, bucketing, false), replicatesResidual);
         if (replaceScan(root, candidate.createBranch(scan)).isGroupedBy(keys)
             && FastPath.BUCKETED_SCAN.admits(estimateKeyCount(scan, column))) {
           return candidate;

@@ -28,14 +28,15 @@ public sealed interface PlanNode {
   /**
    * One of two scans that together read a table by the buckets of {@code key}. One reads the files
    * that have a bucket, in tasks that get whole buckets. The residual one reads all other files,
-   * and sends their rows to those tasks. Both have the same scan id.
+   * and sends their rows to those tasks. If it is replicated, each of those tasks runs it instead,
+   * and keeps the rows of its own buckets. Both scans have the same scan id.
    */
   record ScanBuckets(Variable key, Bucketing bucketing, boolean isResidual) {}
 
   /**
    * The live rows of a table that satisfy {@code filter}.
    *
-   * @param scanId unique in the statement; tasks receive their files under it
+   * @param scanId unique in the statement
    * @param version which state of the table the scan reads
    * @param columns the columns that {@code outputs}, {@code filter} and {@code dynamicFilters} use
    * @param replicated whether every task of the fragment reads all files, instead of its share
@@ -54,6 +55,21 @@ public sealed interface PlanNode {
       @Nullable ScanBuckets buckets)
       implements PlanNode {
     public static final ScanVersion CURRENT_VERSION = new ScanVersion.Current();
+
+    /** Returns whether every task reads all of its files, and keeps the rows of its buckets. */
+    public boolean isReplicatedResidual() {
+      return replicated && buckets != null;
+    }
+
+    /** Returns the id under which tasks receive its files. It is unique in a fragment. */
+    public int getFileListId() {
+      return isReplicatedResidual() ? ~scanId : scanId;
+    }
+
+    public Scan toReplicated() {
+      return new Scan(
+          scanId, tableId, tableName, version, columns, filter, dynamicFilters, true, outputs, buckets);
+    }
 
     public Scan withOutputs(List<Variable> newOutputs) {
       return new Scan(

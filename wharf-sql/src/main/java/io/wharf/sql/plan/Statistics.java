@@ -13,6 +13,12 @@ public interface Statistics {
   /** Returns the live rows in the files that {@code domains}, keyed by field id, do not prune. */
   long estimateRowCount(PlanNode.Scan scan, Map<Integer, Domain> domains);
 
+  /**
+   * @param hasSmallResidual whether every worker can read all files without a bucket at about the
+   *     cost of its own buckets
+   */
+  record BucketLayout(Bucketing bucketing, boolean hasSmallResidual) {}
+
   /** Returns the bounds and NULL count of a column over the whole table, or null if unknown. */
   @Nullable ColumnStatistics findColumnStatistics(PlanNode.Scan scan, int fieldId);
 
@@ -20,7 +26,7 @@ public interface Statistics {
    * Returns null unless the scanned table is placed by buckets, which most of the rows in {@code
    * domains} are already in.
    */
-  @Nullable Bucketing findBucketing(PlanNode.Scan scan, Map<Integer, Domain> domains);
+  @Nullable BucketLayout findBucketLayout(PlanNode.Scan scan, Map<Integer, Domain> domains);
 
   int getWorkerCount();
 

@@ -46,7 +46,7 @@ record FakeStatistics(
   }
 
   @Override
-  public @Nullable Bucketing findBucketing(Scan scan, Map<Integer, Domain> domains) {
+  public @Nullable BucketLayout findBucketLayout(Scan scan, Map<Integer, Domain> domains) {
     return null;
   }
 

@@ -249,6 +249,53 @@ class BucketLayoutTest extends ExternalFileTestBase {
     assertThat(FastPath.KEY_RANGE_AGGREGATION.getUseCount()).isGreaterThan(rangeUseCount);
   }
 
+  @Test
+  void everyTaskScansSmallResidual() {
+    createBucketedAndPlainTables();
+
+    for (String query : QUERIES) {
+      assertThat(String.join("\n", client.queryRows("EXPLAIN " + query.formatted("t"))))
+          .as(query)
+          .contains("[replicated] [files without a bucket]")
+          .doesNotContain("[bucket by");
+    }
+    assertThat(
+            String.join(
+                "\n", client.queryRows("EXPLAIN " + QUERIES.getFirst().formatted("(SELECT * FROM t WHERE customer > 0) q"))))
+        .contains("[bucket by");
+  }
+
+  @Test
+  void residualRowsReachBucketsWithoutFiles() {
+    createTable(LAYOUT + ", auto_compaction = false");
+    client.execute(
+        "INSERT INTO t SELECT id, 42, 0, 1 FROM generate_series(1, 200000) g(id)",
+        "INSERT INTO t " + selectRows(200_001, 203_000, 1),
+        "CREATE TABLE plain AS TABLE t");
+    long useCount = FastPath.REPLICATED_RESIDUAL.getUseCount();
+
+    FastPath.BUCKETED_SCAN.setThreshold(1);
+    try {
+      for (String query : QUERIES.subList(0, 5)) {
+        assertThat(client.query(query.formatted("t")))
+            .as(query)
+            .isEqualTo(client.query(query.formatted("plain")));
+      }
+    } finally {
+      FastPath.BUCKETED_SCAN.setThreshold(FastPath.BUCKETED_SCAN.getDefaultThreshold());
+    }
+    assertThat(FastPath.REPLICATED_RESIDUAL.getUseCount()).isGreaterThan(useCount);
+  }
+
+  @Test
+  void manyBucketsGetSmallerFiles() {
+    createTable("partitioning = 'bucket(id, 128)', auto_compaction = false");
+
+    client.execute("INSERT INTO t " + selectRows(1, 100_000, 1));
+
+    assertThat(countUnbucketedRows()).isZero();
+  }
+
   /** The residual exceeds a task's reply and the unsorted rows' limit, so it is fetched twice. */
   @Test
   void aggregatesManyRowsWithoutBucket() {

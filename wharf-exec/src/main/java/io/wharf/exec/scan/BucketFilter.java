@@ -1,0 +1,63 @@
+package io.wharf.exec.scan;
+
+import io.wharf.schema.Bucketing;
+import io.wharf.vector.ColumnVector;
+import io.wharf.exec.pipeline.Batches;
+import io.wharf.vector.Batch;
+import io.wharf.vector.Gatherer;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.type.Type;
+import io.wharf.vector.BatchSource;
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+
+/** The rows of a replicated residual scan that belong to one task's buckets. Thread-safe. */
+public final class BucketFilter implements BatchSource {
+  private final TableScan scan;
+  private final Type keyType;
+  private final int keyIndex;
+  private final boolean[] isOwnBucket;
+
+  public BucketFilter(PlanNode.Scan node, TableScan scan, List<Integer> ownBuckets) {
+    PlanNode.ScanBuckets buckets = requireNonNull(node.buckets());
+    this.scan = scan;
+    this.keyType = buckets.key().type();
+    this.keyIndex = node.outputs().indexOf(buckets.key());
+    this.isOwnBucket = new boolean[buckets.bucketing().bucketCount()];
+    ownBuckets.forEach(bucket -> isOwnBucket[bucket] = true);
+  }
+
+  public TableScan getScan() {
+    return scan;
+  }
+
+  @Override
+  public int getMorselCount() {
+    return scan.getMorselCount();
+  }
+
+  @Override
+  public Reader openReader() {
+    Reader reader = scan.openReader();
+    Gatherer[] gatherers = Gatherer.createArray(scan.outputIndexes.length);
+    int[] rows = new int[Batch.MAX_ROWS];
+    return (morselIndex, sink) ->
+        reader.read(
+            morselIndex,
+            batch -> {
+              int count = selectRows(batch, rows);
+              return count == 0 || sink.accept(Batches.selectAscending(gatherers, batch, rows, count));
+            });
+  }
+
+  private int selectRows(Batch batch, int[] rows) {
+    ColumnVector keys = batch.getColumn(keyIndex);
+    int count = 0;
+    for (int row = 0; row < batch.rowCount(); row++) {
+      rows[count] = row;
+      count += isOwnBucket[Bucketing.computeBucket(keyType, keys.getValue(row), isOwnBucket.length)] ? 1 : 0;
+    }
+    return count;
+  }
+}

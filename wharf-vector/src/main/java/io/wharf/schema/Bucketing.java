@@ -28,9 +28,9 @@ public record Bucketing(int fieldId, int bucketCount, Map<Integer, Integer> valu
   public static final int MAX_BUCKET_COUNT = 1 << 14;
 
   /** Every worker scans a partition's rows without a bucket, so they must not grow with buckets. */
-  private static final int MAX_RESIDUAL_ROW_COUNT = 1 << 16;
+  private static final int MAX_RESIDUAL_ROW_COUNT = 1 << 15;
 
-  private static final int MIN_FILE_ROW_COUNT = 64;
+  private static final int MIN_FILE_ROW_COUNT = 32;
 
   /**
    * Returns null if the table has no buckets, or if they would leave more than half of {@code

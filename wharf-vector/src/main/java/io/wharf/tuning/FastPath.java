@@ -135,6 +135,8 @@ public enum FastPath {
   STORE_HEDGE(Kind.OPTIONAL, 10_000),
   /** Caches all columns of a tiny file together, decoded. */
   TINY_FILE(Kind.OPTIONAL, 0),
+  /** Fetches small remote files concurrently, from this many. */
+  OVERLAPPED_SMALL_FILES(Kind.OPTIONAL, 2),
   /** Scans the small files of a partition as one, from this many files. */
   FILE_BUNDLE(Kind.OPTIONAL, 8),
   /** Caches the partial aggregates of a file, from this many rows. */

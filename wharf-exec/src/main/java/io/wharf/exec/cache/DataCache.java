@@ -338,7 +338,7 @@ public final class DataCache implements ManagedCache {
                     .filter(other -> other.equals(field) || cache.find(toKey.apply(other)) == null)
                     .toList();
             List<PackedColumn> packed =
-                bundle.readColumns(missing, file -> openUncached(file, storeBytes));
+                bundle.readColumns(missing, files -> openAllUncached(files, storeBytes));
             for (int i = 1; i < missing.size(); i++) {
               loaded.put(missing.get(i), packed.get(i));
               cache.put(toKey.apply(missing.get(i)), packed.get(i));
@@ -349,6 +349,39 @@ public final class DataCache implements ManagedCache {
       columns.add(column != null ? column : cache.get(toKey.apply(field), loader));
     }
     return columns;
+  }
+
+  private List<RangeReader> openAllUncached(List<DataFile> files, LongAdder storeBytes) {
+    return FastPath.OVERLAPPED_SMALL_FILES.tryUse(files.stream().filter(this::isSmallRemoteFile).count())
+        ? OverlappedReads.readFiles(files, file -> openUncached(file, storeBytes))
+        : files.stream().map(file -> openUncached(file, storeBytes)).toList();
+  }
+
+  private boolean isSmallRemoteFile(DataFile file) {
+    return file.inlineContent() == null
+        && file.byteSize() <= ParquetFooter.SMALL_FILE_BYTES
+        && store.isRemote(file.objectName());
+  }
+
+  /** Caches those of {@code files} that are small and remote, in about one round trip. */
+  public void loadSmallFiles(Stream<DataFile> files, LongAdder storeBytes) {
+    List<DataFile> missing =
+        files
+            .filter(file -> isSmallRemoteFile(file) && !isOpen(file))
+            .toList();
+    if (FastPath.OVERLAPPED_SMALL_FILES.tryUse(missing.size())) {
+      List<Object> _ =
+          OverlappedReads.readFiles(
+              missing,
+              file -> TinyFile.isTiny(file) ? getTinyFile(file, storeBytes) : getFile(file, storeBytes));
+    }
+  }
+
+  private boolean isOpen(DataFile file) {
+    return (TinyFile.isTiny(file)
+            ? cache.peek(new TinyFileKey(file.id()))
+            : cache.peek(new FileKey(file.id(), file.hasTrustedStatistics())))
+        != null;
   }
 
   /** Like {@link #getFile}, but reads a missing footer from {@code input} and does not cache it. */

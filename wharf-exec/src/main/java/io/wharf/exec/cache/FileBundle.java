@@ -196,7 +196,7 @@ public final class FileBundle {
    * Decodes {@code fields} of all rows, with one pass over each file. It does not yield its CPU
    * slot, since queries of a higher priority may be waiting for the same columns.
    */
-  List<PackedColumn> readColumns(List<Field> fields, Function<DataFile, RangeReader> opener) {
+  List<PackedColumn> readColumns(List<Field> fields, Function<List<DataFile>, List<RangeReader>> opener) {
     List<Concatenation> columns =
         fields.stream().map(field -> new Concatenation(field.type(), getRowCount())).toList();
     for (Field field : fields) {
@@ -207,9 +207,14 @@ public final class FileBundle {
     }
     long[] stringBytes = new long[fields.size()];
     ColumnReader reader = new ColumnReader();
-    for (DataFile file : files) {
-
-      RangeReader input = opener.apply(file);
+    List<RangeReader> inputs = List.of();
+    for (int index = 0; index < files.size(); index++) {
+      DataFile file = files.get(index);
+      int groupSize = OverlappedReads.MAX_FILE_COUNT;
+      if (index % groupSize == 0) {
+        inputs = opener.apply(files.subList(index, Math.min(files.size(), index + groupSize)));
+      }
+      RangeReader input = inputs.get(index % groupSize);
       CachedFile layout = CachedFile.read(file, input);
       for (CachedFile.Segment segment : layout.segments()) {
         for (int i = 0; i < fields.size(); i++) {

@@ -1,5 +1,6 @@
 package io.wharf.exec.scan;
 
+import io.wharf.exec.cache.OverlappedReads;
 import io.wharf.exec.cache.CachedFile;
 import io.wharf.exec.cache.FileBundle;
 import io.wharf.exec.cache.FileBundler;
@@ -114,8 +115,13 @@ public final class MorselReader implements BatchSource.Reader {
     }
 
     boolean readFiles() {
-      for (FileVersion version : morsel.files()) {
+      List<FileVersion> files = morsel.files();
+      for (int index = 0; index < files.size(); index++) {
+        FileVersion version = files.get(index);
         scan.context.checkCanceled();
+        if (index % OverlappedReads.MAX_FILE_COUNT == 0 && files.size() > 1) {
+          loadSmallFiles(files.subList(index, Math.min(files.size(), index + OverlappedReads.MAX_FILE_COUNT)));
+        }
         if (thresholds.excludesFile(version.file())) {
           continue;
         }
@@ -142,6 +148,17 @@ public final class MorselReader implements BatchSource.Reader {
         }
       }
       return flushTinyRows() && flushPendingRows();
+    }
+
+    /** Omits bundles, and the files that an index or a threshold may yet exclude. */
+    private void loadSmallFiles(List<FileVersion> files) {
+      if (thresholds.equals(ScanThresholds.NONE)) {
+        scan.cache.loadSmallFiles(
+            files.stream()
+                .map(FileVersion::file)
+                .filter(file -> file.id() > 0 && scan.admitsFile(file) && scan.filter.findIndexProbe(file) == null),
+            scan.storeBytes);
+      }
     }
 
     /** A file that the scan does not list may be gone, and then the others are read one by one. */

@@ -1,0 +1,34 @@
+package io.wharf.exec.cache;
+
+import io.wharf.error.Completions;
+import io.wharf.exec.morsel.MorselScheduler;
+import io.wharf.exec.morsel.StoreThrottle;
+import io.wharf.tuning.RoundTripCounter;
+import io.wharf.storage.file.DataFile;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Overlaps the requests for small remote files, whose latency would otherwise add up.
+ *
+ * <p>Invariant: no read outlives the call, so a purge that waits for a task also waits for them.
+ */
+public final class OverlappedReads {
+  /** The most files of one call. */
+  public static final int MAX_FILE_COUNT = 32;
+
+  private OverlappedReads() {}
+
+  /** Returns the results of {@code reader} in the order of {@code files}, or throws one failure. */
+  static <T> List<T> readFiles(List<DataFile> files, Function<DataFile, T> reader) {
+    RoundTripCounter roundTrips = RoundTripCounter.getCurrent();
+    List<CompletableFuture<T>> reads =
+        files.stream()
+            .map(file -> CompletableFuture.supplyAsync(() -> roundTrips.bindAndCall(() -> reader.apply(file)), StoreThrottle::startThread))
+            .toList();
+    CompletableFuture<Void> all = CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new));
+    var _ = MorselScheduler.callBlocking(() -> Completions.join(all));
+    return reads.stream().map(CompletableFuture::resultNow).toList();
+  }
+}

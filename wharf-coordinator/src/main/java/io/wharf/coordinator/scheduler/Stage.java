@@ -96,6 +96,11 @@ final class Stage {
         scans.stream()
             .filter(scan -> scan.buckets() != null && !scan.buckets().isResidual())
             .toList();
+    if (bucketedScans.isEmpty() && scans.stream().anyMatch(PlanNode.Scan::isReplicatedResidual)) {
+      // No task would have buckets, so each would return all rows of that scan.
+      throw new IllegalArgumentException(
+          "fragment " + fragment.id() + " has a replicated residual, but no scan by bucket");
+    }
     this.partitionedScan =
         fragment.distribution() == Fragment.Distribution.SOURCE
             ? scans.stream().filter(scan -> !scan.replicated()).findFirst().orElse(null)

@@ -1,5 +1,7 @@
 package io.wharf.exec.scan;
 
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.Phaser;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.exec.cache.DataCache;
@@ -209,6 +211,47 @@ final class ScanCachingTest {
     jobs.forEach(Runnable::run);
     assertThat(warming).isCompleted();
     assertThat(readNames).hasSize(files.size());
+  }
+
+  /** Each request is answered only once all have arrived. 20 files form a bundle, and 6 do not. */
+  @ParameterizedTest
+  @ValueSource(ints = {6, 20})
+  void coldScanOverlapsRequestsForSmallFiles(int fileCount) {
+    List<FileVersion> files =
+        IntStream.range(0, fileCount)
+            .mapToObj(
+                index ->
+                    TestWarehouse.commitFile(
+                        warehouse.writeRows(rows.subList(300 * index, 300 * index + 300)).getFirst(),
+                        300L * index,
+                        new RoaringBitmap()))
+            .toList();
+    Phaser requests = new Phaser(fileCount);
+    ObjectStore store =
+        new ForwardingObjectStore(warehouse.store) {
+          @Override
+          public void readRange(String name, long offset, int length, byte[] target)
+              throws IOException {
+            try {
+              requests.awaitAdvanceInterruptibly(requests.arrive(), 1, TimeUnit.MINUTES);
+            } catch (InterruptedException | TimeoutException e) {
+              throw new IOException(e);
+            }
+            super.readRange(name, offset, length, target);
+          }
+        };
+    TableScan scan =
+        new ScanService(new StoreReader(store, true, null, Runnable::run), 1 << 30)
+            .openScan(
+                TestWarehouse.createScan(FIELDS, Expression.TRUE, List.of(), FIELDS),
+                files,
+                Map.of(),
+                Map.of(),
+                warehouse);
+
+    assertThat(TestWarehouse.readRows(scan))
+        .containsExactlyInAnyOrderElementsOf(rows.subList(0, 300 * fileCount));
+    assertThat(requests.getPhase()).isEqualTo(1);
   }
 
   @Test

@@ -30,7 +30,7 @@ public record Bucketing(int fieldId, int bucketCount, Map<Integer, Integer> valu
   /** Every worker scans a partition's rows without a bucket, so they must not grow with buckets. */
   private static final int MAX_RESIDUAL_ROW_COUNT = 1 << 15;
 
-  private static final int MIN_FILE_ROW_COUNT = 32;
+  private static final int MIN_FILE_ROW_COUNT = 128;
 
   /**
    * Returns null if the table has no buckets, or if they would leave more than half of {@code

@@ -62,7 +62,8 @@ public record Bucketing(int fieldId, int bucketCount, Map<Integer, Integer> valu
   public static long getMinFileRowCount(TableDefinition table) {
     PartitionField key = table.partitionSpecs().findBucketField();
     long bucketRowCount =
-        Math.max(MIN_FILE_ROW_COUNT, MAX_RESIDUAL_ROW_COUNT / (key == null ? 1 : key.bucketCount()));
+        Math.max(
+            MIN_FILE_ROW_COUNT, MAX_RESIDUAL_ROW_COUNT / (key == null ? 1 : key.bucketCount()));
     return Math.min(
         Math.min(FastPath.BUCKETED_FILE.getThreshold(), bucketRowCount),
         table.getProperty(TableProperty.TARGET_FILE_ROWS));

@@ -1,6 +1,5 @@
 package io.wharf.worker;
 
-import io.wharf.exec.scan.BucketFilter;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
@@ -8,6 +7,7 @@ import io.wharf.exec.morsel.Priority;
 import io.wharf.exec.pipeline.OperatorProfiler;
 import io.wharf.exec.pipeline.OperatorStatistics;
 import io.wharf.exec.pipeline.TaskContext;
+import io.wharf.exec.scan.BucketFilter;
 import io.wharf.exec.scan.MorselClaims;
 import io.wharf.exec.scan.ScanStatistics;
 import io.wharf.exec.scan.TableScan;

@@ -1,6 +1,5 @@
 package io.wharf.worker;
 
-import io.wharf.exec.scan.BucketFilter;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -17,6 +16,7 @@ import io.wharf.exec.morsel.CpuAccount;
 import io.wharf.exec.morsel.MorselScheduler;
 import io.wharf.exec.morsel.Priority;
 import io.wharf.exec.pipeline.TaskContext;
+import io.wharf.exec.scan.BucketFilter;
 import io.wharf.exec.scan.KeySet;
 import io.wharf.exec.scan.ScanService;
 import io.wharf.exec.scan.TableScan;
@@ -315,7 +315,11 @@ public final class TaskService implements AutoCloseable {
                 switch (leaf) {
                   case PlanNode.Scan scan ->
                       openScan(
-                          task, scan, requireNonNull(files.get(scan.getFileListId())), keySets, context);
+                          task,
+                          scan,
+                          requireNonNull(files.get(scan.getFileListId())),
+                          keySets,
+                          context);
                   case PlanNode.ExchangeInput input ->
                       new ExchangeSource(
                           task,

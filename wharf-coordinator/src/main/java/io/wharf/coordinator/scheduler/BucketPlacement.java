@@ -19,7 +19,8 @@ import java.util.stream.IntStream;
  * Divides a stage that scans tables by their buckets. Bucket b belongs to the holders of shard b.
  *
  * <p>Invariant: a task has whole buckets: all their files of every such scan, and all their rows of
- * every replicated residual and every exchange that is no broadcast. That also holds for retries and hedges.
+ * every replicated residual and every exchange that is no broadcast. That also holds for retries
+ * and hedges.
  */
 final class BucketPlacement {
   /** Without files, the coordinator processes this many exchanged bytes itself. */
@@ -77,7 +78,8 @@ final class BucketPlacement {
         .forEach(
             (node, buckets) -> {
               Map<Integer, List<FileVersion>> files = new HashMap<>(assignment.files());
-              stage.bucketedScans.forEach(scan -> files.put(scan.getFileListId(), new ArrayList<>()));
+              stage.bucketedScans.forEach(
+                  scan -> files.put(scan.getFileListId(), new ArrayList<>()));
               buckets.forEach(bucket -> partIndexes[bucket] = parts.size());
               parts.add(assignment.withNode(node).withTableBuckets(buckets, files));
             });

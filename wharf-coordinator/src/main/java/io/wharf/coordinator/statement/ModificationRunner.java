@@ -203,12 +203,14 @@ public final class ModificationRunner {
   private WrittenRows finishWrite(
       PlannedWrite planned, Execution execution, @Nullable RowCapture capture) {
     ExecutedWrite write = ExecutedWrite.collect(planned, execution, executor, scheduler);
+    // The ledger needs store reads, which must not queue behind the optional ones of the caches.
+    List<Change> ledgerChanges = planLedgerChanges(write);
     Consumer<Cancellation> preparation = caches.prepareCaches(write, capture);
     List<ScanRead> reads = new ArrayList<>(write.reads());
     reads.addAll(checkUniqueKey(write));
     EraseGuards.applyCounts(write);
     preparation.accept(write.scope().cancellation());
-    recordWrite(write, reads);
+    recordWrite(write, reads, ledgerChanges);
     return write.rows();
   }
 
@@ -221,11 +223,18 @@ public final class ModificationRunner {
             write.scope().withChanges(write.listChanges()), write.table(), uniqueCheck);
   }
 
-  private void recordWrite(ExecutedWrite write, List<ScanRead> reads) {
+  private static void recordWrite(
+      ExecutedWrite write, List<ScanRead> reads, List<Change> ledgerChanges) {
     StatementScope scope = write.scope();
     write.kind().recordEffects(scope);
     List<Change> changes = new ArrayList<>(write.listChanges());
-    changes.addAll(write.kind().planLedgerChanges(scope, scheduler));
+    changes.addAll(ledgerChanges);
+    scope.transactions().recordChanges(reads, changes);
+  }
+
+  private List<Change> planLedgerChanges(ExecutedWrite write) {
+    StatementScope scope = write.scope();
+    List<Change> changes = new ArrayList<>(write.kind().planLedgerChanges(scope, scheduler));
     Map<String, FileImport> imports = scope.catalog().getLookups().findFileImports();
     if (imports != null) {
       imports
@@ -235,6 +244,6 @@ public final class ModificationRunner {
                   changes.addAll(
                       CopyModification.planLoadRecord(scope, scheduler, write.table(), files)));
     }
-    scope.transactions().recordChanges(reads, changes);
+    return changes;
   }
 }

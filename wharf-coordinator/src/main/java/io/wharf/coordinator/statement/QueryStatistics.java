@@ -4,7 +4,6 @@ import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.coordinator.scheduler.ResultCursor;
 import io.wharf.error.WharfException;
 import io.wharf.exec.cache.DataCache;
-import io.wharf.schema.Bucketing;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;

@@ -1,6 +1,5 @@
 package io.wharf.coordinator.view;
 
-import io.wharf.schema.Bucketing;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.Statistics;

@@ -352,7 +352,8 @@ public final class DataCache implements ManagedCache {
   }
 
   private List<RangeReader> openAllUncached(List<DataFile> files, LongAdder storeBytes) {
-    return FastPath.OVERLAPPED_SMALL_FILES.tryUse(files.stream().filter(this::isSmallRemoteFile).count())
+    return FastPath.OVERLAPPED_SMALL_FILES.tryUse(
+            files.stream().filter(this::isSmallRemoteFile).count())
         ? OverlappedReads.readFiles(files, file -> openUncached(file, storeBytes))
         : files.stream().map(file -> openUncached(file, storeBytes)).toList();
   }
@@ -366,14 +367,15 @@ public final class DataCache implements ManagedCache {
   /** Caches those of {@code files} that are small and remote, in about one round trip. */
   public void loadSmallFiles(Stream<DataFile> files, LongAdder storeBytes) {
     List<DataFile> missing =
-        files
-            .filter(file -> isSmallRemoteFile(file) && !isOpen(file))
-            .toList();
+        files.filter(file -> isSmallRemoteFile(file) && !isOpen(file)).toList();
     if (FastPath.OVERLAPPED_SMALL_FILES.tryUse(missing.size())) {
       List<Object> _ =
           OverlappedReads.readFiles(
               missing,
-              file -> TinyFile.isTiny(file) ? getTinyFile(file, storeBytes) : getFile(file, storeBytes));
+              file ->
+                  TinyFile.isTiny(file)
+                      ? getTinyFile(file, storeBytes)
+                      : getFile(file, storeBytes));
     }
   }
 

@@ -196,7 +196,8 @@ public final class FileBundle {
    * Decodes {@code fields} of all rows, with one pass over each file. It does not yield its CPU
    * slot, since queries of a higher priority may be waiting for the same columns.
    */
-  List<PackedColumn> readColumns(List<Field> fields, Function<List<DataFile>, List<RangeReader>> opener) {
+  List<PackedColumn> readColumns(
+      List<Field> fields, Function<List<DataFile>, List<RangeReader>> opener) {
     List<Concatenation> columns =
         fields.stream().map(field -> new Concatenation(field.type(), getRowCount())).toList();
     for (Field field : fields) {

@@ -2,8 +2,8 @@ package io.wharf.exec.cache;
 
 import io.wharf.error.Completions;
 import io.wharf.exec.morsel.MorselScheduler;
+import io.wharf.exec.morsel.PurgeFence;
 import io.wharf.exec.morsel.StoreThrottle;
-import io.wharf.tuning.RoundTripCounter;
 import io.wharf.storage.file.DataFile;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -22,12 +22,16 @@ public final class OverlappedReads {
 
   /** Returns the results of {@code reader} in the order of {@code files}, or throws one failure. */
   static <T> List<T> readFiles(List<DataFile> files, Function<DataFile, T> reader) {
-    RoundTripCounter roundTrips = RoundTripCounter.getCurrent();
     List<CompletableFuture<T>> reads =
         files.stream()
-            .map(file -> CompletableFuture.supplyAsync(() -> roundTrips.bindAndCall(() -> reader.apply(file)), StoreThrottle::startThread))
+            .map(
+                file ->
+                    CompletableFuture.supplyAsync(
+                        PurgeFence.bindToCurrentTask(() -> reader.apply(file)),
+                        StoreThrottle::startThread))
             .toList();
-    CompletableFuture<Void> all = CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new));
+    CompletableFuture<Void> all =
+        CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new));
     var _ = MorselScheduler.callBlocking(() -> Completions.join(all));
     return reads.stream().map(CompletableFuture::resultNow).toList();
   }

@@ -23,6 +23,15 @@ public final class PurgeFence {
     ScopedValue.where(TASK_START_NANOS, startNanos).run(action);
   }
 
+  /** Returns {@code action} as a part of the caller's task, for another thread. */
+  public static <T> Supplier<T> bindToCurrentTask(Supplier<T> action) {
+    if (!TASK_START_NANOS.isBound()) {
+      return action;
+    }
+    long startNanos = TASK_START_NANOS.get();
+    return () -> callInTask(startNanos, action);
+  }
+
   /** Call it before the eviction, so that a writer either sees the fence or loses its entry. */
   public void recordPurge() {
     purgeNanos = System.nanoTime();

@@ -1,15 +1,15 @@
 package io.wharf.exec.scan;
 
-import io.wharf.schema.Bucketing;
-import io.wharf.vector.ColumnVector;
-import io.wharf.exec.pipeline.Batches;
-import io.wharf.vector.Batch;
-import io.wharf.vector.Gatherer;
-import io.wharf.sql.plan.PlanNode;
-import io.wharf.type.Type;
-import io.wharf.vector.BatchSource;
 import static java.util.Objects.requireNonNull;
 
+import io.wharf.exec.pipeline.Batches;
+import io.wharf.schema.Bucketing;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.type.Type;
+import io.wharf.vector.Batch;
+import io.wharf.vector.BatchSource;
+import io.wharf.vector.ColumnVector;
+import io.wharf.vector.Gatherer;
 import java.util.List;
 
 /** The rows of a replicated residual scan that belong to one task's buckets. Thread-safe. */
@@ -47,7 +47,8 @@ public final class BucketFilter implements BatchSource {
             morselIndex,
             batch -> {
               int count = selectRows(batch, rows);
-              return count == 0 || sink.accept(Batches.selectAscending(gatherers, batch, rows, count));
+              return count == 0
+                  || sink.accept(Batches.selectAscending(gatherers, batch, rows, count));
             });
   }
 
@@ -56,7 +57,10 @@ public final class BucketFilter implements BatchSource {
     int count = 0;
     for (int row = 0; row < batch.rowCount(); row++) {
       rows[count] = row;
-      count += isOwnBucket[Bucketing.computeBucket(keyType, keys.getValue(row), isOwnBucket.length)] ? 1 : 0;
+      count +=
+          isOwnBucket[Bucketing.computeBucket(keyType, keys.getValue(row), isOwnBucket.length)]
+              ? 1
+              : 0;
     }
     return count;
   }

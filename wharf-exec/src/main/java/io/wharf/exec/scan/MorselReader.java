@@ -1,9 +1,9 @@
 package io.wharf.exec.scan;
 
-import io.wharf.exec.cache.OverlappedReads;
 import io.wharf.exec.cache.CachedFile;
 import io.wharf.exec.cache.FileBundle;
 import io.wharf.exec.cache.FileBundler;
+import io.wharf.exec.cache.OverlappedReads;
 import io.wharf.exec.cache.PackedColumn;
 import io.wharf.exec.cache.PackedIntegers;
 import io.wharf.exec.cache.RowMask;
@@ -120,7 +120,8 @@ public final class MorselReader implements BatchSource.Reader {
         FileVersion version = files.get(index);
         scan.context.checkCanceled();
         if (index % OverlappedReads.MAX_FILE_COUNT == 0 && files.size() > 1) {
-          loadSmallFiles(files.subList(index, Math.min(files.size(), index + OverlappedReads.MAX_FILE_COUNT)));
+          loadSmallFiles(
+              files.subList(index, Math.min(files.size(), index + OverlappedReads.MAX_FILE_COUNT)));
         }
         if (thresholds.excludesFile(version.file())) {
           continue;
@@ -156,7 +157,11 @@ public final class MorselReader implements BatchSource.Reader {
         scan.cache.loadSmallFiles(
             files.stream()
                 .map(FileVersion::file)
-                .filter(file -> file.id() > 0 && scan.admitsFile(file) && scan.filter.findIndexProbe(file) == null),
+                .filter(
+                    file ->
+                        file.id() > 0
+                            && scan.admitsFile(file)
+                            && scan.filter.findIndexProbe(file) == null),
             scan.storeBytes);
       }
     }

@@ -1,6 +1,5 @@
 package io.wharf.exec.write;
 
-import io.wharf.exec.morsel.MorselScheduler;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.morsel.MorselScheduler;

@@ -1,7 +1,5 @@
 package io.wharf.exec.scan;
 
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.Phaser;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.exec.cache.DataCache;
@@ -36,7 +34,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Phaser;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -222,7 +222,9 @@ final class ScanCachingTest {
             .mapToObj(
                 index ->
                     TestWarehouse.commitFile(
-                        warehouse.writeRows(rows.subList(300 * index, 300 * index + 300)).getFirst(),
+                        warehouse
+                            .writeRows(rows.subList(300 * index, 300 * index + 300))
+                            .getFirst(),
                         300L * index,
                         new RoaringBitmap()))
             .toList();

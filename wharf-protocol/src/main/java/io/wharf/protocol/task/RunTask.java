@@ -1,12 +1,12 @@
 package io.wharf.protocol.task;
 
-import io.wharf.sql.plan.PlanNode;
-import java.util.List;
 import io.wharf.exec.scan.RowRange;
 import io.wharf.rpc.Encoded;
 import io.wharf.rpc.Request;
 import io.wharf.sql.plan.Fragment;
+import io.wharf.sql.plan.PlanNode;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,5 @@
 package io.wharf.sql.distribution;
 
-import io.wharf.statistics.Domain;
-import java.util.Map;
 import static io.wharf.sql.collection.Lists.mapAll;
 
 import io.wharf.schema.Bucketing;
@@ -20,11 +18,13 @@ import io.wharf.sql.plan.PlanNode.Step;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.Statistics;
 import io.wharf.sql.plan.Variable;
+import io.wharf.statistics.Domain;
 import io.wharf.tuning.FastPath;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  * Divides a scan by its table's buckets, where an operator would otherwise need an exchange.
  *
  * <p>Invariant: the plan is right for any set of files. Those without a bucket go to a residual
- * scan, whose rows reach the tasks of their buckets, so the layout and the estimates decide only the cost.
+ * scan, whose rows reach the tasks of their buckets, so the layout and the estimates decide only
+ * the cost.
  */
 final class BucketPlanner {
   private static final int MIN_GROUP_COUNT = 1000;
@@ -151,11 +152,12 @@ final class BucketPlanner {
     ScanBuckets buckets = candidate.buckets();
     Scan residualScan = scan.withBuckets(new ScanBuckets(buckets.key(), buckets.bucketing(), true));
     PlanNode residual =
-        candidate.replicatesResidual() && FastPath.REPLICATED_RESIDUAL.tryUse() ? residualScan.toReplicated() :
-        graph.exchange(
-            List.of(Branch.ofUnpartitioned(residualScan, Distribution.SOURCE)),
-            Exchange.Kind.BUCKET,
-            List.of(buckets.key()));
+        candidate.replicatesResidual() && FastPath.REPLICATED_RESIDUAL.tryUse()
+            ? residualScan.toReplicated()
+            : graph.exchange(
+                List.of(Branch.ofUnpartitioned(residualScan, Distribution.SOURCE)),
+                Exchange.Kind.BUCKET,
+                List.of(buckets.key()));
     return replaceScan(
         input.root(),
         candidate.createBranch(
@@ -204,7 +206,8 @@ final class BucketPlanner {
           && column.field().hasFileStatistics()
           && scan.outputs().contains(key)
           && !key.type().hasUnequalEquivalents()) {
-        Candidate candidate = new Candidate(scan, new ScanBuckets(key, bucketing, false), replicatesResidual);
+        Candidate candidate =
+            new Candidate(scan, new ScanBuckets(key, bucketing, false), replicatesResidual);
         if (replaceScan(root, candidate.createBranch(scan)).isGroupedBy(keys)
             && FastPath.BUCKETED_SCAN.admits(estimateKeyCount(scan, column))) {
           return candidate;

@@ -68,7 +68,16 @@ public sealed interface PlanNode {
 
     public Scan toReplicated() {
       return new Scan(
-          scanId, tableId, tableName, version, columns, filter, dynamicFilters, true, outputs, buckets);
+          scanId,
+          tableId,
+          tableName,
+          version,
+          columns,
+          filter,
+          dynamicFilters,
+          true,
+          outputs,
+          buckets);
     }
 
     public Scan withOutputs(List<Variable> newOutputs) {

@@ -14,6 +14,8 @@ public interface Statistics {
   long estimateRowCount(PlanNode.Scan scan, Map<Integer, Domain> domains);
 
   /**
+   * The buckets of a scanned table.
+   *
    * @param hasSmallResidual whether every worker can read all files without a bucket at about the
    *     cost of its own buckets
    */

@@ -2,7 +2,6 @@ package io.wharf.sql.distribution;
 
 import static java.util.Objects.requireNonNull;
 
-import io.wharf.schema.Bucketing;
 import io.wharf.sql.plan.PlanNode.Scan;
 import io.wharf.sql.plan.Statistics;
 import io.wharf.statistics.ColumnStatistics;

@@ -261,7 +261,10 @@ class BucketLayoutTest extends ExternalFileTestBase {
     }
     assertThat(
             String.join(
-                "\n", client.queryRows("EXPLAIN " + QUERIES.getFirst().formatted("(SELECT * FROM t WHERE customer > 0) q"))))
+                "\n",
+                client.queryRows(
+                    "EXPLAIN "
+                        + QUERIES.getFirst().formatted("(SELECT * FROM t WHERE customer > 0) q"))))
         .contains("[bucket by");
   }
 

@@ -245,6 +245,9 @@ class RowSecurityTest extends InProcessClusterTest {
     analyst.execute("CREATE TEMP TABLE allowed AS SELECT 1 AS id");
 
     assertThat(analyst.query("SELECT id FROM t")).isEqualTo("4");
+
+    first.execute("DROP TABLE allowed");
+    assertThat(analyst.tryExecute("SELECT id FROM t")).isEqualTo("42P01");
   }
 
   @Test

@@ -42,6 +42,7 @@ final class ScriptGenerator {
         register(2, AUTOCOMMIT, new Reversal()),
         register(3, AUTOCOMMIT, new FileLoad()),
         register(2, AUTOCOMMIT, new FileRoundTrip()),
+        register(2, AUTOCOMMIT, new AnalystQuery()),
         register(3, AUTOCOMMIT, new TransactionBlock()),
         register(3, AUTOCOMMIT, new ConcurrentTransactions()),
         register(2, AUTOCOMMIT, new KeyedTransaction()),

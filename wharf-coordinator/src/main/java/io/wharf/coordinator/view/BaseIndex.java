@@ -1,4 +1,9 @@
 package io.wharf.coordinator.view;
+import org.jspecify.annotations.Nullable;
+import java.util.function.BinaryOperator;
+import java.util.Comparator;
+import io.wharf.tuning.FastPath;
+
 
 import io.wharf.exec.pipeline.Batches;
 import io.wharf.exec.result.GroupStates;
@@ -13,16 +18,23 @@ import java.util.stream.IntStream;
 
 /**
  * Finds the groups of a base that have one value in a key, so that a dashboard's filter need not
- * test the others. A key is indexed at its first use. Thread-safe.
+ * test the others. A key is indexed at its first use. It also caches those groups in the newest
+ * snapshot that a query has read, so that the next query need not add the same deltas. Thread-safe.
+ *
+ * <p>Invariant: it belongs to one partition of one view. It retains no constant of a query that the base lacks.
  */
 final class BaseIndex {
-  /** Testing fewer groups takes no longer than a lookup. */
-  private static final int MIN_GROUP_COUNT = 128;
-
   /** An index of more values would take as much heap as their groups. */
   private static final int MIN_GROUPS_PER_VALUE = 8;
 
-  final GroupStates states;
+  /** The groups that satisfy a filter from the snapshot {@code sequence} until the next change. */
+record Selection(long sequence, GroupStates states) {}
+
+private static final int[] NO_ROWS = {};
+
+final GroupStates states;
+
+private final Map<KeyFilter, Selection> selections = new ConcurrentHashMap<>(2);
 
   /** For each batch, its rows by value. The list is empty if the key has too many values. */
   private final Map<Integer, List<Map<Value, int[]>>> rowsByKeyIndex = new ConcurrentHashMap<>(2);
@@ -31,28 +43,48 @@ final class BaseIndex {
     this.states = states;
   }
 
-  /** Returns the groups whose key {@code keyIndex} is {@code value}, and possibly others. */
-  GroupStates selectGroups(int keyIndex, Value value) {
-    List<Map<Value, int[]>> indexes =
-        states.groupCount() < MIN_GROUP_COUNT
-            ? List.of()
-            : rowsByKeyIndex.computeIfAbsent(keyIndex, this::indexKey);
-    if (indexes.isEmpty()) {
-      return states;
-    }
-    List<Batch> batches = new ArrayList<>(indexes.size());
-    int groupCount = 0;
-    for (int index = 0; index < indexes.size(); index++) {
-      int[] rows = indexes.get(index).get(value);
-      if (rows != null) {
-        batches.add(Batches.gather(states.batches().get(index), rows, 0, rows.length));
-        groupCount += rows.length;
-      }
-    }
-    return new GroupStates(batches, groupCount, /* rowCount= */ 0, /* retainedBytes= */ 0);
+  /** Returns the index of a later base, with the keys that queries have used in this one. */
+  BaseIndex createSuccessor(GroupStates base) {
+    BaseIndex successor = new BaseIndex(base);
+    rowsByKeyIndex.keySet().forEach(successor::getIndexes);
+    return successor;
   }
 
-  private List<Map<Value, int[]>> indexKey(int keyIndex) {
+  /** Returns {@code filter} if its key is worth an index, and otherwise the filter of all groups. */
+  KeyFilter relaxFilter(KeyFilter filter) {
+    return FastPath.VIEW_KEY_INDEX.recordUseIf(!filter.equals(KeyFilter.ALL) && !getIndexes(filter.keyIndex()).isEmpty()) ? filter : KeyFilter.ALL;
+  }
+
+  /** {@code filter} is a result of {@link #relaxFilter}. */
+  GroupStates selectGroups(KeyFilter filter) {
+    return filter.equals(KeyFilter.ALL)
+        ? states
+        : KeyFilter.gatherGroups(states, index -> getIndexes(filter.keyIndex()).get(index).getOrDefault(filter.value(), NO_ROWS));
+  }
+
+  @Nullable Selection findSelection(KeyFilter filter) {
+    return selections.get(filter);
+  }
+
+  void offerSelection(KeyFilter filter, Selection selection) {
+    if (filter.equals(KeyFilter.ALL) || getIndexes(filter.keyIndex()).stream().anyMatch(rows -> rows.containsKey(filter.value()))) {
+      selections.merge(filter, selection, BinaryOperator.maxBy(Comparator.comparingLong(Selection::sequence)));
+    }
+  }
+
+  long getSelectionBytes() {
+    return selections.values().stream().mapToLong(selection -> selection.states.retainedBytes()).sum();
+  }
+
+  void clearSelections() {
+    selections.clear();
+  }
+
+  private List<Map<Value, int[]>> getIndexes(int keyIndex) {
+    return !FastPath.VIEW_KEY_INDEX.admits(states.groupCount()) ? List.of() : rowsByKeyIndex.computeIfAbsent(keyIndex, this::indexKey);
+  }
+
+private List<Map<Value, int[]>> indexKey(int keyIndex) {
     List<Map<Value, int[]>> indexes = new ArrayList<>();
     int valueCount = 0;
     for (Batch batch : states.batches()) {
@@ -67,6 +99,6 @@ final class BaseIndex {
       builders.forEach((value, rows) -> rowsByValue.put(value, rows.build().toArray()));
       indexes.add(rowsByValue);
     }
-    return valueCount * MIN_GROUPS_PER_VALUE > states.groupCount() ? List.of() : indexes;
+    return valueCount * FastPath.VIEW_KEY_INDEX.scaleLimit(MIN_GROUPS_PER_VALUE) > states.groupCount() ? List.of() : indexes;
   }
 }

@@ -44,6 +44,10 @@ public final class MaterializedViews implements ManagedCache, AutoCloseable {
   private static final int SEGMENT_HEAP_RATIO = 8;
 
   private static final int DELTA_HEAP_RATIO = 16;
+
+/** Cached selections may take a further one in this many bytes of the segments' limit. */
+private static final int SELECTION_RATIO = 4;
+
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(500);
   private static final Duration FILLING_INTERVAL = Duration.ofMillis(250);
   private static final Duration STORAGE_INTERVAL = Duration.ofSeconds(5);
@@ -409,12 +413,19 @@ public final class MaterializedViews implements ManagedCache, AutoCloseable {
       view.segments.forEach((partition, segment) -> foldIfDue(view, partition, segment));
     }
     foldableSequence = sequence;
-    builder.evictExcessSegments();
+    builder.evictExcessSegments(); limitSelections();
     deltas.removeDeltas(view -> view.isClosed);
     registry.removeIdleTables(IDLE_TIMEOUT.toNanos());
   }
 
-  private void foldIfDue(View view, List<Value> partition, Segment segment) {
+  private void limitSelections() {
+ List<BaseIndex> indexes = registry.listViews().stream().flatMap(view -> view.listIndexes().stream()).toList();
+ if (indexes.stream().mapToLong(BaseIndex::getSelectionBytes).sum() > maxBytes / SELECTION_RATIO) {
+  indexes.forEach(BaseIndex::clearSelections);
+ }
+}
+
+private void foldIfDue(View view, List<Value> partition, Segment segment) {
     if (segment.findBase() == null || segment.changes().isEmpty()) {
       return;
     }

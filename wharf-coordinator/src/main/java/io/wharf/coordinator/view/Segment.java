@@ -1,4 +1,7 @@
 package io.wharf.coordinator.view;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.tuning.FastPath;
+
 
 import static java.util.Objects.requireNonNull;
 
@@ -21,7 +24,10 @@ import org.jspecify.annotations.Nullable;
  * @param index of the states at {@code sequence}; null while they are being computed
  */
 record Segment(long sequence, @Nullable BaseIndex index, List<Change> changes) {
-  static Segment of(long sequence, GroupStates base, List<Change> changes) {
+  /** Adding a delta to a selection copies it, so a larger one would delay its query. */
+private static final int MAX_CACHED_GROUP_COUNT = 256;
+
+static Segment of(long sequence, GroupStates base, List<Change> changes) {
     return new Segment(sequence, new BaseIndex(base), changes);
   }
 
@@ -44,20 +50,53 @@ record Segment(long sequence, @Nullable BaseIndex index, List<Change> changes) {
     return index != null && sequence <= snapshotSequence;
   }
 
-  /**
-   * Returns what {@code selector} takes from the base, and the deltas up to {@code endSequence}, or
-   * null if one is missing.
-   */
-  @Nullable List<StateDelta> listParts(
-      long endSequence, Function<BaseIndex, GroupStates> selector, Consumer<Change> waiter) {
+  /** Returns the base and the deltas up to {@code endSequence}, or null if one is missing. */
+  @Nullable List<StateDelta> listParts(long endSequence, Consumer<Change> waiter) {
     List<StateDelta> deltas = index == null ? null : listDeltas(sequence, endSequence, waiter);
-    return deltas == null
-        ? null
-        : Lists.concatenate(
-            List.of(StateDelta.ofBase(selector.apply(requireNonNull(index)))), deltas);
+    return deltas == null ? null : Lists.concatenate(List.of(StateDelta.ofBase(requireNonNull(index).states)), deltas);
   }
 
   /**
+   * Like {@link #listParts}, but it may omit the groups that {@code keyFilter} rejects, and returns the
+   * sum of the parts if that is small. Requires {@link #covers}.
+   *
+   * @param node describes the states
+   */
+  @Nullable List<StateDelta> selectParts(PlanNode.Aggregate node, KeyFilter keyFilter, long endSequence, Consumer<Change> waiter) {
+    BaseIndex base = requireNonNull(index);
+    KeyFilter filter = base.relaxFilter(keyFilter);
+    BaseIndex.Selection known = base.findSelection(filter);
+    boolean isCached = FastPath.VIEW_SELECTION_CACHE.recordUseIf(known != null && known.sequence() <= endSequence);
+    BaseIndex.Selection start = known != null && isCached ? known : new BaseIndex.Selection(sequence, base.selectGroups(filter));
+    List<StateDelta> deltas = listDeltas(start.sequence(), endSequence, waiter);
+    if (deltas == null) {
+      return null;
+    }
+    List<StateDelta> parts = new ArrayList<>(List.of(StateDelta.ofBase(start.states())));
+    for (StateDelta delta : deltas) {
+      StateDelta selected = new StateDelta(filter.selectGroups(delta.removed()), filter.selectGroups(delta.added()));
+      if (selected.getGroupCount() > 0) {
+        parts.add(selected);
+      }
+    }
+    if ((deltas.isEmpty() && (isCached || filter.equals(KeyFilter.ALL)))
+        || start.states().groupCount() > MAX_CACHED_GROUP_COUNT
+        || !FastPath.VIEW_SELECTION_CACHE.isEnabled()) {
+      return parts;
+    }
+    GroupStates sum =
+        parts.size() > 1
+            ? StateDelta.sum(node, parts)
+            : isCached || filter.equals(KeyFilter.ALL) ? start.states() : GroupStates.collect(sink -> start.states().batches().forEach(sink::accept));
+    if (sum == null) {
+      return parts;
+    }
+    long lastSequence = changes.stream().mapToLong(Change::sequence).filter(change -> change <= endSequence).reduce(sequence, Math::max);
+    base.offerSelection(filter, new BaseIndex.Selection(lastSequence, sum));
+    return List.of(StateDelta.ofBase(sum));
+  }
+
+/**
    * Returns the deltas from one snapshot to another, or null if one is missing.
    *
    * @param waiter may wait for a delta that is being computed

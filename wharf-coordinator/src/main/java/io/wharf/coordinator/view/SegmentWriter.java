@@ -39,8 +39,7 @@ final class SegmentWriter {
       SegmentStore.Chain chain,
       int objectCount,
       long sequence,
-      int epoch,
-      Set<List<Value>> partitions,
+      int epoch, long purgeSequence, Set<List<Value>> partitions,
       long baseNanos) {}
 
   private final ViewRuntime runtime;
@@ -106,7 +105,9 @@ final class SegmentWriter {
             && last.epoch == epoch
             && !last.chain.isObsolete(snapshot)
             && last.chain.origin() == SegmentStore.Origin.of(view)
-            && last.objectCount < MAX_CHAIN_LENGTH
+            // A purge deletes every chain with constants, even if its view survives.
+&& !(last.chain.origin() == SegmentStore.Origin.LITERAL && last.purgeSequence != registry.getPurgeSequence())
+&& last.objectCount < MAX_CHAIN_LENGTH
             && (last.objectCount == 1 || nowNanos - last.baseNanos < MAX_DELTA_AGE.toNanos());
     Progress start =
         last != null && continuesChain
@@ -120,8 +121,7 @@ final class SegmentWriter {
                     SegmentStore.Origin.of(view)),
                 0,
                 snapshot.getSequence(),
-                epoch,
-                Set.of(),
+                epoch, registry.getPurgeSequence(), Set.of(),
                 nowNanos);
     try {
       Progress next = writeObject(view, start, snapshot);
@@ -199,8 +199,7 @@ final class SegmentWriter {
         last.chain,
         last.objectCount + (isChanged ? 1 : 0),
         sequence,
-        last.epoch,
-        storedPartitions,
+        last.epoch, last.purgeSequence, storedPartitions,
         last.baseNanos);
   }
 

@@ -1,4 +1,9 @@
 package io.wharf.coordinator.view;
+import java.util.ArrayList;
+import io.wharf.sql.plan.Variable;
+import io.wharf.sql.plan.ComparisonOperator;
+import static java.util.Objects.requireNonNull;
+
 
 import io.wharf.exec.aggregate.GroupedAggregator;
 import io.wharf.exec.result.GroupStates;
@@ -88,18 +93,39 @@ final class View {
 
   /** Returns whether the definition has constants of a query, which may be erased values. */
   boolean hasQueryLiterals() {
-    return !isDeclared()
-        && shape.listExpressions().stream()
-            .anyMatch(
-                expression ->
-                    Expressions.containsMatch(
-                        expression,
-                        node ->
-                            node instanceof Expression.Constant constant
-                                && constant.type().kind() != TypeKind.BOOLEAN));
+    return !isDeclared() && shape.listExpressions().stream().anyMatch(View::hasLiteral);
   }
 
-  String getName() {
+  /**
+   * Returns whether rows of the bases have every constant of the definition in a column. Once the
+   * bases have no erased row, those constants are no erased values.
+   */
+  boolean hasOnlyLiveLiterals() {
+    List<Expression> expressions = new ArrayList<>(shape.listExpressions());
+    // The same comparison may also be a key or an argument, and then has the same constant.
+    expressions.removeAll(
+        shape.conjuncts().stream()
+            .filter(conjunct -> conjunct instanceof Expression.Comparison(var operator, Variable _, Expression.Constant _) && operator == ComparisonOperator.EQUAL)
+            .toList());
+    return expressions.stream().noneMatch(View::hasLiteral) && summarizeBases(GroupStates::rowCount).getSum() > 0;
+  }
+
+  /** Truth values do not count, nor do 0 and 1 as the results of a CASE, which stand for them. */
+  private static boolean hasLiteral(Expression expression) {
+    if (expression instanceof Expression.Constant constant) {
+      return constant.type().kind() != TypeKind.BOOLEAN && !constant.value().isNull();
+    }
+    if (expression instanceof Expression.Case choice) {
+      return choice.branches().stream().anyMatch(branch -> hasLiteral(branch.condition()) || hasLiteralResult(branch.result())) || hasLiteralResult(choice.otherwise());
+    }
+    return Expressions.getChildren(expression).stream().anyMatch(View::hasLiteral);
+  }
+
+  private static boolean hasLiteralResult(Expression result) {
+    return !(result instanceof Expression.Constant constant && List.of(Value.of(0L), Value.of(1L)).contains(constant.value())) && hasLiteral(result);
+  }
+
+String getName() {
     List<String> declared = names;
     return declared.isEmpty() ? "automatic_" + digest.substring(0, 8) : declared.getFirst();
   }
@@ -136,32 +162,31 @@ final class View {
         .summaryStatistics();
   }
 
-  long getRetainedBytes() {
+  List<BaseIndex> listIndexes() {
+return segments.values().stream().map(Segment::index).filter(Objects::nonNull).toList();
+}
+
+long getRetainedBytes() {
     return segments.values().stream().mapToLong(Segment::getRetainedBytes).sum();
   }
 
   /** Returns the states of a partition in the snapshot {@code sequence}, or null. */
   @Nullable GroupStates findStates(
       Segment segment, long sequence, Consumer<Segment.Change> waiter) {
-    List<StateDelta> parts = segment.listParts(sequence, index -> index.states, waiter);
+    List<StateDelta> parts = segment.listParts(sequence, waiter);
     return parts == null ? null : StateDelta.sum(states, parts);
   }
 
   /** Moves the base of {@code segment} to {@code sequence}, or removes the segment if it cannot. */
   @SuppressWarnings("ReferenceEquality") // Another instance is another computation.
   void foldChanges(List<Value> partition, Segment segment, long sequence) {
-    GroupStates base = findStates(segment, sequence, _ -> {});
-    segments.computeIfPresent(
+    GroupStates base = findStates(segment, sequence, _ -> {}); BaseIndex index = base == null ? null : requireNonNull(segment.index()).createSuccessor(base); segments.computeIfPresent(
         partition,
         (_, current) -> {
           if (current.index() != segment.index() || current.sequence() != segment.sequence()) {
             return current;
           }
-          return base == null
-              ? null
-              : Segment.of(
-                  sequence,
-                  base,
+          return index == null ? null : new Segment(sequence, index,
                   current.changes().stream()
                       .filter(change -> change.sequence() > sequence)
                       .toList());

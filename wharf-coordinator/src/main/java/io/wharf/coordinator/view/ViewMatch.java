@@ -130,8 +130,8 @@ record ViewMatch(
         .toList();
   }
 
-  /** Returns what takes from a base at least the groups that satisfy the conjuncts. */
-  Function<BaseIndex, GroupStates> createBaseSelector() {
+  /** Returns a filter that accepts at least the groups that satisfy the conjuncts. */
+KeyFilter createKeyFilter() {
     for (Expression conjunct : conjuncts) {
       if (conjunct
               instanceof
@@ -139,11 +139,10 @@ record ViewMatch(
           && operator == ComparisonOperator.EQUAL
           && view.states.keys().contains(key)
           && (constant.value() instanceof Value.LongValue || key.type().isString())) {
-        int keyIndex = view.states.keys().indexOf(key);
-        return index -> index.selectGroups(keyIndex, constant.value());
+        return new KeyFilter(view.states.keys().indexOf(key), constant.value());
       }
     }
-    return index -> index.states;
+    return KeyFilter.ALL;
   }
 
   private static @Nullable ViewMatch refuse(String reason, Consumer<String> mismatchListener) {

@@ -67,7 +67,7 @@ final class ViewReader {
   private final List<Batch> output = new ArrayList<>();
   private String mismatch = "it has a filter that the query lacks";
   private int coveredCount;
-  private int deltaCount;
+  
   private long groupCount;
   private long rowCount;
 
@@ -129,6 +129,10 @@ final class ViewReader {
 
   /** Requires {@link #readOutput}. */
   String describeRun() {
+long deltaCount = matchedSegments.stream().flatMap(part -> part.segments.entrySet().stream())
+ .filter(segment -> servedPartitions.contains(segment.getKey()))
+ .flatMap(segment -> segment.getValue().changes().stream())
+ .filter(change -> change.sequence() <= statement.snapshot().getSequence()).count();
     return "materialized view %s: %d partitions with %d deltas, scanned: %d"
         .formatted(view.getName(), servedPartitions.size(), deltaCount, countScannedPartitions());
   }
@@ -185,53 +189,56 @@ final class ViewReader {
 
   private void readSegments(
       ViewMatch match, Map<List<Value>, Segment> segments, Consumer<Segment.Change> waiter) {
+    List<GroupStates> viewGroups = new ArrayList<>();
     Map<List<Value>, List<StateDelta>> partsByPartition = new HashMap<>();
-    Function<BaseIndex, GroupStates> baseSelector = match.createBaseSelector();
+    KeyFilter keyFilter = match.createKeyFilter();
     segments.forEach(
         (partition, segment) -> {
-          List<StateDelta> parts =
-              segment.listParts(statement.snapshot().getSequence(), baseSelector, waiter);
-          if (parts != null) {
+          List<StateDelta> parts = segment.selectParts(view.states, keyFilter, statement.snapshot().getSequence(), waiter);
+          if (parts != null && parts.stream().allMatch(part -> part.removed().groupCount() == 0)) {
+            parts.forEach(part -> viewGroups.add(part.added()));
+            servedPartitions.add(partition);
+          } else if (parts != null) {
             partsByPartition.put(partition, parts);
-            deltaCount += parts.size() - 1;
           }
         });
-    List<Expression> keys =
+List<Expression> keys =
         match.joins().isEmpty() ? match.keys() : List.copyOf(listJoinInputs(match));
     PlanNode.Aggregate partial = ShapePlanner.describeStates(keys, aggregation.shape().calls());
     PlanNode.Aggregate extended = GroupStates.extendAggregate(partial);
     GroupSelector selector =
         new GroupSelector(match, keys, extended.outputs(), statement.evaluation());
-    // Merging converts the states to the form that the fragment outputs.
-    GroupedAggregator converted = new GroupedAggregator(partial);
-    GroupStates total =
-        StateDelta.sum(
-            extended, partsByPartition.values().stream().flatMap(List::stream).toList(), selector);
-    if (total != null) {
-      total.batches().forEach(converted::addStates);
-      servedPartitions.addAll(partsByPartition.keySet());
-    } else {
-      partsByPartition.forEach(
-          (partition, parts) -> {
-            GroupStates states = StateDelta.sum(extended, parts, selector);
-            if (states != null) {
-              states.batches().forEach(converted::addStates);
-              servedPartitions.add(partition);
-            }
-          });
-    }
-    converted.prepareOutput();
+    List<Batch> groups = new GroupMerger(partial, selector).mergeGroups(viewGroups, subtractRemovals(partsByPartition, extended, selector));
     if (match.joins().isEmpty()) {
-      converted.openStates().emitAll(batch -> output.add(Batches.copy(batch)));
+      output.addAll(groups);
     } else {
-      joinStates(
-          match,
-          partial,
-          new MorselSource(1, () -> (_, sink) -> converted.openStates().emitAll(sink)));
+      joinStates(match, partial, new MorselSource(1, () -> (_, sink) -> groups.stream().allMatch(sink::accept)));
     }
   }
 
-  /** Returns the keys of the view that the further joins, or the expressions above them, read. */
+  /** Returns the sums in the query's groups, of those partitions for which they are exact. */
+  private List<GroupStates> subtractRemovals(Map<List<Value>, List<StateDelta>> partsByPartition, PlanNode.Aggregate extended, GroupSelector selector) {
+    if (partsByPartition.isEmpty()) {
+      return List.of();
+    }
+    GroupStates total = StateDelta.sum(extended, partsByPartition.values().stream().flatMap(List::stream).toList(), selector);
+    if (total != null) {
+      servedPartitions.addAll(partsByPartition.keySet());
+      return List.of(total);
+    }
+    List<GroupStates> sums = new ArrayList<>();
+    partsByPartition.forEach(
+        (partition, parts) -> {
+          GroupStates states = StateDelta.sum(extended, parts, selector);
+          if (states != null) {
+            sums.add(states);
+            servedPartitions.add(partition);
+          }
+        });
+    return sums;
+  }
+
+/** Returns the keys of the view that the further joins, or the expressions above them, read. */
   private List<Variable> listJoinInputs(ViewMatch match) {
     List<Expression> conjuncts = new ArrayList<>(match.conjuncts());
     conjuncts.removeAll(match.listKeyConjuncts());

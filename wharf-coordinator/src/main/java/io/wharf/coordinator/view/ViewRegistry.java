@@ -101,7 +101,9 @@ final class ViewRegistry {
     return action.apply(getSnapshot());
   }
 
-  boolean precedesPurge(long sequence) {
+  long getPurgeSequence() { return purgeSequence; }
+
+boolean precedesPurge(long sequence) {
     return sequence < purgeSequence;
   }
 
@@ -255,9 +257,7 @@ final class ViewRegistry {
           .allMatch(table -> purge.isUnaffectedTable().test(table.id()))) {
         continue;
       }
-      if (view.hasQueryLiterals()) {
-        removeView(view);
-      } else if (getSnapshot().getSequence() < purge.sequence()) {
+      if (getSnapshot().getSequence() < purge.sequence()) {
         clearSegments(view);
       }
       view.segments.forEach(
@@ -267,6 +267,7 @@ final class ViewRegistry {
             }
           });
       view.segments.values().removeIf(segment -> hasChangeUpTo(segment, purge.sequence()));
+if (view.hasQueryLiterals() && !view.hasOnlyLiveLiterals()) { removeView(view); }
     }
     synchronized (this) {
       for (long tableId : List.copyOf(tables.keySet())) {
@@ -419,9 +420,10 @@ final class ViewRegistry {
     }
     for (DataFile file : write.addedFiles()) {
       if (table.addPartition(file)) {
-        Segment empty = Segment.of(next.getSequence() - 1, GroupStates.EMPTY, List.of());
-        table.views.forEach(view -> view.segments.put(table.partitioning.getValues(file), empty));
-      }
+        for (View view : table.views) {
+view.segments.put(table.partitioning.getValues(file), Segment.of(next.getSequence() - 1, GroupStates.EMPTY, List.of()));
+}
+}
     }
     if (table.views.isEmpty()) {
       return true;

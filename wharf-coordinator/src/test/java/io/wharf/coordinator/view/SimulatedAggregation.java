@@ -48,7 +48,7 @@ record SimulatedAggregation(
         shape == 0 ? AggregateFunction.MAX : AggregateFunction.SUM,
         shape == 1,
         loop.getRandom().nextInt(SimulatedTables.DAY_COUNT),
-        loop.getRandom().nextInt(SimulatedTables.KIND_COUNT));
+        loop.getRandom().nextInt(SimulatedTables.KIND_COUNT * (loop.drawBoolean(0.2) ? 5 : 1)));
   }
 
   /** Returns the fragment that outputs the partial state, which is the result in a wider type. */

@@ -1,4 +1,8 @@
 package io.wharf.coordinator.view;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.AfterAll;
+import io.wharf.tuning.FastPath;
+
 
 import io.wharf.coordinator.simulation.EventLoop;
 import io.wharf.coordinator.simulation.Seeds;
@@ -9,8 +13,13 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** See {@link Seeds} for how to run more seeds, or to replay one. */
 class ViewSimulationTest {
-  @Test
-  void everyAnswerIsThatOfItsSnapshot() {
+  @BeforeAll
+static void indexSmallBases() { FastPath.VIEW_KEY_INDEX.setThreshold(5); }
+
+@AfterAll
+static void restoreThreshold() { FastPath.VIEW_KEY_INDEX.setThreshold(FastPath.VIEW_KEY_INDEX.getDefaultThreshold()); }
+
+@Test void everyAnswerIsThatOfItsSnapshot() {
     Seeds.assertAllPass(
         20,
         createScenario(ViewBug.NONE),

@@ -1,4 +1,7 @@
 package io.wharf.exec.aggregate;
+import io.wharf.vector.Int128Column;
+import io.wharf.vector.BytesColumn;
+
 
 import io.wharf.exec.sort.SortColumn;
 import io.wharf.sql.function.AggregateFunction;
@@ -46,7 +49,10 @@ public final class Accumulators {
     return call.function().getStateType(call.argumentTypes(), call.distinct());
   }
 
-  /** Appends a sum or an average of the bigint or decimal {@code type}, or throws 22003. */
+  /** Converts the states of an exact average to those of the sum of the same values. */
+public static Int128Column extractExactSums(BytesColumn averages, int rowCount) { return ExactSumAccumulator.extractSums(averages, rowCount); }
+
+/** Appends a sum or an average of the bigint or decimal {@code type}, or throws 22003. */
   public static void appendExactResult(Int128 result, Type type, ColumnBuilder output) {
     if (type.kind() == TypeKind.DECIMAL) {
       result.requirePrecision(type);

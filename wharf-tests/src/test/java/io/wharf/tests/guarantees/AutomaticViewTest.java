@@ -296,6 +296,33 @@ class AutomaticViewTest extends ViewTestBase {
     assertThat(cluster.store.list("views/")).isEmpty();
   }
 
+  @Test
+  @Order(Integer.MAX_VALUE - 1)
+  void aViewSurvivesAPurgeIfLiveRowsHaveItsConstants() throws IOException {
+    createEvents("day");
+    String query = "SELECT site, sum(CASE WHEN amount > wide THEN 1 ELSE 0 END) FROM events WHERE kind = 'k1' GROUP BY 1";
+    IntStream.range(0, USE_COUNT).forEach(_ -> client.execute(query));
+    awaitSegments(PARTITION_COUNT);
+    cluster.storeViews();
+    client.execute("ERASE FROM events WHERE id = 5");
+    awaitDeltas();
+    client.execute("OPTIMIZE events PURGE");
+    cluster.storeViews();
+
+    client.execute("VACUUM events");
+
+    assertCounts(query, PARTITION_COUNT, 0);
+    cluster.storeViews();
+    assertThat(cluster.store.list("views/")).anyMatch(object -> object.name().endsWith("-0.literal"));
+
+    client.execute("ERASE FROM events WHERE id IN (SELECT id FROM events WHERE kind = 'k1')");
+    awaitDeltas();
+    client.execute("OPTIMIZE events PURGE", "VACUUM events");
+
+    assertThat(sumMetric("wharf_view_bytes")).isZero();
+    assertThat(cluster.store.list("views/")).isEmpty();
+  }
+
   private static String drawRows(Random random, String range) {
     return "events WHERE %s AND site %s AND kind = 'k%d'"
         .formatted(

@@ -13,7 +13,7 @@ final class ViewDeclaration implements Operation {
   /** On each line, the view's query is followed by others. */
   private static final String SHAPES =
       """
-      SELECT a.s, a.b, a.t, $CALLS_a FROM $A GROUP BY 1, 2, 3; SELECT a.b, $CALLS_a FROM $A WHERE a.s < {i} GROUP BY 1; SELECT $KEY_b, $CALLS_a FROM $A JOIN $B ON a.s = b.id GROUP BY 1
+      SELECT a.s, a.b, a.t, $CALLS_a FROM $A GROUP BY 1, 2, 3; SELECT a.b, $CALLS_a FROM $A WHERE a.s < {i} GROUP BY 1; SELECT a.t, $CALLS_a FROM $A WHERE a.s = {i} GROUP BY 1; SELECT a.s, $CALLS_a FROM $A WHERE a.t = {t} GROUP BY 1; SELECT $KEY_b, $CALLS_a FROM $A JOIN $B ON a.s = b.id GROUP BY 1
       SELECT $KEY_a, a.s, $CALLS_a FROM $A WHERE $FILTER_a GROUP BY 1, 2; SELECT $CALLS_a FROM $A WHERE ($FILTER_a) AND $KEY_a IS NOT NULL; SELECT b.t, $CALLS_a FROM $A LEFT JOIN $B ON a.s = b.id WHERE $FILTER_a GROUP BY 1
       SELECT $KEY_b, a.b, $CALLS_a FROM $A JOIN $B ON a.i = b.id GROUP BY 1, 2; SELECT $KEY_b, $CALLS_a FROM $A JOIN $B ON a.i = b.id WHERE a.b GROUP BY 1
       SELECT $KEY_b, $CALLS_a FROM $A LEFT JOIN $B ON $MATCH_a AND b.id < 9 GROUP BY 1; SELECT count(*) FROM $A LEFT JOIN $B ON $MATCH_a AND b.id < 9 WHERE $KEY_b IS NULL

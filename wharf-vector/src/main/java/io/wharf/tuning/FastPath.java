@@ -78,10 +78,12 @@ public enum FastPath {
   /** Answers an aggregation from an incremental materialized view. */
   MATERIALIZED_VIEW(Kind.OPTIONAL, 0),
   /** Indexes the groups of a view's partition by a filtered key, from this many groups. */
-VIEW_KEY_INDEX(Kind.OPTIONAL, 128),
-/** Caches the groups that queries select from a view, with their deltas applied. */
-VIEW_SELECTION_CACHE(Kind.OPTIONAL, 0),
-/** Counts the aggregations of a table for automatic views, from this many rows in it. */
+  VIEW_KEY_INDEX(Kind.OPTIONAL, 128),
+  /** Caches the groups that queries select from a view, with their deltas applied. */
+  VIEW_SELECTION_CACHE(Kind.OPTIONAL, 0),
+  /** Aggregates the removed rows for views in the plan of a long write. */
+  PLANNED_REMOVALS(Kind.OPTIONAL, 0),
+  /** Counts the aggregations of a table for automatic views, from this many rows in it. */
   AUTOMATIC_VIEW_TABLE(Kind.OPTIONAL, 10_000),
   /** Makes an automatic view of an aggregation, from this many reads of one partition. */
   AUTOMATIC_VIEW(Kind.OPTIONAL, 16),

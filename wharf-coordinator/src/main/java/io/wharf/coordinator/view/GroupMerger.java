@@ -1,22 +1,22 @@
 package io.wharf.coordinator.view;
-import java.util.ArrayList;
+
+import io.wharf.exec.aggregate.Accumulators;
+import io.wharf.exec.aggregate.GroupedAggregator;
 import io.wharf.exec.pipeline.Batches;
-import io.wharf.type.PhysicalType;
-import io.wharf.vector.BatchSink;
+import io.wharf.exec.result.GroupStates;
 import io.wharf.sql.plan.PlanNode;
-import java.util.Arrays;
 import io.wharf.sql.plan.Variable;
+import io.wharf.type.PhysicalType;
 import io.wharf.vector.Batch;
+import io.wharf.vector.BatchSink;
 import io.wharf.vector.BytesColumn;
+import io.wharf.vector.ColumnVector;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Collections;
-import io.wharf.vector.ColumnVector;
-import io.wharf.exec.result.GroupStates;
-import io.wharf.exec.aggregate.GroupedAggregator;
 import java.util.Set;
-import io.wharf.exec.aggregate.Accumulators;
-
 
 /**
  * Collects the selected groups of a view as the output of a query's PARTIAL step. Few groups are
@@ -28,7 +28,9 @@ final class GroupMerger {
   private final PlanNode.Aggregate partial;
   private final GroupSelector selector;
 
-  /** {@code selector} outputs the states of {@link GroupStates#extendAggregate} of {@code partial}. */
+  /**
+   * {@code selector} outputs the states of {@link GroupStates#extendAggregate} of {@code partial}.
+   */
   GroupMerger(PlanNode.Aggregate partial, GroupSelector selector) {
     this.partial = partial;
     this.selector = selector;
@@ -42,7 +44,9 @@ final class GroupMerger {
    */
   List<Batch> mergeGroups(List<GroupStates> viewGroups, List<GroupStates> queryGroups) {
     List<Batch> output = new ArrayList<>();
-    if (queryGroups.isEmpty() && viewGroups.stream().mapToLong(GroupStates::groupCount).sum() <= MAX_UNMERGED_GROUP_COUNT) {
+    if (queryGroups.isEmpty()
+        && viewGroups.stream().mapToLong(GroupStates::groupCount).sum()
+            <= MAX_UNMERGED_GROUP_COUNT) {
       Set<ColumnVector> immutableColumns = Collections.newSetFromMap(new IdentityHashMap<>());
       BatchSink sink = batch -> output.add(convertStates(batch, immutableColumns));
       for (GroupStates groups : viewGroups) {
@@ -72,10 +76,14 @@ final class GroupMerger {
     ColumnVector[] columns = new ColumnVector[outputs.size()];
     for (int index = 0; index < columns.length; index++) {
       ColumnVector column = states.getColumn(index);
-      if (column instanceof BytesColumn averages && outputs.get(index).type().getPhysicalType() == PhysicalType.INT128) {
+      if (column instanceof BytesColumn averages
+          && outputs.get(index).type().getPhysicalType() == PhysicalType.INT128) {
         columns[index] = Accumulators.extractExactSums(averages, rowCount);
       } else {
-        columns[index] = immutableColumns.contains(column) ? column : Batches.copy(new Batch(rowCount, column)).getColumn(0);
+        columns[index] =
+            immutableColumns.contains(column)
+                ? column
+                : Batches.copy(new Batch(rowCount, column)).getColumn(0);
       }
     }
     return new Batch(rowCount, columns);

@@ -1,14 +1,14 @@
 package io.wharf.coordinator.view;
-import java.util.function.IntFunction;
-import io.wharf.vector.Batch;
-import java.util.ArrayList;
-import io.wharf.exec.pipeline.Batches;
-import io.wharf.vector.ColumnVector;
-import io.wharf.exec.result.GroupStates;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.wharf.type.Value;
 
+import io.wharf.exec.pipeline.Batches;
+import io.wharf.exec.result.GroupStates;
+import io.wharf.type.Value;
+import io.wharf.vector.Batch;
+import io.wharf.vector.ColumnVector;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /** Selects the groups of a view whose key {@code keyIndex} is {@code value}, or all groups. */
 record KeyFilter(int keyIndex, Value value) {
@@ -24,7 +24,9 @@ record KeyFilter(int keyIndex, Value value) {
         index -> {
           Batch batch = states.batches().get(index);
           ColumnVector keys = batch.getColumn(keyIndex);
-          return IntStream.range(0, batch.rowCount()).filter(row -> keys.getValue(row).equals(value)).toArray();
+          return IntStream.range(0, batch.rowCount())
+              .filter(row -> keys.getValue(row).equals(value))
+              .toArray();
         });
   }
 

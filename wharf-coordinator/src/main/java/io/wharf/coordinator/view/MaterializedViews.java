@@ -3,6 +3,7 @@ package io.wharf.coordinator.view;
 import io.wharf.coordinator.commit.CommitService;
 import io.wharf.coordinator.monitoring.Metrics;
 import io.wharf.coordinator.scheduler.Cancellation;
+import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.coordinator.scheduler.Scheduler;
 import io.wharf.exec.result.GroupStates;
 import io.wharf.memory.ManagedCache;
@@ -14,7 +15,9 @@ import io.wharf.rpc.Transport;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.ViewDefinition;
 import io.wharf.sql.collection.Lists;
+import io.wharf.sql.plan.EvaluationContext;
 import io.wharf.sql.plan.Fragment;
+import io.wharf.sql.plan.LogicalStatement.Modification;
 import io.wharf.storage.ObjectStore;
 import io.wharf.table.TableState;
 import io.wharf.table.log.AppliedEntry;
@@ -45,8 +48,8 @@ public final class MaterializedViews implements ManagedCache, AutoCloseable {
 
   private static final int DELTA_HEAP_RATIO = 16;
 
-/** Cached selections may take a further one in this many bytes of the segments' limit. */
-private static final int SELECTION_RATIO = 4;
+  /** Cached selections may take a further one in this many bytes of the segments' limit. */
+  private static final int SELECTION_RATIO = 4;
 
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(500);
   private static final Duration FILLING_INTERVAL = Duration.ofMillis(250);
@@ -211,6 +214,10 @@ private static final int SELECTION_RATIO = 4;
         "wharf.view.scanned.files",
         "Changed files that were read again for the deltas of small writes",
         deltas::getScannedFileCount);
+    metrics.addCounter(
+        "wharf.view.rescanned.files",
+        "Files in which a view scanned the removed rows of a large write",
+        deltas::getRescannedFileCount);
   }
 
   /** Matches {@code fragments} with the views. It reads nothing. */
@@ -243,10 +250,50 @@ private static final int SELECTION_RATIO = 4;
    * Returns null unless views need the old rows of a short DELETE or UPDATE of {@code definition}.
    */
   public @Nullable RowCapture planCapture(TableDefinition definition, List<Fragment> fragments) {
+    TrackedTable table = findViewedTable(definition);
+    return table == null ? null : RowCapture.tryCreate(fragments, table);
+  }
+
+  /** Returns null, or {@code modification} with the columns that {@link #planRemovals} needs. */
+  public @Nullable Modification addOldValues(Modification modification) {
+    TrackedTable table = findViewedTable(modification.table());
+    return table == null || !FastPath.PLANNED_REMOVALS.isEnabled()
+        ? null
+        : RemovalCapture.addOldValues(modification, table);
+  }
+
+  /** Returns null unless {@code fragments} can aggregate the removed rows for a view. */
+  public @Nullable RemovalCapture planRemovals(
+      Modification modification, List<Fragment> fragments, EvaluationContext evaluation) {
+    TrackedTable table = findViewedTable(modification.table());
+    return table == null || !FastPath.PLANNED_REMOVALS.isEnabled()
+        ? null
+        : registry.<@Nullable RemovalCapture>callAtSnapshot(
+            snapshot ->
+                RemovalCapture.tryCreate(
+                    modification, fragments, table, snapshot, evaluation.getConventions()));
+  }
+
+  private @Nullable TrackedTable findViewedTable(TableDefinition definition) {
     TrackedTable table = registry.findTable(definition.id());
     return table == null || table.views.isEmpty() || !table.definition.equals(definition)
         ? null
-        : RowCapture.tryCreate(fragments, table);
+        : table;
+  }
+
+  /** Prepares a write whose finished {@code execution} ran the plan of {@code capture}. */
+  public Consumer<Cancellation> prepareWrite(
+      TableState base, Change.WriteRows write, RemovalCapture capture, Execution execution) {
+    FastPath.PLANNED_REMOVALS.recordUse();
+    Map<View, RemovalCapture.Removal> removals = capture.readRemovals(execution, runtime, maxBytes);
+    try {
+      return createWaiter(deltas.prepareWrite(registry, base, write, null, removals));
+    } finally {
+      // The caller may close the execution, which would cut these rows off.
+      removals
+          .values()
+          .forEach(removal -> runtime.clock().awaitCompletion(removal.states(), Long.MAX_VALUE));
+    }
   }
 
   /**
@@ -257,8 +304,11 @@ private static final int SELECTION_RATIO = 4;
    */
   public Consumer<Cancellation> prepareWrite(
       TableState base, Change.WriteRows write, @Nullable CapturedRows captured) {
+    return createWaiter(deltas.prepareWrite(registry, base, write, captured, Map.of()));
+  }
+
+  private Consumer<Cancellation> createWaiter(CompletableFuture<Void> completion) {
     long deadlineNanos = runtime.clock().getNanos() + DeltaService.LARGE_WRITE_TIMEOUT.toNanos();
-    CompletableFuture<Void> completion = deltas.prepareWrite(registry, base, write, captured);
     return cancellation -> runtime.awaitCompletion(completion, deadlineNanos, cancellation);
   }
 
@@ -413,19 +463,22 @@ private static final int SELECTION_RATIO = 4;
       view.segments.forEach((partition, segment) -> foldIfDue(view, partition, segment));
     }
     foldableSequence = sequence;
-    builder.evictExcessSegments(); limitSelections();
+    builder.evictExcessSegments();
+    limitSelections();
     deltas.removeDeltas(view -> view.isClosed);
     registry.removeIdleTables(IDLE_TIMEOUT.toNanos());
   }
 
   private void limitSelections() {
- List<BaseIndex> indexes = registry.listViews().stream().flatMap(view -> view.listIndexes().stream()).toList();
- if (indexes.stream().mapToLong(BaseIndex::getSelectionBytes).sum() > maxBytes / SELECTION_RATIO) {
-  indexes.forEach(BaseIndex::clearSelections);
- }
-}
+    List<BaseIndex> indexes =
+        registry.listViews().stream().flatMap(view -> view.listIndexes().stream()).toList();
+    if (indexes.stream().mapToLong(BaseIndex::getSelectionBytes).sum()
+        > maxBytes / SELECTION_RATIO) {
+      indexes.forEach(BaseIndex::clearSelections);
+    }
+  }
 
-private void foldIfDue(View view, List<Value> partition, Segment segment) {
+  private void foldIfDue(View view, List<Value> partition, Segment segment) {
     if (segment.findBase() == null || segment.changes().isEmpty()) {
       return;
     }

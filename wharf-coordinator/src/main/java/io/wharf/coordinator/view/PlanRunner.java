@@ -23,7 +23,10 @@ public interface PlanRunner {
   }
 
   static void readResults(Execution execution, BatchSink sink) {
-    ResultCursor cursor = execution.openCursor();
+    readResults(execution.openCursor(), sink);
+  }
+
+  static void readResults(ResultCursor cursor, BatchSink sink) {
     Batch batch = cursor.nextBatch();
     while (batch != null && sink.accept(batch)) {
       batch = cursor.nextBatch();

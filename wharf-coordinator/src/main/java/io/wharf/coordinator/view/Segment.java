@@ -1,18 +1,16 @@
 package io.wharf.coordinator.view;
-import io.wharf.sql.plan.PlanNode;
-import io.wharf.tuning.FastPath;
-
 
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.exec.result.GroupStates;
 import io.wharf.sql.collection.Lists;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.tuning.FastPath;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,9 +23,9 @@ import org.jspecify.annotations.Nullable;
  */
 record Segment(long sequence, @Nullable BaseIndex index, List<Change> changes) {
   /** Adding a delta to a selection copies it, so a larger one would delay its query. */
-private static final int MAX_CACHED_GROUP_COUNT = 256;
+  private static final int MAX_CACHED_GROUP_COUNT = 256;
 
-static Segment of(long sequence, GroupStates base, List<Change> changes) {
+  static Segment of(long sequence, GroupStates base, List<Change> changes) {
     return new Segment(sequence, new BaseIndex(base), changes);
   }
 
@@ -53,28 +51,35 @@ static Segment of(long sequence, GroupStates base, List<Change> changes) {
   /** Returns the base and the deltas up to {@code endSequence}, or null if one is missing. */
   @Nullable List<StateDelta> listParts(long endSequence, Consumer<Change> waiter) {
     List<StateDelta> deltas = index == null ? null : listDeltas(sequence, endSequence, waiter);
-    return deltas == null ? null : Lists.concatenate(List.of(StateDelta.ofBase(requireNonNull(index).states)), deltas);
+    return deltas == null
+        ? null
+        : Lists.concatenate(List.of(StateDelta.ofBase(requireNonNull(index).states)), deltas);
   }
 
   /**
-   * Like {@link #listParts}, but it may omit the groups that {@code keyFilter} rejects, and returns the
-   * sum of the parts if that is small. Requires {@link #covers}.
+   * Like {@link #listParts}, but it may omit the groups that {@code keyFilter} rejects, and returns
+   * the sum of the parts if that is small. Requires {@link #covers}.
    *
    * @param node describes the states
    */
-  @Nullable List<StateDelta> selectParts(PlanNode.Aggregate node, KeyFilter keyFilter, long endSequence, Consumer<Change> waiter) {
+  @Nullable List<StateDelta> selectParts(
+      PlanNode.Aggregate node, KeyFilter keyFilter, long endSequence, Consumer<Change> waiter) {
     BaseIndex base = requireNonNull(index);
     KeyFilter filter = base.relaxFilter(keyFilter);
     BaseIndex.Selection known = base.findSelection(filter);
-    boolean isCached = FastPath.VIEW_SELECTION_CACHE.recordUseIf(known != null && known.sequence() <= endSequence);
-    BaseIndex.Selection start = known != null && isCached ? known : new BaseIndex.Selection(sequence, base.selectGroups(filter));
+    boolean isCached = known != null && known.sequence() <= endSequence;
+    BaseIndex.Selection start =
+        known != null && isCached
+            ? known
+            : new BaseIndex.Selection(sequence, base.selectGroups(filter));
     List<StateDelta> deltas = listDeltas(start.sequence(), endSequence, waiter);
     if (deltas == null) {
       return null;
     }
     List<StateDelta> parts = new ArrayList<>(List.of(StateDelta.ofBase(start.states())));
     for (StateDelta delta : deltas) {
-      StateDelta selected = new StateDelta(filter.selectGroups(delta.removed()), filter.selectGroups(delta.added()));
+      StateDelta selected =
+          new StateDelta(filter.selectGroups(delta.removed()), filter.selectGroups(delta.added()));
       if (selected.getGroupCount() > 0) {
         parts.add(selected);
       }
@@ -87,16 +92,23 @@ static Segment of(long sequence, GroupStates base, List<Change> changes) {
     GroupStates sum =
         parts.size() > 1
             ? StateDelta.sum(node, parts)
-            : isCached || filter.equals(KeyFilter.ALL) ? start.states() : GroupStates.collect(sink -> start.states().batches().forEach(sink::accept));
+            : isCached || filter.equals(KeyFilter.ALL)
+                ? start.states()
+                : GroupStates.collect(sink -> start.states().batches().forEach(sink::accept));
     if (sum == null) {
       return parts;
     }
-    long lastSequence = changes.stream().mapToLong(Change::sequence).filter(change -> change <= endSequence).reduce(sequence, Math::max);
+    long lastSequence =
+        changes.stream()
+            .mapToLong(Change::sequence)
+            .filter(change -> change <= endSequence)
+            .reduce(sequence, Math::max);
+    FastPath.VIEW_SELECTION_CACHE.recordUse();
     base.offerSelection(filter, new BaseIndex.Selection(lastSequence, sum));
     return List.of(StateDelta.ofBase(sum));
   }
 
-/**
+  /**
    * Returns the deltas from one snapshot to another, or null if one is missing.
    *
    * @param waiter may wait for a delta that is being computed

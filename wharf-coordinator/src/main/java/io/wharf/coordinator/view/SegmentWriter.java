@@ -39,7 +39,9 @@ final class SegmentWriter {
       SegmentStore.Chain chain,
       int objectCount,
       long sequence,
-      int epoch, long purgeSequence, Set<List<Value>> partitions,
+      int epoch,
+      long purgeSequence,
+      Set<List<Value>> partitions,
       long baseNanos) {}
 
   private final ViewRuntime runtime;
@@ -106,8 +108,9 @@ final class SegmentWriter {
             && !last.chain.isObsolete(snapshot)
             && last.chain.origin() == SegmentStore.Origin.of(view)
             // A purge deletes every chain with constants, even if its view survives.
-&& !(last.chain.origin() == SegmentStore.Origin.LITERAL && last.purgeSequence != registry.getPurgeSequence())
-&& last.objectCount < MAX_CHAIN_LENGTH
+            && !(last.chain.origin() == SegmentStore.Origin.LITERAL
+                && last.purgeSequence != registry.getPurgeSequence())
+            && last.objectCount < MAX_CHAIN_LENGTH
             && (last.objectCount == 1 || nowNanos - last.baseNanos < MAX_DELTA_AGE.toNanos());
     Progress start =
         last != null && continuesChain
@@ -121,7 +124,9 @@ final class SegmentWriter {
                     SegmentStore.Origin.of(view)),
                 0,
                 snapshot.getSequence(),
-                epoch, registry.getPurgeSequence(), Set.of(),
+                epoch,
+                registry.getPurgeSequence(),
+                Set.of(),
                 nowNanos);
     try {
       Progress next = writeObject(view, start, snapshot);
@@ -199,7 +204,9 @@ final class SegmentWriter {
         last.chain,
         last.objectCount + (isChanged ? 1 : 0),
         sequence,
-        last.epoch, last.purgeSequence, storedPartitions,
+        last.epoch,
+        last.purgeSequence,
+        storedPartitions,
         last.baseNanos);
   }
 

@@ -1,25 +1,25 @@
 package io.wharf.coordinator.view;
-import java.util.ArrayList;
-import io.wharf.sql.plan.Variable;
-import io.wharf.sql.plan.ComparisonOperator;
-import static java.util.Objects.requireNonNull;
 
+import static java.util.Objects.requireNonNull;
 
 import io.wharf.exec.aggregate.GroupedAggregator;
 import io.wharf.exec.result.GroupStates;
 import io.wharf.protocol.view.ViewMessages;
 import io.wharf.protocol.view.ViewShape;
 import io.wharf.sql.collection.Lists;
+import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.EvaluationContext;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.Variable;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.text.DateOrder;
 import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Objects;
@@ -105,9 +105,15 @@ final class View {
     // The same comparison may also be a key or an argument, and then has the same constant.
     expressions.removeAll(
         shape.conjuncts().stream()
-            .filter(conjunct -> conjunct instanceof Expression.Comparison(var operator, Variable _, Expression.Constant _) && operator == ComparisonOperator.EQUAL)
+            .filter(
+                conjunct ->
+                    conjunct
+                            instanceof
+                            Expression.Comparison(var operator, Variable _, Expression.Constant _)
+                        && operator == ComparisonOperator.EQUAL)
             .toList());
-    return expressions.stream().noneMatch(View::hasLiteral) && summarizeBases(GroupStates::rowCount).getSum() > 0;
+    return expressions.stream().noneMatch(View::hasLiteral)
+        && summarizeBases(GroupStates::rowCount).getSum() > 0;
   }
 
   /** Truth values do not count, nor do 0 and 1 as the results of a CASE, which stand for them. */
@@ -116,16 +122,21 @@ final class View {
       return constant.type().kind() != TypeKind.BOOLEAN && !constant.value().isNull();
     }
     if (expression instanceof Expression.Case choice) {
-      return choice.branches().stream().anyMatch(branch -> hasLiteral(branch.condition()) || hasLiteralResult(branch.result())) || hasLiteralResult(choice.otherwise());
+      return choice.branches().stream()
+              .anyMatch(
+                  branch -> hasLiteral(branch.condition()) || hasLiteralResult(branch.result()))
+          || hasLiteralResult(choice.otherwise());
     }
     return Expressions.getChildren(expression).stream().anyMatch(View::hasLiteral);
   }
 
   private static boolean hasLiteralResult(Expression result) {
-    return !(result instanceof Expression.Constant constant && List.of(Value.of(0L), Value.of(1L)).contains(constant.value())) && hasLiteral(result);
+    return !(result instanceof Expression.Constant constant
+            && List.of(Value.of(0L), Value.of(1L)).contains(constant.value()))
+        && hasLiteral(result);
   }
 
-String getName() {
+  String getName() {
     List<String> declared = names;
     return declared.isEmpty() ? "automatic_" + digest.substring(0, 8) : declared.getFirst();
   }
@@ -163,10 +174,10 @@ String getName() {
   }
 
   List<BaseIndex> listIndexes() {
-return segments.values().stream().map(Segment::index).filter(Objects::nonNull).toList();
-}
+    return segments.values().stream().map(Segment::index).filter(Objects::nonNull).toList();
+  }
 
-long getRetainedBytes() {
+  long getRetainedBytes() {
     return segments.values().stream().mapToLong(Segment::getRetainedBytes).sum();
   }
 
@@ -180,13 +191,19 @@ long getRetainedBytes() {
   /** Moves the base of {@code segment} to {@code sequence}, or removes the segment if it cannot. */
   @SuppressWarnings("ReferenceEquality") // Another instance is another computation.
   void foldChanges(List<Value> partition, Segment segment, long sequence) {
-    GroupStates base = findStates(segment, sequence, _ -> {}); BaseIndex index = base == null ? null : requireNonNull(segment.index()).createSuccessor(base); segments.computeIfPresent(
+    GroupStates base = findStates(segment, sequence, _ -> {});
+    BaseIndex index = base == null ? null : requireNonNull(segment.index()).createSuccessor(base);
+    segments.computeIfPresent(
         partition,
         (_, current) -> {
           if (current.index() != segment.index() || current.sequence() != segment.sequence()) {
             return current;
           }
-          return index == null ? null : new Segment(sequence, index,
+          return index == null
+              ? null
+              : new Segment(
+                  sequence,
+                  index,
                   current.changes().stream()
                       .filter(change -> change.sequence() > sequence)
                       .toList());

@@ -1,6 +1,5 @@
 package io.wharf.coordinator.view;
 
-import io.wharf.exec.result.GroupStates;
 import io.wharf.protocol.view.ViewShape;
 import io.wharf.sql.collection.Lists;
 import io.wharf.sql.optimizer.ExpressionAnalysis;
@@ -12,7 +11,6 @@ import io.wharf.type.Value;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -131,7 +129,7 @@ record ViewMatch(
   }
 
   /** Returns a filter that accepts at least the groups that satisfy the conjuncts. */
-KeyFilter createKeyFilter() {
+  KeyFilter createKeyFilter() {
     for (Expression conjunct : conjuncts) {
       if (conjunct
               instanceof

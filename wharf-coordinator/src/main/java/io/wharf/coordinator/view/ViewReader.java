@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.wharf.coordinator.scheduler.PlanInputs;
 import io.wharf.error.WharfException;
-import io.wharf.exec.aggregate.GroupedAggregator;
 import io.wharf.exec.morsel.MorselSource;
 import io.wharf.exec.pipeline.Batches;
 import io.wharf.exec.result.GroupStates;
@@ -29,7 +28,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,7 +65,7 @@ final class ViewReader {
   private final List<Batch> output = new ArrayList<>();
   private String mismatch = "it has a filter that the query lacks";
   private int coveredCount;
-  
+
   private long groupCount;
   private long rowCount;
 
@@ -129,10 +127,13 @@ final class ViewReader {
 
   /** Requires {@link #readOutput}. */
   String describeRun() {
-long deltaCount = matchedSegments.stream().flatMap(part -> part.segments.entrySet().stream())
- .filter(segment -> servedPartitions.contains(segment.getKey()))
- .flatMap(segment -> segment.getValue().changes().stream())
- .filter(change -> change.sequence() <= statement.snapshot().getSequence()).count();
+    long deltaCount =
+        matchedSegments.stream()
+            .flatMap(part -> part.segments.entrySet().stream())
+            .filter(segment -> servedPartitions.contains(segment.getKey()))
+            .flatMap(segment -> segment.getValue().changes().stream())
+            .filter(change -> change.sequence() <= statement.snapshot().getSequence())
+            .count();
     return "materialized view %s: %d partitions with %d deltas, scanned: %d"
         .formatted(view.getName(), servedPartitions.size(), deltaCount, countScannedPartitions());
   }
@@ -194,7 +195,9 @@ long deltaCount = matchedSegments.stream().flatMap(part -> part.segments.entrySe
     KeyFilter keyFilter = match.createKeyFilter();
     segments.forEach(
         (partition, segment) -> {
-          List<StateDelta> parts = segment.selectParts(view.states, keyFilter, statement.snapshot().getSequence(), waiter);
+          List<StateDelta> parts =
+              segment.selectParts(
+                  view.states, keyFilter, statement.snapshot().getSequence(), waiter);
           if (parts != null && parts.stream().allMatch(part -> part.removed().groupCount() == 0)) {
             parts.forEach(part -> viewGroups.add(part.added()));
             servedPartitions.add(partition);
@@ -202,26 +205,36 @@ long deltaCount = matchedSegments.stream().flatMap(part -> part.segments.entrySe
             partsByPartition.put(partition, parts);
           }
         });
-List<Expression> keys =
+    List<Expression> keys =
         match.joins().isEmpty() ? match.keys() : List.copyOf(listJoinInputs(match));
     PlanNode.Aggregate partial = ShapePlanner.describeStates(keys, aggregation.shape().calls());
     PlanNode.Aggregate extended = GroupStates.extendAggregate(partial);
     GroupSelector selector =
         new GroupSelector(match, keys, extended.outputs(), statement.evaluation());
-    List<Batch> groups = new GroupMerger(partial, selector).mergeGroups(viewGroups, subtractRemovals(partsByPartition, extended, selector));
+    List<Batch> groups =
+        new GroupMerger(partial, selector)
+            .mergeGroups(viewGroups, subtractRemovals(partsByPartition, extended, selector));
     if (match.joins().isEmpty()) {
       output.addAll(groups);
     } else {
-      joinStates(match, partial, new MorselSource(1, () -> (_, sink) -> groups.stream().allMatch(sink::accept)));
+      joinStates(
+          match,
+          partial,
+          new MorselSource(1, () -> (_, sink) -> groups.stream().allMatch(sink::accept)));
     }
   }
 
   /** Returns the sums in the query's groups, of those partitions for which they are exact. */
-  private List<GroupStates> subtractRemovals(Map<List<Value>, List<StateDelta>> partsByPartition, PlanNode.Aggregate extended, GroupSelector selector) {
+  private List<GroupStates> subtractRemovals(
+      Map<List<Value>, List<StateDelta>> partsByPartition,
+      PlanNode.Aggregate extended,
+      GroupSelector selector) {
     if (partsByPartition.isEmpty()) {
       return List.of();
     }
-    GroupStates total = StateDelta.sum(extended, partsByPartition.values().stream().flatMap(List::stream).toList(), selector);
+    GroupStates total =
+        StateDelta.sum(
+            extended, partsByPartition.values().stream().flatMap(List::stream).toList(), selector);
     if (total != null) {
       servedPartitions.addAll(partsByPartition.keySet());
       return List.of(total);
@@ -238,7 +251,7 @@ List<Expression> keys =
     return sums;
   }
 
-/** Returns the keys of the view that the further joins, or the expressions above them, read. */
+  /** Returns the keys of the view that the further joins, or the expressions above them, read. */
   private List<Variable> listJoinInputs(ViewMatch match) {
     List<Expression> conjuncts = new ArrayList<>(match.conjuncts());
     conjuncts.removeAll(match.listKeyConjuncts());

@@ -101,9 +101,11 @@ final class ViewRegistry {
     return action.apply(getSnapshot());
   }
 
-  long getPurgeSequence() { return purgeSequence; }
+  long getPurgeSequence() {
+    return purgeSequence;
+  }
 
-boolean precedesPurge(long sequence) {
+  boolean precedesPurge(long sequence) {
     return sequence < purgeSequence;
   }
 
@@ -267,7 +269,9 @@ boolean precedesPurge(long sequence) {
             }
           });
       view.segments.values().removeIf(segment -> hasChangeUpTo(segment, purge.sequence()));
-if (view.hasQueryLiterals() && !view.hasOnlyLiveLiterals()) { removeView(view); }
+      if (view.hasQueryLiterals() && !view.hasOnlyLiveLiterals()) {
+        removeView(view);
+      }
     }
     synchronized (this) {
       for (long tableId : List.copyOf(tables.keySet())) {
@@ -421,9 +425,11 @@ if (view.hasQueryLiterals() && !view.hasOnlyLiveLiterals()) { removeView(view); 
     for (DataFile file : write.addedFiles()) {
       if (table.addPartition(file)) {
         for (View view : table.views) {
-view.segments.put(table.partitioning.getValues(file), Segment.of(next.getSequence() - 1, GroupStates.EMPTY, List.of()));
-}
-}
+          view.segments.put(
+              table.partitioning.getValues(file),
+              Segment.of(next.getSequence() - 1, GroupStates.EMPTY, List.of()));
+        }
+      }
     }
     if (table.views.isEmpty()) {
       return true;

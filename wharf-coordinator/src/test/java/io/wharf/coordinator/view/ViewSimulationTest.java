@@ -1,12 +1,11 @@
 package io.wharf.coordinator.view;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.AfterAll;
-import io.wharf.tuning.FastPath;
-
 
 import io.wharf.coordinator.simulation.EventLoop;
 import io.wharf.coordinator.simulation.Seeds;
+import io.wharf.tuning.FastPath;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -14,12 +13,17 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** See {@link Seeds} for how to run more seeds, or to replay one. */
 class ViewSimulationTest {
   @BeforeAll
-static void indexSmallBases() { FastPath.VIEW_KEY_INDEX.setThreshold(5); }
+  static void indexSmallBases() {
+    FastPath.VIEW_KEY_INDEX.setThreshold(5);
+  }
 
-@AfterAll
-static void restoreThreshold() { FastPath.VIEW_KEY_INDEX.setThreshold(FastPath.VIEW_KEY_INDEX.getDefaultThreshold()); }
+  @AfterAll
+  static void restoreThreshold() {
+    FastPath.VIEW_KEY_INDEX.setThreshold(FastPath.VIEW_KEY_INDEX.getDefaultThreshold());
+  }
 
-@Test void everyAnswerIsThatOfItsSnapshot() {
+  @Test
+  void everyAnswerIsThatOfItsSnapshot() {
     Seeds.assertAllPass(
         20,
         createScenario(ViewBug.NONE),

@@ -1,7 +1,4 @@
 package io.wharf.exec.aggregate;
-import io.wharf.vector.Int128Column;
-import io.wharf.vector.BytesColumn;
-
 
 import io.wharf.exec.sort.SortColumn;
 import io.wharf.sql.function.AggregateFunction;
@@ -13,7 +10,9 @@ import io.wharf.type.Int128;
 import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
+import io.wharf.vector.BytesColumn;
 import io.wharf.vector.ColumnBuilder;
+import io.wharf.vector.Int128Column;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -50,9 +49,11 @@ public final class Accumulators {
   }
 
   /** Converts the states of an exact average to those of the sum of the same values. */
-public static Int128Column extractExactSums(BytesColumn averages, int rowCount) { return ExactSumAccumulator.extractSums(averages, rowCount); }
+  public static Int128Column extractExactSums(BytesColumn averages, int rowCount) {
+    return ExactSumAccumulator.extractSums(averages, rowCount);
+  }
 
-/** Appends a sum or an average of the bigint or decimal {@code type}, or throws 22003. */
+  /** Appends a sum or an average of the bigint or decimal {@code type}, or throws 22003. */
   public static void appendExactResult(Int128 result, Type type, ColumnBuilder output) {
     if (type.kind() == TypeKind.DECIMAL) {
       result.requirePrecision(type);

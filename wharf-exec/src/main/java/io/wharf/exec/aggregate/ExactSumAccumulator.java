@@ -138,15 +138,20 @@ final class ExactSumAccumulator implements InvertibleAccumulator {
   }
 
   static Int128Column extractSums(BytesColumn averages, int rowCount) {
- long[] highWords = new long[rowCount]; long[] lowWords = new long[rowCount];
- for (int row = 0; row < rowCount; row++) {
-  if (!averages.isNull(row)) { highWords[row] = States.readWord(averages, row, HIGH); lowWords[row] = States.readWord(averages, row, LOW); }
- }
- boolean[] nulls = averages.nulls();
- return new Int128Column(highWords, lowWords, nulls == null ? null : Arrays.copyOf(nulls, rowCount));
-}
+    long[] highWords = new long[rowCount];
+    long[] lowWords = new long[rowCount];
+    for (int row = 0; row < rowCount; row++) {
+      if (!averages.isNull(row)) {
+        highWords[row] = States.readWord(averages, row, HIGH);
+        lowWords[row] = States.readWord(averages, row, LOW);
+      }
+    }
+    boolean[] nulls = averages.nulls();
+    return new Int128Column(
+        highWords, lowWords, nulls == null ? null : Arrays.copyOf(nulls, rowCount));
+  }
 
-/** A sum cannot tell when no value is left. */
+  /** A sum cannot tell when no value is left. */
   @Override
   public boolean isInvertible() {
     return average;

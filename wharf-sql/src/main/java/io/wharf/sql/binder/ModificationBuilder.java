@@ -140,7 +140,8 @@ final class ModificationBuilder {
             : new PositionDeleteColumns(
                 target.scan().scanId(),
                 projection.define(target.fileId()),
-                projection.define(target.position()));
+                projection.define(target.position()),
+                List.of());
     boolean updates = operations.contains(RowOperation.UPDATE);
     RowColumns newRows = null;
     if (updates || operations.contains(RowOperation.INSERT)) {

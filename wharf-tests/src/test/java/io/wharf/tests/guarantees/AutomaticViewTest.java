@@ -300,7 +300,8 @@ class AutomaticViewTest extends ViewTestBase {
   @Order(Integer.MAX_VALUE - 1)
   void aViewSurvivesAPurgeIfLiveRowsHaveItsConstants() throws IOException {
     createEvents("day");
-    String query = "SELECT site, sum(CASE WHEN amount > wide THEN 1 ELSE 0 END) FROM events WHERE kind = 'k1' GROUP BY 1";
+    String query =
+        "SELECT site, sum(CASE WHEN amount > wide THEN 1 ELSE 0 END) FROM events WHERE kind = 'k1' GROUP BY 1";
     IntStream.range(0, USE_COUNT).forEach(_ -> client.execute(query));
     awaitSegments(PARTITION_COUNT);
     cluster.storeViews();
@@ -313,7 +314,8 @@ class AutomaticViewTest extends ViewTestBase {
 
     assertCounts(query, PARTITION_COUNT, 0);
     cluster.storeViews();
-    assertThat(cluster.store.list("views/")).anyMatch(object -> object.name().endsWith("-0.literal"));
+    assertThat(cluster.store.list("views/"))
+        .anyMatch(object -> object.name().endsWith("-0.literal"));
 
     client.execute("ERASE FROM events WHERE id IN (SELECT id FROM events WHERE kind = 'k1')");
     awaitDeltas();

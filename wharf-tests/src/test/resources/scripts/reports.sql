@@ -165,3 +165,37 @@ DROP OWNED BY function_user;
 DROP ROLE function_user;
 CREATE OR REPLACE FUNCTION f(a int) RETURNS int RETURN f(a);
 SELECT f(1); -- error: 54001
+
+-- case: data-modifying WITH
+CREATE TABLE t (id int PRIMARY KEY, v text);
+CREATE TABLE archive (id int PRIMARY KEY, v text);
+INSERT INTO t SELECT n, 'v' || n FROM generate_series(1, 20000) n;
+WITH moved AS (DELETE FROM t WHERE id > 3 RETURNING *) INSERT INTO archive SELECT * FROM moved;
+SELECT count(*), sum(id), max(v) FROM archive; -- rows: 19997|200009994|v9999
+WITH s(id) AS (VALUES (3), (4)), u(key) AS (UPDATE t SET v = 'u' FROM s WHERE t.id = s.id RETURNING t.id)
+INSERT INTO t SELECT id, 'i' FROM s WHERE id NOT IN (SELECT key FROM u) RETURNING id; -- rows: 4
+WITH a AS (DELETE FROM archive), b AS (INSERT INTO t VALUES (5, 'b') RETURNING v, id), c AS (SELECT id FROM b)
+SELECT b.v, c.id, (SELECT count(*) FROM b) FROM b, c; -- rows: b|5|1
+WITH d AS (DELETE FROM t WHERE false RETURNING id) SELECT count(*) FROM d; -- rows: 0
+WITH d AS (DELETE FROM t RETURNING id) SELECT 1 / (id - 5) FROM d; -- error: 22012
+WITH d AS (DELETE FROM t RETURNING id) INSERT INTO archive SELECT 1 FROM d; -- error: 23505
+WITH d AS (DELETE FROM t) SELECT * FROM d; -- error: 0A000
+WITH d AS (DELETE FROM t), d AS (SELECT 1) SELECT 1; -- error: 42712
+CREATE VIEW w AS WITH d AS (DELETE FROM t RETURNING id) SELECT * FROM d; -- error: 0A000
+PREPARE move AS WITH d AS (DELETE FROM t WHERE id = $2 RETURNING id) INSERT INTO archive SELECT id, $1 FROM d;
+EXECUTE move('p', 1);
+DEALLOCATE move;
+BEGIN READ ONLY;
+WITH d AS (DELETE FROM t RETURNING id) SELECT * FROM d; -- error: 25006
+ROLLBACK;
+SELECT * FROM t UNION ALL SELECT * FROM archive ORDER BY 1; -- rows: 1|p 2|v2 3|u 4|i 5|b
+
+-- Wharf-only case: a part of a data-modifying WITH cannot depend on the order of the parts
+CREATE TABLE t AS SELECT 1 AS n;
+CREATE TABLE u (n float8);
+CREATE VIEW v AS SELECT n FROM t;
+WITH d AS (DELETE FROM t) SELECT (SELECT count(*) FROM v); -- error: 0A000
+WITH d AS (DELETE FROM t) UPDATE t SET n = 2; -- error: 0A000
+WITH r AS (SELECT random()), i AS (INSERT INTO u TABLE r) TABLE r; -- error: 0A000
+EXPLAIN ANALYZE WITH d AS (DELETE FROM t) SELECT 1; -- error: 0A000
+SELECT n FROM t; -- rows: 1

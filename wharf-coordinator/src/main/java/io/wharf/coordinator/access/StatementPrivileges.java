@@ -21,6 +21,7 @@ public final class StatementPrivileges {
     switch (statement) {
       case BoundStatement.Select _,
           BoundStatement.Modify _,
+          BoundStatement.ModifyingWith _,
           BoundStatement.Undo _,
           BoundStatement.SetConfig _,
           BoundStatement.Prepare _,

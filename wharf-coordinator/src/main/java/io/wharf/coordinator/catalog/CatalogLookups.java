@@ -10,6 +10,7 @@ import io.wharf.table.TableState;
 import io.wharf.table.commit.CatalogRead;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.ScanRead;
+import io.wharf.vector.BatchSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,7 @@ public final class CatalogLookups {
   private final Set<Long> historyTableIds = ConcurrentHashMap.newKeySet();
   private final Set<String> settingNames = ConcurrentHashMap.newKeySet();
   private final Map<String, FileImport> fileImports = new ConcurrentHashMap<>();
+  private final Map<String, BatchSource> localInputs = new ConcurrentHashMap<>();
   private volatile boolean requiresFreshSnapshot;
   private volatile boolean listsDefinitions;
   private volatile boolean listsSchemas;
@@ -62,6 +64,19 @@ public final class CatalogLookups {
   /** Returns the files of the statement's file functions by source name, or null if it has none. */
   public @Nullable Map<String, FileImport> findFileImports() {
     return fileImports.isEmpty() ? null : fileImports;
+  }
+
+  /** Records rows that one part of the statement has computed for its later parts. */
+  public void putLocalInput(String sourceName, BatchSource rows) {
+    localInputs.put(sourceName, rows);
+  }
+
+  public @Nullable BatchSource findLocalInput(String sourceName) {
+    return localInputs.get(sourceName);
+  }
+
+  public void clearLocalInputs() {
+    localInputs.clear();
   }
 
   public List<CatalogRead> listCatalogReads() {

@@ -121,7 +121,7 @@ public final class SessionHistory {
       return Category.OVERRIDE;
     }
     return switch (statement) {
-      case DataChange _, Command.CopyFrom _, Command.Execute _ -> null;
+      case DataChange _, Command.CopyFrom _, Command.ModifyingWith _, Command.Execute _ -> null;
       case Command.Explain explain -> findWriteCategory(explain.statement());
       case AccessCommand _ -> Category.ACCESS;
       case Command.Erase _, Command.EraseLike _, Command.OnDomain _ -> Category.ERASURE;

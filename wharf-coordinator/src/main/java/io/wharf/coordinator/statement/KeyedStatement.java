@@ -7,6 +7,7 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Command;
 import io.wharf.sql.ast.DataChange;
+import io.wharf.sql.ast.Query;
 import io.wharf.sql.ast.Statement;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.parser.SourceStatement;
@@ -172,7 +173,9 @@ record KeyedStatement(
   }
 
   private boolean hasReturningClause() {
-    return write instanceof DataChange change && !change.returning().isEmpty();
+    Statement main = write instanceof Command.ModifyingWith with ? with.main() : write;
+    return main instanceof Query
+        || (main instanceof DataChange change && !change.returning().isEmpty());
   }
 
   private static void throwIfCanceled(WharfException failure) {

@@ -56,8 +56,14 @@ public final class Results implements StatementResult {
 
   public static Results ofRows(
       List<ResultColumn> columns, List<List<Value>> rows, String commandTag) {
-    Iterator<Batch> batches =
-        ValueRows.toBatches(columns.stream().map(ResultColumn::type).toList(), rows).iterator();
+    return ofBatches(
+        columns,
+        ValueRows.toBatches(columns.stream().map(ResultColumn::type).toList(), rows),
+        commandTag);
+  }
+
+  static Results ofBatches(List<ResultColumn> columns, List<Batch> rows, String commandTag) {
+    Iterator<Batch> batches = rows.iterator();
     return new Results(columns, () -> batches.hasNext() ? batches.next() : null, _ -> commandTag);
   }
 

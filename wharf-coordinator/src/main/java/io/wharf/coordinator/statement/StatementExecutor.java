@@ -108,7 +108,11 @@ public final class StatementExecutor {
     return PlanInputs.ofFiles(
         (scan, keySets) -> listFiles(scope, scan, keySets),
         (sourceName, _) ->
-            Objects.requireNonNull(systemTables.findTable(sourceName)).open(scope.binding()),
+            Objects.requireNonNullElseGet(
+                scope.catalog().getLookups().findLocalInput(sourceName),
+                () ->
+                    Objects.requireNonNull(systemTables.findTable(sourceName))
+                        .open(scope.binding())),
         scope.catalog().getLookups().findFileImports());
   }
 

@@ -156,6 +156,7 @@ public final class StatementLifecycle {
       // Other statements can consume input or have effects outside the transaction.
       boolean isRepeatable =
           source.statement() instanceof DataChange
+              || source.statement() instanceof Command.ModifyingWith
               || source.statement() instanceof Query
               || source.statement() instanceof Command.Execute;
       Results results = isRepeatable ? session.transactions().callWithRedo(attempt) : attempt.get();

@@ -13,6 +13,7 @@ import io.wharf.sql.ast.Statement;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.table.model.StoredWrites.Effect;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,7 @@ final class WriteIntents {
           Command.OnDomain _,
           Command.Restore _,
           Command.Revert _,
+          Command.ModifyingWith _,
           Command.Analyze _ ->
           statement;
       case Command.Explain explain ->
@@ -108,6 +110,12 @@ final class WriteIntents {
   private static @Nullable List<TableDefinition> listTargets(BoundStatement statement) {
     return switch (statement) {
       case BoundStatement.Modify modify -> List.of(modify.modification().table());
+      case BoundStatement.ModifyingWith with ->
+          with.parts().stream()
+              .map(WriteIntents::listTargets)
+              .filter(Objects::nonNull)
+              .flatMap(List::stream)
+              .toList();
       case BoundStatement.Undo undo -> List.of(undo.modification().table());
       case BoundStatement.CreateTableAs create -> List.of(create.modification().table());
       case BoundStatement.CopyFrom copy -> List.of(copy.modification().table());

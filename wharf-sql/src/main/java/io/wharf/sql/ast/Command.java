@@ -102,4 +102,22 @@ public sealed interface Command extends Statement {
 
   /** FORGET FILES. */
   record ForgetFiles(String location) implements Command {}
+
+  /**
+   * A statement whose WITH clause has an INSERT, UPDATE, DELETE or MERGE.
+   *
+   * @param main a query or a {@link DataChange}, which has the WITH queries after the last change
+   */
+  record ModifyingWith(List<CommonChange> changes, Statement main) implements Command {}
+
+  /**
+   * An entry of a WITH clause that changes rows.
+   *
+   * @param precedingQueries the entries between the previous such entry and this one
+   */
+  record CommonChange(
+      List<Query.CommonTable> precedingQueries,
+      String name,
+      List<String> columnNames,
+      DataChange change) {}
 }

@@ -38,7 +38,10 @@ public final class Binder {
    */
   public static BoundStatement bind(
       Statement statement, List<Type> declaredTypes, BindContext context) {
-    boolean isPlannable = statement instanceof Query || statement instanceof DataChange;
+    boolean isPlannable =
+        statement instanceof Query
+            || statement instanceof DataChange
+            || statement instanceof Command.ModifyingWith;
     return bind(
         statement,
         declaredTypes,
@@ -184,7 +187,12 @@ public final class Binder {
   }
 
   static BoundStatement.Select bindSelect(Query query, BindState state) {
-    BoundQuery rows = QueryBinder.bind(query, Scope.createRoot(state));
+    return bindSelect(query, Scope.createRoot(state));
+  }
+
+  static BoundStatement.Select bindSelect(Query query, Scope outer) {
+    BindState state = outer.state();
+    BoundQuery rows = QueryBinder.bind(query, outer);
     List<NamedValue> columns =
         Lists.mapAll(
             rows.columns(),

@@ -124,6 +124,25 @@ public sealed interface BoundStatement {
     }
   }
 
+  /**
+   * A statement whose WITH clause changes rows.
+   *
+   * @param parts those changes in order, and then the main statement, a {@link Select} or a {@link
+   *     Modify}
+   */
+  record ModifyingWith(List<BoundStatement> parts, List<Type> parameterTypes)
+      implements BoundStatement {
+    /** Returns the name of the external input that has the RETURNING rows of a part. */
+    public static String getSourceName(int partIndex) {
+      return "returning " + (partIndex + 1);
+    }
+
+    @Override
+    public List<ResultColumn> resultColumns() {
+      return parts.getLast().resultColumns();
+    }
+  }
+
   /** CREATE TABLE, or CREATE TABLE AS ... WITH NO DATA. */
   record CreateTable(TableDefinition table) implements BoundStatement {}
 

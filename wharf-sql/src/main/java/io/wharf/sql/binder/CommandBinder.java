@@ -61,6 +61,7 @@ final class CommandBinder {
       case Command.EraseLike erase -> EraseBinder.bind(erase, state);
       case Command.Erase erase -> EraseBinder.bind(erase, state);
       case Command.Restore restore -> HistoryBinder.bindRestore(restore, state);
+      case Command.ModifyingWith with -> ModifyingWithBinder.bind(with, state);
       case Command.Revert revert -> RevertBinder.bind(revert, state);
       case Command.Vacuum vacuum ->
           new BoundStatement.Vacuum(

@@ -29,19 +29,25 @@ final class DataChangeBinder {
   private final DataChange statement;
   private final BindState state;
   private final Scope outer;
+  private final boolean isTopLevel;
   private final TableDefinition table;
   private final TargetColumns columns;
 
   DataChangeBinder(DataChange statement, BindState state) {
+    this(statement, Scope.createRoot(state));
+  }
+
+  DataChangeBinder(DataChange statement, Scope enclosing) {
     this.statement = statement;
-    this.state = state;
-    this.outer = QueryBinder.bindWithClause(statement.with(), Scope.createRoot(state));
+    this.state = enclosing.state();
+    this.isTopLevel = enclosing.parent() == null;
+    this.outer = QueryBinder.bindWithClause(statement.with(), enclosing);
     this.table = state.getRelations().resolveTable(statement.target().name());
     this.columns = new TargetColumns(table, state);
     state.getAccess().requireChange(table, statement, state);
   }
 
-  BoundStatement bind() {
+  BoundStatement.Modify bind() {
     return switch (statement) {
       case DataChange.Insert insert -> bindInsert(insert);
       case DataChange.Update update ->
@@ -58,12 +64,17 @@ final class DataChangeBinder {
     };
   }
 
-  private BoundStatement createResult(ModifyKind kind, Modification modification) {
-    return new BoundStatement.Modify(
-        kind, modification, state.getParameters().getTypes(), state.isReusable(), false);
+  /** A part of a statement may precede the use of a parameter, whose type is then unknown. */
+  private List<Type> getParameterTypes() {
+    return isTopLevel ? state.getParameters().getTypes() : List.of();
   }
 
-  private BoundStatement bindInsert(DataChange.Insert insert) {
+  private BoundStatement.Modify createResult(ModifyKind kind, Modification modification) {
+    return new BoundStatement.Modify(
+        kind, modification, getParameterTypes(), state.isReusable(), false);
+  }
+
+  private BoundStatement.Modify bindInsert(DataChange.Insert insert) {
     BoundQuery source =
         insert.source().body() instanceof Query.ValuesList values
                 && insert.source().equals(Query.ofBody(values))
@@ -89,7 +100,7 @@ final class DataChangeBinder {
     return new BoundStatement.Modify(
         ModifyKind.UPSERT,
         modification,
-        state.getParameters().getTypes(),
+        getParameterTypes(),
         state.isReusable(),
         dependsOnRows && !TableDefinition.isTemporarySchema(table.schemaName()));
   }

@@ -166,6 +166,13 @@ final class RelationBinder {
       return new BoundQuery(
           new PlanNode.WorkingTable(rows.rowsId(), outputs), NamedValue.zip(columnNames, outputs));
     }
+    if (commonTable instanceof Scope.RowlessChange) {
+      throw WharfException.format(
+              SqlState.FEATURE_NOT_SUPPORTED,
+              "WITH query \"%s\" does not have a RETURNING clause",
+              name)
+          .withPosition(name.position());
+    }
     if (!(commonTable instanceof Scope.DefinedTable table)) {
       throw WharfException.format(
               SqlState.INVALID_RECURSION,

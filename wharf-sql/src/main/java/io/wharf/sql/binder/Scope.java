@@ -49,6 +49,9 @@ record Scope(
   record IteratedTable(PlanNode.WorkingTable rows, List<String> columnNames)
       implements CommonTable {}
 
+  /** An INSERT, UPDATE, DELETE or MERGE without RETURNING. */
+  record RowlessChange() implements CommonTable {}
+
   /** An entry of WITH RECURSIVE that is not bound yet, so that a reference to it is recursive. */
   record PendingTable() implements CommonTable {}
 

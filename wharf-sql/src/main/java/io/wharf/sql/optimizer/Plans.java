@@ -37,6 +37,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -221,6 +222,11 @@ public final class Plans {
   public static boolean containsScan(PlanNode root, int scanId) {
     return PlanNodes.containsMatch(
         root, node -> node instanceof Scan scan && scan.scanId() == scanId);
+  }
+
+  /** Passes each node in the tree of {@code root}, with its subqueries, to {@code visitor}. */
+  public static void visitWithSubqueries(PlanNode root, Consumer<PlanNode> visitor) {
+    PlanVariables.visitAll(root, visitor);
   }
 
   /** Returns whether the tree of {@code root}, with its subqueries, calls a volatile function. */

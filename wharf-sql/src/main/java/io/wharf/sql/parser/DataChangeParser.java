@@ -1,6 +1,8 @@
 package io.wharf.sql.parser;
 
 import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.sql.ast.Command;
 import io.wharf.sql.ast.DataChange;
 import io.wharf.sql.ast.DataChange.MatchKind;
 import io.wharf.sql.ast.DataChange.SetClause;
@@ -12,7 +14,9 @@ import io.wharf.sql.ast.Query.CommonTable;
 import io.wharf.sql.ast.SelectItem;
 import io.wharf.sql.ast.Statement;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Parses INSERT, UPDATE, DELETE and MERGE. */
@@ -31,10 +35,47 @@ final class DataChangeParser {
 
   /** Parses a query or a DML statement, either of which may start with WITH. */
   Statement parseQueryOrDataChange() {
-    List<CommonTable> with = queries.parseWithClause();
-    if (!queries.isAtDataChange()) {
-      return queries.parseQueryAfter(with);
+    List<CommonTable> with = new ArrayList<>();
+    List<Command.CommonChange> changes = new ArrayList<>();
+    if (tokens.accept("with")) {
+      boolean recursive = tokens.accept("recursive");
+      Set<String> names = new HashSet<>();
+      do {
+        QueryParser.EntryHeader header = queries.parseEntryHeader();
+        if (!names.add(header.name())) {
+          throw WharfException.format(
+                  SqlState.DUPLICATE_ALIAS,
+                  "WITH query name \"%s\" specified more than once",
+                  header.name())
+              .withPosition(header.position());
+        }
+        if (queries.isAtParenthesizedDataChange()) {
+          changes.add(parseCommonChange(header, List.copyOf(with), recursive));
+          with.clear();
+        } else {
+          with.add(queries.parseCommonTable(header, recursive));
+        }
+      } while (tokens.accept(","));
     }
+    Statement main =
+        queries.isAtDataChange()
+            ? parseDataChange(List.copyOf(with))
+            : queries.parseQueryAfter(List.copyOf(with));
+    return changes.isEmpty() ? main : new Command.ModifyingWith(List.copyOf(changes), main);
+  }
+
+  private Command.CommonChange parseCommonChange(
+      QueryParser.EntryHeader header, List<CommonTable> precedingQueries, boolean recursive) {
+    if (recursive) {
+      throw tokens.createUnsupportedError("a data-modifying statement in WITH RECURSIVE");
+    }
+    tokens.expect("(");
+    DataChange change = expressions.getCollations().parseRelation(() -> parseDataChange(List.of()));
+    tokens.expect(")");
+    return new Command.CommonChange(precedingQueries, header.name(), header.columnNames(), change);
+  }
+
+  private DataChange parseDataChange(List<CommonTable> with) {
     return switch (tokens.next().text()) {
       case "insert" -> parseInsert(with);
       case "update" -> parseUpdate(with);

@@ -52,6 +52,10 @@ final class QueryParser {
         || (first.is("values") && second.is("("));
   }
 
+  boolean isAtParenthesizedDataChange() {
+    return tokens.isAt("(") && tokens.peek(1).isKeywordIn(DATA_CHANGE_KEYWORDS);
+  }
+
   boolean isAtDataChange() {
     return tokens.peek().isKeywordIn(DATA_CHANGE_KEYWORDS);
   }
@@ -66,23 +70,27 @@ final class QueryParser {
   Query parseParenthesizedQuery() {
     tokens.expect("(");
     if (isAtDataChange()) {
-      throw tokens.createUnsupportedError("a data-modifying statement inside another statement");
+      throw tokens.createUnsupportedError(
+          "a data-modifying statement outside the top-level WITH clause");
     }
     Query query = parseQuery();
     tokens.expect(")");
     return query;
   }
 
-  /** Parses an optional WITH clause. */
-  List<CommonTable> parseWithClause() {
+  /** Parses an optional WITH clause that has only queries. */
+  private List<CommonTable> parseWithClause() {
     if (!tokens.accept("with")) {
       return List.of();
     }
     boolean recursive = tokens.accept("recursive");
-    return tokens.parseList(() -> parseCommonTable(recursive));
+    return tokens.parseList(() -> parseCommonTable(parseEntryHeader(), recursive));
   }
 
-  private CommonTable parseCommonTable(boolean recursive) {
+  /** The part of a WITH entry that precedes its parenthesized statement. */
+  record EntryHeader(String name, List<String> columnNames, boolean materialized, int position) {}
+
+  EntryHeader parseEntryHeader() {
     int position = tokens.peek().position();
     String name = tokens.expectIdentifier();
     List<String> columnNames = tokens.parseColumnNames();
@@ -91,11 +99,21 @@ final class QueryParser {
     if (!materialized) {
       tokens.accept("not", "materialized");
     }
+    return new EntryHeader(name, columnNames, materialized, position);
+  }
+
+  CommonTable parseCommonTable(EntryHeader header, boolean recursive) {
     Query query = expressions.getCollations().parseRelation(this::parseParenthesizedQuery);
     if (tokens.accept("search") || tokens.accept("cycle")) {
       throw tokens.createUnsupportedError("a SEARCH or CYCLE clause");
     }
-    return new CommonTable(name, columnNames, query, recursive, materialized, position);
+    return new CommonTable(
+        header.name(),
+        header.columnNames(),
+        query,
+        recursive,
+        header.materialized(),
+        header.position());
   }
 
   Query parseQueryAfter(List<CommonTable> with) {

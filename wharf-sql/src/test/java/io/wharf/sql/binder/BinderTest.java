@@ -76,7 +76,7 @@ class BinderTest {
             "ALTER TABLE t ALTER a TYPE date",
             "SELECT * FROM t FOR UPDATE",
             "SELECT c FROM t ORDER BY c COLLATE \"en_US\"",
-            "WITH x AS (DELETE FROM t RETURNING a) SELECT * FROM x")) {
+            "SELECT * FROM (WITH x AS (DELETE FROM t RETURNING a) SELECT * FROM x) s")) {
       assertFails(sql, "0A000");
     }
     assertFails("DELETE FROM system.nodes", "42501");

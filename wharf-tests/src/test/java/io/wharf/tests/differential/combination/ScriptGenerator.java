@@ -43,6 +43,7 @@ final class ScriptGenerator {
         register(3, AUTOCOMMIT, new FileLoad()),
         register(2, AUTOCOMMIT, new FileRoundTrip()),
         register(2, AUTOCOMMIT, new AnalystQuery()),
+        register(2, AUTOCOMMIT, new RowMove()),
         register(3, AUTOCOMMIT, new TransactionBlock()),
         register(3, AUTOCOMMIT, new ConcurrentTransactions()),
         register(2, AUTOCOMMIT, new KeyedTransaction()),

@@ -84,7 +84,9 @@ record Statement(
   }
 
   boolean isQuery() {
-    return sql.startsWith("SELECT") || sql.startsWith("WITH") || sql.startsWith("(");
+    return sql.startsWith("SELECT")
+        || (sql.startsWith("WITH") && !sql.contains(" RETURNING "))
+        || sql.startsWith("(");
   }
 
   boolean isWrite() {

@@ -49,12 +49,44 @@ That is one run on 6 million rows. The view had 673,000 groups, in 74 MB of heap
 
 ## Simulation
 
-`ViewSimulationTest` replaces the rollup cache's simulation, and must catch seven planted bugs instead of three. About 1,200 seeds gave no wrong answer and no erased value after a purge.
+`ViewSimulationTest` replaces the rollup cache's simulation, and must catch seven planted bugs instead of three. 670 seeds gave no wrong answer and no erased value after a purge.
 One seed exceeded the heap limit: with a few bytes free, the builder added a whole partition, the next maintenance evicted it, and the two repeated. A batch now starts only if the view's largest known partition fits.
 With purges in every seed, only 4 stored deltas were loaded in 20 seeds, because each purge starts new chains. So half of the seeds have none.
 
+## Selections and removed rows
+
+**Wrong guess:** that p99 comes from queries that wait for deltas. On the cloud store, 1 of 6,921 queries waited for over 1 ms, because deltas took 4 to 15 ms in the median and an append takes 50.
+But reading the view took over 2 ms in 13% of the queries. It filtered each partition's pending deltas anew, and hashed and copied the groups three times. That was 54% of the 1.1 MB that a query allocated.
+
+| Option | Verdict |
+|---|---|
+| Fold each delta at once | Not built: a customer's DELETE touches about 150 partitions of up to 2,400 groups |
+| Cache each filter value's groups, with the deltas applied | Chosen. It changes only if a delta has that value. A fold now also builds the key index, which a query did before |
+| A cache for each query text | Not built: ranges vary, and it would hold constants that a purge must find |
+
+The first version gave wrong answers, which the simulation found within three seeds. All views shared one empty segment for a new partition, and so its cache.
+
+On 30 machines, a MERGE of 8 million rows in 11,700 files was acknowledged about 29 s after its stages had ended. The inferred cause is that each of three views scanned the removed rows in every file again. So the
+MERGE now keeps the views' old columns and aggregates them itself. Forbidding expressions that may fail would have excluded a cast of a timestamp to a date, so the plan runs again without the views after such an error.
+The added rows are still scanned: they lie in few files, and an erase guard may drop some after the plan's root.
+
+Each figure is one run of `mixed --queries D1,D2,D3` on 40 million rows in 365 files, on the cloud store and 16 idle cores, with checked answers.
+
+| | Before | After |
+|---|--:|--:|
+| p50; p99 before the MERGE at 200 queries/s, ms | 4.4; 11.8 | 3.7; 9.6 |
+| p99 during it; in the 10 s after it, ms | 15.9; 15.5 | 20.9; 13.9 |
+| The MERGE, s | 2.54 | 2.41 |
+| The MERGE with caches of 1% of the heap, s. It took 3.31 without views | 3.96 | 3.95 |
+
+**At this size, the removed rows in the plan gain nothing measurable,** and the run on 30 machines was not repeated. The view's read fell from about 20% to under 10% of a coordinator's CPU time, in profiles of different runs.
+At 10,000 arrivals a second, the coordinators used 6.7 cores and the driver 7.7, and about 6,500 queries/s were answered. What limited them is not known.
+
+Nine other aggregations ran before and after their automatic views existed. Eight got one, and their medians fell by 1.9x to 4.2x. The ninth took 15.4 and then 13.6 ms.
+
 ## Left open
 
-- A large write scans its changed rows again for each view, instead of aggregating them in its own plan.
+- A large write still scans its new files for each view. So does a long UPDATE or DELETE in two passes with its removed rows, and one with RETURNING.
+- Nothing bounds an automatic view's read by the cost of the scan that it replaces. It may wait 200 ms for a delta, and merges up to 131,072 groups on one thread.
 - Workers do not read segments, so all views must fit into an eighth of a coordinator's heap. A state takes about 110 bytes.
 - A view without an aggregation is stored, not incremental. Joins match only in the view's order.

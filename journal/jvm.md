@@ -96,3 +96,21 @@ No collector won, so ZGC stays. Huge pages did not speed up single queries measu
 `writers` is slower than at `11d07ce` with every collector, and by 17% in a profiled pair of 15 s. No added cost exceeds 3% of
 a coordinator's samples: compilation, checking the warehouse id around each write, directory syncs, optimizer passes and `DeletionVector.addMarkers`.
 In a MERGE, every probe thread measured the build side's strings. Doing so once took it from 21% of a worker's samples, on a busy machine, to 0.4%.
+
+## Lower thresholds for code that runs once for each query
+
+In the first minute of `bench-bi`, a query that reads almost nothing took 9 to 12 ms, and about 5 after 24,000 queries. The first guess was that the compilers
+took the queries' cores. But C2 used only 12 of 320 core-seconds, and putting all nodes in one session with their compilers at nice 15 changed nothing
+(p99 38.8 against 36.9 ms, and 49.8 against 48.9). The cause was the opposite: a method that runs once for each query stays in C1's profiling code for 5,000 calls, which is four minutes at 20 queries/s.
+
+Each run had 8 vCPUs of a quiet 32-vCPU machine, beside three other runs, and a new default cluster. The CPU times are those of 40 s, in two of the runs.
+
+| Calls until C1, and until C2 | Workload | p50, ms | p99, ms | Coordinators' virtual threads, s | C2 on all nodes, s |
+|---|---|--:|--:|--:|--:|
+| 200 and 5,000 | `observability` | 9.1, 8.2, 9.6 | 29.0, 26.2, 30.7 | 11, 10 | 10, 10 |
+| **60 and 400** | | 6.5, 6.0, 7.5 | 23.9, 24.7, 24.3 | 8, 8 | 12, 11 |
+| 200 and 5,000 | `retail` | 10.2, 10.8, 9.9 | 45.1, 43.3, 38.7 | 13, 13 | 12, 11 |
+| **60 and 400** | | 6.8, 7.9, 7.1 | 33.9, 39.8, 32.2 | 8, 10 | 12, 13 |
+
+With `--threads 4` too, one run each had a p99 of 21.8 and 36.6 ms, so limiting the drivers of workers that share a machine was not built.
+Not measured: nodes with one core, where the extra compilation competes with queries, and the peak speed of code that is compiled from shorter profiles.

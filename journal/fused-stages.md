@@ -38,6 +38,22 @@ The first version ran a plan again, unfused, if its result exceeded one reply, s
 aggregations, and [spooling](spooled-results.md) replaced it. A review found that shares planned before fusion could outlive a rerun of their key sets.
 Automatic views are chosen by the size of a query's partial groups, which a fused task therefore reports.
 
+## Result
+
+**On the default cluster of three workers, fusion has no measurable gain.** These runs of `bench-bi` had 8 quiet vCPUs, and the JVM's default compile thresholds.
+
+| Workload | Fused: p50; p99, ms | With `FUSED_STAGES` off |
+|---|--:|--:|
+| `observability` | 9.1, 8.2, 9.6; 29.0, 26.2, 30.7 | 9.3, 10.8; 27.0, 32.4 |
+| `retail` | 10.2, 10.8, 9.9; 45.1, 43.3, 38.7 | 10.1, 10.1; 39.0, 39.6 |
+
+The queries that set p99 scan 5 to 6 million rows, so their scans are never fused. How many of the others were was not counted. The path is on for larger clusters, which have second copies
+and spread small files over more workers, but it was not measured there. If it gains nothing there either, it should be removed. [Lower compile thresholds](jvm.md#lower-thresholds-for-code-that-runs-once-for-each-query) did lower the fixed cost.
+
+The DuckDB runs beside these were discarded: under `taskset` it started 32 threads on its 8 cores. Their p99 was 57 to 62 and 136 to 156 ms.
+
+A partial step for percentiles of time buckets took the operators of the widest such query from 45 to 37 CPU-ms, in one noisy run with no lower latency.
+
 ## No cache of bound plans
 
 Parsing, binding and planning were 11% of the coordinator's samples for queries that views answer, and 15% for the `bench-bi` dashboards. Most of it is the optimizer,

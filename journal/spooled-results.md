@@ -17,7 +17,18 @@ A scan's task can be terabytes, so it is canceled and divided into parts of abou
 finished part corrects it. If the rerun of an earlier stage may give other rows, no task is delivered before all are complete.
 
 **Cost.** Each such row is written to the coordinator's disk once. A divided task's first two megabytes are computed twice, and each part builds its broadcast joins again.
-The first row of a large join, aggregation or `generate_series` waits for a whole task, or for 1 GB of it. That delay was not measured.
+The first row of a large join, aggregation or `generate_series` waits for a whole task, or for 1 GB of it.
+
+These are seconds for a cursor over 6 million rows of about 44 bytes, read with `FETCH 1` and `MOVE ALL`, so no row was encoded for a client. Three workers and the coordinator shared a very busy
+machine. The limits 0 and 1GB alternated three times after two warm-up rounds, and the CPU time is that of all nodes.
+
+| Query | First row, streamed | Spooled | Total, streamed | Spooled | CPU, streamed | Spooled |
+|---|--:|--:|--:|--:|--:|--:|
+| Scan | 0.03 | 0.07-0.11 | 0.68-0.82 | 0.49-0.66 | 1.0-1.9 | 1.4-1.7 |
+| GROUP BY | 0.26-0.35 | 0.57-0.74 | 0.96-1.17 | 0.72-0.88 | 2.7-3.2 | 3.1-3.6 |
+
+The first estimate of a task's output was far too low, because a scan counts a segment when a thread begins it. Each task then overflowed at 64 MiB and ran again, which took 2.0 to 2.3 s of
+CPU time and 0.16 to 0.25 s to the first row. The estimate now discounts 32 segments.
 
 **Bugs that the tests found before the cursor was used.**
 

@@ -34,6 +34,9 @@ final class SpoolingCursor implements ResultCursor {
   /** A part grows by at most this factor, and is divided again if it exceeds its size by it. */
   private static final int PART_SIZE_FACTOR = 4;
 
+  /** A scan's statistics include the segments that its threads have only begun. */
+  private static final long MAX_UNFINISHED_ROW_COUNT = 32L * CachedFile.MAX_SEGMENT_ROWS;
+
   /** The splits of a task that have yet to become parts. */
   private record UnreadScan(Task task, Deque<SplitAssignment.Split> splits) {}
 
@@ -299,10 +302,11 @@ final class SpoolingCursor implements ResultCursor {
     if (first.finished() || !isDivisible(task)) {
       return;
     }
-    double rowsPerPart =
-        (double) partBytes
-            * task.getResult().reply().scanStatistics().scannedRowCount()
-            / (1 + ResultSpool.countBytes(first));
+    long scannedRowCount =
+        Math.max(
+            first.rowCount(),
+            task.getResult().reply().scanStatistics().scannedRowCount() - MAX_UNFINISHED_ROW_COUNT);
+    double rowsPerPart = (double) partBytes * scannedRowCount / (1 + ResultSpool.countBytes(first));
     if (task.getInputSize() > 2 * rowsPerPart) {
       divideTask(task, (long) (rowsPerPart / PART_SIZE_FACTOR));
     }

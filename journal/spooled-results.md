@@ -30,6 +30,8 @@ machine. The limits 0 and 1GB alternated three times after two warm-up rounds, a
 The first estimate of a task's output was far too low, because a scan counts a segment when a thread begins it. Each task then overflowed at 64 MiB and ran again, which took 2.0 to 2.3 s of
 CPU time and 0.16 to 0.25 s to the first row. The estimate now discounts 32 segments.
 
+In one run, `COPY TO STDOUT` of 50 million rows on four workers lost one to SIGKILL after 12 million. The client received each row exactly once, in 9.5 s.
+
 **Bugs that the tests found before the cursor was used.**
 
 - The first simulated seed returned rows twice. While the read-ahead was full, the stage had no task, and the state machine took that for a stage that had not started.

@@ -84,11 +84,13 @@ final class DiskCacheFiller {
     }
   }
 
-  /** Adds an object that a query has missed. That of a short query precedes the queued ones. */
+  /**
+   * Adds an object that a query has missed. That of any but a bulk job precedes the queued ones.
+   */
   synchronized void addMissedObject(ObjectVersion object) {
     lastMissNanos = System.nanoTime();
     addObject(object);
-    if (!StoreThrottle.isLongJob() && queue.contains(object)) {
+    if (!StoreThrottle.isBulkJob() && queue.contains(object)) {
       queue.addFirst(object);
     }
   }

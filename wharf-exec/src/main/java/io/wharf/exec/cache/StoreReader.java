@@ -301,7 +301,7 @@ public final class StoreReader implements ManagedCache, AutoCloseable {
               // A long scan would only replace content that short queries need.
               if (!fillsOnMiss
                   || requireNonNull(disk).cache().hasFreeSpace()
-                  || !StoreThrottle.isLongJob()) {
+                  || !StoreThrottle.isBulkJob()) {
                 entry.write(offset, length, target);
               }
             }

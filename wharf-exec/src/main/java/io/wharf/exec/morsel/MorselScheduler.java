@@ -252,7 +252,7 @@ public final class MorselScheduler implements AutoCloseable {
         && (!(Thread.currentThread() instanceof PoolThread thread) || thread.hasCompetitors());
   }
 
-  /** Returns null unless the caller is a pool thread that computes for a long job. */
+  /** Returns null unless the caller is a pool thread that computes for a bulk job. */
   static @Nullable StoreThrottle findStoreThrottle() {
     return Thread.currentThread() instanceof PoolThread thread ? thread.findStoreThrottle() : null;
   }
@@ -449,7 +449,7 @@ public final class MorselScheduler implements AutoCloseable {
     }
 
     @Nullable StoreThrottle findStoreThrottle() {
-      return job != null && level > 0 ? storeThrottle : null;
+      return job != null && lane.equals(bulkLane) ? storeThrottle : null;
     }
 
     boolean hasCompetitors() {

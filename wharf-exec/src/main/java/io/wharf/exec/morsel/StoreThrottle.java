@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Limits the store requests of long jobs while short statements arrive. Thread-safe.
+ * Limits the store requests of bulk jobs while short statements arrive. Thread-safe.
  *
  * <p>A request costs CPU time outside the scheduler's slots, on the carrier threads that RPC
  * handlers need, and its bytes queue on the network before their messages. A blocked job lends its
@@ -57,12 +57,12 @@ public final class StoreThrottle {
     return throttle == null ? request.get() : throttle.call(throttle.writePermits, request);
   }
 
-  /** Returns whether the caller works for a long job. */
-  public static boolean isLongJob() {
+  /** Returns whether the caller works for a bulk job. */
+  public static boolean isBulkJob() {
     return findCurrent() != null;
   }
 
-  /** Returns null unless the caller works for a long job. */
+  /** Returns null unless the caller works for a bulk job. */
   private static @Nullable StoreThrottle findCurrent() {
     return INHERITED.isBound() ? INHERITED.get() : MorselScheduler.findStoreThrottle();
   }

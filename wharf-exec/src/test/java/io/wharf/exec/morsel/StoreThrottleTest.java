@@ -8,6 +8,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,9 +19,15 @@ class StoreThrottleTest {
   private static final int REQUEST_COUNT = 20;
 
   @ParameterizedTest
-  @CsvSource({"BACKGROUND, true, 3", "BACKGROUND, false, 20", "INTERACTIVE, true, 20"})
-  void limitsOnlyLongJobsBesideShortTasks(
-      Priority priority, boolean hasShortTasks, int expectedConcurrency) {
+  @CsvSource({
+    "BACKGROUND, 0, true, 3",
+    "BACKGROUND, 0, false, 20",
+    "INTERACTIVE, 0, true, 20",
+    "INTERACTIVE, 200, true, 20",
+    "INTERACTIVE, 2000, true, 3"
+  })
+  void limitsOnlyBulkJobsBesideShortTasks(
+      Priority priority, long usedMillis, boolean hasShortTasks, int expectedConcurrency) {
     AtomicInteger startedCount = new AtomicInteger();
     CompletableFuture<Boolean> reply = new CompletableFuture<>();
     CountDownLatch finished = new CountDownLatch(REQUEST_COUNT);
@@ -36,8 +43,10 @@ class StoreThrottleTest {
                 StoreThrottle.callRead(() -> startedCount.incrementAndGet() > 0 && reply.join());
             finished.countDown();
           };
+      CpuAccount account = new CpuAccount(CpuAccount.SYSTEM_USER, priority);
+      account.charge(TimeUnit.MILLISECONDS.toNanos(usedMillis));
       scheduler
-          .createExecutor(priority)
+          .createExecutor(account)
           .execute(
               () -> {
                 for (int i = 0; i < REQUEST_COUNT; i++) {

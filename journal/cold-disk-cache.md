@@ -39,7 +39,8 @@ The four parts of the second row were not measured separately, and that run also
 | Copies up to three quarters of the disk, packed columns only in its first half, and slices admitted like their segments | 2,548 | 23,700 | 28 |
 | Also no throttling of the requests of medium queries | 1,572 | 23,800 | 35 |
 
-A disk that is smaller than the files therefore still costs seconds.
+A disk that is smaller than the files therefore still costs seconds. With 12 GiB, the last build had a p99 of 158 ms on the plain layout, with the final read and 1,325 checked answers,
+and of 436 ms on the clustered one. After the MERGE they had 99 and 69 ms, so the first 10 s set those figures. That build was not run at the full scale.
 
 **Distinct sets.** One thread merged, deduplicated and serialized the sets of all others, so D7 used 1.7 of 4 cores. Merging them by partitions of the groups took it from 45 to 37 ms
 on 7 million rows, for 76 and 86 CPU-ms. Those were single runs under different loads.

@@ -26,3 +26,15 @@ A removed incarnation is no witness. If the two others are lost too, it cannot s
 
 The changed timing made `StoreLossScenario` fail at seed 72, and the previous code failed it at seed 952. A coordinator that was behind probed a bucket that had just been emptied, and took the absent slot for the tail.
 A probe of a remote store now reads entry 0 beside the slot. A loss between those two requests is still noticed only by the next check; doing them in sequence would double the probe's latency.
+
+## Result
+
+`faults.py kill_zone` ran once before and once after, at `small` scale with 3 workers and 40 queries/s. The machine's load differed between the runs, so compare each only with its own normal value.
+No statement failed on the other coordinators, the MERGE committed, and no answer was wrong.
+
+| Dashboard p99 of a second, ms | Normal | Worst | Median from 10 s after the kill |
+|---|--:|--:|--:|
+| Before | 29 | 438 | 131 |
+| After | 15 | 203 | 29 |
+
+The worst second's commit p99 was still 3.6 s.

@@ -64,3 +64,6 @@ The machine had four to nine runnable threads for each core, so only the differe
 
 So these runs show no gain from the delay. Under that load the clients probably returned later than the leader waits. Its gain is shown only in simulated time, where the latency of 50 clients in a loop falls from
 over 1.7 appends to under 1.3. Under the same load, a quarter to two fifths of the read barriers waited 5 ms for a report, and so probed the store too.
+
+Four more alternating rounds ran `bench writers` with 50 clients for 5 s, on 2 coordinators and 2 workers of 512 MiB, again on a busy machine. Its last phase reached 212, 252, 271 and 276 commits/s with the delay,
+and 205, 266, 270 and 275 without. That is no gain either. These runs were far below the rate that two appends for each commit allow, so the delay still needs a measurement on a quiet machine.

@@ -20,3 +20,5 @@ The first plan let each commit bypass a slow leader. If the healthy node then la
 ## What remains
 
 On S3, a read on a healthy coordinator needs the slow one's report or a probe, so it pays one store request. Removing the slow one from the view would stop its open sessions from committing.
+
+In one run of `faults.py slow_leader` at `small` scale on a busy machine, no statement failed on the other coordinators. Their dashboard p99 rose from 40 ms to 125 ms, which misses the target of twice the normal value.

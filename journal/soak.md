@@ -51,3 +51,16 @@ Coordinators had 50 to 83 threads. What is known to grow are the 185,447 idempot
 limit, so the collector's two threads may have fallen behind on busy cores. That is unproven, no fix was tried, and the failure has no short test.
 
 A COPY of 200 million rows into a table with a unique key, during which [two nodes once exited](large-key-sets.md), passed at 3ee46aa6 with the same heaps, as did a minute of `mixed --keys` after it.
+
+## An hour at 50 keyed commits a second
+
+Two coordinators of 1.5 GiB and one worker ran on the simulated cloud store, on a busy machine. `pgbench` sent 50 keyed point UPDATEs and 4 aggregations a second to a table of 200,000 rows.
+180,114 UPDATEs committed, which matched the table's sum. One failed, and `pgbench` counts only serialization failures and deadlocks in that way.
+
+| Minute | 5 | 10 | 15 | 25 | 35 | 45 | 55 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Live heap of coordinator 0, MiB | 119 | 170 | 184 | 200 | 216 | 232 | 247 |
+| Its threads, virtual ones included | 133 | 133 | 130 | 136 | 136 | 135 | 137 |
+
+**The heap was not flat.** From minute 15 it grew by 1.6 MiB a minute, mostly in `TinyFile` entries of the data cache: 84,000 at the end, which must include files that compaction had removed.
+That cache has a byte limit, but the run ended before it was reached. Evicting a removed inline file at once was not tried.

@@ -44,3 +44,8 @@ The SDK's multipart client exists only for the asynchronous client, which would 
 with the synchronous one. It computes the CRC-32C itself, as a header, which needs no chunked encoding. Their gain was not measured.
 
 Deletions go in batches of 1,000, one batch at a time, because S3 counts each key against the write rate of its prefix. A directory store syncs each directory once for a batch.
+
+## With rows in log entries
+
+`bench writers` ran 50 clients on the simulated cloud store, on a busy machine. With 1% of requests taking 2 s, the p99 of disjoint commits was 331 and 259 ms in two runs, beside 269 to 293 ms without that fault.
+When the store was killed under that load and started again 4 s later, the slowest commit took 5.6 s, no statement failed, and no answer was wrong.

@@ -66,8 +66,8 @@ But reading the view took over 2 ms in 13% of the queries. It filtered each part
 
 The first version gave wrong answers, which the simulation found within three seeds. All views shared one empty segment for a new partition, and so its cache.
 
-On 30 machines, a MERGE of 8 million rows in 11,700 files was acknowledged about 29 s after its stages had ended. The inferred cause is that each of three views scanned the removed rows in every file again. So the
-MERGE now keeps the views' old columns and aggregates them itself. Forbidding expressions that may fail would have excluded a cast of a timestamp to a date, so the plan runs again without the views after such an error.
+On 30 machines, a MERGE of 8 million rows in 11,700 files was acknowledged about 29 s after its stages had ended. The inferred cause is that each of three views scanned the removed rows in every file again. So in
+commit 2196d8ba, the MERGE keeps the views' old columns and aggregates them itself. Forbidding expressions that may fail would have excluded a cast of a timestamp to a date, so the plan runs again without the views after such an error.
 The added rows are still scanned: they lie in few files, and an erase guard may drop some after the plan's root.
 
 Each figure is one run of `mixed --queries D1,D2,D3` on 40 million rows in 365 files, on the cloud store and 16 idle cores, with checked answers.
@@ -79,14 +79,17 @@ Each figure is one run of `mixed --queries D1,D2,D3` on 40 million rows in 365 f
 | The MERGE, s | 2.54 | 2.41 |
 | The MERGE with caches of 1% of the heap, s. It took 3.31 without views | 3.96 | 3.95 |
 
-**At this size, the removed rows in the plan gain nothing measurable,** and the run on 30 machines was not repeated. The view's read fell from about 20% to under 10% of a coordinator's CPU time, in profiles of different runs.
+**At this size, the removed rows in the plan gain nothing measurable,** and the run on 30 machines was not repeated.
+**That commit was reverted.** In seed 19 of the combination test, the second MERGE of a transaction, which has a NOT MATCHED BY SOURCE clause, marked rows of a file that its snapshot lacks, and failed with XX000.
+The script passed once with the fast path off. The cause is unknown, and could also corrupt a write. One lead is that the capture lists files in the newest snapshot for all scan ids above the plan's.
+ The view's read fell from about 20% to under 10% of a coordinator's CPU time, in profiles of different runs.
 At 10,000 arrivals a second, the coordinators used 6.7 cores and the driver 7.7, and about 6,500 queries/s were answered. What limited them is not known.
 
 Nine other aggregations ran before and after their automatic views existed. Eight got one, and their medians fell by 1.9x to 4.2x. The ninth took 15.4 and then 13.6 ms.
 
 ## Left open
 
-- A large write still scans its new files for each view. So does a long UPDATE or DELETE in two passes with its removed rows, and one with RETURNING.
+- A large write scans its changed rows again for each view. The reverted commit above has most of the alternative.
 - Nothing bounds an automatic view's read by the cost of the scan that it replaces. It may wait 200 ms for a delta, and merges up to 131,072 groups on one thread.
 - Workers do not read segments, so all views must fit into an eighth of a coordinator's heap. A state takes about 110 bytes.
 - A view without an aggregation is stored, not incremental. Joins match only in the view's order.

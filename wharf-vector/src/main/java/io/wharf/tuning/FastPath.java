@@ -81,8 +81,6 @@ public enum FastPath {
   VIEW_KEY_INDEX(Kind.OPTIONAL, 128),
   /** Caches the groups that queries select from a view, with their deltas applied. */
   VIEW_SELECTION_CACHE(Kind.OPTIONAL, 0),
-  /** Aggregates the removed rows for views in the plan of a long write. */
-  PLANNED_REMOVALS(Kind.OPTIONAL, 0),
   /** Counts the aggregations of a table for automatic views, from this many rows in it. */
   AUTOMATIC_VIEW_TABLE(Kind.OPTIONAL, 10_000),
   /** Makes an automatic view of an aggregation, from this many reads of one partition. */

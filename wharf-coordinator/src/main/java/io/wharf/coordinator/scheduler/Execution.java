@@ -159,27 +159,10 @@ public final class Execution implements AutoCloseable {
 
   /** Returns the rows for the client. They can be read once, until this execution is closed. */
   public ResultCursor openCursor() {
-    return openCursor(listFinalResults());
-  }
-
-  /** Like {@link #openCursor()}, for one of several fragments that return rows. */
-  public ResultCursor openCursor(int fragmentId) {
-    return openCursor(
-        stages.stream()
-            .filter(stage -> stage.fragment.id() == fragmentId)
-            .findFirst()
-            .orElseThrow()
-            .tasks
-            .stream()
-            .map(Task::getResult)
-            .toList());
-  }
-
-  private ResultCursor openCursor(List<Task.Result> results) {
     return new StreamingCursor(
         transport,
         clock,
-        results.stream()
+        listFinalResults().stream()
             .filter(result -> result.reply().output() instanceof TaskOutput.Results)
             .toList(),
         cancellation);

@@ -6,9 +6,7 @@ import io.wharf.coordinator.scheduler.PlanInputs;
 import io.wharf.coordinator.scheduler.Scheduler;
 import io.wharf.coordinator.transaction.WriteResult;
 import io.wharf.coordinator.view.MaterializedViews;
-import io.wharf.coordinator.view.RemovalCapture;
 import io.wharf.coordinator.view.RowCapture;
-import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.protocol.task.FileImport;
 import io.wharf.sql.binder.BoundStatement;
@@ -46,12 +44,6 @@ import org.jspecify.annotations.Nullable;
  * read that they depend on. {@link ModificationKind} holds what differs between statements.
  */
 public final class ModificationRunner {
-  private static final Set<SqlState> RESOURCE_ERRORS =
-      Set.of(
-          SqlState.OUT_OF_MEMORY,
-          SqlState.CONFIGURATION_LIMIT_EXCEEDED,
-          SqlState.PROGRAM_LIMIT_EXCEEDED);
-
   private final StatementExecutor executor;
   private final KeyConstraints keyConstraints;
   private final WriteCaches caches;
@@ -92,15 +84,12 @@ public final class ModificationRunner {
     PlannedWrite write = new PlannedWrite(scope, kind, plan, kind.listImplicitReads());
     try {
       boolean isLong = Reservations.isLong(plan, scope.catalog());
-      Reservations.Mode mode = chooseReservationMode(write, isLong);
-      PlannedWrite extended =
-          isLong && mode != Reservations.Mode.TWO_PASSES ? caches.addOldValues(write) : write;
-      return switch (mode) {
-        case NONE -> runInOnePass(extended, null, isLong, statement, observer);
+      return switch (chooseReservationMode(write, isLong)) {
+        case NONE -> runInOnePass(write, null, isLong, statement, observer);
         case WHOLE_STATEMENT -> {
-          ReadPrediction prediction = predictReads(extended);
+          ReadPrediction prediction = predictReads(write);
           yield runInOnePass(
-              reservePredictedReads(extended, prediction), prediction, isLong, statement, observer);
+              reservePredictedReads(write, prediction), prediction, isLong, statement, observer);
         }
         case TWO_PASSES -> Results.ofWrite(kind.createResult(runInTwoPasses(write)));
       };
@@ -152,17 +141,14 @@ public final class ModificationRunner {
     PlanInputs inputs = kind.createInputs(executor.createInputs(scope));
     RowCapture capture = isLong ? null : caches.planCapture(write);
     List<Fragment> fragments = capture == null ? write.plan().fragments() : capture.getFragments();
-    RemovalCapture removals = isLong ? caches.planRemovals(write) : null;
-    Execution execution = removals == null ? null : tryExecute(scope, prediction, removals, inputs);
-    if (execution == null) {
-      removals = null;
-      execution = execute(scope, prediction, fragments, inputs);
-    }
+    Execution execution =
+        prediction == null
+            ? executor.execute(scope, fragments, inputs)
+            : prediction.execute(scope, fragments, inputs);
     try {
       observer.accept(write.plan(), execution);
       kind.reportInput(execution);
-      WriteResult result =
-          kind.createResult(finishWrite(write, execution, capture, removals).rowCount());
+      WriteResult result = kind.createResult(finishWrite(write, execution, capture).rowCount());
       if (!write.modification().returning().isEmpty()) {
         return Results.ofExecution(statement.resultColumns(), execution, _ -> result.commandTag())
             .withWrite(result);
@@ -171,32 +157,6 @@ public final class ModificationRunner {
       return Results.ofWrite(result);
     } catch (RuntimeException e) {
       execution.close();
-      throw e;
-    }
-  }
-
-  private Execution execute(
-      StatementScope scope,
-      @Nullable ReadPrediction prediction,
-      List<Fragment> fragments,
-      PlanInputs inputs) {
-    return prediction == null
-        ? executor.execute(scope, fragments, inputs)
-        : prediction.execute(scope, fragments, inputs);
-  }
-
-  /** Returns null after an error that a view may have caused, which must fail no write. */
-  private @Nullable Execution tryExecute(
-      StatementScope scope,
-      @Nullable ReadPrediction prediction,
-      RemovalCapture removals,
-      PlanInputs inputs) {
-    try {
-      return execute(scope, prediction, removals.getFragments(), removals.extendInputs(inputs));
-    } catch (WharfException e) {
-      if (e.getSqlState().isDataException() || RESOURCE_ERRORS.contains(e.getSqlState())) {
-        return null;
-      }
       throw e;
     }
   }
@@ -235,20 +195,17 @@ public final class ModificationRunner {
             LocalInputs.NONE,
             null);
     try (Execution execution = executor.execute(scope, write.plan().fragments(), inputs)) {
-      return finishWrite(write, execution, null, null);
+      return finishWrite(write, execution, null);
     }
   }
 
   /** Runs the phases that follow the execution. */
   private WrittenRows finishWrite(
-      PlannedWrite planned,
-      Execution execution,
-      @Nullable RowCapture capture,
-      @Nullable RemovalCapture removals) {
+      PlannedWrite planned, Execution execution, @Nullable RowCapture capture) {
     ExecutedWrite write = ExecutedWrite.collect(planned, execution, executor, scheduler);
     // The ledger needs store reads, which must not queue behind the optional ones of the caches.
     List<Change> ledgerChanges = planLedgerChanges(write);
-    Consumer<Cancellation> preparation = caches.prepareCaches(write, capture, removals);
+    Consumer<Cancellation> preparation = caches.prepareCaches(write, capture);
     List<ScanRead> reads = new ArrayList<>(write.reads());
     reads.addAll(checkUniqueKey(write));
     EraseGuards.applyCounts(write);

@@ -5,9 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.wharf.coordinator.scheduler.Cancellation;
 import io.wharf.coordinator.scheduler.Scheduler;
 import io.wharf.coordinator.view.MaterializedViews;
-import io.wharf.coordinator.view.RemovalCapture;
 import io.wharf.coordinator.view.RowCapture;
-import io.wharf.sql.plan.Fragment;
 import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.FileVersion;
 import io.wharf.table.TableState;
@@ -48,34 +46,9 @@ final class WriteCaches {
         : views.planCapture(write.modification().table(), write.plan().fragments());
   }
 
-  /** Returns {@code write} with a plan that has the columns for {@link #planRemovals}. */
-  PlannedWrite addOldValues(PlannedWrite write) {
-    var extended = capturesRemovals(write) ? views.addOldValues(write.modification()) : null;
-    return extended == null ? write : write.withPlan(write.scope().plan(extended));
-  }
-
-  /** Returns null if the execution need not aggregate the removed rows. */
-  @Nullable RemovalCapture planRemovals(PlannedWrite write) {
-    return capturesRemovals(write)
-        ? views.planRemovals(
-            write.modification(),
-            write.plan().fragments(),
-            write.scope().transactions().getEvaluationContext())
-        : null;
-  }
-
-  /** The plan must be able to run twice, and must pass its rows through an exchange. */
-  private static boolean capturesRemovals(PlannedWrite write) {
-    return write.kind() instanceof ModificationKind.Plain
-        && !write.scope().profilesOperators()
-        && write.plan().fragments().stream()
-            .anyMatch(fragment -> fragment.destination() instanceof Fragment.ToPositionDeletes);
-  }
-
   /** Warms the workers' caches, and returns what waits for the deltas of a large write. */
-  Consumer<Cancellation> prepareCaches(
-      ExecutedWrite write, @Nullable RowCapture capture, @Nullable RemovalCapture removals) {
-    Consumer<Cancellation> preparation = prepareViews(write, capture, removals);
+  Consumer<Cancellation> prepareCaches(ExecutedWrite write, @Nullable RowCapture capture) {
+    Consumer<Cancellation> preparation = prepareViews(write, capture);
     scheduler.prefetchFiles(write.table().id(), write.rows().rowCount(), write.rows().files());
     scheduler.warmFiles(
         write.table().id(),
@@ -85,8 +58,7 @@ final class WriteCaches {
     return write.rows().rowCount() >= MIN_WAITING_ROW_COUNT ? preparation : _ -> {};
   }
 
-  private Consumer<Cancellation> prepareViews(
-      ExecutedWrite write, @Nullable RowCapture capture, @Nullable RemovalCapture removals) {
+  private Consumer<Cancellation> prepareViews(ExecutedWrite write, @Nullable RowCapture capture) {
     var capturedRows = capture == null ? null : capture.readRows(write.execution());
     StatementScope scope = write.scope();
     Change.WriteRows change = write.rowChange();
@@ -94,12 +66,9 @@ final class WriteCaches {
     boolean continuesBatch =
         write.rows().rowCount() <= MAX_BATCHED_ROW_COUNT
             && scope.transactions().getTransaction().getChangeCount() >= MAX_PREPARED_BATCH_SIZE;
-    if (change == null || base == null || continuesBatch) {
-      return _ -> {};
-    }
-    return removals == null
-        ? views.prepareWrite(base, change, capturedRows)
-        : views.prepareWrite(base, change, removals, write.execution());
+    return change == null || base == null || continuesBatch
+        ? _ -> {}
+        : views.prepareWrite(base, change, capturedRows);
   }
 
   private static List<FileVersion> listChangedFiles(ExecutedWrite write) {

@@ -74,7 +74,6 @@ final class DeltaService implements ViewRegistry.DeltaSource {
    * The deltas of one write that are yet to be computed.
    *
    * @param snapshot one in which the joined tables are those of each view's epoch
-   * @param removals what the write's own plan has aggregated
    * @param isShared whether the write is uncommitted, so that the peers get its deltas
    */
   private record Job(
@@ -83,7 +82,6 @@ final class DeltaService implements ViewRegistry.DeltaSource {
       Map<ChangeKey, List<FileChange>> changes,
       Map<Key, CompletableFuture<Optional<StateDelta>>> deltas,
       @Nullable CapturedRows captured,
-      Map<View, RemovalCapture.Removal> removals,
       boolean isShared,
       CompletableFuture<Void> completion) {
     long countRows() {
@@ -91,8 +89,7 @@ final class DeltaService implements ViewRegistry.DeltaSource {
     }
 
     boolean isSmall() {
-      return removals.isEmpty()
-          && countRows() <= ChangeScanner.MAX_TABLE_ROW_COUNT
+      return countRows() <= ChangeScanner.MAX_TABLE_ROW_COUNT
           && changes.values().stream().allMatch(ChangeScanner::canRead);
     }
 
@@ -109,7 +106,6 @@ final class DeltaService implements ViewRegistry.DeltaSource {
   private final Semaphore largeWritePermits = new Semaphore(MAX_LARGE_WRITE_COUNT);
   private final AtomicInteger unfinishedCount = new AtomicInteger();
   private final LongAdder lateCount = new LongAdder();
-  private final LongAdder rescannedFileCount = new LongAdder();
 
   @GuardedBy("this")
   private final ArrayDeque<Job> queue = new ArrayDeque<>();
@@ -148,10 +144,6 @@ final class DeltaService implements ViewRegistry.DeltaSource {
     return lateCount.sum();
   }
 
-  long getRescannedFileCount() {
-    return rescannedFileCount.sum();
-  }
-
   long getScannedFileCount() {
     return scanner.getScannedFileCount();
   }
@@ -173,8 +165,7 @@ final class DeltaService implements ViewRegistry.DeltaSource {
       ViewRegistry registry,
       TableState base,
       Change.WriteRows write,
-      @Nullable CapturedRows captured,
-      Map<View, RemovalCapture.Removal> removals) {
+      @Nullable CapturedRows captured) {
     TrackedTable table = registry.findTable(write.tableId());
     if (table == null
         || table.views.isEmpty()
@@ -186,8 +177,7 @@ final class DeltaService implements ViewRegistry.DeltaSource {
         FileChange.splitWrite(
             write, table.partitioning, fileId -> requireNonNull(base.findFile(fileId)).file());
     Job job =
-        registry.callAtSnapshot(
-            snapshot -> createJob(table, snapshot, changes, captured, removals, true));
+        registry.callAtSnapshot(snapshot -> createJob(table, snapshot, changes, captured, true));
     submitJob(job);
     return job.completion;
   }
@@ -195,7 +185,7 @@ final class DeltaService implements ViewRegistry.DeltaSource {
   @Override
   public BiFunction<View, ChangeKey, CompletableFuture<Optional<StateDelta>>> requestDeltas(
       TrackedTable table, Snapshot snapshot, Map<ChangeKey, List<FileChange>> changes) {
-    Job job = createJob(table, snapshot, changes, null, Map.of(), false);
+    Job job = createJob(table, snapshot, changes, null, false);
     if (!job.deltas.isEmpty()) {
       runtime
           .clock()
@@ -245,29 +235,22 @@ final class DeltaService implements ViewRegistry.DeltaSource {
       Snapshot snapshot,
       Map<ChangeKey, List<FileChange>> changes,
       @Nullable CapturedRows captured,
-      Map<View, RemovalCapture.Removal> offeredRemovals,
       boolean isShared) {
-    Map<View, RemovalCapture.Removal> removals = new HashMap<>(offeredRemovals);
-    removals.entrySet().removeIf(removal -> removal.getKey().epoch != removal.getValue().epoch());
     Map<Key, CompletableFuture<Optional<StateDelta>>> deltas = new LinkedHashMap<>();
     Map<ChangeKey, List<FileChange>> neededChanges = new LinkedHashMap<>();
     changes.forEach(
         (change, files) -> {
-          boolean isScannedLater = hasManyBundledFiles(files);
-          for (View view : table.views) {
+          for (View view : hasManyBundledFiles(files) ? List.<View>of() : table.views) {
             Key key = new Key(view, view.epoch, change);
             CompletableFuture<Optional<StateDelta>> delta = new CompletableFuture<>();
-            if ((!isScannedLater || removals.containsKey(view))
-                && view.segments.containsKey(change.partitionValues())
-                && tryAddDelta(key, delta)) {
+            if (view.segments.containsKey(change.partitionValues()) && tryAddDelta(key, delta)) {
               deltas.put(key, delta);
               neededChanges.put(change, files);
             }
           }
         });
     unfinishedCount.incrementAndGet();
-    return new Job(
-        table, snapshot, neededChanges, deltas, captured, removals, isShared, trackCompletion());
+    return new Job(table, snapshot, neededChanges, deltas, captured, isShared, trackCompletion());
   }
 
   /** Returns false if another computation of {@code key} is running or has succeeded. */
@@ -402,7 +385,7 @@ final class DeltaService implements ViewRegistry.DeltaSource {
       Map<ChangeKey, List<CompletableFuture<Optional<StateDelta>>>> deltas) {
     try {
       Iterator<StateDelta> results =
-          createRunner(view, job, ChangeScanner.TIMEOUT)
+          createRunner(view, job, Priority.INTERACTIVE, ChangeScanner.TIMEOUT)
               .aggregateChanges(
                   deltas.keySet().stream().map(key -> requireNonNull(rows.get(key))).toList(),
                   maxBytes)
@@ -458,14 +441,14 @@ final class DeltaService implements ViewRegistry.DeltaSource {
                     change -> change.positionDeletes() != null,
                     Collectors.mapping(FileChange::toFileVersion, Collectors.toList())));
     try {
-
-      StateRunner runner = createRunner(view, job, LARGE_WRITE_TIMEOUT);
+      StateRunner runner = createRunner(view, job, Priority.BACKGROUND, LARGE_WRITE_TIMEOUT);
       CompletableFuture<Map<List<Value>, GroupStates>> removal =
           runtime.supplyAsync(
               () ->
-                  awaitRemoval(view, job)
-                      .orElseGet(
-                          () -> scanRemovedRows(runner, requireNonNull(filesByRemoval.get(true)))));
+                  runner.scanFiles(
+                      requireNonNull(filesByRemoval.get(true)),
+                      new ScanVersion.Deleted(),
+                      maxBytes));
       Map<List<Value>, GroupStates> added =
           runner.scanFiles(
               requireNonNull(filesByRemoval.get(false)), PlanNode.Scan.CURRENT_VERSION, maxBytes);
@@ -483,24 +466,12 @@ final class DeltaService implements ViewRegistry.DeltaSource {
     }
   }
 
-  private Optional<Map<List<Value>, GroupStates>> awaitRemoval(View view, Job job) {
-    return Optional.ofNullable(job.removals.get(view))
-        .flatMap(removal -> runtime.clock().join(removal.states()));
-  }
-
-  private Map<List<Value>, GroupStates> scanRemovedRows(
-      StateRunner runner, List<FileVersion> files) {
-    rescannedFileCount.add(files.size());
-    return runner.scanFiles(files, new ScanVersion.Deleted(), maxBytes);
-  }
-
-  /** A write or a query waits for the deltas, so their priority is not BACKGROUND. */
-  private StateRunner createRunner(View view, Job job, Duration timeout) {
+  private StateRunner createRunner(View view, Job job, Priority priority, Duration timeout) {
     return new StateRunner(
         view,
         job.table,
         job.snapshot,
-        runtime.workers().createRunner(view.getEvaluationContext(), Priority.INTERACTIVE, timeout));
+        runtime.workers().createRunner(view.getEvaluationContext(), priority, timeout));
   }
 
   /** Returns when the peers have the computed deltas of {@code jobs}, or have failed. */

@@ -3,7 +3,6 @@ package io.wharf.coordinator.view;
 import io.wharf.coordinator.commit.CommitService;
 import io.wharf.coordinator.monitoring.Metrics;
 import io.wharf.coordinator.scheduler.Cancellation;
-import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.coordinator.scheduler.Scheduler;
 import io.wharf.exec.result.GroupStates;
 import io.wharf.memory.ManagedCache;
@@ -15,9 +14,7 @@ import io.wharf.rpc.Transport;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.ViewDefinition;
 import io.wharf.sql.collection.Lists;
-import io.wharf.sql.plan.EvaluationContext;
 import io.wharf.sql.plan.Fragment;
-import io.wharf.sql.plan.LogicalStatement.Modification;
 import io.wharf.storage.ObjectStore;
 import io.wharf.table.TableState;
 import io.wharf.table.log.AppliedEntry;
@@ -214,10 +211,6 @@ public final class MaterializedViews implements ManagedCache, AutoCloseable {
         "wharf.view.scanned.files",
         "Changed files that were read again for the deltas of small writes",
         deltas::getScannedFileCount);
-    metrics.addCounter(
-        "wharf.view.rescanned.files",
-        "Files in which a view scanned the removed rows of a large write",
-        deltas::getRescannedFileCount);
   }
 
   /** Matches {@code fragments} with the views. It reads nothing. */
@@ -250,50 +243,10 @@ public final class MaterializedViews implements ManagedCache, AutoCloseable {
    * Returns null unless views need the old rows of a short DELETE or UPDATE of {@code definition}.
    */
   public @Nullable RowCapture planCapture(TableDefinition definition, List<Fragment> fragments) {
-    TrackedTable table = findViewedTable(definition);
-    return table == null ? null : RowCapture.tryCreate(fragments, table);
-  }
-
-  /** Returns null, or {@code modification} with the columns that {@link #planRemovals} needs. */
-  public @Nullable Modification addOldValues(Modification modification) {
-    TrackedTable table = findViewedTable(modification.table());
-    return table == null || !FastPath.PLANNED_REMOVALS.isEnabled()
-        ? null
-        : RemovalCapture.addOldValues(modification, table);
-  }
-
-  /** Returns null unless {@code fragments} can aggregate the removed rows for a view. */
-  public @Nullable RemovalCapture planRemovals(
-      Modification modification, List<Fragment> fragments, EvaluationContext evaluation) {
-    TrackedTable table = findViewedTable(modification.table());
-    return table == null || !FastPath.PLANNED_REMOVALS.isEnabled()
-        ? null
-        : registry.<@Nullable RemovalCapture>callAtSnapshot(
-            snapshot ->
-                RemovalCapture.tryCreate(
-                    modification, fragments, table, snapshot, evaluation.getConventions()));
-  }
-
-  private @Nullable TrackedTable findViewedTable(TableDefinition definition) {
     TrackedTable table = registry.findTable(definition.id());
     return table == null || table.views.isEmpty() || !table.definition.equals(definition)
         ? null
-        : table;
-  }
-
-  /** Prepares a write whose finished {@code execution} ran the plan of {@code capture}. */
-  public Consumer<Cancellation> prepareWrite(
-      TableState base, Change.WriteRows write, RemovalCapture capture, Execution execution) {
-    FastPath.PLANNED_REMOVALS.recordUse();
-    Map<View, RemovalCapture.Removal> removals = capture.readRemovals(execution, runtime, maxBytes);
-    try {
-      return createWaiter(deltas.prepareWrite(registry, base, write, null, removals));
-    } finally {
-      // The caller may close the execution, which would cut these rows off.
-      removals
-          .values()
-          .forEach(removal -> runtime.clock().awaitCompletion(removal.states(), Long.MAX_VALUE));
-    }
+        : RowCapture.tryCreate(fragments, table);
   }
 
   /**
@@ -304,11 +257,8 @@ public final class MaterializedViews implements ManagedCache, AutoCloseable {
    */
   public Consumer<Cancellation> prepareWrite(
       TableState base, Change.WriteRows write, @Nullable CapturedRows captured) {
-    return createWaiter(deltas.prepareWrite(registry, base, write, captured, Map.of()));
-  }
-
-  private Consumer<Cancellation> createWaiter(CompletableFuture<Void> completion) {
     long deadlineNanos = runtime.clock().getNanos() + DeltaService.LARGE_WRITE_TIMEOUT.toNanos();
+    CompletableFuture<Void> completion = deltas.prepareWrite(registry, base, write, captured);
     return cancellation -> runtime.awaitCompletion(completion, deadlineNanos, cancellation);
   }
 

@@ -23,10 +23,7 @@ public interface PlanRunner {
   }
 
   static void readResults(Execution execution, BatchSink sink) {
-    readResults(execution.openCursor(), sink);
-  }
-
-  static void readResults(ResultCursor cursor, BatchSink sink) {
+    ResultCursor cursor = execution.openCursor();
     Batch batch = cursor.nextBatch();
     while (batch != null && sink.accept(batch)) {
       batch = cursor.nextBatch();

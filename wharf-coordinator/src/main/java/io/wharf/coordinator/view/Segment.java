@@ -67,7 +67,8 @@ record Segment(long sequence, @Nullable BaseIndex index, List<Change> changes) {
     BaseIndex base = requireNonNull(index);
     KeyFilter filter = base.relaxFilter(keyFilter);
     BaseIndex.Selection known = base.findSelection(filter);
-    boolean isCached = known != null && known.sequence() <= endSequence;
+    boolean isCached =
+        FastPath.VIEW_SELECTION_CACHE.recordUseIf(known != null && known.sequence() <= endSequence);
     BaseIndex.Selection start =
         known != null && isCached
             ? known
@@ -103,7 +104,6 @@ record Segment(long sequence, @Nullable BaseIndex index, List<Change> changes) {
             .mapToLong(Change::sequence)
             .filter(change -> change <= endSequence)
             .reduce(sequence, Math::max);
-    FastPath.VIEW_SELECTION_CACHE.recordUse();
     base.offerSelection(filter, new BaseIndex.Selection(lastSequence, sum));
     return List.of(StateDelta.ofBase(sum));
   }

@@ -33,7 +33,6 @@ final class ShapePlanner {
   record Tagged(PlanNode.Aggregate root, List<Variable> tags) {}
 
   private int nextVariableId = FIRST_TEMPORARY_ID;
-  private int baseScanId;
 
   /**
    * Returns the aggregation that merges {@code calls} by {@code keys}. It has no executable input.
@@ -44,13 +43,20 @@ final class ShapePlanner {
 
   /** Returns the scan of the aggregated table with only {@code conjuncts}, for its statistics. */
   static PlanNode.Scan describeScan(ViewShape.Table table, List<Expression> conjuncts) {
-    return new ShapePlanner().createScan(0, table, conjuncts, Set.of());
+    return createScan(0, table, conjuncts, Set.of());
   }
 
   /** Returns the plan whose tags are the partition values, and whose scan reads {@code version}. */
   static Tagged planPartitions(ViewShape shape, TrackedTable table, ScanVersion version) {
-    List<Field> fields = listInputFields(shape, table);
-    List<Expression> tags = listPartitionValues(table);
+    List<Field> fields = new ArrayList<>(shape.table().fields());
+    List<Expression> tags = new ArrayList<>();
+    for (PartitionField partition : table.partitioning.fields) {
+      Field field = table.definition.getField(partition.fieldId());
+      if (ScanExtender.findField(fields, field.id()) == null) {
+        fields.add(field);
+      }
+      tags.add(PartitionTransforms.applyTransform(partition, ViewShape.createColumn(0, field)));
+    }
     List<Expression> ownConjuncts = selectConjuncts(shape.conjuncts(), 0);
     List<Expression> others = new ArrayList<>(shape.conjuncts());
     others.removeAll(ownConjuncts);
@@ -61,42 +67,10 @@ final class ShapePlanner {
                 new ViewShape(
                         shape.table(), shape.joins(), others, shape.keys(), shape.calls(), null)
                     .listExpressions()));
-    ShapePlanner planner = new ShapePlanner();
     PlanNode scan =
-        planner
-            .createScan(0, new ViewShape.Table(shape.table().id(), fields), ownConjuncts, used)
+        createScan(0, new ViewShape.Table(shape.table().id(), fields), ownConjuncts, used)
             .withVersion(version);
-    return planner.planTagged(shape, scan, others, tags);
-  }
-
-  /**
-   * Like {@link #planPartitions}, for an {@code input} with the columns of {@link
-   * #listInputFields}. The ids of its scans are above {@code baseScanId}.
-   */
-  static Tagged planRows(ViewShape shape, TrackedTable table, PlanNode input, int baseScanId) {
-    ShapePlanner planner = new ShapePlanner();
-    planner.baseScanId = baseScanId;
-    return planner.planUnfiltered(shape, input, listPartitionValues(table));
-  }
-
-  /** Returns the fields of the aggregated table that the states and their partitions depend on. */
-  static List<Field> listInputFields(ViewShape shape, TrackedTable table) {
-    List<Field> fields = new ArrayList<>(shape.table().fields());
-    for (PartitionField partition : table.partitioning.fields) {
-      if (ScanExtender.findField(fields, partition.fieldId()) == null) {
-        fields.add(table.definition.getField(partition.fieldId()));
-      }
-    }
-    return fields;
-  }
-
-  private static List<Expression> listPartitionValues(TrackedTable table) {
-    return Lists.mapAll(
-        table.partitioning.fields,
-        partition ->
-            PartitionTransforms.applyTransform(
-                partition,
-                ViewShape.createColumn(0, table.definition.getField(partition.fieldId()))));
+    return new ShapePlanner().planTagged(shape, scan, others, tags);
   }
 
   /** Returns the plan of a local input that has the fields of the shape's table, and then a tag. */
@@ -107,14 +81,11 @@ final class ShapePlanner {
         Lists.concatenate(
             Lists.mapAll(shape.table().fields(), field -> ViewShape.createColumn(0, field)),
             List.of(tag));
-    return planner.planUnfiltered(shape, createInput("changed rows", inputs), List.of(tag));
-  }
-
-  private Tagged planUnfiltered(ViewShape shape, PlanNode input, List<Expression> tags) {
     List<Expression> ownConjuncts = selectConjuncts(shape.conjuncts(), 0);
     List<Expression> others = new ArrayList<>(shape.conjuncts());
     others.removeAll(ownConjuncts);
-    return planTagged(shape, addFilter(input, ownConjuncts), others, tags);
+    return planner.planTagged(
+        shape, addFilter(createInput("changed rows", inputs), ownConjuncts), others, List.of(tag));
   }
 
   static PlanNode createInput(String sourceName, List<Variable> outputs) {
@@ -244,10 +215,10 @@ final class ShapePlanner {
     return Lists.mapAll(table.fields(), field -> ViewShape.createColumn(tableIndex, field));
   }
 
-  private PlanNode.Scan createScan(
+  private static PlanNode.Scan createScan(
       int tableIndex, ViewShape.Table table, List<Expression> conjuncts, Set<Variable> used) {
     return new PlanNode.Scan(
-        baseScanId + tableIndex,
+        tableIndex,
         table.id(),
         "table " + table.id(),
         PlanNode.Scan.CURRENT_VERSION,

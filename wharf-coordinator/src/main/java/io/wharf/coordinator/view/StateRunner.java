@@ -33,7 +33,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Computes the states of one view, from files or from changed rows. */
@@ -73,7 +72,7 @@ final class StateRunner {
             tagged,
             planScan(tagged.root()),
             PlanInputs.ofFiles(
-                (scan, _) -> scan.replicated() ? listJoinedFiles(snapshot, scan) : files,
+                (scan, _) -> scan.replicated() ? listJoinedFiles(scan) : files,
                 LocalInputs.NONE,
                 null),
             maxBytes);
@@ -93,7 +92,7 @@ final class StateRunner {
         collectStates(
             tagged,
             List.of(createLocalFragment(0, tagged.root())),
-            PlanInputs.ofFiles((scan, _) -> listJoinedFiles(snapshot, scan), (_, _) -> rows, null),
+            PlanInputs.ofFiles((scan, _) -> listJoinedFiles(scan), (_, _) -> rows, null),
             maxBytes);
     return IntStream.range(0, changes.size())
         .mapToObj(
@@ -123,7 +122,7 @@ final class StateRunner {
     return new PlanNode.ExchangeInput(id, root.outputs());
   }
 
-  static List<FileVersion> listJoinedFiles(Snapshot snapshot, PlanNode.Scan scan) {
+  private List<FileVersion> listJoinedFiles(PlanNode.Scan scan) {
     return requireNonNull(snapshot.findTable(scan.tableId())).prune(DomainExtractor.extract(scan));
   }
 
@@ -154,22 +153,15 @@ final class StateRunner {
   /** Runs {@code fragments}, and returns their states by tags. */
   private Map<List<Value>, GroupStates> collectStates(
       ShapePlanner.Tagged tagged, List<Fragment> fragments, PlanInputs inputs, long maxBytes) {
-    return collectStates(view, tagged, sink -> runner.runPlan(fragments, inputs, sink), maxBytes);
-  }
-
-  /**
-   * Returns the states that {@code producer} emits by tags, or throws 54000 beyond {@code
-   * maxBytes}.
-   */
-  static Map<List<Value>, GroupStates> collectStates(
-      View view, ShapePlanner.Tagged tagged, Consumer<BatchSink> producer, long maxBytes) {
     List<Variable> columns = tagged.root().outputs();
     int[] stateColumns = Batches.findIndexes(view.states.outputs(), columns);
     PartitionSplitter splitter = new PartitionSplitter(tagged.tags(), columns);
     Gatherer[] gatherers = Gatherer.createArray(stateColumns.length);
     Map<List<Value>, GroupedAggregator> groups = new HashMap<>();
     AtomicLong retainedBytes = new AtomicLong();
-    producer.accept(
+    runner.runPlan(
+        fragments,
+        inputs,
         batch -> {
           Batch states = batch.selectColumns(stateColumns);
           splitter.split(

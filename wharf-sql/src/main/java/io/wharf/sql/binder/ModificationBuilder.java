@@ -140,8 +140,7 @@ final class ModificationBuilder {
             : new PositionDeleteColumns(
                 target.scan().scanId(),
                 projection.define(target.fileId()),
-                projection.define(target.position()),
-                List.of());
+                projection.define(target.position()));
     boolean updates = operations.contains(RowOperation.UPDATE);
     RowColumns newRows = null;
     if (updates || operations.contains(RowOperation.INSERT)) {

@@ -68,7 +68,6 @@ final class ModificationPlanner {
     if (statement.positionDeletes() != null) {
       columns.addAll(
           List.of(statement.positionDeletes().fileId(), statement.positionDeletes().position()));
-      columns.addAll(statement.positionDeletes().oldValues());
     }
     if (statement.newRows() != null) {
       columns.addAll(collectColumns(statement.newRows()));

@@ -1,9 +1,6 @@
 package io.wharf.sql.plan;
 
-import static java.util.Objects.requireNonNull;
-
 import io.wharf.schema.TableDefinition;
-import io.wharf.sql.collection.Lists;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -44,29 +41,6 @@ public sealed interface LogicalStatement {
       @Nullable EraseGuard eraseGuard,
       int nextVariableId)
       implements LogicalStatement {
-    /** The root must be a projection whose input has {@code oldValues}. */
-    public Modification withOldValues(List<Variable> oldValues) {
-      PositionDeleteColumns target = requireNonNull(positionDeletes);
-      PlanNode.Project project = (PlanNode.Project) root;
-      List<Variable> added =
-          oldValues.stream().filter(column -> !root.outputs().contains(column)).toList();
-      return new Modification(
-          new PlanNode.Project(
-              project.input(),
-              Lists.concatenate(
-                  project.assignments(),
-                  Lists.mapAll(added, column -> new Assignment(column, column)))),
-          table,
-          operation,
-          new PositionDeleteColumns(target.targetScanId, target.fileId, target.position, oldValues),
-          newRows,
-          returning,
-          returningNames,
-          uniqueCheck,
-          eraseGuard,
-          nextVariableId);
-    }
-
     public Modification withoutEraseGuard() {
       return new Modification(
           root,
@@ -116,10 +90,8 @@ public sealed interface LogicalStatement {
    * Identifies the target row of every operation but INSERT.
    *
    * @param targetScanId the scan that produces the target rows
-   * @param oldValues further columns of that scan, which the plan keeps for the views of the table
    */
-  record PositionDeleteColumns(
-      int targetScanId, Variable fileId, Variable position, List<Variable> oldValues) {}
+  record PositionDeleteColumns(int targetScanId, Variable fileId, Variable position) {}
 
   /**
    * The row that an INSERT or an UPDATE writes.

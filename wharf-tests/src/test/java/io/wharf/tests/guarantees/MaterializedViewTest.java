@@ -8,7 +8,6 @@ import io.wharf.error.WharfException;
 import io.wharf.protocol.view.ViewMessages;
 import io.wharf.rpc.MessageCodec;
 import io.wharf.storage.ObjectStore;
-import io.wharf.tuning.FastPath;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.ByteBuffer;
@@ -440,58 +439,6 @@ class MaterializedViewTest extends ViewTestBase {
     assertCounts("TABLE v", PARTITION_COUNT, 0);
     if (table.equals("events")) {
       assertThat(sumMetric("wharf_view_filled_partitions_total")).isEqualTo(filledCount);
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"day", "", "month(moment)"})
-  void aLongMergeAggregatesItsRemovedRowsInItsOwnPlan(String partitioning) {
-    createEvents(partitioning);
-    createView(
-        "a",
-        "SELECT id % 9000, count(*), sum(amount), sum(wide) w FROM events WHERE site > 2 GROUP BY 1");
-    createView(
-        "b", "SELECT kind, region, avg(amount) FROM events JOIN sites USING (site) GROUP BY 1, 2");
-    createView("c", "SELECT sum(site) FROM events");
-    double rescannedCount = sumMetric("wharf_view_rescanned_files_total");
-    double missCount = sumMetric("wharf_view_misses_total");
-    long useCount = FastPath.PLANNED_REMOVALS.getUseCount();
-
-    runAsLongWrite(
-        """
-  MERGE INTO events e USING generate_series(10001, 40000) s(i) ON id = i
-  WHEN MATCHED AND site < 4 THEN DELETE
-  WHEN MATCHED AND site < 16 THEN UPDATE SET amount = i, kind = 'k9', day = 2, site = site + 1
-  WHEN NOT MATCHED THEN INSERT (id, site, amount) VALUES (i, 3, 1)
-  """);
-
-    assertThat(FastPath.PLANNED_REMOVALS.getUseCount()).isEqualTo(useCount + 1);
-    assertThat(sumMetric("wharf_view_rescanned_files_total")).isEqualTo(rescannedCount);
-    for (SqlClient session : List.of(client, cluster.connect(1))) {
-      List.of("a", "b", "c").forEach(view -> assertSameAnswer(session, "TABLE " + view));
-    }
-    assertThat(sumMetric("wharf_view_misses_total")).isEqualTo(missCount);
-  }
-
-  @Test
-  void aViewThatFailsOnARemovedRowFailsNoLongMerge() {
-    createEvents("day");
-    createView("v", "SELECT kind, sum(100 / (site + 1)) FROM events GROUP BY 1");
-    client.execute("UPDATE events SET site = -1 WHERE id = 20000");
-
-    runAsLongWrite(
-        "MERGE INTO events USING generate_series(10001, 30000) s(i) ON id = i WHEN MATCHED THEN DELETE");
-
-    assertThat(client.queryLong("SELECT count(*) FROM events")).isEqualTo(10_000);
-    assertSameAnswer(client, "TABLE v");
-  }
-
-  private void runAsLongWrite(String statement) {
-    FastPath.RESERVATION.setThreshold(1000);
-    try {
-      client.execute(statement);
-    } finally {
-      FastPath.RESERVATION.setThreshold(FastPath.RESERVATION.getDefaultThreshold());
     }
   }
 

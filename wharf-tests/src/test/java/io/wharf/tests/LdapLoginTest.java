@@ -49,7 +49,11 @@ class LdapLoginTest {
 
   @BeforeAll
   static void startServers() throws Exception {
-    createCertificate("ca", "DNS:ca", List.of());
+    // The two authorities differ only in their keys.
+    for (String name : List.of("ca", "rekeyed-ca")) {
+      createCertificate(
+          name, "DNS:ca", List.of("-subj", "/CN=ca", "-addext", "subjectKeyIdentifier=01:02:03:04"));
+    }
     createCertificate(
         "server",
         "IP:127.0.0.1",
@@ -67,10 +71,11 @@ class LdapLoginTest {
             "local",
             "wharf",
             "outsider",
+            "missing_role",
             "pooled")) {
       server.addUser(name, PASSWORD);
     }
-    server.putGroup("analysts", "ann", "Carol", "dan", "eve", "o(b*,x", "local", "wharf", "pooled");
+    server.putGroup("analysts", "ann", "Carol", "dan", "eve", "o(b*,x", "local", "wharf", "pooled", "missing_role");
     server.putGroup("finance");
     Files.writeString(directory.resolve("search-password"), "search-s3cret\n");
 
@@ -170,6 +175,12 @@ class LdapLoginTest {
   }
 
   @Test
+  void firstLoginCreatesNoRoleWithTheNameOfAMappedRole() {
+    assertThat(query("missing_role", PASSWORD, "SELECT 1")).isEqualTo("28000");
+    assertThat(administer("SELECT count(*) FROM system.roles WHERE name = 'missing_role'")).isEqualTo("0");
+  }
+
+  @Test
   void logsInOverHttpAndReportsAnOutage() throws Exception {
     assertThat(fetchStatus("dan", "")).isEqualTo(401);
     assertThat(fetchStatus("dan", PASSWORD)).isEqualTo(200);
@@ -204,6 +215,8 @@ class LdapLoginTest {
     for (String line :
         List.of(
             "ca-file = foreign.pem",
+            "ca-file = rekeyed-ca.pem",
+            startTls + "\nca-file = rekeyed-ca.pem",
             startTls + "\nca-file = foreign.pem",
             "url = ldaps://localhost:" + (server.port + 1),
             "url = ldap://localhost:" + server.port)) {
@@ -223,6 +236,8 @@ class LdapLoginTest {
             "invalid --ldap-file",
             "group-filter = (cn=*)",
             "{dn} or {user}",
+            "ca-file = search-password",
+            "cannot read ca-file",
             "bind-password-file =",
             "has no value")
         .forEach(

@@ -114,7 +114,8 @@ public final class DirectoryRoles {
           ? null
           : existing.withGroupsAndSettings(groupNames, existing.settings());
     }
-    return groupNames.isEmpty()
+    // A user's role with the name of a mapped role would pass its privileges to that whole group.
+    return groupNames.isEmpty() || memberships.containsKey(name)
         ? null
         : new Role(
             RoleCommands.allocateId(name),

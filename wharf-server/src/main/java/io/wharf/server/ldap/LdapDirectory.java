@@ -16,11 +16,18 @@ import com.unboundid.ldap.sdk.SearchResultEntry;
 import com.unboundid.ldap.sdk.SearchScope;
 import com.unboundid.ldap.sdk.extensions.StartTLSExtendedRequest;
 import com.unboundid.util.ssl.HostNameSSLSocketVerifier;
-import com.unboundid.util.ssl.PEMFileTrustManager;
 import com.unboundid.util.ssl.SSLUtil;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -28,6 +35,7 @@ import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,10 +65,7 @@ public final class LdapDirectory {
     this.configuration = configuration;
     try {
       this.tlsContext =
-          configuration.caFile() == null
-              ? SSLContext.getDefault()
-              : new SSLUtil(new PEMFileTrustManager(configuration.caFile().toFile()))
-                  .createSSLContext();
+          configuration.caFile() == null ? SSLContext.getDefault() : createTlsContext(configuration.caFile());
     } catch (GeneralSecurityException e) {
       throw new WharfException(
           SqlState.CONFIG_FILE_ERROR, "cannot configure TLS for LDAP: " + e.getMessage(), e);
@@ -94,6 +99,28 @@ public final class LdapDirectory {
     } finally {
       connectionPermits.release();
     }
+  }
+
+  /**
+   * Uses the JDK's trust manager. The LDAP library's {@code PEMFileTrustManager} compares the names
+   * and key identifiers of issuers, but verifies no signature.
+   */
+  private static SSLContext createTlsContext(Path caFile) throws GeneralSecurityException {
+    KeyStore authorities = KeyStore.getInstance(KeyStore.getDefaultType());
+    try (InputStream input = Files.newInputStream(caFile)) {
+      authorities.load(null, null);
+      for (Certificate certificate : CertificateFactory.getInstance("X.509").generateCertificates(input)) {
+        authorities.setCertificateEntry("ca-" + authorities.size(), certificate);
+      }
+    } catch (IOException | CertificateException e) {
+      throw new CertificateException("cannot read ca-file %s: %s".formatted(caFile, e), e);
+    }
+    if (authorities.size() == 0) {
+      throw new CertificateException("ca-file " + caFile + " has no certificate");
+    }
+    TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+    trust.init(authorities);
+    return new SSLUtil(trust.getTrustManagers()).createSSLContext();
   }
 
   private void acquirePermit() {

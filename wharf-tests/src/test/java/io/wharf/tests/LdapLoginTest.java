@@ -52,7 +52,9 @@ class LdapLoginTest {
     // The two authorities differ only in their keys.
     for (String name : List.of("ca", "rekeyed-ca")) {
       createCertificate(
-          name, "DNS:ca", List.of("-subj", "/CN=ca", "-addext", "subjectKeyIdentifier=01:02:03:04"));
+          name,
+          "DNS:ca",
+          List.of("-subj", "/CN=ca", "-addext", "subjectKeyIdentifier=01:02:03:04"));
     }
     createCertificate(
         "server",
@@ -75,7 +77,17 @@ class LdapLoginTest {
             "pooled")) {
       server.addUser(name, PASSWORD);
     }
-    server.putGroup("analysts", "ann", "Carol", "dan", "eve", "o(b*,x", "local", "wharf", "pooled", "missing_role");
+    server.putGroup(
+        "analysts",
+        "ann",
+        "Carol",
+        "dan",
+        "eve",
+        "o(b*,x",
+        "local",
+        "wharf",
+        "pooled",
+        "missing_role");
     server.putGroup("finance");
     Files.writeString(directory.resolve("search-password"), "search-s3cret\n");
 
@@ -177,7 +189,8 @@ class LdapLoginTest {
   @Test
   void firstLoginCreatesNoRoleWithTheNameOfAMappedRole() {
     assertThat(query("missing_role", PASSWORD, "SELECT 1")).isEqualTo("28000");
-    assertThat(administer("SELECT count(*) FROM system.roles WHERE name = 'missing_role'")).isEqualTo("0");
+    assertThat(administer("SELECT count(*) FROM system.roles WHERE name = 'missing_role'"))
+        .isEqualTo("0");
   }
 
   @Test

@@ -120,19 +120,23 @@ final class ProgressPublisher {
     return steps.isEmpty() ? "compute" : String.join(", ", steps);
   }
 
-  /** Omits expressions, as {@link #describeWork} does. */
+  /**
+   * Omits expressions, as {@link #describeWork} does. Names only the columns of stored tables,
+   * because {@code read_csv} takes its column names from a line that may be a row.
+   */
   @CanIgnoreReturnValue
   private static StringBuilder appendOperators(PlanNode node, int depth, StringBuilder text) {
     if (text.length() < MAX_PLAN_LENGTH) {
       text.repeat("  ", depth).append(node.getClass().getSimpleName());
       if (node instanceof PlanNode.Scan scan) {
-        text.append(' ').append(scan.tableName());
+        text.append(' ')
+            .append(scan.tableName())
+            .append(' ')
+            .append(scan.outputs().stream().map(Variable::name).distinct().toList());
       } else if (node instanceof PlanNode.Join join) {
         text.append(' ').append(join.kind());
       }
-      text.append(' ')
-          .append(node.outputs().stream().map(Variable::name).distinct().toList())
-          .append('\n');
+      text.append('\n');
       PlanNodes.getChildren(node).forEach(child -> appendOperators(child, depth + 1, text));
     }
     return text;

@@ -65,7 +65,9 @@ public final class LdapDirectory {
     this.configuration = configuration;
     try {
       this.tlsContext =
-          configuration.caFile() == null ? SSLContext.getDefault() : createTlsContext(configuration.caFile());
+          configuration.caFile() == null
+              ? SSLContext.getDefault()
+              : createTlsContext(configuration.caFile());
     } catch (GeneralSecurityException e) {
       throw new WharfException(
           SqlState.CONFIG_FILE_ERROR, "cannot configure TLS for LDAP: " + e.getMessage(), e);
@@ -109,7 +111,8 @@ public final class LdapDirectory {
     KeyStore authorities = KeyStore.getInstance(KeyStore.getDefaultType());
     try (InputStream input = Files.newInputStream(caFile)) {
       authorities.load(null, null);
-      for (Certificate certificate : CertificateFactory.getInstance("X.509").generateCertificates(input)) {
+      for (Certificate certificate :
+          CertificateFactory.getInstance("X.509").generateCertificates(input)) {
         authorities.setCertificateEntry("ca-" + authorities.size(), certificate);
       }
     } catch (IOException | CertificateException e) {
@@ -118,7 +121,8 @@ public final class LdapDirectory {
     if (authorities.size() == 0) {
       throw new CertificateException("ca-file " + caFile + " has no certificate");
     }
-    TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+    TrustManagerFactory trust =
+        TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
     trust.init(authorities);
     return new SSLUtil(trust.getTrustManagers()).createSSLContext();
   }

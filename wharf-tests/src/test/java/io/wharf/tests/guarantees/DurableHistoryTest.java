@@ -63,6 +63,24 @@ class DurableHistoryTest extends InProcessClusterTest {
   }
 
   @Test
+  void storesNoColumnNameThatWasReadFromAFile(@TempDir Path directory) throws IOException {
+    createTable(100_000);
+    Path file = Files.writeString(directory.resolve("rows.csv"), SECRET + ",other\nx,y\nz,y\n");
+    first.execute("SET statement_timeout = '3s'");
+    assertThat(
+            first.tryExecute(
+                "SELECT f.* FROM read_csv('%s') f, t a, t b WHERE md5(f.other || (a.id + b.id)::text) = ''"
+                    .formatted(file)))
+        .isEqualTo("57014");
+
+    cluster.flushHistory();
+
+    assertThat(queryHistory("plan", "sqlstate = '57014'"))
+        .contains("ExternalInput", "Scan t [id]")
+        .doesNotContainIgnoringCase(SECRET);
+  }
+
+  @Test
   void storesNoLiteralParameterCommentOrErrorMessage() throws SQLException {
     first.execute(
         "CREATE TABLE t (id bigint, name text DEFAULT '%s') WITH (erase_key = 'id')"

@@ -359,24 +359,32 @@ public final class DataCache implements ManagedCache {
   }
 
   private boolean isSmallRemoteFile(DataFile file) {
+    return isRemoteFile(file, ParquetFooter.SMALL_FILE_BYTES);
+  }
+
+  private boolean isRemoteFile(DataFile file, long maxFileBytes) {
     return file.inlineContent() == null
-        && file.byteSize() <= ParquetFooter.SMALL_FILE_BYTES
+        && file.byteSize() <= maxFileBytes
         && store.isRemote(file.objectName());
   }
 
-  /** Caches those of {@code files} that are small and remote, in about one round trip. */
-  public void loadSmallFiles(Stream<DataFile> files, LongAdder storeBytes) {
+  /** Fetches concurrently the uncached remote {@code files} of at most {@code maxFileBytes}. */
+  public void loadSmallFiles(Stream<DataFile> files, long maxFileBytes, LongAdder storeBytes) {
     List<DataFile> missing =
-        files.filter(file -> isSmallRemoteFile(file) && !isOpen(file)).toList();
+        files.filter(file -> isRemoteFile(file, maxFileBytes) && !isOpen(file)).toList();
     if (FastPath.OVERLAPPED_SMALL_FILES.tryUse(missing.size())) {
-      List<Object> _ =
-          OverlappedReads.readFiles(
-              missing,
-              file ->
-                  TinyFile.isTiny(file)
-                      ? getTinyFile(file, storeBytes)
-                      : getFile(file, storeBytes));
+      List<Object> _ = OverlappedReads.readFiles(missing, file -> loadFile(file, storeBytes));
     }
+  }
+
+  private Object loadFile(DataFile file, LongAdder storeBytes) {
+    if (TinyFile.isTiny(file)) {
+      return getTinyFile(file, storeBytes);
+    }
+    if (file.byteSize() > ParquetFooter.SMALL_FILE_BYTES) {
+      store.copyToDisk(ObjectVersion.ofFile(file), storeBytes);
+    }
+    return getFile(file, storeBytes);
   }
 
   private boolean isOpen(DataFile file) {

@@ -1,5 +1,6 @@
 package io.wharf.exec.scan;
 
+import io.wharf.storage.parquet.ParquetFooter;
 import io.wharf.exec.cache.ByteBoundedCache;
 import io.wharf.exec.cache.CachedFile;
 import io.wharf.exec.cache.DataCache;
@@ -47,6 +48,7 @@ public final class TableScan implements BatchSource {
    */
   private static final int MAX_ADMITTED_COPY_FILES = 1024;
 
+  private static final int MAX_OVERLAPPED_RESIDUAL_BYTES = 1 << 20;
   private static final int PROBED_FILE_WEIGHT = MORSEL_ROWS / 8;
 
   /**
@@ -121,6 +123,11 @@ public final class TableScan implements BatchSource {
         !context.modifiesRows()
             || node.columns().size() <= BundleColumns.MAX_EAGER_COLUMN_COUNT
             || this.files.size() <= MAX_ADMITTED_COPY_FILES;
+  }
+
+  /** No commit warms a replicated residual on all workers, so its larger files are cold too. */
+  long getMaxOverlappedFileBytes() {
+    return node.isReplicatedResidual() ? MAX_OVERLAPPED_RESIDUAL_BYTES : ParquetFooter.SMALL_FILE_BYTES;
   }
 
   boolean readsDeletedRows() {

@@ -162,7 +162,7 @@ public final class MorselReader implements BatchSource.Reader {
                         file.id() > 0
                             && scan.admitsFile(file)
                             && scan.filter.findIndexProbe(file) == null),
-scan.getMaxOverlappedFileBytes(),
+            scan.getMaxOverlappedFileBytes(),
             scan.storeBytes);
       }
     }

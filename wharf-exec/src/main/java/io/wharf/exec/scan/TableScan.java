@@ -1,6 +1,5 @@
 package io.wharf.exec.scan;
 
-import io.wharf.storage.parquet.ParquetFooter;
 import io.wharf.exec.cache.ByteBoundedCache;
 import io.wharf.exec.cache.CachedFile;
 import io.wharf.exec.cache.DataCache;
@@ -15,6 +14,7 @@ import io.wharf.sql.plan.ScanVersion;
 import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.DeletionVector;
 import io.wharf.storage.file.FileVersion;
+import io.wharf.storage.parquet.ParquetFooter;
 import io.wharf.type.Type;
 import io.wharf.vector.BatchSource;
 import io.wharf.vector.ByteRanges;
@@ -127,7 +127,9 @@ public final class TableScan implements BatchSource {
 
   /** No commit warms a replicated residual on all workers, so its larger files are cold too. */
   long getMaxOverlappedFileBytes() {
-    return node.isReplicatedResidual() ? MAX_OVERLAPPED_RESIDUAL_BYTES : ParquetFooter.SMALL_FILE_BYTES;
+    return node.isReplicatedResidual()
+        ? MAX_OVERLAPPED_RESIDUAL_BYTES
+        : ParquetFooter.SMALL_FILE_BYTES;
   }
 
   boolean readsDeletedRows() {

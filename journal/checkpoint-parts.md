@@ -58,3 +58,5 @@ The sums move CPU time from every load to the first write of a part. The load's 
 
 - The file ledger is still in the checkpoint itself: 26 MB for 400,000 adopted files. Its digests can be removed and added again, so the rule above does not apply to it.
 - The metadata may take an eighth of the heap, so 400,000 files of 200 columns need a coordinator of 17 GiB or more.
+- A cluster's restart and the dashboards' p99 on 400,000 files have not been measured with parts. The shared machine was too busy, and on another the table's generation and load outlasted the run.
+  There, `cluster start` after the kill of a coordinator took 5.6 to 7.0 s to a first answer with an empty table, so the checkpoint is not the only obstacle to a restart in 5 s.

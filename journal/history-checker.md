@@ -190,3 +190,13 @@ That run still had the commutative upsert.
 
 A run of 600 s with 3 coordinators, on the first version of the removal of lost coordinators, **failed** with 32 violations of P7 and no other. In the four periods that were examined, single probes took 5 to 15 s and then succeeded.
 The machine had a load average of 100 to 260 on 32 cores, and the run committed at a fifth of the earlier rate. Starvation is the likely cause, but the record does not prove it.
+
+Two more runs with 3 coordinators, at about 83e30388, also **failed** on P7 alone. One of 960 s had 11 violations in 19 faults, at a load average of up to 190. They lie in three periods:
+
+| Period | Observation |
+|---|---|
+| The 15 s after all nodes had restarted | Probes took 7 to 9 s and succeeded, while the nodes warmed up |
+| Two of three workers were down, 6 s after another restart of all nodes | Probes took 14 and 22 s and succeeded |
+| A one-way partition of a coordinator, a worker and the store | A probe on that coordinator failed after 6 s with 53200, because a node's heap of 1 GiB was nearly full. This is unexplained |
+
+The other, of 480 s, had 5 violations in 13 faults, on 16 cores of a machine whose other 16 were generating files. Its record was not kept. So starvation by other programs may not be the whole cause.

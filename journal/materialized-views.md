@@ -81,7 +81,8 @@ Each figure is one run of `mixed --queries D1,D2,D3` on 40 million rows in 365 f
 
 **At this size, the removed rows in the plan gain nothing measurable,** and the run on 30 machines was not repeated.
 **That commit was reverted.** In seed 19 of the combination test, the second MERGE of a transaction, which has a NOT MATCHED BY SOURCE clause, marked rows of a file that its snapshot lacks, and failed with XX000.
-The script passed once with the fast path off. The cause is unknown, and could also corrupt a write. One lead is that the capture lists files in the newest snapshot for all scan ids above the plan's.
+An erase guard's scan of tombstones has the id 2,147,483,647. The capture numbered its own scans from the greatest id plus one, which overflowed, and so listed the files of every scan in the newest committed snapshot.
+A second attempt must recognize its scans by a set of unused ids, and test tables with an `erase_key` in a transaction that has written.
  The view's read fell from about 20% to under 10% of a coordinator's CPU time, in profiles of different runs.
 At 10,000 arrivals a second, the coordinators used 6.7 cores and the driver 7.7, and about 6,500 queries/s were answered. What limited them is not known.
 

@@ -43,6 +43,8 @@ public record QueryStatus(
   /** A stage on the coordinator usually merges small results, so it counts for less. */
   private static final double COORDINATOR_STAGE_WEIGHT = 0.1;
 
+  private static final String HIDDEN_TEXT = "<insufficient privilege>";
+
   private static final Pattern WINNER_ID =
       Pattern.compile("committed statement (\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12})");
 
@@ -147,9 +149,19 @@ public record QueryStatus(
 
   /** Returns what {@code viewer}, a user who may not monitor, sees of it. */
   public QueryStatus restrictTo(String viewer) {
-    boolean isOwn = user.equals(viewer);
-    return withContent(
-        isOwn && !hidesStages ? stages : List.of(), isOwn ? text : "<insufficient privilege>");
+    return user.equals(viewer)
+        ? withContent(hidesStages ? List.of() : stages, text)
+        : copy(restrictFailure(), isRolledBack, List.of(), HIDDEN_TEXT);
+  }
+
+  /** A conflict's message can name tables and idempotency keys, so only its winner remains. */
+  private @Nullable Failure restrictFailure() {
+    if (failure == null) {
+      return null;
+    }
+    String winnerId = findWinnerId();
+    String message = winnerId == null ? HIDDEN_TEXT : "lost to committed statement " + winnerId;
+    return new Failure(failure.sqlState(), findConflictMessage() == null ? null : message, null);
   }
 
   public QueryStatus withContent(List<StageStatus> newStages, String newText) {

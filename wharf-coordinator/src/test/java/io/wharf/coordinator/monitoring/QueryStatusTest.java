@@ -1,0 +1,43 @@
+package io.wharf.coordinator.monitoring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.error.SqlState;
+import io.wharf.protocol.admin.CommandKind;
+import io.wharf.protocol.admin.QueryStatus;
+import io.wharf.rpc.NodeAddress;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+final class QueryStatusTest {
+  @Test
+  void otherUserSeesOnlyTheWinnerOfConflict() {
+    UUID winnerId = new UUID(1, 2);
+    String message =
+        "conflicts with committed statement " + winnerId + ", which used key payroll-7";
+    QueryStatus status =
+        new QueryStatus(
+            1,
+            new NodeAddress("127.0.0.1", 1),
+            1,
+            "owner",
+            CommandKind.DELETE,
+            new UUID(3, 4),
+            0,
+            0,
+            0,
+            QueryStatus.Phase.ENDED,
+            null,
+            null,
+            new QueryStatus.Failure(SqlState.SERIALIZATION_FAILURE, message, message),
+            false,
+            List.of(),
+            false,
+            "DELETE FROM payroll");
+
+    assertThat(status.restrictTo("owner")).isEqualTo(status);
+    assertThat(status.restrictTo("other").toString()).doesNotContain("payroll");
+    assertThat(status.restrictTo("other").findWinnerId()).isEqualTo(winnerId.toString());
+  }
+}

@@ -9,6 +9,7 @@ import io.wharf.sql.binder.AccessPolicy;
 import io.wharf.sql.binder.BindContext;
 import io.wharf.sql.binder.Binder;
 import io.wharf.sql.binder.BoundStatement;
+import io.wharf.sql.binder.Catalog;
 import io.wharf.sql.parser.Parser;
 import io.wharf.sql.plan.EvaluationContext;
 import io.wharf.sql.plan.Expression;
@@ -34,21 +35,27 @@ class PostgresResultsTest {
   private static final ZoneId ZONE = ZoneId.of("America/New_York");
   private static final String SEPARATOR = " ==>";
 
+  /** A call that matches no built-in function is looked up here. */
+  private static final Catalog EMPTY_CATALOG =
+      (Catalog)
+          Proxy.newProxyInstance(
+              Catalog.class.getClassLoader(), new Class<?>[] {Catalog.class}, (_, _, _) -> null);
+
   /** The expressions read no session state. */
   private static final BindContext NO_SESSION =
       (BindContext)
           Proxy.newProxyInstance(
               BindContext.class.getClassLoader(),
               new Class<?>[] {BindContext.class},
-              (_, method, _) -> {
-                if (method.getName().equals("getAccessPolicy")) {
-                  return AccessPolicy.UNRESTRICTED;
-                }
-                if (method.getName().equals("findPreparedConventions")) {
-                  return null;
-                }
-                throw new UnsupportedOperationException(method.getName());
-              });
+              (_, method, _) ->
+                  switch (method.getName()) {
+                    case "getAccessPolicy" -> AccessPolicy.UNRESTRICTED;
+                    case "findPreparedConventions" -> null;
+                    case "getCatalog" -> EMPTY_CATALOG;
+                    case "getSearchPath" -> List.of();
+                    case "getTemporarySchemaName" -> "pg_temp_1";
+                    default -> throw new UnsupportedOperationException(method.getName());
+                  });
 
   @Test
   void givesTheTextOrSqlStateThatPostgresGives() throws IOException {

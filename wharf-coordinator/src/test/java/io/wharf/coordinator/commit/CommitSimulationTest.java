@@ -73,7 +73,7 @@ class CommitSimulationTest {
   @ValueSource(booleans = {false, true})
   void noProcessTakesFreedSlotForTail(boolean isRemote) {
     Seeds.assertAllPass(
-        100,
+        400,
         loop -> new ReplacementScenario(loop, ReplacementBug.NONE, isRemote).runWithFreedSlots(),
         "Committed",
         "DuplicateAddress",

@@ -10,8 +10,13 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -210,6 +215,7 @@ class ExtendedProtocolTest extends InProcessClusterTest {
     writeMessage('Q', "RESET TimeZone" + " ".repeat(1 << 20));
     writeMessage('Q', INCREMENT);
     output.flush();
+    Concurrency.waitUntil("the remainder has reached the server's socket", this::isSendQueueEmpty);
     Concurrency.waitUntil(
         "both runs are committing",
         () ->
@@ -220,6 +226,17 @@ class ExtendedProtocolTest extends InProcessClusterTest {
     assertThat(readUntil('Z')).endsWith(result);
     assertThat(readUntil('Z') + "; " + readUntil('Z')).isEqualTo("RESET; 55000");
     assertDurableResult("SELECT count(*), sum(v) FROM t", "4 0");
+  }
+
+  /** A flush returns while bytes are still in this socket's send buffer. */
+  private boolean isSendQueueEmpty() {
+    Pattern emptyQueue =
+        Pattern.compile(
+            ":%04X \\p{XDigit}+:%04X 01 00000000:"
+                .formatted(socket.getLocalPort(), socket.getPort()));
+    return Stream.of(Path.of("/proc/net/tcp"), Path.of("/proc/net/tcp6"))
+        .filter(Files::exists)
+        .anyMatch(table -> emptyQueue.matcher(Assertions.contentOf(table.toFile())).find());
   }
 
   /** The client would resend the whole batch. */

@@ -59,3 +59,11 @@ Files that hold each bucket in its own row range would need neither, and were no
 - D7 costs 15 to 20 ns a row on these workers, and 32 buckets left about five of the 30 without work.
 - `OPTIMIZE FULL` runs at most 8,192 outputs at a time, which is 8 rewrites with 1,024 buckets. That is from reading: these tables were loaded by COPY.
 - Shards move back to a restarted worker one file at a time, and the coordinator recomputes all 16,384 every 50 ms until then.
+
+## Second question
+
+The runs above left three things open that one machine cannot show, because they need a core and 20 million rows for each worker, and a network.
+
+1. On 30 workers: do buckets beat the plain layout when both have sparse ids, and what slows the dashboards after the MERGE?
+2. On 300, once that is known: does p99 stay flat with the fan-out, and is the residual better replicated or shuffled there?
+3. On the same 300: does the history checker pass with kills and partitions?

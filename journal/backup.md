@@ -49,7 +49,7 @@ reported damage, and the last backup verified.
 
 ## Updates that cost what has changed
 
-An update verified every object that it kept, after [a truncated one had passed](bug-backup-update-keeps-damage.md). So an unchanged update cost about as much as a new backup, and it also listed every slot of the log.
+An update verified every object that it kept, after [a truncated one had passed](bugs/backup-update-keeps-damage.md). So an unchanged update cost about as much as a new backup, and it also listed every slot of the log.
 
 | Option | Verdict |
 |---|---|

@@ -5,16 +5,16 @@
 These were chosen, and this list was committed, before the generator was written. The criteria were a wrong answer or wrong
 rows through SQL on a healthy cluster, a fix that can be undone by itself, and a spread over the engine. Their journal entries had been read.
 
-1. [GROUP BY merges groups](bug-group-by-merges-groups.md)
-2. [Bucket pruning hashes the wrong type](bug-bucket-pruning-key-type.md)
-3. [`timestamptz[]` elements equal nothing](bug-timestamptz-array-equality.md)
-4. [`table_changes` invents inserts](bug-table-changes-row-id-pruning.md)
-5. [`max_by` beside a split distinct count](bug-distinct-split-bytea.md)
-6. [`table_changes` across a rebuild](bug-changes-across-rebuild.md)
-7. [RESTORE forgets adopted files](bug-replaced-table-forgets-adoptions.md)
-8. [A pinned snapshot moves](bug-pinned-snapshot-moves.md)
-9. [A renamed column is NULL in added files](bug-renamed-column-in-added-files.md)
-10. [RESTORE revives a row that its transaction erased](bug-history-misses-erased-key.md), case 2
+1. [GROUP BY merges groups](bugs/group-by-merges-groups.md)
+2. [Bucket pruning hashes the wrong type](bugs/bucket-pruning-key-type.md)
+3. [`timestamptz[]` elements equal nothing](bugs/timestamptz-array-equality.md)
+4. [`table_changes` invents inserts](bugs/table-changes-row-id-pruning.md)
+5. [`max_by` beside a split distinct count](bugs/distinct-split-bytea.md)
+6. [`table_changes` across a rebuild](bugs/changes-across-rebuild.md)
+7. [RESTORE forgets adopted files](bugs/replaced-table-forgets-adoptions.md)
+8. [A pinned snapshot moves](bugs/pinned-snapshot-moves.md)
+9. [A renamed column is NULL in added files](bugs/renamed-column-in-added-files.md)
+10. [RESTORE revives a row that its transaction erased](bugs/history-misses-erased-key.md), case 2
 
 ## Results
 
@@ -45,6 +45,6 @@ The thresholds of `FastPath` belong to the process: a session setting would have
 
 ## Finds
 
-- [A filter on `jsonb` failed on a bundle](bug-null-entry-in-bundle-dictionary.md).
+- [A filter on `jsonb` failed on a bundle](bugs/null-entry-in-bundle-dictionary.md).
 - A swap after an ERASE failed with XX000 if the new table had no erase key.
 - Open: in seeds 1014, 1046 and 1055, a keyed retry reports another row count than the model stored. It is not known whether the model or Wharf is wrong.

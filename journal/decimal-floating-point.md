@@ -2,7 +2,7 @@
 
 **Problem.** A quotient or a power was rounded to its fixed scale at once, so a later factor magnified the error:
 `round(a / b * c, 2)` of 1, 3e10 and 1e15 gave 33333.30. Two classes guessed where that could happen, and
-[both missed cases and refused good ones](bug-magnified-rounding-error.md).
+[both missed cases and refused good ones](bugs/magnified-rounding-error.md).
 
 **Decision.** The binder's types are unchanged. The optimizer's first pass, `InexactPlanRewriter`, retypes inexact values as `DECFLOAT`
 (34 digits, in an order-preserving 128-bit encoding) and rounds them where they are returned or stored. Sums are exact, in 256 bits with a

@@ -48,7 +48,7 @@ These are all changed or removed lines of tests and checkers from 05041ce6 to cd
 | `LongUpdateWorkload`: equal texts. `Scenarios`: no reconnection after a failed MERGE | Stricter |
 | `IdempotencyTest`: the cases of a pool that separates a key from its write, of a resent script, and of a COMMIT that sets the next key are removed | Corrected: each set a key in a way that is now refused |
 | `TransactionTest`: a keyless write after a failed keyed one succeeds, instead of 55000 | Corrected: the key ends with its transaction. The write must be applied once |
-| `IdempotencyTest`: the remainder of a resent batch, now in `ExtendedProtocolTest` | **Narrower, as is the promise:** only a remainder that has already arrived is refused. One that is sent after the retry's result is applied again. The wider rule [refused other clients of a pool](bug-pool-inherits-repeated-batch.md) |
+| `IdempotencyTest`: the remainder of a resent batch, now in `ExtendedProtocolTest` | **Narrower, as is the promise:** only a remainder that has already arrived is refused. One that is sent after the retry's result is applied again. The wider rule [refused other clients of a pool](bugs/pool-inherits-repeated-batch.md) |
 | `IdempotencyTest`: that remainder, when the retry overlaps the first commit | Lost in the move. **Restored** in `ExtendedProtocolTest` |
 | `PgBouncerTest`: psycopg 3 reads the FATAL error (a2f878e7) | Corrected: the message, the refused next write and the other client's rows are still required. A user of psycopg2 behind PgBouncer sees only a closed connection |
 | `ChangeEncodingTest`: three changes are removed | Corrected: nothing writes them, and `ReleasedStoreTest` replays a store that has announcements |
@@ -86,4 +86,4 @@ These are all the runs of `LongHistoryTest` and of the changed `bench overload` 
 
 `mixed` at `standard` scale also passed, at 02374c69: none of 14,559 answers was wrong, and no statement failed.
 
-The passing run had both its own cores and [a faster catch-up](bug-slow-catch-up.md), so it does not show which of them ended the P7 reports.
+The passing run had both its own cores and [a faster catch-up](bugs/slow-catch-up.md), so it does not show which of them ended the P7 reports.

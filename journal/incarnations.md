@@ -4,7 +4,7 @@
 
 While the store is down, a coordinator proves that its snapshot is fresh by asking all others for their highest sequence. The log listed
 addresses, and any process at a listed address could commit. So two coordinators without the store missed the DROP TABLE of a second process
-at one of their addresses ([the earlier note](bug-stale-read-second-process.md)).
+at one of their addresses ([the earlier note](bugs/stale-read-second-process.md)).
 
 ## Decision
 
@@ -39,7 +39,7 @@ as in a new or restored warehouse.
 A coordinator that awaits its first admission and reaches no witness reads from the store. It cannot tell whether the last entry was acknowledged, so
 it must show it. If that entry's writer never learned the result, and all old coordinators have lost the store, their later reads miss this
 unacknowledged commit. Closing this would end either the reads of the new coordinator, or all reads in an outage that begins during a write.
-[The former was chosen later](bug-unwitnessed-read.md).
+[The former was chosen later](bugs/unwitnessed-read.md).
 
 ## Simulation
 

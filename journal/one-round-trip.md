@@ -15,7 +15,7 @@ admitted and reaches no witness shows the last entry in the store, whose writer 
 | Option | Why not |
 |---|---|
 | A report names the slot in flight, and such a round does not count | At 5 commits/s a quarter of all reads would probe the store, so the p99 would not improve |
-| That coordinator refuses reads | After the loss of all coordinators nothing could be read until the declaration. [Chosen later](bug-unwitnessed-read.md) |
+| That coordinator refuses reads | After the loss of all coordinators nothing could be read until the declaration. [Chosen later](bugs/unwitnessed-read.md) |
 | It waits until the entry is a second old, and a report does not count once its append is half a second old | Chosen at first. It needs the writer's clock to run, but only for this case. No acknowledged commit depends on it |
 
 ## Appends

@@ -1,8 +1,8 @@
 # Retention by running time, and a floor for timestamps
 
 **Problem.** `ClockSteps` inferred from the log's timestamps which clock had been wrong. An idle period, a stop and a clock that is ahead all leave
-the same timestamps, so each fix needed another: [short steps](bug-clock-short-steps.md), [two steps](bug-clock-moves-in-two-steps.md),
-[a clock that is behind](bug-clock-behind-breaks-history.md). Two reproductions still selected a wrong version.
+the same timestamps, so each fix needed another: [short steps](bugs/clock-short-steps.md), [two steps](bugs/clock-moves-in-two-steps.md),
+[a clock that is behind](bugs/clock-behind-breaks-history.md). Two reproductions still selected a wrong version.
 
 **Decision.** Each entry records what its writer measured: the running time by the monotonic clock, and whether the wall clock had stepped or was behind the log.
 Retention uses only the running time. A timestamp selects only versions after the last step. Only an administrator makes a timestamp decrease.

@@ -32,7 +32,7 @@ No statement failed, no node exited, and none of 331,107 answers was wrong.
 
 The same command and heaps ran at commit c2cd8b89, on six cores of an overloaded machine. Latency again rose from the 17th minute, and the committer began to fail its own
 tasks for lack of memory, so the run was stopped after 27 minutes and no answer was checked. Of the 665 MiB that were live, position maps took 114, the log's history 113, the rollup cache about 130,
-the column cache 87 and idempotency keys 33. Only [the position maps](bug-position-maps-fill-heap.md) had a limit that ignored the heap's size, besides the log's history, which now follows it too.
+the column cache 87 and idempotency keys 33. Only [the position maps](bugs/position-maps-fill-heap.md) had a limit that ignored the heap's size, besides the log's history, which now follows it too.
 
 ## Runs with bounded position maps
 

@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A virtual thread pins its carrier while it loads or initializes a class, or waits for another
  * thread to do so. If all carriers wait for a lock whose owner is unmounted, the JVM adds none, and
- * the node hangs forever. See journal/bug-pinned-carriers.md.
+ * the node hangs forever. See journal/bugs/pinned-carriers.md.
  */
 final class CarrierWatchdog {
   private static final Logger LOG = LoggerFactory.getLogger(CarrierWatchdog.class);

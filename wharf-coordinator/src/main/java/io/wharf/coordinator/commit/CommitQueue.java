@@ -21,12 +21,19 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The leader's side of a commit: each submission is prepared on its own thread, and one thread
  * commits all that are waiting as one entry. The leader is the writer of the last entry.
  */
 final class CommitQueue implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CommitQueue.class);
+  private static final long MIN_LOGGED_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MIN_DEBUG_LOGGED_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
   private record Waiter(
       Submission submission,
       boolean takesLeadership,
@@ -89,11 +96,16 @@ final class CommitQueue implements AutoCloseable {
     // A sender that is ahead saw an entry of this node that is written but not yet applied here.
     boolean takesLeadership =
         submit.takesLeadership() || submit.leaderSequence() > log.getLatest().getSequence();
+    long arrivalNanos = clock.getNanos();
+    long validationNanos = 0;
+    int batchCount = 0;
     while (submission.getOutcome() == null && (takesLeadership || isLeader())) {
       long startNanos = clock.getNanos();
       validator.prepare(submission);
       timers.recordEnd(Phase.VALIDATION, startNanos);
+      validationNanos += clock.getNanos() - startNanos;
       if (submission.getOutcome() == null) {
+        batchCount++;
         Waiter waiter =
             new Waiter(submission, takesLeadership, clock.getNanos(), new CompletableFuture<>());
         enqueue(waiter);
@@ -102,6 +114,16 @@ final class CommitQueue implements AutoCloseable {
         takesLeadership =
             submit.takesLeadership() && log.getLatest().getSequence() <= submit.leaderSequence();
       }
+    }
+    long elapsedNanos = clock.getNanos() - arrivalNanos;
+    if (elapsedNanos >= MIN_DEBUG_LOGGED_NANOS) {
+      (elapsedNanos >= MIN_LOGGED_NANOS ? LOGGER.atInfo() : LOGGER.atDebug())
+          .addKeyValue("statement_id", submit.request().summary().id())
+          .addKeyValue("command", submit.request().summary().commandTag())
+          .addKeyValue("elapsed_ms", TimeUnit.NANOSECONDS.toMillis(elapsedNanos))
+          .addKeyValue("validation_ms", TimeUnit.NANOSECONDS.toMillis(validationNanos))
+          .addKeyValue("batch_count", batchCount)
+          .log("slow submission ended");
     }
     return new SubmitReply(submission.getOutcome(), log.getLatest().getSequence());
   }

@@ -1,6 +1,8 @@
 package io.wharf.coordinator.commit;
 
 import io.wharf.coordinator.commit.PhaseTimers.Phase;
+import io.wharf.coordinator.progress.StatementProgress;
+import io.wharf.coordinator.progress.WritePhase;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.protocol.commit.CommitMessages;
@@ -256,7 +258,9 @@ public final class CommitService implements AutoCloseable {
     requireNoStoreConflict();
     requireAdmission();
     long startNanos = runtime.clock().getNanos();
-    CommitOutcome.Committed committed = router.commit(request, lockTimeout, cancellationCheck);
+    CommitOutcome.Committed committed =
+        StatementProgress.callInPhase(
+            WritePhase.COMMIT, () -> router.commit(request, lockTimeout, cancellationCheck));
     timers.recordEnd(Phase.COMMIT, startNanos);
     RoundTripCounter.getCurrent().addRoundTrips(1);
     try {

@@ -37,6 +37,7 @@ public final class QueryRegistry implements ManagedCache {
   private static final int MAX_TEXT_LENGTH = 4096;
   private static final Pattern PARAMETER = Pattern.compile("\\$\\d");
   private static final long MIN_LOGGED_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long MIN_DEBUG_LOGGED_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   /** The first id is random, so that a restart reuses none. Ids stay exact in JavaScript. */
   private static final long MAX_FIRST_ID_ORDINAL = 1L << 40;
@@ -153,9 +154,11 @@ public final class QueryRegistry implements ManagedCache {
     runningQueries.remove(query.id);
     endListener.accept(status);
     if (error != null && error.getSqlState() == SqlState.INTERNAL_ERROR) {
-      logStatement(LOGGER.atError().setCause(error), "statement failed", status);
+      logStatement(LOGGER.atError().setCause(error), "statement failed", status, query);
     } else if (status.elapsedNanos() >= MIN_LOGGED_NANOS) {
-      logStatement(LOGGER.atInfo(), "slow statement ended", status);
+      logStatement(LOGGER.atInfo(), "slow statement ended", status, query);
+    } else if (status.elapsedNanos() >= MIN_DEBUG_LOGGED_NANOS && LOGGER.isDebugEnabled()) {
+      logStatement(LOGGER.atDebug(), "slow statement ended", status, query);
     }
   }
 
@@ -222,7 +225,8 @@ public final class QueryRegistry implements ManagedCache {
   }
 
   /** Logs outlive a purge, so they never hold a statement's text. */
-  private static void logStatement(LoggingEventBuilder event, String message, QueryStatus status) {
+  private static void logStatement(
+      LoggingEventBuilder event, String message, QueryStatus status, Query query) {
     event
         .addKeyValue("query_id", status.id())
         .addKeyValue("statement_id", status.statementId())
@@ -231,6 +235,7 @@ public final class QueryRegistry implements ManagedCache {
         .addKeyValue("elapsed_ms", TimeUnit.NANOSECONDS.toMillis(status.elapsedNanos()))
         .addKeyValue("sqlstate", status.findSqlStateCode())
         .addKeyValue("slowest_worker", status.findSlowestWorker())
+        .addKeyValue("write_phases_ms", query.progress.formatWritePhases())
         .log(message);
   }
 }

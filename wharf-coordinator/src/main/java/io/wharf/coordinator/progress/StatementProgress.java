@@ -6,12 +6,16 @@ import io.wharf.error.WharfException;
 import io.wharf.tuning.RoundTripCounter;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +47,7 @@ public final class StatementProgress {
   private final Set<Long> tableIds = ConcurrentHashMap.newKeySet(2);
 
   private final Queue<UUID> planIds = new ConcurrentLinkedQueue<>();
+  private final AtomicLongArray writePhaseNanos = new AtomicLongArray(WritePhase.values().length);
 
   // Only the statement's thread writes these.
   private volatile @Nullable UUID lastBlockerId;
@@ -63,6 +68,46 @@ public final class StatementProgress {
     if (CURRENT.isBound()) {
       CURRENT.get().planIds.add(planId);
     }
+  }
+
+  /** Calls {@code action}, and adds its duration to the current statement's {@code phase}. */
+  @SuppressWarnings("EnumOrdinal")
+  public static <T> T callInPhase(WritePhase phase, Supplier<T> action) {
+    long startNanos = System.nanoTime();
+    try {
+      return action.get();
+    } finally {
+      if (CURRENT.isBound()) {
+        CURRENT.get().writePhaseNanos.addAndGet(phase.ordinal(), System.nanoTime() - startNanos);
+      }
+    }
+  }
+
+  /** Like {@link #callInPhase}, for an {@code action} without a result. */
+  public static void runInPhase(WritePhase phase, Runnable action) {
+    boolean _ =
+        callInPhase(
+            phase,
+            () -> {
+              action.run();
+              return true;
+            });
+  }
+
+  /**
+   * Returns the milliseconds of each phase, as in "execution=40 commit=52", or null if none ran.
+   */
+  @SuppressWarnings("EnumOrdinal")
+  public @Nullable String formatWritePhases() {
+    StringJoiner text = new StringJoiner(" ");
+    for (WritePhase phase : WritePhase.values()) {
+      long nanos = writePhaseNanos.get(phase.ordinal());
+      if (nanos > 0) {
+        text.add(
+            phase.name().toLowerCase(Locale.ROOT) + "=" + TimeUnit.NANOSECONDS.toMillis(nanos));
+      }
+    }
+    return text.length() == 0 ? null : text.toString();
   }
 
   /** Adds the scans of a plan that has ended. */

@@ -1,5 +1,7 @@
 package io.wharf.coordinator.statement;
 
+import io.wharf.coordinator.progress.StatementProgress;
+import io.wharf.coordinator.progress.WritePhase;
 import io.wharf.coordinator.scheduler.Cancellation;
 import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.coordinator.scheduler.PlanInputs;
@@ -87,7 +89,8 @@ public final class ModificationRunner {
       return switch (chooseReservationMode(write, isLong)) {
         case NONE -> runInOnePass(write, null, isLong, statement, observer);
         case WHOLE_STATEMENT -> {
-          ReadPrediction prediction = predictReads(write);
+          ReadPrediction prediction =
+              StatementProgress.callInPhase(WritePhase.PREDICTION, () -> predictReads(write));
           yield runInOnePass(
               reservePredictedReads(write, prediction), prediction, isLong, statement, observer);
         }
@@ -142,9 +145,12 @@ public final class ModificationRunner {
     RowCapture capture = isLong ? null : caches.planCapture(write);
     List<Fragment> fragments = capture == null ? write.plan().fragments() : capture.getFragments();
     Execution execution =
-        prediction == null
-            ? executor.execute(scope, fragments, inputs)
-            : prediction.execute(scope, fragments, inputs);
+        StatementProgress.callInPhase(
+            WritePhase.EXECUTION,
+            () ->
+                prediction == null
+                    ? executor.execute(scope, fragments, inputs)
+                    : prediction.execute(scope, fragments, inputs));
     try {
       observer.accept(write.plan(), execution);
       kind.reportInput(execution);
@@ -194,7 +200,10 @@ public final class ModificationRunner {
                     .toList(),
             LocalInputs.NONE,
             null);
-    try (Execution execution = executor.execute(scope, write.plan().fragments(), inputs)) {
+    try (Execution execution =
+        StatementProgress.callInPhase(
+            WritePhase.EXECUTION,
+            () -> executor.execute(scope, write.plan().fragments(), inputs))) {
       return finishWrite(write, execution, null);
     }
   }
@@ -205,11 +214,18 @@ public final class ModificationRunner {
     ExecutedWrite write = ExecutedWrite.collect(planned, execution, executor, scheduler);
     // The ledger needs store reads, which must not queue behind the optional ones of the caches.
     List<Change> ledgerChanges = planLedgerChanges(write);
-    Consumer<Cancellation> preparation = caches.prepareCaches(write, capture);
+    Consumer<Cancellation> preparation =
+        StatementProgress.callInPhase(
+            WritePhase.WARMING, () -> caches.prepareCaches(write, capture));
     List<ScanRead> reads = new ArrayList<>(write.reads());
-    reads.addAll(checkUniqueKey(write));
-    EraseGuards.applyCounts(write);
-    preparation.accept(write.scope().cancellation());
+    StatementProgress.runInPhase(
+        WritePhase.CONSTRAINTS,
+        () -> {
+          reads.addAll(checkUniqueKey(write));
+          EraseGuards.applyCounts(write);
+        });
+    StatementProgress.runInPhase(
+        WritePhase.VIEW_DELTAS, () -> preparation.accept(write.scope().cancellation()));
     recordWrite(write, reads, ledgerChanges);
     return write.rows();
   }

@@ -3,6 +3,8 @@ package io.wharf.coordinator.statement;
 import io.wharf.coordinator.access.Authorizer;
 import io.wharf.coordinator.access.SessionUser;
 import io.wharf.coordinator.catalog.SnapshotCatalog;
+import io.wharf.coordinator.progress.StatementProgress;
+import io.wharf.coordinator.progress.WritePhase;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKind;
 import io.wharf.sql.optimizer.DomainExtractor;
@@ -66,14 +68,17 @@ final class Reservations {
   static PlannedWrite reserveReads(
       PlannedWrite write, List<ScanRead> reads, boolean admitsNewRows) {
     StatementScope scope = write.scope();
-    scope
-        .transactions()
-        .reserveReads(
-            scope.catalog().getSnapshot().getSequence(),
-            write.modification().table().id(),
-            reads,
-            admitsNewRows,
-            scope.cancellation());
+    StatementProgress.runInPhase(
+        WritePhase.RESERVATION,
+        () ->
+            scope
+                .transactions()
+                .reserveReads(
+                    scope.catalog().getSnapshot().getSequence(),
+                    write.modification().table().id(),
+                    reads,
+                    admitsNewRows,
+                    scope.cancellation()));
     return write.withScope(scope.refreshSnapshot());
   }
 

@@ -34,6 +34,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
@@ -440,6 +441,7 @@ final class DeltaService implements ViewRegistry.DeltaSource {
                 Collectors.partitioningBy(
                     change -> change.positionDeletes() != null,
                     Collectors.mapping(FileChange::toFileVersion, Collectors.toList())));
+    long startNanos = runtime.clock().getNanos();
     try {
       StateRunner runner = createRunner(view, job, Priority.BACKGROUND, LARGE_WRITE_TIMEOUT);
       CompletableFuture<Map<List<Value>, GroupStates>> removal =
@@ -452,7 +454,16 @@ final class DeltaService implements ViewRegistry.DeltaSource {
       Map<List<Value>, GroupStates> added =
           runner.scanFiles(
               requireNonNull(filesByRemoval.get(false)), PlanNode.Scan.CURRENT_VERSION, maxBytes);
+      long addedNanos = runtime.clock().getNanos() - startNanos;
       Map<List<Value>, GroupStates> removed = runtime.clock().join(removal);
+      LOGGER
+          .atInfo()
+          .addKeyValue("view", view.digest)
+          .addKeyValue("partition_count", deltas.size())
+          .addKeyValue("added_rows_ms", TimeUnit.NANOSECONDS.toMillis(addedNanos))
+          .addKeyValue(
+              "elapsed_ms", TimeUnit.NANOSECONDS.toMillis(runtime.clock().getNanos() - startNanos))
+          .log("computed the deltas of a large write");
       deltas.forEach(
           (key, delta) ->
               delta.complete(

@@ -2,7 +2,7 @@
 
 ## Method
 
-`standard` scale, 2 coordinators and 2 workers on 9 vCPUs of a Firecracker virtual machine whose other vCPUs were busy (load
+`standard` scale, 2 coordinators and 2 workers on 9 vCPUs of a virtual machine whose other vCPUs were busy (load
 average 20 to 100). **Each row is a single run, and no answer was checked in them**, so only large differences count.
 `mixed` ran for 24 to 26 s after a short warm-up, with the MERGE in the middle.
 

@@ -26,7 +26,7 @@ differ only in the hedges, and ran side by side on a busy machine, before rows w
 | Without hedges | 194, 312, 177 | 163, 171, 236 | 2,221, 3,035, 2,245 |
 | With hedges | 0, 0, 0 | 168, 160, 219 | 347, 317, 417 |
 
-The first version had one policy for all writes. Its reviewer noted that large files would nearly always be hedged and use up the log's budget, so each operation
+The first version had one policy for all writes. A model-run review noted that large files would nearly always be hedged and use up the log's budget, so each operation
 has two size classes. The same review found that a losing copy kept retrying for 55 s, and could recreate a deleted file. A copy now stops
 retrying when its caller has an answer. One that is already in the store's queue can still land late; the sweep of late objects covers that.
 

@@ -1,6 +1,6 @@
 # HTTP logins against an expensive verifier occupied every core
 
-**Found by:** a lead of an independent model-run test of access control and stress.
+**Found by:** a suspicion from an independent model-run test of access control and stress.
 
 **Symptom.** Any user may store a SCRAM verifier of 1,000,000 iterations. Each HTTP request under that name then computed them, whether or not its password was right.
 

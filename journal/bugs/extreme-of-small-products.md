@@ -1,6 +1,6 @@
 # `min` of small products returned a rounding error
 
-- **Found by:** an independent model-run test of everyday use, as a lead.
+- **Found by:** an independent model-run test of everyday use, as a suspicion.
 - **Symptom:** after 69 recursive multiplications by 0.5, `min(x)` was 1e-16 instead of 1.7e-21.
 - **Cause:** an aggregated product needs only one digit, and half of the last digit rounds up to it again. Only aggregates of powers were checked themselves.
 - **Fix:** `ResultDigitChecks` also checks a returned `min` or `max` of products, in which no terms cancel.

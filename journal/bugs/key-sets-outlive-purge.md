@@ -1,6 +1,6 @@
 # Key sets under other tables kept erased keys
 
-**Found by** an independent model-run test of write races, as a lead.
+**Found by** an independent model-run test of write races, as a suspicion.
 
 **Symptom.** After `MERGE INTO other USING t`, a key set with the keys of `t` stayed in the store although its batch was `purged`.
 

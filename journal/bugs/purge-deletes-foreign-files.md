@@ -1,6 +1,6 @@
 # A purge deleted other engines' files of a table without an ERASE
 
-**Found by** a model-run check of a tester's lead about the Iceberg locations of dropped predecessors.
+**Found by** a model-run check of the Iceberg locations of dropped predecessors.
 
 **Symptom.** Two tables had adopted one file, which had left both. After it was deleted, the purge of one table deleted the files under the other's Iceberg `location`.
 

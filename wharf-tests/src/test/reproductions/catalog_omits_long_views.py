@@ -1,6 +1,6 @@
 """information_schema.columns and pg_attribute silently omit the columns of valid long views. Release 05041ce6 lists them all.
 
-Promises: W1 (a statement that needs too much memory fails with 53200; it does not answer wrongly), and the catalog of docs/sql.md.
+Promise: a statement that needs too much memory fails with 53200, and does not answer wrongly.
 
 One session creates 40 views of 200 KB with 3 columns each, on a 1 GiB coordinator, and reads information_schema.columns.
 Expected: 120 columns. Actual: about 100; the last views have no columns, without an error. Each of them can be queried.

@@ -1,6 +1,6 @@
 """Concurrent lookups of 20,000 comma-separated keys fail with 53200 instead of queueing. Release 05041ce6 answers all of them.
 
-Promises: W7 and W1 (a burst, and fewer than 80 clients, are not refused). journal/bugs/computed-array-memory.md names this as a cost.
+Promise: a burst, and fewer than 80 clients, are not refused. journal/bugs/computed-array-memory.md names this as a cost.
 
 60 clients of one user each run id = ANY(string_to_array($1, ',')::bigint[]) once, with 150 KB of keys, on a 1 GiB coordinator.
 Expected: 60 results. Actual: a quarter to a third get 53200. So do some with an array parameter that is used twice,

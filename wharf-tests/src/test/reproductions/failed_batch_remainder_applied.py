@@ -1,6 +1,6 @@
 """The keyless remainder of a failed keyed batch is still applied twice if the keyed part exceeds 1 MiB.
 
-Promises: I7 (a resent batch is never partly applied twice), and the fix in journal/bugs/failed-batch-remainder.md.
+Promise: a resent batch is never partly applied twice. See journal/bugs/failed-batch-remainder.md.
 
 One socket write holds: SET LOCAL key; a statement that times out; 200 INSERTs of 6 KB; Sync; a keyless INSERT; Sync.
 It is sent a second before the failure. The client resends the batch without the timeout.

@@ -1,6 +1,6 @@
 """COPY, SELECT and UPDATE read a 25 MB Parquet file of 100 small integer columns on a 1 GiB worker.
 
-Promise: L1, L5, L7. An estimate of 6 MiB for each column's decoder refused all three with 53200.
+An estimate of 6 MiB for each column's decoder refused all three with 53200.
 Control: 60 columns.
 Needs: pyarrow.
 """

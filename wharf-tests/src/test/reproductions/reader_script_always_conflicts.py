@@ -1,6 +1,6 @@
 """A read-only role's script of temporary tables gets 40001 in every retry if it has a DROP TABLE IF EXISTS. 05041ce6 runs it.
 
-Promises: T4, T8 and B8 (40001 only if a commit changed what was read; a retry succeeds), and docs/guarantees.md: such a login "fills a
+Promises: 40001 only if a commit changed what was read, and a retry succeeds. Such a login "fills a
 temporary table from each statement's snapshot, without conflicts on the rows that it read".
 
 A role with only SELECT runs one transaction, beside a steady writer:

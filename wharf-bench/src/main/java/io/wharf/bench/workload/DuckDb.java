@@ -15,7 +15,8 @@ public final class DuckDb {
       DriverManager.getDriver(url);
     } catch (SQLException e) {
       throw new SQLException(
-          "DuckDB's JDBC driver is missing: add the jar of org.duckdb:duckdb_jdbc to CLASSPATH", e);
+          "DuckDB's JDBC driver is missing: add the jar of org.duckdb:duckdb_jdbc to CLASSPATH, or load the tables of 'wharf bench' with --stream-rows",
+          e);
     }
     return DriverManager.getConnection(url);
   }

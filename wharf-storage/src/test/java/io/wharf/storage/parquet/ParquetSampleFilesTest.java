@@ -19,13 +19,11 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Reads the files that bin/test writes with pyarrow, Polars and fastparquet, and those of
- * apache/parquet-testing if a copy is beside the repository.
+ * apache/parquet-testing if the environment variable WHARF_PARQUET_TESTING names a copy of its data
+ * directory.
  */
 @Tag("tools")
 class ParquetSampleFilesTest {
-  private static final Path SAMPLE_DIRECTORY =
-      Path.of(System.getProperty("wharf.root"), "..", "shared", "parquet-testing");
-
   /** DuckDB cannot read this file, so parquet-java is its reference. */
   private static final String PARQUET_JAVA_FILE = "byte_stream_split_extended.gzip.parquet";
 
@@ -48,10 +46,11 @@ class ParquetSampleFilesTest {
 
   @TestFactory
   List<DynamicTest> everyColumnOfParquetTestingEqualsTheReference() throws IOException {
+    String samples = System.getenv().getOrDefault("WHARF_PARQUET_TESTING", "");
     assumeTrue(
-        Files.isDirectory(SAMPLE_DIRECTORY),
-        "copy the data directory of apache/parquet-testing to " + SAMPLE_DIRECTORY);
-    return createTests(listFiles(SAMPLE_DIRECTORY, 1));
+        !samples.isEmpty(),
+        "set WHARF_PARQUET_TESTING to the data directory of apache/parquet-testing");
+    return createTests(listFiles(Path.of(samples), 1));
   }
 
   private static List<DynamicTest> createTests(List<Path> files) {

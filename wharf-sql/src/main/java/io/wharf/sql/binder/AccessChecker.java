@@ -69,6 +69,11 @@ final class AccessChecker {
     hiddenReadCount += userPolicy.canSelect(table) ? 0 : 1;
   }
 
+  /** Returns whether the role has SELECT on all columns and rows of {@code table}. */
+  boolean canSelect(TableDefinition table) {
+    return policy.canSelect(table);
+  }
+
   /** Counts the FROM entries so far that read, in a view, a table that the user may not select. */
   int getHiddenReadCount() {
     return hiddenReadCount;

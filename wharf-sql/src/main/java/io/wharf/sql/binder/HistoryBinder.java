@@ -81,6 +81,17 @@ final class HistoryBinder {
           to.sequence());
     }
     VersionComparison comparison = new VersionComparison(table, from, to, state);
+    List<String> replacedNames = comparison.listReplacedColumnNames();
+    // A grant or a policy on a column says nothing about the dropped column of the same name.
+    if (!replacedNames.isEmpty() && !state.getAccess().canSelect(table)) {
+      throw WharfException.format(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied for table %s: column \"%s\" was dropped and added again between versions %d and %d, so comparing them needs SELECT on all columns and rows",
+          table.name(),
+          replacedNames.getFirst(),
+          from.sequence(),
+          to.sequence());
+    }
     PlanNode removed =
         describeChanges(table, comparison.selectRemovedRows(), "delete", "update_preimage", state);
     PlanNode added =

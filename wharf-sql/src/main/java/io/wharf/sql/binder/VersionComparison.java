@@ -66,6 +66,11 @@ final class VersionComparison {
     }
   }
 
+  /** Returns the names of the columns whose earlier values are those of a dropped column. */
+  List<String> listReplacedColumnNames() {
+    return replacedFields.keySet().stream().map(Field::name).toList();
+  }
+
   Side selectRemovedRows() {
     return compare(earlier, later);
   }

@@ -83,6 +83,38 @@ class RowSecurityTest extends InProcessClusterTest {
   }
 
   @Test
+  void grantOnAColumnDoesNotCoverTheDroppedColumnOfItsName() {
+    first.execute(
+        "ALTER TABLE t DISABLE ROW LEVEL SECURITY",
+        "REVOKE ALL ON t FROM " + analystName,
+        "ALTER TABLE t DROP COLUMN secret",
+        "ALTER TABLE t ADD COLUMN secret text",
+        "GRANT SELECT (id, secret) ON t TO " + analystName);
+    String sql =
+        "SELECT max(secret) FROM table_changes('t', %d, %d)".formatted(loadedVersion, getVersion());
+
+    assertThat(analyst.tryExecute(sql)).isEqualTo(DENIED);
+
+    first.execute("GRANT SELECT ON t TO " + analystName);
+    assertThat(analyst.query(sql)).isEqualTo("hidden");
+  }
+
+  @Test
+  void policyDoesNotAdmitARowByTheDroppedColumnOfItsName() {
+    first.execute(
+        "DROP POLICY even ON t",
+        "ALTER TABLE t DROP COLUMN region",
+        "ALTER TABLE t ADD COLUMN region integer DEFAULT 1",
+        "CREATE POLICY even ON t USING (region = 0)");
+
+    assertThat(analyst.query("SELECT id FROM t FOR VERSION AS OF " + loadedVersion)).isEmpty();
+    assertThat(
+            analyst.tryExecute(
+                "SELECT id FROM table_changes('t', %d, %d)".formatted(loadedVersion, getVersion())))
+        .isEqualTo(DENIED);
+  }
+
+  @Test
   void refusesWhatNeedsAllRowsAndHidesStatistics() {
     for (String sql :
         List.of(

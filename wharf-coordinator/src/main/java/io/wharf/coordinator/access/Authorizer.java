@@ -124,6 +124,13 @@ public record Authorizer(
         && getAccess().findPolicies(role, table.id()) == null;
   }
 
+  /** Returns false unless all {@code tableIds} exist, and {@link #canSelect} holds for each. */
+  public boolean canSelectAll(List<Long> tableIds) {
+    return tableIds.stream()
+        .map(snapshot::findTable)
+        .allMatch(table -> table != null && canSelect(table.getDefinition()));
+  }
+
   @Override
   public boolean canMonitor() {
     return canActAs(Role.MONITOR.name());

@@ -142,13 +142,15 @@ public final class QueryRunner {
   /** An incremental view is always current, so a REFRESH only waits until it needs no scan. */
   Results runRefresh(StatementScope scope, BoundStatement.RefreshView refresh) {
     String commandTag = "REFRESH MATERIALIZED VIEW";
-    String failure = views.awaitCoverage(refresh.view(), scope.cancellation());
-    if (failure != null) {
+    MaterializedViews.Status status = views.awaitCoverage(refresh.view(), scope.cancellation());
+    // A view is built from all rows, so its failure may come from one that the role cannot see.
+    if (status.failure() != null
+        && scope.binding().getAccessPolicy().canSelectAll(status.tableIds())) {
       scope
           .binding()
           .sendNotice(
               "materialized view \"%s\" is computed from its tables where it is not stored: %s"
-                  .formatted(refresh.view().name(), failure));
+                  .formatted(refresh.view().name(), status.failure()));
     }
     scope.transactions().completeNoOperation(commandTag);
     return Results.ofTag(commandTag);

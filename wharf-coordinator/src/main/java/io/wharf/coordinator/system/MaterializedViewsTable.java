@@ -9,7 +9,6 @@ import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,15 +82,13 @@ final class MaterializedViewsTable {
       String kind,
       MaterializedViews.Status status,
       SessionView session) {
-    List<TableDefinition> tables =
-        status.tableIds().stream()
-            .flatMap(id -> Stream.ofNullable(session.getSnapshot().findTable(id)))
-            .map(TableState::getDefinition)
-            .toList();
-    if (tables.size() == status.tableIds().size()
-        && tables.stream().allMatch(session.getAccessPolicy()::canSelect)) {
+    if (session.getAccessPolicy().canSelectAll(status.tableIds())) {
+      TableState table =
+          status.tableIds().isEmpty()
+              ? null
+              : session.getSnapshot().findTable(status.tableIds().getFirst());
       rows.add(
-          new Row(schemaName, name, kind, tables.isEmpty() ? null : tables.getFirst(), status));
+          new Row(schemaName, name, kind, table == null ? null : table.getDefinition(), status));
     }
   }
 }

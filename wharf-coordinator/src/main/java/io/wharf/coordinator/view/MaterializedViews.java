@@ -262,8 +262,8 @@ public final class MaterializedViews implements ManagedCache, AutoCloseable {
     return cancellation -> runtime.awaitCompletion(completion, deadlineNanos, cancellation);
   }
 
-  /** Waits until the committed view covers all partitions. Returns null, or why it cannot. */
-  public @Nullable String awaitCoverage(ViewDefinition definition, Cancellation cancellation) {
+  /** Waits until the committed view covers all partitions, or has a failure. */
+  public Status awaitCoverage(ViewDefinition definition, Cancellation cancellation) {
     boolean _ = registry.awaitSequence(runtime.commits().getLastKnownSnapshot().getSequence());
     declarations.resolveViews(planner.join(), true);
     Set<List<Value>> missing = null;
@@ -272,11 +272,11 @@ public final class MaterializedViews implements ManagedCache, AutoCloseable {
       DeclaredViews.Resolution resolution = declarations.findResolution(definition);
       View view = resolution == null ? null : resolution.view();
       if (view == null || view.isClosed) {
-        return resolution == null ? null : resolution.failure();
+        return describeView(definition);
       }
       firstEpoch = firstEpoch < 0 ? view.epoch : firstEpoch;
       if (view.epoch - firstEpoch > MAX_AWAITED_RESET_COUNT) {
-        return "changes of its joined tables keep invalidating it";
+        return describeView(view, "changes of its joined tables keep invalidating it");
       }
       // A partition need only have been covered once, because writers may invalidate it again.
       missing = missing != null ? missing : new HashSet<>(listPartitions(view));
@@ -286,7 +286,7 @@ public final class MaterializedViews implements ManagedCache, AutoCloseable {
               view.segments.get(partition) instanceof Segment(_, BaseIndex index, _)
                   && index != null);
       if (missing.isEmpty() || view.failure != null) {
-        return view.failure;
+        return describeView(view, view.failure);
       }
       view.demand.recordLocalUses(List.copyOf(missing), 1, runtime.clock().getNanos());
       runtime.awaitCompletion(
@@ -300,7 +300,7 @@ public final class MaterializedViews implements ManagedCache, AutoCloseable {
     DeclaredViews.Resolution resolution = declarations.findResolution(definition);
     View view = resolution == null ? null : resolution.view();
     return view != null
-        ? describeView(view)
+        ? describeView(view, view.failure)
         : new Status(
             definition.name(),
             List.of(),
@@ -315,7 +315,7 @@ public final class MaterializedViews implements ManagedCache, AutoCloseable {
   public List<Status> listAutomaticViews() {
     return registry.listViews().stream()
         .filter(view -> !view.isDeclared())
-        .map(this::describeView)
+        .map(view -> describeView(view, view.failure))
         .toList();
   }
 
@@ -358,7 +358,7 @@ public final class MaterializedViews implements ManagedCache, AutoCloseable {
     return registry.listViews();
   }
 
-  private Status describeView(View view) {
+  private Status describeView(View view, @Nullable String failure) {
     LongSummaryStatistics groups = view.summarizeBases(GroupStates::groupCount);
     return new Status(
         view.getName(),
@@ -368,7 +368,7 @@ public final class MaterializedViews implements ManagedCache, AutoCloseable {
         groups.getSum(),
         view.getRetainedBytes(),
         view.hitCount.sum(),
-        view.failure);
+        failure);
   }
 
   private Set<List<Value>> listPartitions(View view) {

@@ -205,6 +205,20 @@ class RowSecurityTest extends InProcessClusterTest {
   }
 
   @Test
+  void refreshDoesNotReportAFailureOnAHiddenRow() {
+    first.execute("ALTER TABLE t DISABLE ROW LEVEL SECURITY");
+    analyst.execute(
+        "CREATE MATERIALIZED VIEW totals WITH (incremental = true) AS SELECT sum(secret::integer) FROM t");
+    String refresh = "REFRESH MATERIALIZED VIEW totals";
+    assertThat(analyst.collectNotices(refresh)).singleElement().asString().contains("22P02");
+
+    first.execute("ALTER TABLE t ENABLE ROW LEVEL SECURITY");
+
+    assertThat(analyst.collectNotices(refresh)).isEmpty();
+    assertThat(analyst.query("TABLE totals")).isEqualTo("3");
+  }
+
+  @Test
   void repeatedPreparedStatementFollowsEachChangeOfAccess() throws SQLException {
     Map<String, Integer> sumsByChange = new LinkedHashMap<>();
     sumsByChange.put("ALTER TABLE t DISABLE ROW LEVEL SECURITY", 21);

@@ -2,8 +2,6 @@ package io.wharf.coordinator.view;
 
 import static java.util.Objects.requireNonNull;
 
-import com.github.benmanes.caffeine.cache.AsyncCache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.exec.cache.FileBundler;
 import io.wharf.exec.morsel.Priority;
@@ -103,7 +101,7 @@ final class DeltaService implements ViewRegistry.DeltaSource {
   private final ViewRuntime runtime;
   private final ChangeScanner scanner;
   private final long maxBytes;
-  private final AsyncCache<Key, Optional<StateDelta>> uncommitted;
+  private final DeltaBuffer<Key> uncommitted;
   private final Semaphore largeWritePermits = new Semaphore(MAX_LARGE_WRITE_COUNT);
   private final AtomicInteger unfinishedCount = new AtomicInteger();
   private final LongAdder lateCount = new LongAdder();
@@ -119,20 +117,11 @@ final class DeltaService implements ViewRegistry.DeltaSource {
     this.scanner = new ChangeScanner(runtime);
     this.maxBytes = maxBytes;
     uncommitted =
-        Caffeine.newBuilder()
-            .executor(Runnable::run)
-            .ticker(runtime.clock()::getNanos)
-            .expireAfterWrite(RETENTION)
-            .maximumWeight(maxBytes)
-            .weigher(
-                (Key key, Optional<StateDelta> delta) ->
-                    Math.clamp(
-                        ENTRY_OVERHEAD_BYTES
-                            + key.change.estimateBytes()
-                            + delta.map(StateDelta::getRetainedBytes).orElse(0L),
-                        0,
-                        Integer.MAX_VALUE))
-            .buildAsync();
+        new DeltaBuffer<>(
+            maxBytes,
+            RETENTION,
+            runtime.clock()::getNanos,
+            key -> ENTRY_OVERHEAD_BYTES + key.change.estimateBytes());
   }
 
   /** Returns the number of writes whose deltas are being computed. */
@@ -150,12 +139,11 @@ final class DeltaService implements ViewRegistry.DeltaSource {
   }
 
   long getRetainedBytes() {
-    return uncommitted.synchronous().policy().eviction().orElseThrow().weightedSize().orElseThrow();
+    return uncommitted.getRetainedBytes();
   }
 
   void removeDeltas(Predicate<View> filter) {
-    uncommitted.asMap().keySet().removeIf(key -> filter.test(key.view));
-    uncommitted.synchronous().cleanUp();
+    uncommitted.removeDeltas(key -> filter.test(key.view));
   }
 
   /**
@@ -199,10 +187,10 @@ final class DeltaService implements ViewRegistry.DeltaSource {
     return (view, change) -> {
       Key key = new Key(view, view.epoch, change);
       CompletableFuture<Optional<StateDelta>> delta =
-          job.deltas.getOrDefault(key, uncommitted.getIfPresent(key));
+          job.deltas.getOrDefault(key, uncommitted.findDelta(key));
       return delta == null
           ? CompletableFuture.completedFuture(Optional.empty())
-          : delta.whenComplete((_, _) -> uncommitted.asMap().remove(key));
+          : delta.whenComplete((_, _) -> uncommitted.removeDelta(key));
     };
   }
 
@@ -221,8 +209,7 @@ final class DeltaService implements ViewRegistry.DeltaSource {
                           : null);
       if (key != null && !registry.precedesPurge(request.sequence())) {
         uncommitted
-            .asMap()
-            .computeIfAbsent(key, _ -> new CompletableFuture<>())
+            .addDelta(key, new CompletableFuture<>())
             .complete(
                 Optional.of(new StateDelta(shared.removed().decode(), shared.added().decode())));
       }
@@ -244,7 +231,8 @@ final class DeltaService implements ViewRegistry.DeltaSource {
           for (View view : hasManyBundledFiles(files) ? List.<View>of() : table.views) {
             Key key = new Key(view, view.epoch, change);
             CompletableFuture<Optional<StateDelta>> delta = new CompletableFuture<>();
-            if (view.segments.containsKey(change.partitionValues()) && tryAddDelta(key, delta)) {
+            if (view.segments.containsKey(change.partitionValues())
+                && uncommitted.addDelta(key, delta) == delta) {
               deltas.put(key, delta);
               neededChanges.put(change, files);
             }
@@ -254,20 +242,10 @@ final class DeltaService implements ViewRegistry.DeltaSource {
     return new Job(table, snapshot, neededChanges, deltas, captured, isShared, trackCompletion());
   }
 
-  /** Returns false if another computation of {@code key} is running or has succeeded. */
-  private boolean tryAddDelta(Key key, CompletableFuture<Optional<StateDelta>> delta) {
-    uncommitted.asMap().computeIfPresent(key, (_, known) -> hasFailed(known) ? null : known);
-    return uncommitted.asMap().putIfAbsent(key, delta) == null;
-  }
-
   private CompletableFuture<Void> trackCompletion() {
     CompletableFuture<Void> completion = new CompletableFuture<>();
     var _ = completion.whenComplete((_, _) -> unfinishedCount.decrementAndGet());
     return completion;
-  }
-
-  private static boolean hasFailed(CompletableFuture<Optional<StateDelta>> delta) {
-    return delta.isDone() && delta.join().isEmpty();
   }
 
   /** Changed files are opened one by one, whereas a scan after the commit reads cached bundles. */

@@ -228,6 +228,9 @@ class SecuredClusterTest {
                 "127.0.0.1",
                 "PGPORT",
                 Integer.toString(cluster.getPort(0)),
+                // Progress notices depend on the machine's speed.
+                "PGOPTIONS",
+                "-c wharf.progress_interval=0",
                 "PGDATABASE",
                 "wharf",
                 "PGUSER",

@@ -145,12 +145,16 @@ class AutomaticViewTest extends ViewTestBase {
   @Test
   void aSmallWriteDoesNotWaitForItsDeltas() {
     createAutomaticView();
+    // Without compaction, no file is inline, so the deltas need a read from the store.
+    client.execute("ALTER TABLE events SET (auto_compaction = false)");
+    CompletableFuture<Void> blockedRead = new CompletableFuture<>();
     CompletableFuture<Void> release = new CompletableFuture<>();
     cluster.setInterceptor(
         call -> {
           if (call.nodeName().startsWith("coordinator")
               && call.objectName().endsWith(".parquet")
               && !call.writes(".parquet")) {
+            blockedRead.complete(null);
             release.join();
           }
           return call.action().call();
@@ -158,6 +162,7 @@ class AutomaticViewTest extends ViewTestBase {
     try {
       client.execute(insertEvents(ROW_COUNT + 1, 2000));
 
+      Concurrency.waitUntil("the deltas wait for a read", blockedRead::isDone);
       assertThat(readMetric("wharf_view_pending_writes")).isPositive();
       assertSameAnswer(client, QUERY.formatted(3));
     } finally {

@@ -33,7 +33,7 @@ final class SequenceRun implements AutoCloseable {
           Kind.DBT_RUN,
           Kind.RESTART);
 
-  /** From docs/keys.md. The '#' is the table's name. */
+  /** From docs/rebuilding-tables.md. The '#' is the table's name. */
   private static final String DOCUMENTED_REBUILD =
       """
       CREATE TABLE rebuilt (LIKE # INCLUDING ALL) WITH (auto_compaction = false)

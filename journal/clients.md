@@ -22,3 +22,21 @@ BI tools and dbt failed on catalog queries, `DECLARE`, `COMMENT`, `PRIMARY KEY` 
 5 million rows took 13.7 s (13.7 to 13.9), and 1.7 s as CSV. Each field allocated a column builder and a string, and each byte
 passed through a synchronized stream. With reused buffers it takes 8.2 s (8.2 to 8.4); the two builds ran one after the other, three times each.
 The rows are still converted to text on one thread. Decoding them straight into columns was not tried.
+
+## Transfer speed
+
+| Milliseconds | 10,000 rows | 5,000,000 rows |
+|---|---|---|
+| SELECT with a fetch size of 10,000 | 18 | 3,296 |
+| A cursor, `FETCH 10000` | 16 | 3,228 |
+| A cursor, `FETCH 100` | 45 | 15,349 |
+| COPY TO STDOUT, binary / CSV | 10 / 14 | 1,568 / 2,263 |
+| COPY FROM STDIN, binary / CSV | 35 / 24 | 8,184 / 1,642 |
+| DuckDB: a streamed SELECT | 10 | 4,454 |
+| DuckDB: COPY to / from a CSV file | 6 / 22 | 519 / 592 |
+
+One thread converts a binary COPY FROM to text, so CSV is faster for a large load. The figures are medians of 3 runs after a warm-up,
+through JDBC, on a table of a `bigint`, a short text, a `numeric(12,2)`, a float and a date. The client, one coordinator and one worker shared
+8 cores of an AMD EPYC. DuckDB ran in the client's process, with 8 threads.
+
+Outside the tests, dbt-postgres 1.11.0rc1 built the tests' dbt project twice, and ran `dbt docs generate`. The tests use a small adapter of their own, because conda-forge has no dbt-postgres.

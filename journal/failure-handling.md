@@ -117,3 +117,16 @@ At commit 18d4b7d, on an idle virtual machine with 8 cores, the run with a kille
 test asked whether it was still running only after it had noticed the worker's exit. It now asks directly after the signal, as it
 does for a pause, and passed at commit 7951079. That change to the test has had no second reader.
 [The guarantees](../docs/guarantees.md#tests-at-full-size) have the figures of these runs.
+
+## A later run at full size
+
+These results are from one virtual machine with 8 cores, which ran 2 coordinators, 3 workers, a directory store and the clients. Each line is one run of `ClusterUnderLoadTest`.
+
+| Load | Result |
+|---|---|
+| 50 writers of disjoint rows in the same files, beside continuous OPTIMIZE, for 20 s | 3,864 commits and 32 runs of OPTIMIZE. No statement was refused, and every snapshot had the right totals |
+| 5, 50 and 200 writers of 10 hot rows, for 20 s each | 174, 203 and 235 commits/s. No update was lost, no statement needed a second retry, and each of the 200 committed at least 18 times |
+| A MERGE of 2 million corrections into 200 million rows, beside 8 connections that delete customers | It committed on its first attempt in 20 of 20 runs, in a median of 2.8 s (1.7 to 17.6). No overlapping delete needed a second retry |
+| The other deletes of those runs | None was refused, but they slowed: their p50 was 37 ms before the MERGE and 48 ms during it, as medians of the runs. The slowest took 1.2 s |
+| A worker is killed, or paused, while that MERGE writes | It succeeded in 7.9 s and 9.3 s. No row was doubled, and collection left exactly the reachable objects |
+| A worker, the committer or the other coordinator is killed under `mixed` on 2 million rows | No statement failed on a surviving connection. The slowest commits took 417, 265 and 134 ms |

@@ -53,3 +53,10 @@ publication during it.
   unused ids. It also needs ids inside nested columns, which Wharf does not record.
 - Listing leases before raising the fence is not enough: a lease may be written in between. The collector
   lists them again afterward.
+
+## Tables that Spark wrote
+
+Spark 3.5 with Iceberg 1.10.1 wrote 22 kinds of table for a check outside CI: versions 1 to 3, position deletes and vectors, five partition
+transforms, evolved partitions, renamed and widened columns, a branch, migrated files, and nested columns with evolved fields. One
+is refused, because its delete files are Avro. Wharf exports Spark's rows for the other 21, and Spark reads the same rows through the catalog after an
+UPDATE and after `OPTIMIZE`.

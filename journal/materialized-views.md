@@ -88,6 +88,20 @@ At 10,000 arrivals a second, the coordinators used 6.7 cores and the driver 7.7,
 
 Nine other aggregations ran before and after their automatic views existed. Eight got one, and their medians fell by 1.9x to 4.2x. The ninth took 15.4 and then 13.6 ms.
 
+## Results against the goals
+
+These are single runs of `bin/wharf bench mixed --queries D1,D2,D3` with automatic views, beside the writes, on the [simulated cloud store](../docs/testing.md#the-simulated-object-store).
+Two coordinators (4 GiB) and two workers (16 GiB) had 16 cores of an idle AMD EPYC virtual machine. No answer was wrong. The build of the first two rows and the last also had a change to the MERGE that was withdrawn.
+
+| Measure | Rows | Result | Goal |
+|---|--:|---|---|
+| p50 and p99 at 200 queries/s | 40 million | 3.7 and 9.6 ms | A p99 of 5 ms: missed |
+| p99 in the 10 s after the MERGE | 40 million | 13.9 ms | Within 2x |
+| Median DELETE, UPDATE and INSERT, with and without the views | 100 million | 85 and 82, 71 and 78, 120 and 130 ms | 1.2x |
+| The MERGE with and without the views, with `--cache-percent 1` | 40 million | 3.96 and 3.31 s | 1.3x |
+| The slowest query in the 10 s after `cluster start` returned with empty caches, after a stop and after SIGKILL. A separate client sent them, and did not check the answers | 100 million | 97 and 116 ms | 200 ms |
+| Queries/s with `--rate 10000` | 40 million | About 6,500 on 6.7 cores, with a growing backlog | 10,000: missed |
+
 ## Left open
 
 - A large write scans its changed rows again for each view. The reverted commit above has most of the alternative.

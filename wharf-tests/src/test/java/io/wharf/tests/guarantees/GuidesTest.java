@@ -20,33 +20,46 @@ import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Runs the SQL of the guides, with psql's {@code \gset} and variables. */
+/**
+ * Runs the SQL examples of the manual, with psql's {@code \gset} and variables, and checks their
+ * {@code -- returns:} and {@code -- fails with:} comments.
+ */
 class GuidesTest extends InProcessClusterTest {
   private static final Pattern BLOCK = Pattern.compile("(?s)```sql\n(.*?)```");
   private static final Pattern STATEMENT =
-      Pattern.compile("(?s)(.*?)(;|\\\\gset)\n(?:-- returns: ([^\n]*)\n)?");
+      Pattern.compile("(?s)(.*?)(;|\\\\gset)\n(?:-- (returns|fails with): ([^\n]*)\n)?");
+  private static final Pattern EXPECTATION = Pattern.compile("(?m)^-- (returns|fails)");
   private static final Pattern VARIABLE = Pattern.compile("(?<= ):(\\w+)");
 
   @ParameterizedTest
   @CsvSource({
-    "change-data-capture.md, false",
-    "nightly-merge.md, false",
-    "nightly-merge.md, true",
-    "erase-domains.md, false",
-    "privacy-request.md, false",
-    "privacy-request.md, true"
+    "guides/change-data-capture.md, false",
+    "guides/nightly-merge.md, false",
+    "guides/nightly-merge.md, true",
+    "guides/erase-domains.md, false",
+    "guides/privacy-request.md, false",
+    "guides/privacy-request.md, true",
+    "erase.md, false",
+    "nested-data.md, false",
+    "purge.md, false",
+    "rebuilding-tables.md, false",
+    "row-policies.md, false",
+    "schema-changes.md, false",
+    "transactions.md, false",
+    "undo.md, false",
+    "unique-keys.md, false"
   })
   void guideReturnsWhatItSays(String fileName, boolean hasOtherWriters)
       throws IOException, SQLException {
-    String guide =
-        Files.readString(Path.of(System.getProperty("wharf.root"), "docs", "guides", fileName));
+    String guide = Files.readString(Path.of(System.getProperty("wharf.root"), "docs", fileName));
     String script =
         BLOCK
             .matcher(guide)
             .results()
             .map(block -> block.group(1))
             .collect(Collectors.joining())
-            .replace("'corrections-", "'" + getSchemaName());
+            .replace("'corrections-", "'" + getSchemaName())
+            .replace("SCHEMA practice", "SCHEMA " + getSchemaName());
     Map<String, String> variables = new HashMap<>();
     int checkedCount = 0;
     for (Matcher statement = STATEMENT.matcher(script); statement.find(); ) {
@@ -55,7 +68,9 @@ class GuidesTest extends InProcessClusterTest {
               .matcher(statement.group(1))
               .replaceAll(variable -> variables.get(variable.group(1)));
       if (statement.group(3) != null) {
-        assertThat(first.query(sql)).as(sql).isEqualTo(statement.group(3));
+        String result =
+            statement.group(3).equals("returns") ? first.query(sql) : first.tryExecute(sql);
+        assertThat(result).as(sql).isEqualTo(statement.group(4));
         checkedCount++;
       } else if (hasOtherWriters && (sql.equals("COMMIT") || sql.startsWith("ERASE"))) {
         commitBesideOtherWriters(sql);
@@ -67,7 +82,7 @@ class GuidesTest extends InProcessClusterTest {
     }
     assertThat(checkedCount)
         .isGreaterThanOrEqualTo(3)
-        .isEqualTo((int) guide.lines().filter(line -> line.startsWith("-- returns")).count());
+        .isEqualTo((int) EXPECTATION.matcher(guide).results().count());
   }
 
   private void storeVariables(String sql, Map<String, String> variables) throws SQLException {

@@ -187,7 +187,7 @@ public final class CommitLog {
     listeners.add(listener);
   }
 
-  /** Reads entries until a slot is absent, which proves that the result is fresh. */
+  /** Returns a snapshot with every entry that was durable before this call. */
   public Snapshot readToTail() throws IOException {
     return readUpTo(Long.MAX_VALUE);
   }
@@ -202,11 +202,16 @@ public final class CommitLog {
     Environment.awaitAction(firstEntryCheck);
   }
 
-  /** Reads entries until {@code sequence} is applied or a slot is absent. */
+  /**
+   * Reads entries until {@code sequence} is applied, or all entries before a slot that was absent
+   * during this call. That slot may be filled by then: a reader that needed the next slot to be
+   * absent would never return beside a committer that is as fast.
+   */
   public Snapshot readUpTo(long sequence) throws IOException {
     requireVerifiedTail();
     long lastReadSequence = -1;
-    for (int readCount = 1; latest.getSequence() < sequence; readCount++) {
+    long maxSequence = sequence;
+    for (int readCount = 1; latest.getSequence() < maxSequence; readCount++) {
       long next = latest.getSequence() + 1;
       long probeMillis = environment.monotonicMillis().getAsLong();
       byte[] bytes = slots.readSlot(next);
@@ -221,7 +226,7 @@ public final class CommitLog {
       acceptEntry(next, bytes);
       // A caller that names a sequence knows how far it is behind.
       if (readCount % READS_PER_GROUP_PROBE == 0 || sequence < Long.MAX_VALUE) {
-        readFullGroups(sequence);
+        maxSequence = readFullGroups(maxSequence);
       }
     }
     return latest;
@@ -487,23 +492,29 @@ public final class CommitLog {
    *
    * <p>One thread does so at a time, since each would fetch the same entries. The others go on with
    * single entries, so a stalled group blocks none of them.
+   *
+   * @return {@code maxSequence}, or the sequence before the lowest slot that was absent
    */
-  private void readFullGroups(long maxSequence) throws IOException {
+  private long readFullGroups(long maxSequence) throws IOException {
     if (!isReadingGroups.compareAndSet(false, true)) {
-      return;
+      return maxSequence;
     }
+    long lastSequence = maxSequence;
     try {
       for (int groupSize = Environment.PARALLEL_CALLS; groupSize >= READS_PER_GROUP_PROBE; ) {
         long sequence = latest.getSequence();
         long groupEnd = sequence + groupSize;
-        if (groupEnd <= maxSequence && slots.readSlot(groupEnd) != null) {
+        if (groupEnd > lastSequence) {
+          groupSize /= 2;
+        } else if (slots.readSlot(groupEnd) == null) {
+          lastSequence = groupEnd - 1;
+        } else {
           for (byte[] bytes : slots.readSlots(sequence + 1, groupSize)) {
             acceptEntry(++sequence, bytes);
           }
-        } else {
-          groupSize /= 2;
         }
       }
+      return lastSequence;
     } catch (WharfException e) {
       // Callers expect the same exception from a failed group as from a failed single read.
       if (e.getSqlState() == SqlState.IO_ERROR && e.getCause() instanceof IOException failure) {

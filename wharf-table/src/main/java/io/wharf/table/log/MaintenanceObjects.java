@@ -23,8 +23,9 @@ public final class MaintenanceObjects {
   public static void deleteBeyondTail(CommitLog log) throws IOException {
     ObjectStore store = log.getEnvironment().store();
     Map<String, Long> lastSequences = listLastSequences(store);
-    // The tail is read last, so the objects of a concurrent committer stay.
-    long tailSequence = log.readToTail().getSequence();
+    // The log is read last, so the objects of a concurrent committer stay.
+    long tailSequence =
+        log.readUpTo(lastSequences.values().stream().reduce(0L, Math::max)).getSequence();
     for (Map.Entry<String, Long> object : lastSequences.entrySet()) {
       if (object.getValue() > tailSequence) {
         store.delete(object.getKey());

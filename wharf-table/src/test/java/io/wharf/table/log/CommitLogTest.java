@@ -12,6 +12,7 @@ import io.wharf.table.model.CommitOutcome;
 import io.wharf.table.model.GcWatermark;
 import io.wharf.table.testing.FakeEngine;
 import io.wharf.table.testing.Filter;
+import io.wharf.table.testing.InterceptingStore;
 import io.wharf.table.testing.InterceptingStore.Operation;
 import io.wharf.table.testing.TestNode;
 import java.io.IOException;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
@@ -75,6 +77,40 @@ class CommitLogTest {
 
     assertThat(follower.readToTail().findTable(TABLE_ID).getLiveRowCount()).isOne();
     assertThat(parallelReadCount).as("groups of 99 entries").hasValue(64 + 16 + 8);
+  }
+
+  @Test
+  void aStartEndsBesideACommitterThatIsAsFastAsItsReads() throws IOException {
+    long durableSequence = node.log.getLatest().getSequence();
+    AtomicInteger commitCount = new AtomicInteger();
+    AtomicBoolean isReadingGroup = new AtomicBoolean();
+    InterceptingStore readerStore = new InterceptingStore(node.store);
+    readerStore.setInterceptor(
+        (operation, _, call) -> {
+          if (operation == Operation.GET && !isReadingGroup.get()) {
+            int count = commitCount.incrementAndGet();
+            assertThat(count).as("commits during the start").isLessThan(1000);
+            node.commitOrThrow(node.prepareInsert(createRows(300 + count, 300 + count)));
+          }
+          return call.run();
+        });
+    // The reads of a group run in parallel, and take the time of one.
+    Executor executor =
+        task -> {
+          isReadingGroup.set(true);
+          task.run();
+          isReadingGroup.set(false);
+        };
+
+    CommitLog reader =
+        CommitLog.open(
+            Environment.createSteady(
+                readerStore, new SplittableRandom(1), node.clockMillis::get, executor),
+            CommitLog.DEFAULT_HISTORY_BYTES);
+
+    assertThat(reader.getLatest().getSequence()).isGreaterThanOrEqualTo(durableSequence);
+    long laterSequence = node.log.getLatest().getSequence();
+    assertThat(reader.readToTail().getSequence()).isGreaterThanOrEqualTo(laterSequence);
   }
 
   @Test

@@ -48,3 +48,20 @@ With `EXCLUDE TIES` and a frame that does not contain the current row, its `last
 Four random queries timed out after 60 s in Wharf, and took under a second in PostgreSQL. Each has joins
 without a selective key. The likely cause, not confirmed, is that PostgreSQL never runs a subplan when the other side of
 its join is empty, while Wharf builds every hash table first. [sql-cliffs.md](sql-cliffs.md) describes a guard for that case.
+
+## Results before the first release
+
+These results are against PostgreSQL 18.6, and were recorded at commit 8d42a5c6, before the first release. The regression files are from PostgreSQL's development branch, without their
+statements on roles, functions, triggers, indexes and plans.
+
+| Suite | Statements | Same answer | Same error | Unsupported | Wrong answers |
+|---|--:|--:|--:|--:|--:|
+| sqllogictest: samples of 144 files, and all of `select1`-`select5` and `evidence` | 213,181 | 213,155, errors included | | 26 | 0 |
+| `merge.sql` | 552 | 417 | 83 | 52 | 0 |
+| `update.sql` | 205 | 99 | 53 | 53 | 0 |
+| `delete.sql` | 10 | 9 | 1 | 0 | 0 |
+
+In sqllogictest, 351 answers are PostgreSQL's and not SQLite's. Triggers, `REINDEX` and bit strings are unsupported.
+In the regression files, `PARTITION BY`, inheritance, constraints, `ON CONFLICT`, DML on views or inside WITH, whole-row
+values, system columns such as `ctid`, and `old` and `new` in `RETURNING` are. A statement that Wharf refused was not sent
+to PostgreSQL, so up to 68 of the equal errors are for a table that was therefore never created.

@@ -89,6 +89,11 @@ Its oracle verified the order that Wharf reported, and the symptom of run 9 did 
 Run 12 was the first on separate machines with two-pass UPDATEs. The first check of those needed a read between two commits, and missed a planted
 omission of the second pass. Equal counters caught it within 25 s.
 
+Runs 11 and 12 acknowledged 42,855 and 10,218 writes, and run 12 checked 13,635 `mixed` answers. Their 55000 errors came from [a check that Wharf no longer has](bugs/key-outside-transaction.md).
+
+At cf2eb97d, on one machine with 16 cores of its own, `LongHistoryTest` passed 30 minutes with 59 faults, 18,135 writes, 2,572 unknown outcomes and 30,120 `mixed` answers.
+An independently written checker [failed on the same commit](bugs/orphans-after-store-pause.md), with five unexplained files and no lost write.
+
 ## Engine faults found
 
 - **A prepared query failed for as long as its connection lived** after ALTER TABLE had changed a result type (run 10). Drivers prepare it again only if the

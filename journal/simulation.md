@@ -76,3 +76,7 @@ delays recovery to about 26 s, in either order. Recovery within 10 s needs a que
 
 Recovery on 300 workers with 256 slots did not finish in a heap of 3 GiB. The other recovery runs, the runs at 150 queries/s and
 the remaining variants on 1,000 workers have no result yet. `LoadComparison` runs such variants.
+
+## Long runs
+
+`SimulationTest` passed 100,000 seeds, and the simulations of the scheduler and of commits 10,000 each, on builds before the second release (recorded at commit 10aec68a). Each such run took 2 to 15 minutes on 5 to 10 cores.

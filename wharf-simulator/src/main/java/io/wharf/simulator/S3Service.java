@@ -7,6 +7,7 @@ import io.wharf.storage.ObjectStore;
 import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.time.Instant;
@@ -32,6 +33,7 @@ import org.xml.sax.SAXException;
  * its object, and unfinished multipart uploads are lost in a restart.
  */
 final class S3Service {
+  private static final String COPY_SOURCE_HEADER = "x-amz-copy-source";
   private static final Pattern RANGE = Pattern.compile("bytes=(\\d+)-(\\d+)");
 
   private final ObjectStore store;
@@ -68,7 +70,10 @@ final class S3Service {
                 : request.key().isEmpty()
                     ? listings.listPage(request, getObjectName.apply(request))
                     : getObject(request);
-        case "PUT" -> putObject(request);
+        case "PUT" ->
+            request.headers().containsKey(COPY_SOURCE_HEADER)
+                ? copyObject(request)
+                : putObject(request);
         case "POST" ->
             hasUploads
                 ? startUpload(request)
@@ -135,6 +140,14 @@ final class S3Service {
       return S3Reply.ofError(412, "PreconditionFailed", request.key());
     }
     return S3Reply.ofStatus(200);
+  }
+
+  /** The header has the URL-encoded bucket and key of the source. */
+  private S3Reply copyObject(S3Request request) throws IOException {
+    byte[] content =
+        store.getExisting(URI.create(request.headers().getFirst(COPY_SOURCE_HEADER)).getPath());
+    store.put(getObjectName.apply(request), List.of(ByteBuffer.wrap(content)));
+    return S3Reply.ofXml(200, "CopyObjectResult", formatElement("ETag", computeEntityTag(content)));
   }
 
   private static String computeEntityTag(byte[] content) {

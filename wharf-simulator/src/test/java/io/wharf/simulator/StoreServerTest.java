@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.wharf.error.CancellationScope;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.storage.ExportDirectory;
+import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.ObjectStore;
 import io.wharf.storage.S3ObjectStore;
 import io.wharf.storage.S3Options;
@@ -26,6 +28,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Gatherers;
@@ -78,6 +81,22 @@ final class StoreServerTest {
   void stopShards() {
     clients.forEach(ObjectStore::close);
     servers.forEach(StoreServer::close);
+  }
+
+  @Test
+  void publishesTheContentOfAnExport() throws IOException {
+    URI url = URI.create("http://127.0.0.1:" + servers.getFirst().getPort());
+    byte[] content = "1,Oslo".getBytes(UTF_8);
+    try (ExternalFiles files = new ExternalFiles(StoreServer.getClientOptions(url))) {
+      ExportDirectory export =
+          new ExportDirectory(files, "s3://lake/wharf/a b+%2F/", new UUID(0, 0));
+      export.acquire();
+      export.publishFile(new ExportDirectory.StagedFile(export.stageFile(content, ".csv"), ""), 0);
+      export.release(true);
+    }
+
+    assertThat(clients.getLast().get("a b+%2F/part-00000-" + new UUID(0, 0) + ".csv"))
+        .isEqualTo(content);
   }
 
   @Test

@@ -117,6 +117,17 @@ public enum SqlState {
     return code.startsWith("22");
   }
 
+  /**
+   * Returns whether an expression can raise this error for a value, which the message may quote.
+   * Besides class 22, a value can be unsupported (0A), an invalid template (42) or too large (54).
+   */
+  public boolean isExpressionFailure() {
+    return isDataException()
+        || this == FEATURE_NOT_SUPPORTED
+        || code.startsWith("42")
+        || code.startsWith("54");
+  }
+
   public String getCode() {
     return code;
   }

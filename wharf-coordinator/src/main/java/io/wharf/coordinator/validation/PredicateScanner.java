@@ -113,7 +113,7 @@ final class PredicateScanner {
     try {
       return scanWithPermit(predicates, files, cancellation);
     } catch (WharfException e) {
-      if (!e.getSqlState().isDataException()) {
+      if (!e.getSqlState().isExpressionFailure()) {
         throw e;
       }
     }

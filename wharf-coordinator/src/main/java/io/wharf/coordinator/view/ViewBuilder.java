@@ -109,9 +109,7 @@ final class ViewBuilder {
         }
       } catch (RuntimeException e) {
         view.failure = ViewRuntime.logFailure(LOGGER, "fill a partition", view, e);
-        SqlState state = WharfException.from(e).getSqlState();
-        if (!view.isDeclared()
-            && (state.isDataException() || state == SqlState.PROGRAM_LIMIT_EXCEEDED)) {
+        if (!view.isDeclared() && WharfException.from(e).getSqlState().isExpressionFailure()) {
           advisor.rejectView(view);
         }
       }

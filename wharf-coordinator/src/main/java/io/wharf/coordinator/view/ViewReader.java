@@ -3,6 +3,7 @@ package io.wharf.coordinator.view;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.coordinator.scheduler.PlanInputs;
+import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.morsel.MorselSource;
 import io.wharf.exec.pipeline.Batches;
@@ -153,10 +154,11 @@ final class ViewReader {
     try {
       matchedSegments.forEach(part -> readSegments(part.match, part.segments, waiter));
     } catch (WharfException e) {
-      if (!e.getSqlState().isDataException()) {
+      if (!e.getSqlState().isExpressionFailure() && e.getSqlState() != SqlState.OUT_OF_MEMORY) {
         throw e;
       }
-      // The group that failed may have been removed since, so only the query's own plan can tell.
+      // The group that failed may be removed, or hidden by a join of a policy or a view. So only
+      // the query's own plan can tell.
       return null;
     }
     return !servedPartitions.isEmpty() && (countScannedPartitions() == 0 || scanOtherPartitions())

@@ -99,11 +99,11 @@ record ViewRuntime(
     }
   }
 
-  /** Logs a failure, and returns its description. That of a data exception quotes no row. */
+  /** Logs a failure, and returns its description. That of an expression quotes no row. */
   static String logFailure(Logger logger, String action, View view, RuntimeException exception) {
     WharfException failure = WharfException.from(exception);
     String description =
-        failure.getSqlState().isDataException()
+        failure.getSqlState().isExpressionFailure()
             ? "an expression failed with SQLSTATE " + failure.getSqlState().getCode()
             : String.valueOf(failure.getMessage());
     logger.info(

@@ -205,6 +205,52 @@ class RowSecurityTest extends InProcessClusterTest {
   }
 
   @Test
+  void viewRewritingRaisesNoErrorForAHiddenGroup() {
+    first.execute(
+        "UPDATE t SET secret = '2000000000' WHERE region = 1",
+        "CREATE TABLE allowed AS SELECT 0 AS region",
+        "GRANT SELECT ON allowed TO PUBLIC",
+        "CREATE VIEW visible AS SELECT t.* FROM t JOIN allowed USING (region)",
+        "GRANT SELECT ON visible TO PUBLIC",
+        "ALTER POLICY even ON t USING (region IN (TABLE allowed))",
+        "CREATE MATERIALIZED VIEW totals AS SELECT region, secret, count(*) FROM t GROUP BY 1, 2");
+    second.execute("REFRESH MATERIALIZED VIEW totals");
+
+    for (String source : List.of("t", "visible")) {
+      for (String condition :
+          List.of(
+              "chr(secret::integer) <> 'x'",
+              "replace(secret, '2000000000', 'NaN')::numeric > 0",
+              "to_number('1', replace(replace(secret, '1', '9'), '2000000000', '9.9.9')) = 1",
+              "repeat('x', secret::integer / 2) <> 'x'")) {
+        assertThat(analyst.query("SELECT count(*) FROM %s WHERE %s".formatted(source, condition)))
+            .as(condition)
+            .isEqualTo("3");
+      }
+    }
+  }
+
+  @Test
+  void failureOfAViewQuotesNoValue() {
+    first.execute("CREATE MATERIALIZED VIEW totals AS SELECT max(chr(id + 2000000000)) FROM t");
+
+    assertThat(first.collectNotices("REFRESH MATERIALIZED VIEW totals"))
+        .singleElement()
+        .asString()
+        .contains("54000")
+        .doesNotContain("200000000");
+  }
+
+  @Test
+  void conditionThatFailsOnAConcurrentRowIsAConflict() {
+    analyst.execute("BEGIN", "DELETE FROM t WHERE secret::numeric > 1");
+    analyst.execute("UPDATE t SET secret = '2' WHERE id = 2");
+    first.execute("INSERT INTO t VALUES (8, 0, 'NaN')");
+
+    assertThat(analyst.tryExecute("COMMIT")).isEqualTo("40001");
+  }
+
+  @Test
   void refreshDoesNotReportAFailureOnAHiddenRow() {
     first.execute("ALTER TABLE t DISABLE ROW LEVEL SECURITY");
     analyst.execute(

@@ -2,6 +2,7 @@
 
 Each entry records one design decision: the problem, the options that were tried, their measurements, and what failed.
 An entry describes the code at the time of the decision. The [manual](../README.md) describes the current product.
+The reviews and independent tests that the entries mention were run by models.
 
 [bugs/](bugs/) has one entry for each significant bug, with its cause and its fix. The file's name states the symptom.
 

@@ -88,7 +88,7 @@ At the start, the ratios were 0.77 (`tpch`), 1.73 (`telemetry`), 0.96 (`social`)
 
 ### Aggregation below a lookup
 
-It does not help when the other table is replicated. The rewritten statements were written by hand. Each range covers five alternating rounds
+It does not help when the other table is replicated. The statements were rewritten in their SQL text, not by the optimizer. Each range covers five alternating rounds
 on 10 million rows and three workers, and a round's figure is the second fastest of six runs, in milliseconds.
 
 | Dimension | Join first | Aggregate first |

@@ -12,6 +12,7 @@ import io.wharf.storage.file.DeletionVector;
 import io.wharf.storage.file.DeletionVectorReference;
 import io.wharf.storage.file.FileVersion;
 import io.wharf.storage.file.PuffinFiles;
+import io.wharf.storage.file.VectorRange;
 import io.wharf.storage.index.KeyIndex;
 import io.wharf.storage.parquet.ParquetFooter;
 import io.wharf.tuning.FastPath;
@@ -83,6 +84,9 @@ public final class DataCache implements ManagedCache {
 
   /** Up to this size, one copy takes less time than a request for each column of each segment. */
   private static final long MAX_AWAITED_COPY_BYTES = 32 << 20;
+
+  /** Bounds the buffers of {@link #loadVectors}, at 2 MiB each. */
+  private static final int MAX_OVERLAPPED_RANGE_COUNT = 8;
 
   private final StoreReader store;
   private final @Nullable DiskColumns diskColumns;
@@ -605,17 +609,50 @@ public final class DataCache implements ManagedCache {
     return added.getCardinality() == later.cardinality() - earlier.cardinality() ? added : null;
   }
 
+  /**
+   * Caches the remote deletion vectors of {@code files}. A bulk change stores those of many files
+   * in one object, so this takes far fewer requests than {@link #getDeletedPositions} of each.
+   */
+  public void loadVectors(List<FileVersion> files, LongAdder storeBytes) {
+    List<VectorRange> ranges =
+        VectorRange.groupVectors(
+            files.stream()
+                .flatMap(version -> version.deleted().storedVectors().stream())
+                .filter(
+                    vector ->
+                        store.isRemote(vector.objectName())
+                            && cache.peek(new VectorKey(vector.objectName(), vector.offset()))
+                                == null)
+                .toList());
+    for (int start = 0; start < ranges.size(); start += MAX_OVERLAPPED_RANGE_COUNT) {
+      List<Boolean> _ =
+          OverlappedReads.readFiles(
+              ranges.subList(start, Math.min(ranges.size(), start + MAX_OVERLAPPED_RANGE_COUNT)),
+              range -> loadRange(range, storeBytes));
+    }
+  }
+
+  private boolean loadRange(VectorRange range, LongAdder storeBytes) {
+    byte[] content = readRange(range, storeBytes);
+    for (DeletionVectorReference vector : range.vectors()) {
+      cache.put(
+          new VectorKey(vector.objectName(), vector.offset()), range.decodeVector(content, vector));
+    }
+    return true;
+  }
+
+  private byte[] readRange(VectorRange range, LongAdder storeBytes) {
+    return store.read(
+        new ObjectVersion(range.getObjectName(), 0, range.getOffset() + range.getLength()),
+        range.getOffset(),
+        range.getLength(),
+        storeBytes);
+  }
+
   private RoaringBitmap getVector(DeletionVectorReference vector, LongAdder storeBytes) {
     return cache.get(
         new VectorKey(vector.objectName(), vector.offset()),
-        () ->
-            PuffinFiles.decode(
-                store.read(
-                    new ObjectVersion(vector.objectName(), 0, vector.offset() + vector.length()),
-                    vector.offset(),
-                    vector.length(),
-                    storeBytes),
-                vector));
+        () -> PuffinFiles.decode(readRange(new VectorRange(List.of(vector)), storeBytes), vector));
   }
 
   private boolean addCost(ByteBoundedCache.Key<?> key, int readCount) {

@@ -4,13 +4,12 @@ import io.wharf.error.Completions;
 import io.wharf.exec.morsel.MorselScheduler;
 import io.wharf.exec.morsel.PurgeFence;
 import io.wharf.exec.morsel.StoreThrottle;
-import io.wharf.storage.file.DataFile;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
- * Overlaps the requests for small remote files, whose latency would otherwise add up.
+ * Overlaps the requests for small remote files and ranges, whose latency would otherwise add up.
  *
  * <p>Invariant: no read outlives the call, so a purge that waits for a task also waits for them.
  */
@@ -21,7 +20,7 @@ public final class OverlappedReads {
   private OverlappedReads() {}
 
   /** Returns the results of {@code reader} in the order of {@code files}, or throws one failure. */
-  static <T> List<T> readFiles(List<DataFile> files, Function<DataFile, T> reader) {
+  static <F, T> List<T> readFiles(List<F> files, Function<F, T> reader) {
     List<CompletableFuture<T>> reads =
         files.stream()
             .map(

@@ -157,6 +157,15 @@ public final class ScanService {
    */
   public CompletableFuture<Void> warm(
       List<FileVersion> files, List<Field> fields, Executor executor) {
+    if (files.stream().allMatch(version -> version.deleted().storedVectors().isEmpty())) {
+      return warmFiles(files, fields, executor);
+    }
+    return CompletableFuture.runAsync(() -> cache.loadVectors(files, new LongAdder()), executor)
+        .thenCompose(_ -> warmFiles(files, fields, executor));
+  }
+
+  private CompletableFuture<Void> warmFiles(
+      List<FileVersion> files, List<Field> fields, Executor executor) {
     List<CompletableFuture<Void>> jobs = new ArrayList<>();
     if (files.size() > MAX_FILES_WARMED_BY_FIELD || fields.isEmpty()) {
       Queue<FileVersion> queue = new ConcurrentLinkedQueue<>(files);

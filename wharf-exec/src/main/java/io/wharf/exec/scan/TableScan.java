@@ -116,6 +116,9 @@ public final class TableScan implements BatchSource {
         this.files.add(version);
       }
     }
+    if (readsDeletedRows()) {
+      cache.loadVectors(this.files, storeBytes);
+    }
     this.rowRanges = rowRanges;
     this.morsels = planMorsels(this.files);
     this.claims = new MorselClaims(morsels, System::nanoTime);

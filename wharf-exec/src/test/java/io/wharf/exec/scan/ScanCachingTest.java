@@ -9,13 +9,17 @@ import io.wharf.memory.ManagedCache;
 import io.wharf.schema.Field;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.ScanVersion;
 import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.Variable;
 import io.wharf.storage.ForwardingObjectStore;
 import io.wharf.storage.ObjectStore;
 import io.wharf.storage.RangeReader;
 import io.wharf.storage.file.DataFile;
+import io.wharf.storage.file.DeletionVector;
+import io.wharf.storage.file.DeletionVectorReference;
 import io.wharf.storage.file.FileVersion;
+import io.wharf.storage.file.PuffinFiles;
 import io.wharf.storage.index.KeyIndex;
 import io.wharf.storage.parquet.ParquetFooter;
 import io.wharf.tuning.FastPath;
@@ -37,6 +41,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -211,6 +216,61 @@ final class ScanCachingTest {
     jobs.forEach(Runnable::run);
     assertThat(warming).isCompleted();
     assertThat(readNames).hasSize(files.size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void readsDeletionVectorsOfOneObjectInOneRequest(boolean warmsFirst) throws IOException {
+    int fileCount = 50;
+    List<DataFile> dataFiles =
+        IntStream.range(0, fileCount)
+            .mapToObj(index -> rows.subList(fileCount * index, fileCount * (index + 1)))
+            .map(fileRows -> warehouse.writeRows(fileRows).getFirst())
+            .toList();
+    List<DeletionVectorReference> vectors =
+        PuffinFiles.write(
+            warehouse.store,
+            "vectors",
+            IntStream.range(0, fileCount)
+                .mapToObj(index -> new PuffinFiles.Entry("file", RoaringBitmap.bitmapOf(index)))
+                .toList());
+    // The other files of the object belong to another worker.
+    List<Integer> indexes = IntStream.range(0, fileCount).filter(i -> i % 3 == 1).boxed().toList();
+    List<FileVersion> files =
+        indexes.stream()
+            .map(
+                i ->
+                    new FileVersion(
+                        dataFiles.get(i), 0, 1, DeletionVector.of(vectors.get(i)), false))
+            .toList();
+    AtomicInteger requestCount = new AtomicInteger();
+    ObjectStore store =
+        new ForwardingObjectStore(warehouse.store) {
+          @Override
+          public void readRange(String name, long offset, int length, byte[] target)
+              throws IOException {
+            requestCount.addAndGet(name.equals("vectors") ? 1 : 0);
+            super.readRange(name, offset, length, target);
+          }
+        };
+    ScanService service = new ScanService(new StoreReader(store, true, null, _ -> {}), 1 << 30);
+
+    if (warmsFirst) {
+      service.warm(files, FIELDS, Runnable::run).join();
+    }
+    TableScan scan =
+        service.openScan(
+            TestWarehouse.createScan(FIELDS, Expression.TRUE, List.of(), FIELDS)
+                .withVersion(new ScanVersion.Deleted()),
+            files,
+            Map.of(),
+            Map.of(),
+            warehouse);
+
+    assertThat(TestWarehouse.readRows(scan))
+        .containsExactlyInAnyOrderElementsOf(
+            indexes.stream().map(index -> rows.get(fileCount * index + index)).toList());
+    assertThat(requestCount).hasValue(1);
   }
 
   /** Each request is answered only once all have arrived. 20 files form a bundle, and 6 do not. */

@@ -6,6 +6,7 @@ import io.wharf.error.WharfException;
 import io.wharf.storage.file.DeletionVector;
 import io.wharf.storage.file.DeletionVectorReference;
 import io.wharf.storage.file.PuffinFiles;
+import io.wharf.storage.file.VectorRange;
 import io.wharf.table.Environment;
 import io.wharf.table.PositionMap;
 import io.wharf.table.model.Change;
@@ -13,9 +14,7 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,11 +33,6 @@ final class PositionLoader {
   private static final Duration MAX_IDLE_TIME = Duration.ofMinutes(5);
 
   private static final int MAX_BOUNDED_POSITIONS = 20_000;
-
-  /** Vectors of one object share a read, if at most this many other bytes lie between them. */
-  private static final int MAX_GAP_BYTES = 64 << 10;
-
-  private static final int MAX_READ_BYTES = 2 << 20;
 
   private record LoadedMap(PositionMap map, int byteSize) {}
 
@@ -92,48 +86,13 @@ final class PositionLoader {
         }
       }
     }
-    environment.runInParallel(groupAdjacentVectors(missing), this::loadAdjacentVectors);
+    environment.runInParallel(VectorRange.groupVectors(missing), this::loadRange);
   }
 
-  private static List<List<DeletionVectorReference>> groupAdjacentVectors(
-      List<DeletionVectorReference> references) {
-    references.sort(
-        Comparator.comparing(DeletionVectorReference::objectName)
-            .thenComparingLong(DeletionVectorReference::offset));
-    List<List<DeletionVectorReference>> groups = new ArrayList<>();
-    List<DeletionVectorReference> group = List.of();
-    for (DeletionVectorReference vector : references) {
-      if (group.isEmpty()
-          || !group.getFirst().objectName().equals(vector.objectName())
-          || vector.offset() - getEndOffset(group.getLast()) > MAX_GAP_BYTES
-          || getEndOffset(vector) - group.getFirst().offset() > MAX_READ_BYTES) {
-        group = new ArrayList<>();
-        groups.add(group);
-      }
-      group.add(vector);
-    }
-    return groups;
-  }
-
-  private void loadAdjacentVectors(List<DeletionVectorReference> group) throws IOException {
-    long startOffset = group.getFirst().offset();
-    byte[] bytes =
-        environment
-            .store()
-            .getRange(
-                group.getFirst().objectName(),
-                startOffset,
-                (int) (getEndOffset(group.getLast()) - startOffset));
-    for (DeletionVectorReference vector : group) {
-      int start = (int) (vector.offset() - startOffset);
-      vectors.put(
-          vector,
-          PuffinFiles.decode(Arrays.copyOfRange(bytes, start, start + vector.length()), vector));
-    }
-  }
-
-  private static long getEndOffset(DeletionVectorReference vector) {
-    return vector.offset() + vector.length();
+  private void loadRange(VectorRange range) throws IOException {
+    byte[] content =
+        environment.store().getRange(range.getObjectName(), range.getOffset(), range.getLength());
+    range.vectors().forEach(vector -> vectors.put(vector, range.decodeVector(content, vector)));
   }
 
   /** Returns all positions of {@code set}, in a bitmap that must not be modified. */

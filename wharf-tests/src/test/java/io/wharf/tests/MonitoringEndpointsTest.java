@@ -61,7 +61,7 @@ final class MonitoringEndpointsTest {
     double writeCountBefore = sumCoordinatorWrites();
     runPsql(
         cluster,
-        "CREATE TABLE \"a\"\"b\" AS SELECT generate_series(1, 100) AS id",
+        "CREATE TABLE \"a\"\"b\" WITH (auto_compaction = false) AS SELECT generate_series(1, 100) AS id",
         "DELETE FROM \"a\"\"b\" WHERE id <= 7");
 
     Map<String, Double> after = scrapeMetrics();

@@ -220,7 +220,8 @@ public final class InProcessCluster implements AutoCloseable {
 
   /**
    * Pauses the next call that matches {@code filter}, before it reaches the store. Tables from
-   * before the last {@link #reset} are ignored, since compaction may write to them at any time.
+   * before the last {@link #reset} are ignored, since compaction may write to them at any time. The
+   * hedges of a paused put wait for it, and write nothing.
    */
   Pause pauseNextCall(Predicate<StoreCall> filter) {
     Set<Long> ignoredTableIds = earlierTableIds;
@@ -229,10 +230,13 @@ public final class InProcessCluster implements AutoCloseable {
     setInterceptor(
         call -> {
           ObjectNames.ParsedName name = ObjectNames.parse(call.objectName());
-          if ((name != null && ignoredTableIds.contains(name.tableId()))
-              || !filter.test(call)
-              || !pause.reached().complete(call)) {
+          if ((name != null && ignoredTableIds.contains(name.tableId())) || !filter.test(call)) {
             return call.action().call();
+          }
+          if (!pause.reached().complete(call)) {
+            return isHedge(call, pause.reached().join())
+                ? pause.finished().join()
+                : call.action().call();
           }
           pause.resumed().join();
           try {
@@ -242,6 +246,10 @@ public final class InProcessCluster implements AutoCloseable {
           }
         });
     return pause;
+  }
+
+  private boolean isHedge(StoreCall call, StoreCall original) {
+    return diskCacheBytes > 0 && original.writes("") && call.writes(original.objectName());
   }
 
   /** Closes the node's sockets and discards its memory. A paused store call can still complete. */

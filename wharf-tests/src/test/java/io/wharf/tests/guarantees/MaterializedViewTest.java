@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -249,11 +250,15 @@ class MaterializedViewTest extends ViewTestBase {
   @Test
   void scansAPartitionWhoseDeltaCouldNotBeComputed() {
     createEvents("day");
+    // Without compaction, no file is inline, so the delta needs a read from the store.
+    client.execute("ALTER TABLE events SET (auto_compaction = false)");
     String query = "SELECT sum(id) FROM events WHERE id < 3";
     createView("v", query);
+    AtomicBoolean hasFailed = new AtomicBoolean();
     cluster.setInterceptor(
         call -> {
           if (call.objectName().endsWith(".parquet") && !call.writes(".parquet")) {
+            hasFailed.set(true);
             throw new WharfException(SqlState.DATA_CORRUPTED, "injected failure");
           }
           return call.action().call();
@@ -263,6 +268,7 @@ class MaterializedViewTest extends ViewTestBase {
     awaitDeltas();
     cluster.removeInterceptor();
 
+    assertThat(hasFailed).isTrue();
     assertThat(client.queryLong(query)).isEqualTo(-1997);
     assertThat(cluster.connect(1).queryLong(query)).isEqualTo(-1997);
   }

@@ -243,6 +243,9 @@ class PurgeTest {
 
     client.execute("ERASE FROM t WHERE customer = " + CUSTOMER, "OPTIMIZE t PURGE");
     pause.resume();
+    // A table has one indexing job at a time, so an index of later files proves that this one
+    // ended.
+    client.execute("INSERT INTO t SELECT n, n, '', n FROM generate_series(0, 7) n");
     SpanningIndexTest.waitUntilCovered(client);
     client.execute("VACUUM t");
 
@@ -307,15 +310,16 @@ class PurgeTest {
     cluster.close();
     cluster.restartNodes();
     client = cluster.connect(0);
+    byte[] content = cluster.store.getExisting(objectName);
     CompletableFuture<Void> read = new CompletableFuture<>();
     CompletableFuture<Void> purged = new CompletableFuture<>();
     cluster.setInterceptor(
         call -> {
-          Object result = call.action().call();
-          if (call.objectName().equals(objectName) && read.complete(null)) {
+          if (call.objectName().equals(objectName) && !call.methodName().equals("delete")) {
+            read.complete(null);
             purged.join();
           }
-          return result;
+          return call.action().call();
         });
     CompletableFuture<String> query =
         cluster
@@ -327,6 +331,8 @@ class PurgeTest {
     assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("purged");
     String cacheQuery = "SELECT sum(cache_bytes) FROM system.nodes";
     long expectedBytes = client.queryLong(cacheQuery);
+    // The read and all of its hedges now get the replies that they would have got before the purge.
+    cluster.store.put(objectName, List.of(ByteBuffer.wrap(content)));
     purged.complete(null);
 
     assertThat(query.join()).isEqualTo(SUCCESS);

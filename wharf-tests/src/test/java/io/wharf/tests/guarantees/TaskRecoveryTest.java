@@ -21,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** P8: tasks that die, straggle or lose their input, and stores that fail. */
@@ -198,14 +199,22 @@ class TaskRecoveryTest extends InProcessClusterTest {
     assertDurableResult("SELECT count(*) FROM t", "13334");
   }
 
-  @Test
-  void lostResultStreamFailsQueryButNotConnection() throws SQLException {
+  /** {@link LargeResultRecoveryTest} shows that a result within the spool limit survives. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "0 | SELECT * FROM t",
+        "1MB | SELECT id, repeat(max(padding), 6) FROM t GROUP BY id"
+      })
+  void lostResultStreamFailsQueryButNotConnection(String spoolLimit, String query)
+      throws SQLException {
     createWideTable();
-    first.execute("SET wharf.result_spool_limit = 0");
+    first.execute("SET wharf.result_spool_limit = '%s'".formatted(spoolLimit));
     first.getConnection().setAutoCommit(false);
     try (Statement statement = first.getConnection().createStatement()) {
       statement.setFetchSize(1000);
-      ResultSet rows = statement.executeQuery("SELECT * FROM t");
+      ResultSet rows = statement.executeQuery(query);
       IntStream.range(0, InProcessCluster.WORKER_COUNT)
           .forEach(index -> cluster.killNode("worker-" + index));
       assertThatThrownBy(

@@ -231,7 +231,11 @@ final class CacheReplicator {
     loadPermits.acquireUninterruptibly();
     try {
       scanService
-          .warm(List.of(version), request.fields(), scheduler.createExecutor(Priority.BACKGROUND))
+          .warm(
+              List.of(version),
+              request.fields(),
+              scheduler.createExecutor(Priority.BACKGROUND),
+              () -> 1)
           .join();
     } finally {
       loadPermits.release();

@@ -80,6 +80,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves the requests of {@code io.wharf.protocol} on one node. Thread-safe. */
 public final class TaskService implements AutoCloseable {
+
+  /** Enough to keep a core busy between the store's replies. More only queue at the store. */
+  private static final int WARMING_JOBS_PER_SLOT = 6;
+
   /** File descriptors may take one in this many bytes of the heap. */
   private static final int FILE_DIRECTORY_HEAP_RATIO = 12;
 
@@ -264,19 +268,22 @@ public final class TaskService implements AutoCloseable {
                             request.table(), externalFiles, context.executor(), context.task())
                         .adoptFiles(
                             request.sources(), store, request.statement().startSequence())));
-    rpc.register(
-        WarmFiles.class,
-        request ->
-            caches.callTask(
-                () -> {
-                  scanService
-                      .warm(
-                          request.files().stream().map(FileDescriptor::toVersion).toList(),
-                          scanService.getHotFields(request.tableId()),
-                          scheduler.createExecutor(Priority.BACKGROUND))
-                      .join();
-                  return Acknowledgement.INSTANCE;
-                }));
+    rpc.register(WarmFiles.class, request -> caches.callTask(() -> warmFiles(request)));
+  }
+
+  private Acknowledgement warmFiles(WarmFiles request) {
+    long startNanos = System.nanoTime();
+    scanService
+        .warm(
+            request.files().stream().map(FileDescriptor::toVersion).toList(),
+            scanService.getHotFields(request.tableId()),
+            scheduler.createExecutor(Priority.BACKGROUND),
+            () ->
+                System.nanoTime() - startNanos < request.timeoutNanos()
+                    ? WARMING_JOBS_PER_SLOT * scheduler.getSlotCount()
+                    : 1)
+        .join();
+    return Acknowledgement.INSTANCE;
   }
 
   /**

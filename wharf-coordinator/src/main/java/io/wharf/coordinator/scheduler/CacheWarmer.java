@@ -63,7 +63,8 @@ final class CacheWarmer {
               files.stream()
                   .filter(file -> file.inlineContent() == null)
                   .map(FileVersion::ofNewFile)
-                  .toList());
+                  .toList(),
+              MIN_TIMEOUT_NANOS);
     }
   }
 
@@ -76,14 +77,16 @@ final class CacheWarmer {
   }
 
   private Map<NodeAddress, CompletableFuture<Acknowledgement>> sendFiles(
-      long tableId, List<FileVersion> files) {
+      long tableId, List<FileVersion> files, long timeoutNanos) {
     Map<NodeAddress, CompletableFuture<Acknowledgement>> replies = new LinkedHashMap<>();
     nodes
         .getRouter()
         .groupByHolder(files)
         .forEach(
             (holder, assignment) ->
-                replies.put(holder, transport.call(holder, WarmFiles.of(tableId, assignment))));
+                replies.put(
+                    holder,
+                    transport.call(holder, WarmFiles.of(tableId, assignment, timeoutNanos))));
     return replies;
   }
 
@@ -104,7 +107,7 @@ final class CacheWarmer {
     long timeoutNanos =
         Math.min(MAX_TIMEOUT_NANOS, MIN_TIMEOUT_NANOS + TIMEOUT_NANOS_PER_ROW * changedRowCount);
     Map<NodeAddress, CompletableFuture<Acknowledgement>> replies =
-        sendFiles(tableId, warmsSmallFiles ? changedFiles : largeFiles);
+        sendFiles(tableId, warmsSmallFiles ? changedFiles : largeFiles, timeoutNanos);
     replies.forEach(
         (holder, reply) -> {
           try {

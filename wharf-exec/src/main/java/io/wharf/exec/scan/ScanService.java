@@ -29,6 +29,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import org.roaringbitmap.RoaringBitmap;
 
 /** A node's access to table data, through its caches. Thread-safe. */
@@ -154,23 +156,29 @@ public final class ScanService {
    * Loads the footers, key indexes, deleted rows and {@code fields} of {@code files}, in a bounded
    * number of jobs, or in one for each field if the files are few. Uncommitted files also enter the
    * disk cache whole.
+   *
+   * @param jobLimit the positive number of jobs that may take another file, which may fall
    */
   public CompletableFuture<Void> warm(
-      List<FileVersion> files, List<Field> fields, Executor executor) {
+      List<FileVersion> files, List<Field> fields, Executor executor, IntSupplier jobLimit) {
     if (files.stream().allMatch(version -> version.deleted().storedVectors().isEmpty())) {
-      return warmFiles(files, fields, executor);
+      return warmFiles(files, fields, executor, jobLimit);
     }
     return CompletableFuture.runAsync(() -> cache.loadVectors(files, new LongAdder()), executor)
-        .thenCompose(_ -> warmFiles(files, fields, executor));
+        .thenCompose(_ -> warmFiles(files, fields, executor, jobLimit));
   }
 
   private CompletableFuture<Void> warmFiles(
-      List<FileVersion> files, List<Field> fields, Executor executor) {
+      List<FileVersion> files, List<Field> fields, Executor executor, IntSupplier jobLimit) {
     List<CompletableFuture<Void>> jobs = new ArrayList<>();
     if (files.size() > MAX_FILES_WARMED_BY_FIELD || fields.isEmpty()) {
       Queue<FileVersion> queue = new ConcurrentLinkedQueue<>(files);
       while (jobs.size() < Math.min(files.size(), MAX_WARMING_JOB_COUNT)) {
-        jobs.add(CompletableFuture.runAsync(() -> warmQueuedFiles(queue, fields), executor));
+        int jobIndex = jobs.size();
+        BooleanSupplier mayContinue = () -> jobIndex < jobLimit.getAsInt();
+        jobs.add(
+            CompletableFuture.runAsync(
+                () -> warmQueuedFiles(queue, fields, mayContinue), executor));
       }
     } else {
       for (FileVersion version : files) {
@@ -184,8 +192,13 @@ public final class ScanService {
     return CompletableFuture.allOf(jobs.toArray(CompletableFuture<?>[]::new));
   }
 
-  private void warmQueuedFiles(Queue<FileVersion> queue, List<Field> fields) {
-    for (FileVersion version = queue.poll(); version != null; version = queue.poll()) {
+  private void warmQueuedFiles(
+      Queue<FileVersion> queue, List<Field> fields, BooleanSupplier mayContinue) {
+    while (mayContinue.getAsBoolean()) {
+      FileVersion version = queue.poll();
+      if (version == null) {
+        return;
+      }
       MorselScheduler.yieldIfPreempted();
       copyNewFile(version, fields);
       warmFile(version, fields);

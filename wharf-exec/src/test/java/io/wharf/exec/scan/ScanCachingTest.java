@@ -124,7 +124,8 @@ final class ScanCachingTest {
         .warm(
             List.of(FileVersion.ofNewFile(file.file())),
             FIELDS.subList(0, hasHotField ? 1 : 0),
-            Runnable::run)
+            Runnable::run,
+            () -> 1)
         .join();
 
     assertThat(fillJobs).as("copies that nobody has waited for").hasSize(hasHotField ? 0 : 1);
@@ -191,7 +192,7 @@ final class ScanCachingTest {
   }
 
   @Test
-  void warmsManyFilesInFewJobs() {
+  void warmsManyFilesInAtMostTheLimitOfJobs() {
     List<FileVersion> files =
         rows.stream()
             .limit(100)
@@ -210,10 +211,15 @@ final class ScanCachingTest {
     List<Runnable> jobs = new ArrayList<>();
 
     CompletableFuture<Void> warming =
-        new ScanService(StoreReader.ofLocalStore(store), 1 << 30).warm(files, FIELDS, jobs::add);
+        new ScanService(StoreReader.ofLocalStore(store), 1 << 30)
+            .warm(files, FIELDS, jobs::add, () -> readNames.size() < 10 ? 6 : 1);
 
     assertThat(jobs).hasSize(32);
-    jobs.forEach(Runnable::run);
+    jobs.subList(6, 32).forEach(Runnable::run);
+    assertThat(readNames).isEmpty();
+    jobs.subList(1, 6).forEach(Runnable::run);
+    assertThat(readNames).hasSize(10);
+    jobs.getFirst().run();
     assertThat(warming).isCompleted();
     assertThat(readNames).hasSize(files.size());
   }
@@ -256,7 +262,7 @@ final class ScanCachingTest {
     ScanService service = new ScanService(new StoreReader(store, true, null, _ -> {}), 1 << 30);
 
     if (warmsFirst) {
-      service.warm(files, FIELDS, Runnable::run).join();
+      service.warm(files, FIELDS, Runnable::run, () -> 1).join();
     }
     TableScan scan =
         service.openScan(

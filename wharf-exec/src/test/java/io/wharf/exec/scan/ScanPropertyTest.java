@@ -215,7 +215,7 @@ final class ScanPropertyTest {
   /** Returns a service whose cache is warm, and one whose cache is too small. */
   private List<ScanService> createServices() {
     ScanService warmService = new ScanService(StoreReader.ofLocalStore(warehouse.store), 1L << 30);
-    warmService.warm(files, FIELDS, Runnable::run).join();
+    warmService.warm(files, FIELDS, Runnable::run, () -> 1).join();
     return List.of(
         warmService, new ScanService(StoreReader.ofLocalStore(warehouse.store), 300_000));
   }

@@ -103,7 +103,7 @@ final class ScanServiceTest {
       }
       assertThat(runScan(file, createEquality(ID, 2046)).outputRowCount()).isZero();
       assertThat(runScan(file, createEquality(ID, rowGroupRows + 1)).outputRowCount()).isZero();
-      service.warm(List.of(file), FIELDS, Runnable::run).join();
+      service.warm(List.of(file), FIELDS, Runnable::run, () -> 1).join();
     }
   }
 
@@ -243,7 +243,7 @@ final class ScanServiceTest {
   void readsNothingAfterWarming() {
     FileVersion file = writeFile(50_000, row -> "text " + Hashing.mix(row));
 
-    service.warm(List.of(file), FIELDS, Runnable::run).join();
+    service.warm(List.of(file), FIELDS, Runnable::run, () -> 1).join();
 
     assertThat(runScan(file, createEquality(CUSTOMER, 42), ID, TEXT).storeBytes()).isZero();
   }

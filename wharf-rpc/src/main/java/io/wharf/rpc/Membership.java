@@ -68,6 +68,9 @@ public final class Membership implements AutoCloseable {
     CompletableFuture<Boolean> checkWorker(NodeAddress address);
   }
 
+  /** Asks for {@link #hasEnoughWorkers}. */
+  public record HasEnoughWorkers() implements Request<Boolean> {}
+
   record Announce(Roster.Entry process) implements Request<Acknowledgement> {}
 
   /** {@code roster} is null if the worker has reported {@code rosterVersion} before. */
@@ -110,6 +113,7 @@ public final class Membership implements AutoCloseable {
           createProbe(addWorker(announce.process())).ifPresent(Runnable::run);
           return Acknowledgement.INSTANCE;
         });
+    transport.registerNonBlocking(HasEnoughWorkers.class, _ -> hasEnoughWorkers());
 
     clock.repeat(
         Duration.ofSeconds(1).dividedBy(TICKS_PER_SECOND),
@@ -149,6 +153,15 @@ public final class Membership implements AutoCloseable {
   /** Returns {@link #getReachableMembers} without the slow ones, unless there is no other. */
   public List<Member> getResponsiveMembers() {
     return responsiveMembers;
+  }
+
+  /**
+   * Returns whether at least half of the roster, and at least one worker, serves and is not new.
+   */
+  public boolean hasEnoughWorkers() {
+    long servingCount =
+        workers.values().stream().filter(worker -> worker.isAvailable() && !worker.isNew()).count();
+    return servingCount > 0 && 2 * servingCount >= roster.workers().size();
   }
 
   /** See {@link WorkerState#isSlow}. */

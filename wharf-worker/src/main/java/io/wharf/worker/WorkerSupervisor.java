@@ -43,8 +43,11 @@ public final class WorkerSupervisor implements AutoCloseable {
     this.checks = PeriodicTask.start("warehouse check", CHECK_INTERVAL, this::followStore);
   }
 
+  /** A coordinator that has yet to start counts as a task, because it may share these cores. */
   public synchronized TaskActivity getActivity() {
-    return worker.getActivity();
+    TaskActivity tasks = worker.getActivity();
+    return new TaskActivity(
+        tasks.startedCount(), tasks.runningCount() + (worker.isProbed() ? 0 : 1));
   }
 
   /** See {@link Worker#drain}. */

@@ -15,9 +15,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Frees the cache space of the files of dropped tables, and of rewritten, truncated or emptied files. Caches
- * admit by frequency, so such files would keep their successors out. It only saves memory, so a
- * node that misses the request is not asked again. Thread-safe.
+ * Frees the cache space of the files of dropped tables, and of rewritten, truncated or emptied
+ * files. Caches admit by frequency, so such files would keep their successors out. It only saves
+ * memory, so a node that misses the request is not asked again. Thread-safe.
  */
 public final class RemovedFileEvictor {
   private static final Logger LOGGER = LoggerFactory.getLogger(RemovedFileEvictor.class);

@@ -22,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -49,6 +50,7 @@ public final class QueryRegistry implements ManagedCache {
   private final AtomicLong lastId;
 
   private final int coordinatorCount;
+  private final LongAdder startedCount = new LongAdder();
   private final Map<Long, Query> runningQueries = new ConcurrentHashMap<>();
 
   private final QueryHistory history = new QueryHistory();
@@ -126,7 +128,12 @@ public final class QueryRegistry implements ManagedCache {
                 || statement instanceof SessionCommand.Commit
                 || statement instanceof SessionCommand.Rollback);
     runningQueries.put(query.id, query);
+    startedCount.increment();
     return query;
+  }
+
+  public long getStartedCount() {
+    return startedCount.sum();
   }
 
   /**

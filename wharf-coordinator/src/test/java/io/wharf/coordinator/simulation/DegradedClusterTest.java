@@ -119,6 +119,28 @@ class DegradedClusterTest {
         });
   }
 
+  @Test
+  void workersAreEnoughWhileHalfOfThemServeAndAreNotNew() {
+    EventLoop loop = new EventLoop(0);
+    loop.runScenario(
+        () -> {
+          LoadScenario scenario = createScenario(loop, 4, 0, false);
+          Membership membership =
+              scenario.cluster.coordinators.values().iterator().next().membership;
+          List<SimulatedCluster.Worker> workers = List.copyOf(scenario.cluster.workers.values());
+          assertThat(membership.hasEnoughWorkers()).as("all are new").isFalse();
+          loop.runFor(SECONDS.toNanos(10));
+
+          workers.subList(0, 2).forEach(worker -> worker.process.crash());
+          loop.runFor(SECONDS.toNanos(2));
+          assertThat(membership.hasEnoughWorkers()).as("2 of 4 serve").isTrue();
+
+          workers.get(2).process.crash();
+          loop.runFor(SECONDS.toNanos(2));
+          assertThat(membership.hasEnoughWorkers()).as("1 of 4 serves").isFalse();
+        });
+  }
+
   private static LoadScenario createScenario(
       EventLoop loop, int workerCount, int zoneCount, boolean shuffles) {
     return shuffles

@@ -47,6 +47,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The request path needs about a thousand statements, which no start should wait for. So after a
  * first period, they continue while the node is idle.
+ *
+ * <p>Invariant: no statement starts while the node has real work.
  */
 final class CompilerWarmUp implements ClientChannel {
   private static final Logger LOG = LoggerFactory.getLogger(CompilerWarmUp.class);
@@ -57,10 +59,12 @@ final class CompilerWarmUp implements ClientChannel {
   /** The whole warm-up lasts at most this many times its first period. */
   private static final int MAX_DURATION_RATIO = 8;
 
-  /** A node that has run this many tasks is in use, and its real statements compile the rest. */
+  /** A node that has run this many tasks or statements is in use, and they compile the rest. */
   private static final int MAX_REAL_TASK_COUNT = 100;
 
   private static final Duration IDLE_CHECK_INTERVAL = Duration.ofMillis(200);
+
+  private static final TaskActivity NO_ACTIVITY = new TaskActivity(0, 0);
 
   private final NodeConfiguration node;
   private final Path directory;
@@ -68,40 +72,64 @@ final class CompilerWarmUp implements ClientChannel {
   private final Duration firstPeriod;
   private final int rowCount;
   private final CountDownLatch firstPeriodEnd = new CountDownLatch(1);
-  private final CompletableFuture<Supplier<TaskActivity>> activitySource =
-      new CompletableFuture<>();
+  private final CompletableFuture<Integer> statementCount = new CompletableFuture<>();
+  private volatile Supplier<TaskActivity> activitySource = () -> NO_ACTIVITY;
+  private boolean hasStarted;
 
-  private CompilerWarmUp(NodeConfiguration node, Duration firstPeriod, int rowCount) {
+  /** Only the warm-up's thread uses these. */
+  private TaskActivity lastActivity = NO_ACTIVITY;
+
+  private long startNanos;
+
+  /** The statements use a table of {@code rowCount} rows. None runs if {@code firstPeriod} is 0. */
+  CompilerWarmUp(NodeConfiguration node, Duration firstPeriod, int rowCount) {
     this.node = node;
     this.directory = node.localDirectory().resolve("warm-up");
     this.firstPeriod = firstPeriod;
     this.rowCount = rowCount;
   }
 
-  /** Starts statements on a table of {@code rowCount} rows, unless {@code firstPeriod} is zero. */
-  static CompilerWarmUp start(NodeConfiguration node, Duration firstPeriod, int rowCount) {
-    CompilerWarmUp warmUp = new CompilerWarmUp(node, firstPeriod, rowCount);
-    Thread.ofPlatform().daemon().name("warm-up").start(warmUp::run);
-    return warmUp;
-  }
-
-  void awaitFirstPeriod() throws InterruptedException {
+  /**
+   * Starts the statements of a node that serves nothing yet, and returns after the first period.
+   */
+  void runFirstPeriod() throws InterruptedException {
+    startThread(Duration.ZERO);
     firstPeriodEnd.await();
   }
 
-  /** Lets statements run after the first period, while {@code activity} shows no real task. */
-  void continueWhileIdle(Supplier<TaskActivity> activity) {
-    activitySource.complete(activity);
+  /**
+   * Lets statements start only while {@code activity} shows no real work. Without {@link
+   * #runFirstPeriod}, the first also waits until the node has been idle for {@code startDelay}.
+   */
+  void runWhileIdle(Supplier<TaskActivity> activity, Duration startDelay) {
+    activitySource = activity;
+    if (!hasStarted) {
+      startThread(startDelay);
+    }
+  }
+
+  /** Waits for the end of the warm-up, and returns the number of statements that it has run. */
+  int awaitStatementCount() {
+    return statementCount.join();
+  }
+
+  private void startThread(Duration startDelay) {
+    hasStarted = true;
+    Thread.ofPlatform().daemon().name("warm-up").start(() -> run(startDelay));
   }
 
   /** A failure only leaves the node slower, so it is logged. */
-  private void run() {
+  private void run(Duration startDelay) {
     try {
-      if (firstPeriod.isPositive()) {
-        LOG.info("warmed up with {} statements", runStatements());
+      startNanos = System.nanoTime();
+      int count = awaitIdle(startDelay) ? runStatements() : 0;
+      if (count > 0) {
+        LOG.info("warmed up with {} statements", count);
       }
+      statementCount.complete(count);
     } catch (IOException | InterruptedException | RuntimeException e) {
       LOG.warn("the warm-up failed", e);
+      statementCount.completeExceptionally(e);
     } finally {
       firstPeriodEnd.countDown();
     }
@@ -111,7 +139,7 @@ final class CompilerWarmUp implements ClientChannel {
     deleteDirectory();
     NodeAddress coordinatorAddress = findFreeAddress();
     NodeConfiguration configuration = configure(coordinatorAddress, coordinatorAddress);
-    int statementCount;
+    int count;
     try (Coordinator coordinator =
             Coordinator.start(
                 configuration,
@@ -121,36 +149,52 @@ final class CompilerWarmUp implements ClientChannel {
                 AdmissionLimits.DEFAULT);
         Worker _ = Worker.start(configure(findFreeAddress(), coordinatorAddress));
         ClientSession session = coordinator.openSession("wharf", Map.of(), this)) {
-      execute(session, readScript("warm-up-setup.sql"));
-      statementCount = repeatRound(session);
+      count = runScripts(session);
     }
     deleteDirectory();
-    return statementCount;
+    return count;
   }
 
-  private int repeatRound(ClientSession session) throws IOException, InterruptedException {
-    List<String> round =
-        Pattern.compile(";\n").splitAsStream(readScript("warm-up-round.sql")).toList();
-    long startNanos = System.nanoTime();
+  private int runScripts(ClientSession session) throws IOException, InterruptedException {
     int count = 0;
-    while (System.nanoTime() - startNanos < firstPeriod.toNanos()) {
-      execute(session, round.get(count++ % round.size()));
-    }
-    firstPeriodEnd.countDown();
-    Supplier<TaskActivity> activity = activitySource.join();
-    TaskActivity earlier = activity.get();
-    while (count < MAX_STATEMENT_COUNT
-        && earlier.startedCount() < MAX_REAL_TASK_COUNT
-        && System.nanoTime() - startNanos < MAX_DURATION_RATIO * firstPeriod.toNanos()) {
-      TaskActivity current = activity.get();
-      if (current.isIdleSince(earlier)) {
-        execute(session, round.get(count++ % round.size()));
-      } else {
-        Thread.sleep(IDLE_CHECK_INTERVAL);
+    for (String statement : readStatements("warm-up-setup.sql")) {
+      if (!awaitIdle(Duration.ZERO)) {
+        return count;
       }
-      earlier = current;
+      execute(session, statement);
+      count++;
+    }
+    List<String> round = readStatements("warm-up-round.sql");
+    startNanos = System.nanoTime();
+    for (int index = 0; count < MAX_STATEMENT_COUNT && awaitIdle(Duration.ZERO); index++) {
+      execute(session, round.get(index % round.size()));
+      count++;
+      if (System.nanoTime() - startNanos >= firstPeriod.toNanos()) {
+        firstPeriodEnd.countDown();
+      }
     }
     return count;
+  }
+
+  /** Waits until the node has been idle for {@code duration}. Returns false to end the warm-up. */
+  private boolean awaitIdle(Duration duration) throws InterruptedException {
+    long idleStartNanos = System.nanoTime();
+    while (true) {
+      TaskActivity activity = activitySource.get();
+      boolean isIdle = activity.isIdleSince(lastActivity);
+      lastActivity = activity;
+      long nowNanos = System.nanoTime();
+      if (activity.startedCount() >= MAX_REAL_TASK_COUNT
+          || nowNanos - startNanos >= MAX_DURATION_RATIO * firstPeriod.toNanos()) {
+        return false;
+      }
+      if (!isIdle) {
+        idleStartNanos = nowNanos;
+      } else if (nowNanos - idleStartNanos >= duration.toNanos()) {
+        return true;
+      }
+      Thread.sleep(IDLE_CHECK_INTERVAL);
+    }
   }
 
   private void execute(ClientSession session, String template) {
@@ -194,15 +238,15 @@ final class CompilerWarmUp implements ClientChannel {
     }
   }
 
-  private static NodeAddress findFreeAddress() throws IOException {
+  static NodeAddress findFreeAddress() throws IOException {
     try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       return new NodeAddress(socket.getInetAddress().getHostAddress(), socket.getLocalPort());
     }
   }
 
-  private static String readScript(String name) throws IOException {
+  private static List<String> readStatements(String name) throws IOException {
     try (InputStream input = requireNonNull(CompilerWarmUp.class.getResourceAsStream(name))) {
-      return new String(input.readAllBytes(), UTF_8);
+      return Pattern.compile(";\n").splitAsStream(new String(input.readAllBytes(), UTF_8)).toList();
     }
   }
 

@@ -2,6 +2,7 @@ package io.wharf.server.cli;
 
 import io.wharf.coordinator.Coordinator;
 import io.wharf.coordinator.commit.JoinOptions;
+import io.wharf.coordinator.monitoring.QueryRegistry;
 import io.wharf.coordinator.workload.AdmissionLimits;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
@@ -37,6 +38,9 @@ final class CoordinatorCommand extends NodeCommand {
 
   /** A coordinator's code is compiled by many statements, not by many rows. */
   private static final int WARM_UP_ROW_COUNT = 12_000;
+
+  /** Clients that have waited for a restart send statements within this time. */
+  private static final Duration WARM_UP_DELAY = Duration.ofSeconds(1);
 
   /** The default distance from the SQL port to the HTTP port. */
   static final int HTTP_PORT_OFFSET = 50;
@@ -106,8 +110,8 @@ final class CoordinatorCommand extends NodeCommand {
             listRoutes(coordinator));
     coordinator.getHistoryMaintenance().start();
     LOG.info("coordinator {} accepts clients on {}:{}", address, clientOptions.host, port);
-    startWarmUp(configuration, WARM_UP_ROW_COUNT)
-        .continueWhileIdle(() -> getActivity(node, coordinator));
+    new CompilerWarmUp(configuration, getWarmUpPeriod(), WARM_UP_ROW_COUNT)
+        .runWhileIdle(() -> getActivity(coordinator), WARM_UP_DELAY);
     NodeLifecycle lifecycle = new NodeLifecycle();
     lifecycle.registerHandler(node.rpc());
     guard.release();
@@ -153,10 +157,11 @@ final class CoordinatorCommand extends NodeCommand {
         .toList();
   }
 
-  /** A long change runs no task on a coordinator, but its workers may share this node's cores. */
-  private static TaskActivity getActivity(Node node, Coordinator coordinator) {
-    TaskActivity tasks = node.tasks().getActivity();
+  /** A long change on another coordinator counts, because its workers may share these cores. */
+  private static TaskActivity getActivity(Coordinator coordinator) {
+    QueryRegistry statements = coordinator.getMonitoring().registry();
     int changeCount = coordinator.getCommits().getLastKnownSnapshot().getReservations().size();
-    return new TaskActivity(tasks.startedCount(), tasks.runningCount() + changeCount);
+    return new TaskActivity(
+        statements.getStartedCount(), statements.listRunning().size() + changeCount);
   }
 }

@@ -126,7 +126,7 @@ abstract class NodeCommand implements Callable<Integer> {
     CarrierWatchdog.start();
   }
 
-  final CompilerWarmUp startWarmUp(NodeConfiguration configuration, int rowCount) {
-    return CompilerWarmUp.start(configuration, Duration.ofSeconds(options.warmUpSeconds), rowCount);
+  final Duration getWarmUpPeriod() {
+    return Duration.ofSeconds(options.warmUpSeconds);
   }
 }

@@ -55,7 +55,7 @@ final class NodeOptions {
       converter = IntegerConverters.NonNegative.class,
       paramLabel = "SECONDS",
       description =
-          "Compiles the engine on synthetic data at start-up. A worker joins afterward. Default: ${DEFAULT-VALUE}.")
+          "Compiles the engine on synthetic data at start-up. A worker joins afterward, unless the cluster lacks workers. Default: ${DEFAULT-VALUE}.")
   int warmUpSeconds = 5;
 
   @Option(

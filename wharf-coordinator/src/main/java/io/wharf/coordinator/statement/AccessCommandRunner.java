@@ -19,6 +19,8 @@ import io.wharf.table.Snapshot;
 import io.wharf.table.commit.CatalogRead;
 import io.wharf.table.commit.Transaction;
 import io.wharf.table.model.Change;
+import io.wharf.table.model.Securable;
+import io.wharf.coordinator.progress.StatementProgress;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.util.ArrayList;
@@ -40,6 +42,29 @@ final class AccessCommandRunner {
 
   List<Change> planChanges(BoundStatement.ChangeAccess statement) {
     recordLookups(statement.command());
+    List<Change> changes = planCommand(statement);
+    // The audit record also lists the tables that ALL TABLES or OWNED BY stands for.
+    for (Change change : changes) {
+      if (change instanceof Change.Grant grant) {
+        publishTable(grant.object());
+      } else if (change instanceof Change.SetOwner(Securable object, _)) {
+        publishTable(object);
+      } else if (change instanceof Change.SetRowSecurity(long tableId, _)) {
+        StatementProgress.publishTable(tableId);
+      } else if (change instanceof Change.DropTable(long tableId)) {
+        StatementProgress.publishTable(tableId);
+      }
+    }
+    return changes;
+  }
+
+  private static void publishTable(Securable object) {
+    if (object.kind() == Securable.Kind.TABLE || object.kind() == Securable.Kind.COLUMN) {
+      StatementProgress.publishTable(object.tableId());
+    }
+  }
+
+  private List<Change> planCommand(BoundStatement.ChangeAccess statement) {
     PrivilegeCommands privileges = new PrivilegeCommands(user);
     return switch (statement.command()) {
       case AccessCommand.CreateRole create -> roles.planCreate(create);

@@ -150,6 +150,25 @@ class DurableHistoryTest extends InProcessClusterTest {
   }
 
   @Test
+  void auditsTheTablesThatACommandOnAccessEnumerates() {
+    first.execute(
+        "CREATE TABLE a (id integer)",
+        "CREATE TABLE b (id integer)",
+        "CREATE ROLE leaver",
+        "GRANT SELECT ON ALL TABLES IN SCHEMA %s TO leaver".formatted(getSchemaName()),
+        "ALTER TABLE a OWNER TO leaver",
+        "REASSIGN OWNED BY leaver TO wharf",
+        "DROP OWNED BY leaver");
+
+    assertThat(
+            first
+                .query(
+                    "SELECT tables FROM system.audit_log WHERE query ~ '(ALL TABLES|OWNED BY).* leaver' ORDER BY sequence")
+                .replace(getSchemaName() + ".", ""))
+        .isEqualTo("a, b, a, a, b");
+  }
+
+  @Test
   void auditsExactlyTheCommittedChanges() {
     first.execute(
         "BEGIN",

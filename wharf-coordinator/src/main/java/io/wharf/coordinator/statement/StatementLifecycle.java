@@ -86,6 +86,7 @@ public final class StatementLifecycle {
                   commitCancellation,
                   false));
     }
+    ReplacedTableNotices.listNotices(transaction).forEach(session.channel()::bufferNotice);
   }
 
   private static boolean mayChangeName(Change change) {

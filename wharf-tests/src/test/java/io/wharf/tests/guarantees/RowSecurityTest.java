@@ -343,6 +343,27 @@ class RowSecurityTest extends InProcessClusterTest {
   }
 
   @Test
+  void rebuildReportsTheGrantsAndTheRowSecurityThatItLoses() {
+    first.execute("GRANT SELECT (id) ON t TO PUBLIC");
+    String swap =
+        "BEGIN; CREATE TABLE rebuilt (LIKE t INCLUDING ALL); DROP TABLE t; ALTER TABLE rebuilt RENAME TO t; %s; COMMIT";
+    String grants = "GRANT ALL ON t TO %s; GRANT SELECT (id) ON t TO PUBLIC".formatted(analystName);
+
+    assertThat(
+            first.collectNotices(
+                swap.formatted(grants + "; ALTER TABLE t ENABLE ROW LEVEL SECURITY")))
+        .isEmpty();
+    assertThat(first.collectNotices(swap.formatted(grants)))
+        .singleElement()
+        .asString()
+        .contains("lacks the row security");
+    assertThat(first.collectNotices(swap.formatted("GRANT SELECT ON t TO " + analystName)))
+        .singleElement()
+        .asString()
+        .contains("granted to %s, public".formatted(analystName));
+  }
+
+  @Test
   void keepsPoliciesInACheckpoint() throws IOException {
     first.execute(
         "REVOKE ALL ON t FROM " + analystName,

@@ -1,0 +1,122 @@
+"""Checks of errors and progress. They have the form of those in safety.py."""
+
+import itertools
+
+# The limit of docs/testing.md for promise P7.
+MAX_READ_GAP_SECONDS = 5
+# The manual promises a takeover after about a second, but states no limit. This one finds stalls.
+MAX_COMMIT_GAP_SECONDS = 10
+
+# The errors that a request may get without any fault. A purge expires versions and key sets (72000).
+EXPECTED_SQLSTATES = {
+    "claim": ("23505",),
+    "access_read": ("42501",),
+    "person_write": ("22023", "55000"),
+}
+WRITE_KINDS = (
+    "transfer", "counter", "claim", "upsert", "shipment_write", "person_write", "access_write", "alter_layout", "optimize", "purge",
+)  # fmt: skip
+FAULT_SQLSTATES = (None, "08006", "08007", "25006", "53000", "57P01", "57P03", "58030")
+
+
+def overlaps(event, fault):
+    return fault["start"] < event["end"] and event["start"] < fault["end"]
+
+
+def is_error_expected(event):
+    sqlstate, kind = event["sqlstate"], event["kind"]
+    if sqlstate == "40001":
+        return kind in WRITE_KINDS
+    if sqlstate == "72000":
+        return kind in ("person_read", "person_changes", "person_write") or event.get("operation") == "merge"
+    if kind == "person_write" and event["operation"] != "revert":
+        return False
+    return sqlstate in EXPECTED_SQLSTATES.get(kind, ())
+
+
+def may_fail_request(fault, event):
+    """Returns whether the manual lets a request fail during a fault."""
+    if event["kind"] == "purge" or fault["target"] in ("store", "all_nodes"):
+        return True
+    if event["coordinator"] in fault["ready_times"]:
+        return True
+    # During a partition, commits may stall or be refused.
+    is_write = event["kind"] in (*WRITE_KINDS, "insert", "create_table", "resolve")
+    return (
+        is_write
+        and fault["action"] in ("isolate", "cut_store", "cut_peers", "cut_inbound")
+        and fault["target"] != "worker"
+    )
+
+
+def check_errors(history):
+    """Errors are the documented ones, and a fault fails no request on another coordinator."""
+    faults = history.get_events("fault")
+    for event in history.events:
+        if "coordinator" not in event or event["kind"] == "connect":
+            continue
+        if event["outcome"] == "ok" or is_error_expected(event):
+            yield event, None
+        elif event["sqlstate"] not in FAULT_SQLSTATES:
+            yield event, "no fault may cause this error"
+        else:
+            # A client notices a closed connection only at its next request.
+            is_closed = event["sqlstate"] in (None, "57P01")
+            interval = event | {"start": event["connected"]} if is_closed else event
+            is_explained = any(overlaps(interval, fault) and may_fail_request(fault, event) for fault in faults)
+            yield event, None if is_explained else "no concurrent fault may fail this request"
+
+
+def list_excused_intervals(history, coordinator, is_write):
+    """Returns the periods in which a coordinator need not serve reads, or writes."""
+    for fault in history.get_events("fault"):
+        is_target = coordinator in fault["ready_times"]
+        if fault["action"] in ("kill", "drain") and (is_target or fault["target"] == "store"):
+            yield fault["start"], fault["ready_times"].get(coordinator) or fault["end"]
+        elif fault["target"] == "store" or (is_target and fault["action"] in ("pause", "isolate")):
+            yield fault["start"], fault["healed"]
+        elif is_write and fault["action"] not in ("kill", "drain", "pause") and fault["target"] != "worker":
+            yield fault["start"], fault["healed"]
+
+
+def check_gaps(history, kind, is_write, limit_seconds):
+    (run,) = history.get_events("run")
+    probes = [event for event in history.get_successes(kind) if event.get("is_probe")]
+    for coordinator in ("c0", "c1", "c2"):
+        intervals = [(event["end"], event["end"]) for event in probes if event["coordinator"] == coordinator]
+        intervals += [(run["start"], run["start"]), (run["deadline"], run["deadline"])]
+        intervals = sorted([*intervals, *list_excused_intervals(history, coordinator, is_write)])
+        covered_ends = itertools.accumulate((end for _, end in intervals), max)
+        for gap_start, (gap_end, _) in zip(covered_ends, intervals[1:]):
+            gap = {"kind": "gap", "coordinator": coordinator, "start": gap_start, "end": gap_end}
+            yield (
+                gap,
+                f"no {kind} succeeded for {gap_end - gap_start:.1f} s" if gap_end - gap_start > limit_seconds else None,
+            )
+
+
+def check_read_gaps(history):
+    """A running coordinator that reaches the store or its peers answers fresh reads."""
+    return check_gaps(history, "ledger_read", False, MAX_READ_GAP_SECONDS)
+
+
+def check_commit_gaps(history):
+    """A running coordinator commits, unless the store is down or a coordinator is partitioned."""
+    return check_gaps(history, "insert", True, MAX_COMMIT_GAP_SECONDS)
+
+
+def check_processes(history):
+    """Nodes start and never exit by themselves, clients finish, and tools fail only while the store is down."""
+    faults = history.get_events("fault")
+    for fault in faults:
+        yield fault, "a node did not become ready" if None in fault["ready_times"].values() else None
+    for event in history.get_events("exit", "client_error"):
+        yield event, event.get("message", "a node exited")
+    for event in history.get_events("tool"):
+        is_allowed = event["code"] == 0 or any(
+            fault["target"] == "store" and overlaps(event, fault) for fault in faults
+        )
+        yield event, None if is_allowed else event["output"]
+
+
+CHECKS = (check_errors, check_read_gaps, check_commit_gaps, check_processes)

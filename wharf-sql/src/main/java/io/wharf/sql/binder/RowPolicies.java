@@ -40,6 +40,8 @@ public final class RowPolicies {
     this.policies = policies;
     this.state = state;
     state.markSessionDependent();
+    // Even an INSERT scans hidden rows, to check its unique key.
+    state.getContext().hideProgress();
     if ("off".equals(state.getContext().findSetting("row_security"))) {
       throw WharfException.format(
           SqlState.INSUFFICIENT_PRIVILEGE,

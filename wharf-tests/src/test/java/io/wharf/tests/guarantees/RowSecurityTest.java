@@ -138,6 +138,17 @@ class RowSecurityTest extends InProcessClusterTest {
   }
 
   @Test
+  void historyOfAnInsertDoesNotCountTheRowsOfItsKeyCheck() {
+    analyst.execute("INSERT INTO t VALUES (0, 0), (8, 0)");
+    cluster.flushHistory();
+
+    assertThat(
+            analyst.query(
+                "SELECT state, scanned_row_count FROM system.query_history WHERE command = 'INSERT'"))
+        .isEqualTo("finished null");
+  }
+
+  @Test
   void conflictWithAHiddenRowRevealsNoValue() {
     for (String action :
         List.of(

@@ -70,11 +70,6 @@ public final class WorkerState {
     return process;
   }
 
-  /** Returns whether the worker has stopped answering. */
-  public boolean isSuspected() {
-    return suspected;
-  }
-
   /** Returns whether the worker answers much later than others, so that work should avoid it. */
   public boolean isSlow() {
     return slow;

@@ -36,8 +36,8 @@ record ShardedStore(List<ObjectStore> shards) implements ObjectStore {
   }
 
   @Override
-  public byte[] getRange(String name, long offset, int length) throws IOException {
-    return getShard(name).getRange(name, offset, length);
+  public void readRange(String name, long offset, int length, byte[] target) throws IOException {
+    getShard(name).readRange(name, offset, length, target);
   }
 
   @Override

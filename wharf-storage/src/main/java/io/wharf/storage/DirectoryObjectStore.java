@@ -204,13 +204,6 @@ public final class DirectoryObjectStore implements ObjectStore {
   }
 
   @Override
-  public byte[] getRange(String name, long offset, int length) throws IOException {
-    byte[] range = new byte[length];
-    readRange(name, offset, length, range);
-    return range;
-  }
-
-  @Override
   public void readRange(String name, long offset, int length, byte[] target) throws IOException {
     try {
       LocalFiles.readRange(resolve(name), offset, length, target);

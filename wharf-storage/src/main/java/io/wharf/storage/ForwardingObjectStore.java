@@ -39,13 +39,6 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   }
 
   @Override
-  public byte[] getRange(String name, long offset, int length) throws IOException {
-    byte[] range = new byte[length];
-    readRange(name, offset, length, range);
-    return range;
-  }
-
-  @Override
   public void readRange(String name, long offset, int length, byte[] target) throws IOException {
     delegate.readRange(name, offset, length, target);
   }

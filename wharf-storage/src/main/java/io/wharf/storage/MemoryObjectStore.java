@@ -51,13 +51,6 @@ public final class MemoryObjectStore implements ObjectStore {
   }
 
   @Override
-  public byte[] getRange(String name, long offset, int length) throws IOException {
-    byte[] range = new byte[length];
-    readRange(name, offset, length, range);
-    return range;
-  }
-
-  @Override
   public void readRange(String name, long offset, int length, byte[] target) throws IOException {
     byte[] content = objects.get(name);
     if (content == null) {

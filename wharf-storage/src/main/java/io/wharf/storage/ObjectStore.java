@@ -57,12 +57,14 @@ public interface ObjectStore extends AutoCloseable {
    *
    * @throws java.nio.file.NoSuchFileException if the object is absent
    */
-  byte[] getRange(String name, long offset, int length) throws IOException;
+  default byte[] getRange(String name, long offset, int length) throws IOException {
+    byte[] range = new byte[length];
+    readRange(name, offset, length, range);
+    return range;
+  }
 
   /** Like {@link #getRange}, but stores the bytes at the start of {@code target}. */
-  default void readRange(String name, long offset, int length, byte[] target) throws IOException {
-    System.arraycopy(getRange(name, offset, length), 0, target, 0, length);
-  }
+  void readRange(String name, long offset, int length, byte[] target) throws IOException;
 
   /** Returns the objects whose names start with {@code prefix}, ordered by name. */
   List<ObjectInfo> list(String prefix) throws IOException;

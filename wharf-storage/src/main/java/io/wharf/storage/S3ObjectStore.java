@@ -221,13 +221,6 @@ public final class S3ObjectStore implements ObjectStore {
   }
 
   @Override
-  public byte[] getRange(String name, long offset, int length) throws IOException {
-    byte[] content = new byte[length];
-    readRange(name, offset, length, content);
-    return content;
-  }
-
-  @Override
   public void readRange(String name, long offset, int length, byte[] target) throws IOException {
     if (length > 0) {
       GetObjectResponse _ = fetchRange(name, offset, length, target);

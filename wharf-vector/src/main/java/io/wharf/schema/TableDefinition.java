@@ -1,5 +1,7 @@
 package io.wharf.schema;
 
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -115,5 +117,18 @@ public record TableDefinition(
   /** Returns the id of the table that this one was created LIKE, or 0. */
   public long getLikeSourceId() {
     return Long.parseLong(properties.getOrDefault(LIKE_SOURCE_ID, "0"));
+  }
+
+  /** Returns the column that a statement names, or throws 42703. */
+  public Field resolveField(String columnName) {
+    Field field = findField(columnName);
+    if (field == null) {
+      throw WharfException.format(
+          SqlState.UNDEFINED_COLUMN,
+          "column \"%s\" of relation \"%s\" does not exist",
+          columnName,
+          name);
+    }
+    return field;
   }
 }

@@ -3,7 +3,6 @@ package io.wharf.coordinator.access;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.EraseDomains;
-import io.wharf.schema.Field;
 import io.wharf.schema.Privilege;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKind;
@@ -110,15 +109,7 @@ public record PrivilegeCommands(Authorizer user) {
           "only the columns of a table can have privileges");
     }
     TableDefinition table = getTable(object);
-    Field field = table.findField(columnName);
-    if (field == null) {
-      throw WharfException.format(
-          SqlState.UNDEFINED_COLUMN,
-          "column \"%s\" of relation \"%s\" does not exist",
-          columnName,
-          table.name());
-    }
-    return Securable.ofColumn(table.id(), field.id());
+    return Securable.ofColumn(table.id(), table.resolveField(columnName).id());
   }
 
   private TableDefinition getTable(Securable object) {

@@ -123,14 +123,11 @@ public final class Compactor {
   public void optimizeTable(
       long tableId, Function<TableState, List<FileVersion>> fileLister, Cancellation cancellation) {
     Set<Partition> supersededPartitions = ConcurrentHashMap.newKeySet();
-    MaintenanceCommits.retryWhileSuperseded(
-        "OPTIMIZE",
+    MaintenanceCommits.retryOptimize(
+        commits,
+        tableId,
         cancellation,
-        () -> {
-          TableState table = commits.getFreshSnapshot().findTable(tableId);
-          if (table == null) {
-            return true;
-          }
+        table -> {
           List<List<FileVersion>> groups =
               CompactionPolicy.chooseAllGroups(table, fileLister.apply(table)).stream()
                   .filter(

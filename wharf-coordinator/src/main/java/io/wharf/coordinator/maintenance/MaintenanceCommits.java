@@ -5,11 +5,13 @@ import io.wharf.coordinator.scheduler.Cancellation;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.table.Snapshot;
+import io.wharf.table.TableState;
 import io.wharf.table.commit.CommitRequest;
 import io.wharf.table.model.Change;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +38,21 @@ public final class MaintenanceCommits {
       LOGGER.debug("{} was superseded: {}", commandTag, e.getMessage());
       return false;
     }
+  }
+
+  /** Retries {@code attempt} on the table's newest state, unless the table was dropped. */
+  static void retryOptimize(
+      CommitService commits,
+      long tableId,
+      Cancellation cancellation,
+      Predicate<TableState> attempt) {
+    retryWhileSuperseded(
+        "OPTIMIZE",
+        cancellation,
+        () -> {
+          TableState table = commits.getFreshSnapshot().findTable(tableId);
+          return table == null || attempt.test(table);
+        });
   }
 
   /** Repeats {@code attempt} with exponential backoff until it returns true, or throws 40001. */

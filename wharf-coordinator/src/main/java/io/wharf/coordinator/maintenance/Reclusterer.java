@@ -77,14 +77,11 @@ public final class Reclusterer {
       BiFunction<ReclusteringPolicy, List<FileVersion>, List<ReclusteringPolicy.Group>> chooser,
       Cancellation cancellation) {
     UUID phaseId = UUID.randomUUID();
-    MaintenanceCommits.retryWhileSuperseded(
-        "OPTIMIZE",
+    MaintenanceCommits.retryOptimize(
+        commits,
+        tableId,
         cancellation,
-        () -> {
-          TableState table = commits.getFreshSnapshot().findTable(tableId);
-          if (table == null) {
-            return true;
-          }
+        table -> {
           ReclusteringPolicy policy = createPolicy(table);
           List<ReclusteringPolicy.Group> groups = chooser.apply(policy, fileLister.apply(table));
           AtomicInteger finishedCount = new AtomicInteger();

@@ -456,11 +456,7 @@ final class DeltaService implements ViewRegistry.DeltaSource {
   }
 
   private StateRunner createRunner(View view, Job job, Priority priority, Duration timeout) {
-    return new StateRunner(
-        view,
-        job.table,
-        job.snapshot,
-        runtime.workers().createRunner(view.getEvaluationContext(), priority, timeout));
+    return new StateRunner(view, job.table, job.snapshot, runtime, priority, timeout);
   }
 
   /** Returns when the peers have the computed deltas of {@code jobs}, or have failed. */

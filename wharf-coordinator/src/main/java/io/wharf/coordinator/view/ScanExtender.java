@@ -67,18 +67,7 @@ final class ScanExtender {
 
   /** Returns {@code root} with the extended scan as its first leaf. It also outputs the tags. */
   PlanNode extendPlan(PlanNode root) {
-    PlanNode leaf =
-        new PlanNode.Scan(
-            scan.scanId(),
-            scan.tableId(),
-            scan.tableName(),
-            scan.version(),
-            columns,
-            scan.filter(),
-            scan.dynamicFilters(),
-            scan.replicated(),
-            List.copyOf(outputs),
-            /* buckets= */ null);
+    PlanNode leaf = scan.withColumns(columns, List.copyOf(outputs));
     if (!tags.isEmpty()) {
       leaf =
           new PlanNode.Project(

@@ -218,12 +218,9 @@ final class SegmentLoader {
               view,
               table,
               snapshot,
-              runtime
-                  .workers()
-                  .createRunner(
-                      view.getEvaluationContext(),
-                      Priority.INTERACTIVE,
-                      DeltaService.LARGE_WRITE_TIMEOUT));
+              runtime,
+              Priority.INTERACTIVE,
+              DeltaService.LARGE_WRITE_TIMEOUT);
       List<Map<List<Value>, GroupStates>> changes =
           mapConcurrently(
               List.of(removed, added),

@@ -7,6 +7,7 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.aggregate.GroupedAggregator;
 import io.wharf.exec.morsel.MorselSource;
+import io.wharf.exec.morsel.Priority;
 import io.wharf.exec.pipeline.Batches;
 import io.wharf.exec.result.GroupStates;
 import io.wharf.exec.write.PartitionSplitter;
@@ -26,6 +27,7 @@ import io.wharf.vector.BatchSink;
 import io.wharf.vector.BatchSource;
 import io.wharf.vector.Gatherer;
 import io.wharf.worker.LocalInputs;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -43,11 +45,17 @@ final class StateRunner {
   private final PlanRunner runner;
 
   /** The joined tables are those of {@code snapshot}. */
-  StateRunner(View view, TrackedTable table, Snapshot snapshot, PlanRunner runner) {
+  StateRunner(
+      View view,
+      TrackedTable table,
+      Snapshot snapshot,
+      ViewRuntime runtime,
+      Priority priority,
+      Duration timeout) {
     this.view = view;
     this.table = table;
     this.snapshot = snapshot;
-    this.runner = runner;
+    this.runner = runtime.workers().createRunner(view.getEvaluationContext(), priority, timeout);
   }
 
   /** Returns the files of the snapshot that may have rows of the view in {@code partitions}. */

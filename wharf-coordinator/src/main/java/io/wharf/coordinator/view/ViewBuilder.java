@@ -238,14 +238,7 @@ final class ViewBuilder {
         batch,
         snapshot -> {
           StateRunner runner =
-              new StateRunner(
-                  view,
-                  table,
-                  snapshot,
-                  runtime
-                      .workers()
-                      .createRunner(
-                          view.getEvaluationContext(), Priority.BACKGROUND, SCAN_TIMEOUT));
+              new StateRunner(view, table, snapshot, runtime, Priority.BACKGROUND, SCAN_TIMEOUT);
           List<FileVersion> files = runner.listFiles(batch);
           if (view.summarizeBases(GroupStates::rowCount).getSum() == 0 && !view.isDeclared()) {
             checkSizes(

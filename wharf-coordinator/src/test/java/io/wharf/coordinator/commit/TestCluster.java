@@ -193,8 +193,8 @@ final class TestCluster implements AutoCloseable {
     }
 
     @Override
-    public byte[] getRange(String name, long offset, int length) throws IOException {
-      return connect().getRange(name, offset, length);
+    public void readRange(String name, long offset, int length, byte[] target) throws IOException {
+      connect().readRange(name, offset, length, target);
     }
 
     @Override

@@ -44,7 +44,7 @@ final class CommentBinder {
       return "";
     }
     if (relation instanceof Catalog.Table(TableDefinition table)) {
-      return Integer.toString(TargetColumns.resolveField(table, columnName).id());
+      return Integer.toString(table.resolveField(columnName).id());
     }
     if (Binder.describeView(((Catalog.View) relation).definition(), context).stream()
         .noneMatch(column -> column.name().equals(columnName))) {

@@ -14,7 +14,6 @@ import io.wharf.sql.ast.FromItem;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.binder.VersionComparison.Side;
 import io.wharf.sql.collection.Lists;
-import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.parser.Parser;
 import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.plan.Expression;
@@ -169,14 +168,7 @@ final class HistoryBinder {
     Projection projection = new Projection(rows, state);
     Variable key = projection.append("kind", code);
     AggregateCall count =
-        new AggregateCall(
-            state.allocateVariable("count", Type.BIGINT),
-            AggregateFunction.COUNT,
-            List.of(),
-            List.of(),
-            false,
-            null,
-            List.of());
+        AggregateCall.countRows(state.allocateVariable("count", Type.BIGINT), null);
     return new LogicalStatement.Query(
         new PlanNode.Aggregate(
             projection.build(), List.of(key), List.of(count), PlanNode.Step.SINGLE),

@@ -7,7 +7,6 @@ import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
 import io.wharf.schema.TombstoneSet;
 import io.wharf.sql.collection.Lists;
-import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.plan.ComparisonOperator;
@@ -112,18 +111,7 @@ public final class KeyLookups {
     Variable rowCount = state.allocateVariable("count", Type.BIGINT);
     PlanNode groups =
         new PlanNode.Aggregate(
-            rows,
-            columns,
-            List.of(
-                new AggregateCall(
-                    rowCount,
-                    AggregateFunction.COUNT,
-                    List.of(),
-                    List.of(),
-                    false,
-                    null,
-                    List.of())),
-            PlanNode.Step.SINGLE);
+            rows, columns, List.of(AggregateCall.countRows(rowCount, null)), PlanNode.Step.SINGLE);
     return createLookup(
         new PlanNode.Filter(
             groups, PlanBuilders.compareWith(rowCount, ComparisonOperator.GREATER, 1)),

@@ -5,7 +5,6 @@ import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Query;
 import io.wharf.sql.ast.Query.SetOperator;
 import io.wharf.sql.collection.Lists;
-import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
@@ -96,15 +95,7 @@ final class SetOperationBinder {
     List<AggregateCall> calls =
         Lists.mapAll(
             tags,
-            tag ->
-                new AggregateCall(
-                    state.allocateVariable("count", Type.BIGINT),
-                    AggregateFunction.COUNT,
-                    List.of(),
-                    List.of(),
-                    false,
-                    tag,
-                    List.of()));
+            tag -> AggregateCall.countRows(state.allocateVariable("count", Type.BIGINT), tag));
     List<Expression> counts = Lists.mapAll(calls, AggregateCall::output);
     PlanNode.Aggregate plan = new PlanNode.Aggregate(input, columns, calls, PlanNode.Step.SINGLE);
     state.recordSetOperation(plan, operation);

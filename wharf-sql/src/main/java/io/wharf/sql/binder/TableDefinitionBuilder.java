@@ -105,7 +105,7 @@ final class TableDefinitionBuilder {
   }
 
   Field resolveField(String columnName) {
-    return TargetColumns.resolveField(build(), columnName);
+    return build().resolveField(columnName);
   }
 
   void putProperties(Map<String, String> added) {

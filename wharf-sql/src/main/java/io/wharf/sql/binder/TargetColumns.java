@@ -40,18 +40,6 @@ final class TargetColumns {
     this.state = state;
   }
 
-  static Field resolveField(TableDefinition table, String columnName) {
-    Field field = table.findField(columnName);
-    if (field == null) {
-      throw WharfException.format(
-          SqlState.UNDEFINED_COLUMN,
-          "column \"%s\" of relation \"%s\" does not exist",
-          columnName,
-          table.name());
-    }
-    return field;
-  }
-
   /** Converts {@code value} for storing it in {@code field}. */
   static Expression convertValue(Expression value, Field field, BindState state) {
     state.getParameters().requireConsistentType(value, field.type());
@@ -77,7 +65,7 @@ final class TargetColumns {
 
   /** Returns the fields of a column list, which stands for all fields if it is empty. */
   List<Field> resolveFields(List<String> columnNames) {
-    List<Field> fields = Lists.mapAll(columnNames, name -> resolveField(table, name));
+    List<Field> fields = Lists.mapAll(columnNames, table::resolveField);
     DefinitionBinder.checkDistinctNames(columnNames);
     return fields.isEmpty() ? table.fields() : fields;
   }
@@ -143,7 +131,7 @@ final class TargetColumns {
     List<Expression> row = new ArrayList<>(oldRow);
     Map<Field, Integer> positionsByField = new LinkedHashMap<>();
     for (DataChange.SetClause clause : clauses) {
-      List<Field> fields = Lists.mapAll(clause.columnNames(), name -> resolveField(table, name));
+      List<Field> fields = Lists.mapAll(clause.columnNames(), table::resolveField);
       state.getAccess().requireColumns(table, Privilege.UPDATE, fields);
       List<Expression> values = bindAssignedValues(clause, fields, scope);
       for (int index = 0; index < fields.size(); index++) {

@@ -119,8 +119,7 @@ final class UpsertBinder {
           table.name());
     }
     List<Field> key = TableKeys.getUniqueKey(table);
-    List<Field> named =
-        Lists.mapAll(clause.columnNames(), name -> TargetColumns.resolveField(table, name));
+    List<Field> named = Lists.mapAll(clause.columnNames(), table::resolveField);
     if (!named.isEmpty() && !Set.copyOf(named).equals(Set.copyOf(key))) {
       throw WharfException.format(
           SqlState.INVALID_COLUMN_REFERENCE,

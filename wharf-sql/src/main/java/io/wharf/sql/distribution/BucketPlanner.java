@@ -85,12 +85,7 @@ final class BucketPlanner {
    * calls have states. The buckets' counts then add up, so no set leaves its task.
    */
   @Nullable DistinctCounts tryCountDistinctKeys(Aggregate aggregate, List<Branch> inputs) {
-    List<Variable> arguments =
-        aggregate.calls().stream()
-            .filter(AggregateCall::isDistinctCount)
-            .map(call -> call.arguments().getFirst())
-            .distinct()
-            .toList();
+    List<Variable> arguments = aggregate.listDistinctCountArguments();
     if (arguments.size() != 1
         || !aggregate.calls().stream().allMatch(BucketPlanner::hasDisjointStep)) {
       return null;
@@ -107,15 +102,7 @@ final class BucketPlanner {
               call.output().name() + "_state",
               call.function().getStateType(call.argumentTypes(), false));
       disjointCalls.add(call.withOutput(state));
-      finalCalls.add(
-          new AggregateCall(
-              call.output(),
-              call.function(),
-              List.of(state),
-              call.argumentTypes(),
-              false,
-              null,
-              List.of()));
+      finalCalls.add(call.withoutDistinct(List.of()).withState(state));
     }
     Aggregate disjoint =
         new Aggregate(aggregate.input(), aggregate.keys(), disjointCalls, Step.DISJOINT);

@@ -119,14 +119,7 @@ final class DistinctCallSeparator {
   }
 
   private static AggregateCall removeDistinct(AggregateCall call) {
-    return new AggregateCall(
-        call.output(),
-        call.function(),
-        call.arguments(),
-        call.argumentTypes(),
-        false,
-        call.filter(),
-        List.of());
+    return call.withoutDistinct(List.of());
   }
 
   private static boolean needsGrouping(AggregateCall call) {

@@ -56,12 +56,7 @@ final class DistinctSplitter {
 
   /** Returns null if the sets are small, or if the results of a call cannot be combined. */
   static @Nullable Split trySplit(Aggregate aggregate, OptimizerContext context, int workerCount) {
-    List<Variable> arguments =
-        aggregate.calls().stream()
-            .filter(AggregateCall::isDistinctCount)
-            .map(call -> call.arguments().getFirst())
-            .distinct()
-            .toList();
+    List<Variable> arguments = aggregate.listDistinctCountArguments();
     if (arguments.size() != 1
         || !aggregate.calls().stream().allMatch(DistinctSplitter::hasResultAsState)) {
       return null;

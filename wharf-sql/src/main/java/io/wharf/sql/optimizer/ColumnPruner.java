@@ -68,17 +68,7 @@ final class ColumnPruner {
                         required.contains(column.variable())
                             || filterColumns.contains(column.variable()))
                 .toList();
-        yield new Scan(
-            scan.scanId(),
-            scan.tableId(),
-            scan.tableName(),
-            scan.version(),
-            columns,
-            scan.filter(),
-            scan.dynamicFilters(),
-            scan.replicated(),
-            retain(scan.outputs(), required),
-            /* buckets= */ null);
+        yield scan.withColumns(columns, retain(scan.outputs(), required));
       }
 
       case TopKeys _ -> throw new IllegalArgumentException("not a node of a logical plan: " + node);

@@ -504,14 +504,7 @@ final class DependentJoin {
         .map(
             call ->
                 call.function().isOrderSensitive() && call.ordering().isEmpty() && !call.distinct()
-                    ? new AggregateCall(
-                        call.output(),
-                        call.function(),
-                        call.arguments(),
-                        call.argumentTypes(),
-                        false,
-                        call.filter(),
-                        input.ordering())
+                    ? call.withoutDistinct(input.ordering())
                     : call)
         .toList();
   }

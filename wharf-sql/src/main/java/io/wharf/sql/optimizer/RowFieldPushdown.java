@@ -51,17 +51,7 @@ final class RowFieldPushdown {
 
   private PlanNode createScan(List<Variable> outputs) {
     Expression filter = replaceLookups(scan.filter());
-    return new PlanNode.Scan(
-        scan.scanId(),
-        scan.tableId(),
-        scan.tableName(),
-        scan.version(),
-        List.copyOf(columns),
-        filter,
-        scan.dynamicFilters(),
-        scan.replicated(),
-        outputs,
-        /* buckets= */ null);
+    return scan.withColumns(List.copyOf(columns), outputs).withFilter(filter);
   }
 
   private Expression replaceLookups(Expression expression) {

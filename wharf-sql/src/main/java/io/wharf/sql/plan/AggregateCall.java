@@ -24,6 +24,12 @@ public record AggregateCall(
     boolean distinct,
     @Nullable Variable filter,
     List<SortKey> ordering) {
+  /** Returns {@code count(*)} of the rows that {@code filter} selects, or of all if it is null. */
+  public static AggregateCall countRows(Variable output, @Nullable Variable filter) {
+    return new AggregateCall(
+        output, AggregateFunction.COUNT, List.of(), List.of(), false, filter, List.of());
+  }
+
   /**
    * Returns whether DISTINCT compares the sort keys, of which the argument is only the text, as for
    * {@code array_agg}.
@@ -36,6 +42,12 @@ public record AggregateCall(
 
   public boolean isDistinctCount() {
     return function == AggregateFunction.COUNT && distinct;
+  }
+
+  /** Returns this call without DISTINCT, and in the order {@code newOrdering}. */
+  public AggregateCall withoutDistinct(List<SortKey> newOrdering) {
+    return new AggregateCall(
+        output, function, arguments, argumentTypes, false, filter, newOrdering);
   }
 
   public AggregateCall withOutput(Variable newOutput) {

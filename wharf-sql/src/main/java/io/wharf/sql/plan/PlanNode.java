@@ -94,6 +94,21 @@ public sealed interface PlanNode {
           buckets);
     }
 
+    /** Returns a scan of other columns, which is not divided by bucket. */
+    public Scan withColumns(List<ScanColumn> newColumns, List<Variable> newOutputs) {
+      return new Scan(
+          scanId,
+          tableId,
+          tableName,
+          version,
+          newColumns,
+          filter,
+          dynamicFilters,
+          replicated,
+          newOutputs,
+          /* buckets= */ null);
+    }
+
     public Scan withVersion(ScanVersion newVersion) {
       return new Scan(
           scanId,
@@ -250,6 +265,15 @@ public sealed interface PlanNode {
     @Override
     public List<Variable> outputs() {
       return concatenate(keys, mapAll(calls, AggregateCall::output));
+    }
+
+    /** Returns the arguments of its {@code count(DISTINCT)} calls, without repetitions. */
+    public List<Variable> listDistinctCountArguments() {
+      return calls.stream()
+          .filter(AggregateCall::isDistinctCount)
+          .map(call -> call.arguments().getFirst())
+          .distinct()
+          .toList();
     }
 
     /** Returns a step that merges {@code states}, which has the outputs of this PARTIAL step. */

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.Gatherer;
-import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.DataPageHeaderV2;
 import org.apache.parquet.format.Encoding;
@@ -132,13 +131,8 @@ final class DataPage {
       PageContent.requireConsumed(repetitionLevels);
       PageContent.requireConsumed(definitionLevels);
     }
-    boolean compressed = !header.isSetIs_compressed() || header.isIs_compressed();
     encodedValues =
-        content.decompress(
-            chunk,
-            compressed ? chunk.getCodec() : CompressionCodec.UNCOMPRESSED,
-            body,
-            length - (body.getPosition() - bodyStart));
+        content.decompressValues(chunk, header, body, length - (body.getPosition() - bodyStart));
   }
 
   private void decodeLevels(LeafChunk chunk, ByteInput levels) {

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import java.util.Arrays;
-import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.DataPageHeaderV2;
 import org.apache.parquet.format.Encoding;
@@ -80,13 +79,8 @@ final class LevelPage {
         body.readSlice(header.getDefinition_levels_byte_length()),
         chunk.getLevels().definition(),
         definitions);
-    boolean compressed = !header.isSetIs_compressed() || header.isIs_compressed();
     encodedValues =
-        content.decompress(
-            chunk,
-            compressed ? chunk.getCodec() : CompressionCodec.UNCOMPRESSED,
-            body,
-            length - (body.getPosition() - bodyStart));
+        content.decompressValues(chunk, header, body, length - (body.getPosition() - bodyStart));
   }
 
   private void decodeLevels(ByteInput input, int maxLevel, int[] levels) {

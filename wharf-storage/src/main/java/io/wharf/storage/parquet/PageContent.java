@@ -3,6 +3,7 @@ package io.wharf.storage.parquet;
 import io.wharf.vector.ColumnVector;
 import io.wharf.vector.LongColumn;
 import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.DataPageHeaderV2;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageHeader;
 
@@ -35,6 +36,14 @@ final class PageContent {
     decompressed = ByteArrays.reserve(decompressed, length);
     Codecs.decompress(codec, input, decompressed, length);
     return new ByteInput(decompressed, 0, length);
+  }
+
+  /** Like {@link #decompress}, for the values of a page of version 2, which may be uncompressed. */
+  ByteInput decompressValues(
+      LeafChunk chunk, DataPageHeaderV2 header, ByteInput input, int length) {
+    boolean compressed = !header.isSetIs_compressed() || header.isIs_compressed();
+    return decompress(
+        chunk, compressed ? chunk.getCodec() : CompressionCodec.UNCOMPRESSED, input, length);
   }
 
   /** Returns {@code count} non-null values of the column's SQL type. */

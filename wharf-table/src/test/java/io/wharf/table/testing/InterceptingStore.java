@@ -100,9 +100,10 @@ public final class InterceptingStore implements ObjectStore {
   }
 
   @Override
-  public byte[] getRange(String name, long offset, int length) throws IOException {
-    return (byte[])
+  public void readRange(String name, long offset, int length, byte[] target) throws IOException {
+    Object range =
         interceptor.intercept(Operation.GET, name, () -> delegate.getRange(name, offset, length));
+    System.arraycopy((byte[]) range, 0, target, 0, length);
   }
 
   @Override

@@ -36,27 +36,29 @@ final class ClientPrograms {
     ProcessBuilder builder =
         new ProcessBuilder(TOOLS.resolve(program).toString()).redirectErrorStream(true);
     builder.command().addAll(arguments);
+    setConnection(builder, cluster, "wharf");
     builder
         .environment()
         .putAll(
             Map.of(
-                "PGHOST",
-                "127.0.0.1",
-                "PGPORT",
-                Integer.toString(cluster.getPort(0)),
-                "PGUSER",
-                "wharf",
                 "PYTHONDONTWRITEBYTECODE",
                 "1",
                 "PYTHONPATH",
                 SCRIPTS.resolve("dbt/adapter").toString(),
-                "PGDATABASE",
-                "wharf",
                 "NODE_PATH",
                 TOOLS.resolve("clients/lib/node_modules").toString()));
     Process process = builder.start();
     List<String> output = process.inputReader().lines().toList();
     assertThat(process.waitFor()).as(String.join("\n", output)).isZero();
     return output;
+  }
+
+  /** Sets the variables from which PostgreSQL's clients take their server and user. */
+  static void setConnection(ProcessBuilder builder, TestCluster cluster, String userName) {
+    Map<String, String> variables = builder.environment();
+    variables.put("PGHOST", "127.0.0.1");
+    variables.put("PGPORT", Integer.toString(cluster.getPort(0)));
+    variables.put("PGDATABASE", "wharf");
+    variables.put("PGUSER", userName);
   }
 }

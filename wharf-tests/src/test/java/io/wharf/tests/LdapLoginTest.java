@@ -27,7 +27,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
@@ -107,13 +106,7 @@ class LdapLoginTest {
   @AfterAll
   static void checkThatNoFileHoldsAPassword() throws IOException {
     cluster.close();
-    try (Stream<Path> paths = Files.walk(directory.resolve("cluster"))) {
-      for (Path file : paths.filter(Files::isRegularFile).toList()) {
-        assertThat(new String(Files.readAllBytes(file), UTF_8).contains("s3cret"))
-            .as("%s holds a password", file)
-            .isFalse();
-      }
-    }
+    cluster.assertNoFileContains("s3cret");
   }
 
   @Test

@@ -19,8 +19,6 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -67,13 +65,7 @@ class SecuredClusterTest {
   @AfterAll
   static void checkThatNoFileHoldsAPassword() throws IOException {
     cluster.close();
-    try (Stream<Path> paths = Files.walk(directory.resolve("cluster"))) {
-      for (Path file : paths.filter(Files::isRegularFile).toList()) {
-        assertThat(new String(Files.readAllBytes(file), UTF_8).contains("s3cret"))
-            .as("%s holds a password", file)
-            .isFalse();
-      }
-    }
+    cluster.assertNoFileContains("s3cret");
   }
 
   @Test
@@ -220,23 +212,10 @@ class SecuredClusterTest {
                 "setsid", "--wait", ClientPrograms.TOOLS.resolve("bin/psql").toString(), "-XqtAw")
             .redirectInput(Files.writeString(directory.resolve("script.sql"), script).toFile())
             .redirectErrorStream(true);
-    builder
-        .environment()
-        .putAll(
-            Map.of(
-                "PGHOST",
-                "127.0.0.1",
-                "PGPORT",
-                Integer.toString(cluster.getPort(0)),
-                // Progress notices depend on the machine's speed.
-                "PGOPTIONS",
-                "-c wharf.progress_interval=0",
-                "PGDATABASE",
-                "wharf",
-                "PGUSER",
-                credentials[0],
-                "PGPASSWORD",
-                credentials[1]));
+    ClientPrograms.setConnection(builder, cluster, credentials[0]);
+    builder.environment().put("PGPASSWORD", credentials[1]);
+    // Progress notices depend on the machine's speed.
+    builder.environment().put("PGOPTIONS", "-c wharf.progress_interval=0");
     return new String(builder.start().getInputStream().readAllBytes(), UTF_8);
   }
 

@@ -1,5 +1,6 @@
 package io.wharf.tests;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.rpc.NodeAddress;
@@ -160,6 +161,16 @@ public final class TestCluster implements AutoCloseable {
             .execute(arguments)
         != 0) {
       throw new IllegalStateException("cluster " + subcommand + " failed: " + output);
+    }
+  }
+
+  void assertNoFileContains(String text) throws IOException {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path file : paths.filter(Files::isRegularFile).toList()) {
+        assertThat(new String(Files.readAllBytes(file), UTF_8).contains(text))
+            .as("%s contains %s", file, text)
+            .isFalse();
+      }
     }
   }
 

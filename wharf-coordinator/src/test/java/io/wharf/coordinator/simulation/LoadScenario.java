@@ -144,12 +144,6 @@ final class LoadScenario {
     return (double) cluster.scannedSegmentCount / samples.size() / query.files().size();
   }
 
-  long countCoordinatorMessages() {
-    return cluster.coordinators.values().stream()
-        .mapToLong(coordinator -> coordinator.process.getTransport().getMessageCount())
-        .sum();
-  }
-
   private long drawIntervalNanos(double eventsPerSecond) {
     return (long) (1e9 / eventsPerSecond * loop.getRandom().nextExponential());
   }

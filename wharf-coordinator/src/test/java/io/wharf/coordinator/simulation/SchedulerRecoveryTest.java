@@ -68,8 +68,7 @@ class SchedulerRecoveryTest {
     loop.runScenario(
         () -> {
           LoadScenario scenario = new LoadScenario(loop, 1, workerCount);
-          Membership membership =
-              scenario.cluster.coordinators.values().iterator().next().membership;
+          Membership membership = scenario.cluster.getFirstCoordinator().membership;
           Roster roster = membership.getRoster();
           scenario.runQueries(40, 1);
 
@@ -89,10 +88,7 @@ class SchedulerRecoveryTest {
           loop.runFor(MILLISECONDS.toNanos(4000));
           AtomicInteger attemptCount = new AtomicInteger();
           cluster
-              .coordinators
-              .values()
-              .iterator()
-              .next()
+              .getFirstCoordinator()
               .process
               .getTransport()
               .setInterceptor(
@@ -129,10 +125,7 @@ class SchedulerRecoveryTest {
           failFetches(worker);
           Map<Integer, Integer> attemptCountsByTaskIndex = new HashMap<>();
           cluster
-              .coordinators
-              .values()
-              .iterator()
-              .next()
+              .getFirstCoordinator()
               .process
               .getTransport()
               .setInterceptor(
@@ -170,10 +163,7 @@ class SchedulerRecoveryTest {
           SimulatedCluster cluster = new SimulatedCluster(loop, SchedulerBug.NONE, 1, workerCount);
           AtomicInteger attemptCount = new AtomicInteger();
           cluster
-              .coordinators
-              .values()
-              .iterator()
-              .next()
+              .getFirstCoordinator()
               .process
               .getTransport()
               .setInterceptor(
@@ -222,10 +212,7 @@ class SchedulerRecoveryTest {
             .toList();
     CompletableFuture<WharfException> end = new CompletableFuture<>();
     cluster
-        .coordinators
-        .values()
-        .iterator()
-        .next()
+        .getFirstCoordinator()
         .startQuery(
             new SimulatedQuery(plan, files, 1000, 1000, 1 << 20, false),
             new Cancellation(Duration.ZERO),

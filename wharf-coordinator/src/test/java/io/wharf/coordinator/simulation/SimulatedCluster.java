@@ -276,4 +276,8 @@ final class SimulatedCluster {
       isDraining |= bug == SchedulerBug.EVICTION_AFTER_PAUSE;
     }
   }
+
+  Coordinator getFirstCoordinator() {
+    return coordinators.values().iterator().next();
+  }
 }

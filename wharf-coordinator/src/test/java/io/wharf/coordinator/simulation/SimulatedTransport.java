@@ -36,7 +36,6 @@ public final class SimulatedTransport implements Transport {
   private Interceptor interceptor = (_, request, sender) -> sender.apply(request);
   private long nanosPerMessage;
   private long busyEndNanos;
-  private long messageCount;
 
   SimulatedTransport(SimulatedNetwork network, SimulatedProcess process, NodeAddress address) {
     this.network = network;
@@ -58,10 +57,6 @@ public final class SimulatedTransport implements Transport {
   /** Makes the messages that the process sends and receives queue for this service time. */
   void setNanosPerMessage(long nanos) {
     nanosPerMessage = nanos;
-  }
-
-  long getMessageCount() {
-    return messageCount;
   }
 
   @Override
@@ -109,7 +104,7 @@ public final class SimulatedTransport implements Transport {
 
   /** Runs {@code action} once the process has sent or received one more message. */
   private void processMessage(Runnable action) {
-    messageCount++;
+
     busyEndNanos = Math.max(busyEndNanos, loop.getNanos()) + nanosPerMessage;
     process.schedule(busyEndNanos - loop.getNanos(), action);
   }

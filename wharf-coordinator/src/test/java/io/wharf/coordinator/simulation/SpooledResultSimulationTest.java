@@ -54,10 +54,7 @@ class SpooledResultSimulationTest {
         loop.drawBoolean(0.7) ? worker.process::crash : () -> worker.pause(MINUTES.toNanos(10)));
 
     cluster
-        .coordinators
-        .values()
-        .iterator()
-        .next()
+        .getFirstCoordinator()
         .startQuery(
             new SimulatedQuery(
                 PlanGenerator.createRandom(loop),

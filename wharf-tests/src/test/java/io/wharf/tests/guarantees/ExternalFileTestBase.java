@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
+import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.AfterAll;
@@ -107,5 +108,9 @@ abstract class ExternalFileTestBase {
     buffer.putInt(footerEnd, output.size() - footerStart);
     output.write(content, footerEnd, 8);
     Files.write(file, output.toByteArray());
+  }
+
+  static ColumnMetaData getFirstChunk(FileMetaData footer) {
+    return footer.getRow_groups().getFirst().getColumns().getFirst().getMeta_data();
   }
 }

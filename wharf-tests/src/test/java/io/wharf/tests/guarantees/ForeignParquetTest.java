@@ -185,15 +185,7 @@ class ForeignParquetTest extends ExternalFileTestBase {
     for (Consumer<Statistics> defect : defects) {
       editFooter(
           writeFile("a.parquet", "SELECT nullif(i, 5) AS id FROM range(200000) r(i)"),
-          footer ->
-              defect.accept(
-                  footer
-                      .getRow_groups()
-                      .getFirst()
-                      .getColumns()
-                      .getFirst()
-                      .getMeta_data()
-                      .getStatistics()));
+          footer -> defect.accept(getFirstChunk(footer).getStatistics()));
       assertThat(client.tryExecute(formatAddFiles(""))).isEqualTo("XX001");
     }
 
@@ -268,14 +260,7 @@ class ForeignParquetTest extends ExternalFileTestBase {
     editFooter(
         wrongFile,
         footer -> {
-          var bounds =
-              footer
-                  .getRow_groups()
-                  .getFirst()
-                  .getColumns()
-                  .getFirst()
-                  .getMeta_data()
-                  .getStatistics();
+          var bounds = getFirstChunk(footer).getStatistics();
           bounds.setMax_value(bounds.getMin_value());
         });
     List<DataFile> files = new ArrayList<>();

@@ -125,14 +125,7 @@ class LoadedValuesTest extends ExternalFileTestBase {
   void refusesCodecThatScansCannotRead() throws IOException {
     editFooter(
         writeFile("a.parquet", "SELECT 1 AS v"),
-        footer ->
-            footer
-                .getRow_groups()
-                .getFirst()
-                .getColumns()
-                .getFirst()
-                .getMeta_data()
-                .setCodec(CompressionCodec.LZO));
+        footer -> getFirstChunk(footer).setCodec(CompressionCodec.LZO));
     client.execute("CREATE TABLE t (v integer)");
 
     assertThat(client.tryExecute(formatAddFiles(""))).isEqualTo("0A000");

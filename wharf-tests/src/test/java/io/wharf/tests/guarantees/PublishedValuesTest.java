@@ -37,16 +37,7 @@ class PublishedValuesTest extends ExternalFileTestBase {
       throws IOException {
     Path file = writeFile("a.parquet", "SELECT " + value + " AS v");
     if (!hasBounds) {
-      editFooter(
-          file,
-          footer ->
-              footer
-                  .getRow_groups()
-                  .getFirst()
-                  .getColumns()
-                  .getFirst()
-                  .getMeta_data()
-                  .unsetStatistics());
+      editFooter(file, footer -> getFirstChunk(footer).unsetStatistics());
     }
     client.execute(
         "CREATE TABLE t (v " + type + ") WITH (auto_compaction = false)", formatAddFiles(""));

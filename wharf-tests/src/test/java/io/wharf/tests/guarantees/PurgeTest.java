@@ -195,8 +195,7 @@ class PurgeTest {
 
     client.execute("ERASE FROM t WHERE customer = " + CUSTOMER, "OPTIMIZE t PURGE", vacuum);
 
-    assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("purged");
-    assertThat(findTraces()).isEmpty();
+    assertPurgedWithoutTrace();
     new CheckpointParts(log.getEnvironment()).writeParts(late);
     cluster
         .getCommits()
@@ -249,8 +248,7 @@ class PurgeTest {
     SpanningIndexTest.waitUntilCovered(client);
     client.execute("VACUUM t");
 
-    assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("purged");
-    assertThat(findTraces()).isEmpty();
+    assertPurgedWithoutTrace();
   }
 
   /** The erased key is no bound, and its encoding hides it from a search for bytes. */
@@ -296,8 +294,7 @@ class PurgeTest {
     assertThat(client.query("SELECT count(*) FROM t WHERE customer IN (9, 11)"))
         .isEqualTo(client.query("SELECT count(*) FROM t WHERE customer + 0 IN (9, 11)"));
     client.execute("VACUUM t");
-    assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("purged");
-    assertThat(findTraces()).isEmpty();
+    assertPurgedWithoutTrace();
   }
 
   @Test
@@ -347,8 +344,7 @@ class PurgeTest {
     assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("rewritten");
     cluster.restartNodes();
     client.execute("VACUUM t");
-    assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("purged");
-    assertThat(findTraces()).isEmpty();
+    assertPurgedWithoutTrace();
   }
 
   @Test
@@ -591,8 +587,7 @@ class PurgeTest {
 
     client.execute("ERASE FROM t WHERE customer = " + CUSTOMER, "OPTIMIZE t PURGE", "VACUUM t");
 
-    assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("purged");
-    assertThat(findTraces()).isEmpty();
+    assertPurgedWithoutTrace();
   }
 
   @Test
@@ -854,8 +849,7 @@ class PurgeTest {
 
     client.execute("ERASE FROM t WHERE customer = " + CUSTOMER, "OPTIMIZE t PURGE", "VACUUM t");
 
-    assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("purged");
-    assertThat(findTraces()).isEmpty();
+    assertPurgedWithoutTrace();
   }
 
   /** Not even a superuser can delete a directory that is not empty. */
@@ -899,8 +893,7 @@ class PurgeTest {
     assertThat(client.query("SELECT v FROM other FOR VERSION AS OF " + version)).isEqualTo("2");
     client.execute("VACUUM DROPPED");
 
-    assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("purged");
-    assertThat(findTraces()).isEmpty();
+    assertPurgedWithoutTrace();
   }
 
   @Test
@@ -1006,8 +999,7 @@ class PurgeTest {
 
     client.execute("VACUUM t");
 
-    assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("purged");
-    assertThat(findTraces()).isEmpty();
+    assertPurgedWithoutTrace();
   }
 
   @Test
@@ -1043,8 +1035,7 @@ class PurgeTest {
 
     client.execute("VACUUM t");
 
-    assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("purged");
-    assertThat(findTraces()).isEmpty();
+    assertPurgedWithoutTrace();
     for (long sequence : log.getLogStore().listCheckpoints()) {
       cluster.store.delete(LogStore.CHECKPOINT_PREFIX + LogStore.pad(sequence));
     }
@@ -1091,8 +1082,7 @@ class PurgeTest {
     client.execute("VACUUM");
     log.getLogStore().writeCheckpoint(log.readToTail());
 
-    assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("purged");
-    assertThat(findTraces()).isEmpty();
+    assertPurgedWithoutTrace();
 
     // A checkpoint that the store completes late.
     cluster.store.delete(LogStore.CHECKPOINT_PREFIX + LogStore.pad(listed.getSequence()));
@@ -1102,6 +1092,11 @@ class PurgeTest {
         .getMaintenance()
         .createSweeper()
         .sweepTables(listed.getErasures().keySet(), false);
+    assertThat(findTraces()).isEmpty();
+  }
+
+  private void assertPurgedWithoutTrace() throws IOException {
+    assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("purged");
     assertThat(findTraces()).isEmpty();
   }
 }

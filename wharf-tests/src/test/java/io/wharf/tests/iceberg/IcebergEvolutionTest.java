@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.wharf.tests.guarantees.BucketedSmallWrites;
 import java.math.BigDecimal;
 import java.nio.file.Path;
-import java.sql.SQLException;
 import java.util.List;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
@@ -20,8 +19,6 @@ import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.parquet.Parquet;
 import org.apache.iceberg.types.Types;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,19 +27,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Tables whose columns and partitioning have changed, with the Iceberg library as the oracle. */
 @ExtendWith(BucketedSmallWrites.class)
-class IcebergEvolutionTest {
-  @TempDir static Path clusterDirectory;
-  private static Warehouse warehouse;
-
-  @BeforeAll
-  static void startCluster() throws SQLException {
-    warehouse = new Warehouse(clusterDirectory);
-  }
-
-  @AfterAll
-  static void stopCluster() throws Exception {
-    warehouse.close();
-  }
+class IcebergEvolutionTest extends IcebergTestBase {
 
   @Test
   void publishesEachSpecWithIcebergsPartitionValues() throws Exception {

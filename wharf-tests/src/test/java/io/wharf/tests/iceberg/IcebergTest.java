@@ -49,14 +49,11 @@ import org.apache.parquet.io.LocalInputFile;
 import org.apache.parquet.io.LocalOutputFile;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.MessageTypeParser;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Adoption, import and publication, with the Iceberg library as the independent reader. */
-class IcebergTest {
+class IcebergTest extends IcebergTestBase {
   private static final Path ROOT = Path.of(System.getProperty("wharf.root"));
   private static final Path READERS = ROOT.resolve("wharf-tests/src/test/resources/iceberg");
   private static final String TYPED_COLUMNS =
@@ -71,20 +68,6 @@ class IcebergTest {
       "SELECT i AS ignored, 'name ' || i AS \"Name\", i::int AS id, CASE WHEN i >= 100 THEN 'a/b' WHEN i >= 10 THEN 'tiny' END AS region FROM range(20000) t(i)";
   private static final String ADOPTED_DEFINITION =
       " (id bigint NOT NULL, name text, region text) WITH (partitioning = 'region', auto_compaction = false)";
-
-  @TempDir static Path clusterDirectory;
-  private static Warehouse warehouse;
-  @TempDir Path directory;
-
-  @BeforeAll
-  static void startCluster() throws SQLException {
-    warehouse = new Warehouse(clusterDirectory);
-  }
-
-  @AfterAll
-  static void stopCluster() throws Exception {
-    warehouse.close();
-  }
 
   @Test
   void importsPositionAndEqualityDeletesBySequenceNumber() throws Exception {

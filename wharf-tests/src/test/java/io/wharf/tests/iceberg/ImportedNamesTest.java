@@ -10,26 +10,10 @@ import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.mapping.MappingUtil;
 import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.Types;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** The table columns that the names in other writers' files stand for. */
-class ImportedNamesTest {
-  @TempDir static Path clusterDirectory;
-  private static Warehouse warehouse;
-  @TempDir Path directory;
-
-  @BeforeAll
-  static void startCluster() throws SQLException {
-    warehouse = new Warehouse(clusterDirectory);
-  }
-
-  @AfterAll
-  static void stopCluster() throws Exception {
-    warehouse.close();
-  }
+class ImportedNamesTest extends IcebergTestBase {
 
   @Test
   void readsFormerNameOfSourceColumn() throws Exception {

@@ -25,15 +25,13 @@ import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.hadoop.HadoopTables;
 import org.apache.iceberg.io.OutputFileFactory;
 import org.apache.iceberg.types.Types;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Lists, maps and structs that other engines write, and read again after Wharf has rewritten them.
  */
-class NestedDataTest {
+class NestedDataTest extends IcebergTestBase {
   private static final String DUCKDB_ROWS =
       """
       SELECT i AS id, CASE WHEN i % 5 > 0 THEN ['t' || i, NULL, 'a "b"'][:i % 4] END AS tags,
@@ -44,20 +42,9 @@ class NestedDataTest {
       """
       (id bigint, tags text[], parcel row("Weight" float8, seal bytea, total numeric(38,10)), scans map(bigint, timestamptz[]), items row(n bigint[])[])""";
 
-  @TempDir static Path clusterDirectory;
-  private static Warehouse warehouse;
-
-  @TempDir Path directory;
-
   @BeforeAll
-  static void startCluster() throws SQLException {
-    warehouse = new Warehouse(clusterDirectory);
+  static void setTimeZone() throws SQLException {
     warehouse.execute("SET TIME ZONE 'Asia/Kolkata'");
-  }
-
-  @AfterAll
-  static void stopCluster() throws Exception {
-    warehouse.close();
   }
 
   @Test

@@ -10,7 +10,6 @@ import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.math.BigDecimal;
 import java.nio.file.Path;
-import java.sql.SQLException;
 import java.time.ZoneOffset;
 import java.util.List;
 import org.apache.iceberg.DataFile;
@@ -24,31 +23,15 @@ import org.apache.parquet.hadoop.example.ExampleParquetWriter;
 import org.apache.parquet.io.LocalOutputFile;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.MessageTypeParser;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.extension.ExtendWith;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The catalog publishes no metadata from which Spark or PyIceberg derives other rows than SQL. */
 @ExtendWith(BucketedSmallWrites.class)
-class PublishedMetadataTest {
-  @TempDir static Path clusterDirectory;
-  private static Warehouse warehouse;
-  @TempDir Path directory;
-
-  @BeforeAll
-  static void startCluster() throws SQLException {
-    warehouse = new Warehouse(clusterDirectory);
-  }
-
-  @AfterAll
-  static void stopCluster() throws Exception {
-    warehouse.close();
-  }
+class PublishedMetadataTest extends IcebergTestBase {
 
   @Test
   @EnabledIfSystemProperty(named = "wharf.python", matches = ".+")

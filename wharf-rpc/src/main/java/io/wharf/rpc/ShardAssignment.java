@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.wharf.schema.Bucketing;
 import io.wharf.vector.Hashing;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -18,6 +19,9 @@ import java.util.stream.IntStream;
  * evenly, and a join or a departure moves a small multiple of one worker's share. The second copies
  * are ranked independently, so those of one worker are spread over many others. A second copy is in
  * another zone than the first, unless all workers are in one.
+ *
+ * <p>A table's buckets are the first shards, and each holds a large part of the table. So those go
+ * to the workers in rounds, in which each worker gets one.
  */
 public final class ShardAssignment {
   public static final int SHARD_COUNT = Bucketing.MAX_BUCKET_COUNT;
@@ -27,6 +31,12 @@ public final class ShardAssignment {
 
   private static final int[] BLOCK_SIZES = {16, 64, 256, 1024, SHARD_COUNT};
   private static final double MAX_RELATIVE_LOAD = 1.15;
+
+  /** Each round moves several shards when a worker joins. The blocks balance later shards. */
+  private static final int ROUND_COUNT = 2;
+
+  private static final long FULL_BLOCK_PENALTY = 1L << 56;
+  private static final long LATER_ROUND_PENALTY = FULL_BLOCK_PENALTY * (BLOCK_SIZES.length + 1);
 
   private final List<NodeAddress> workers;
   private final List<String> zones;
@@ -84,14 +94,20 @@ public final class ShardAssignment {
 
   private void assignCopy(int copy, long[] workerHashes) {
     int[][] freeCounts = new int[BLOCK_SIZES.length][workerHashes.length];
+    int[] nextRounds = new int[workerHashes.length];
     for (int shard = 0; shard < SHARD_COUNT; shard++) {
+      if (shard == ROUND_COUNT * workerHashes.length) {
+        Arrays.fill(nextRounds, ROUND_COUNT);
+      }
       long shardHash = Hashing.mix(2L * shard + copy + 1);
       for (int level = 0; level < BLOCK_SIZES.length && shard % BLOCK_SIZES[level] == 0; level++) {
         resetCapacities(freeCounts[level], BLOCK_SIZES[level], ~shardHash + level, workerHashes);
       }
       int excludedDomain = copy == 0 ? -1 : failureDomains[holderIndexes[0][shard]];
-      int holderIndex = findBestWorker(shardHash, workerHashes, freeCounts, excludedDomain);
+      int holderIndex =
+          findBestWorker(shardHash, workerHashes, freeCounts, nextRounds, excludedDomain);
       holderIndexes[copy][shard] = holderIndex;
+      nextRounds[holderIndex] = Math.min(ROUND_COUNT, nextRounds[holderIndex] + 1);
       for (int[] counts : freeCounts) {
         counts[holderIndex]--;
       }
@@ -108,15 +124,24 @@ public final class ShardAssignment {
     }
   }
 
-  /** Returns the worker with the highest hash among those that are full in the fewest blocks. */
+  /**
+   * Returns the worker with the highest hash among those of the earliest round that are full in the
+   * fewest blocks.
+   */
   private int findBestWorker(
-      long shardHash, long[] workerHashes, int[][] freeCounts, int excludedDomain) {
+      long shardHash,
+      long[] workerHashes,
+      int[][] freeCounts,
+      int[] nextRounds,
+      int excludedDomain) {
     int bestIndex = -1;
     long bestScore = Long.MIN_VALUE;
     for (int index = 0; index < workerHashes.length; index++) {
-      long score = Hashing.mix(shardHash ^ workerHashes[index]) >>> 8;
+      long score =
+          (Hashing.mix(shardHash ^ workerHashes[index]) >>> 8)
+              - nextRounds[index] * LATER_ROUND_PENALTY;
       for (int level = 0; level < freeCounts.length && score > bestScore; level++) {
-        score -= freeCounts[level][index] > 0 ? 0 : 1L << 56;
+        score -= freeCounts[level][index] > 0 ? 0 : FULL_BLOCK_PENALTY;
       }
       if (score > bestScore && failureDomains[index] != excludedDomain) {
         bestIndex = index;

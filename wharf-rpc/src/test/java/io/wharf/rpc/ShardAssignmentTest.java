@@ -30,6 +30,26 @@ class ShardAssignmentTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, 4", "6, 6", "30, 30", "30, 32", "30, 60", "300, 256", "300, 300", "300, 600"})
+  void givesEachWorkerAnEqualShareOfBuckets(int workerCount, int bucketCount) {
+    ShardAssignment assignment = createAssignment(workerCount);
+    Map<NodeAddress, Long> primaryCounts =
+        IntStream.range(0, bucketCount)
+            .mapToObj(bucket -> assignment.listHolders(bucket).getFirst())
+            .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
+    Map<NodeAddress, Long> copyCounts =
+        IntStream.range(0, bucketCount)
+            .boxed()
+            .flatMap(bucket -> assignment.listHolders(bucket).stream())
+            .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
+
+    long share = Math.ceilDiv(bucketCount, workerCount);
+    assertThat(Collections.max(primaryCounts.values())).isEqualTo(share);
+    // A round's last second copy may find only its primary holder left.
+    assertThat(Collections.max(copyCounts.values())).isLessThanOrEqualTo(2 * share + 1);
+  }
+
   @Test
   void spreadsSecondCopiesOfOneWorkerOverManyOthers() {
     NodeAddress worker = new NodeAddress("w0", 1);

@@ -130,6 +130,7 @@ The reviews and independent tests that the entries mention were run by models.
 
 - [access](access.md): privileges and resource classes.
 - [row-policies](row-policies.md): row policies and column privileges.
+- [privacy-test](privacy-test.md): an independent search for rows and values that policies and erasures should hide.
 - [ldap-logins](ldap-logins.md): LDAP logins and CREATEROLE.
 - [monitoring](monitoring.md): system tables, metrics and the console.
 - [durable-history](durable-history.md): a durable query history and audit log.

@@ -49,13 +49,18 @@ a user's expression outside the statement's plan, or reads what the statement do
 - **A conflict can depend on a hidden row.** The read set has a simple policy, and the keys of one with `IN (subquery)`. It lacks
   a subquery with an inequality. `DELETE ... WHERE s = 'guess'` then failed with 40001 exactly if a concurrent, hidden row had that value.
   Leaving the user's condition out of the read set would end that, but every such write would then conflict with every other. We kept the condition.
+- **An error in a visible input can depend on the bounds of files.** In `u JOIN t ON id = 1 / k WHERE s = 'guess'`, where `u` has a zero, the division
+  failed in 6 of 6 runs if a hidden row had that value. It failed in none if the value was beyond every file's bounds. Pruning changes the
+  estimates, and an empty scan ends a join early. So a user can search for the bounds and partition values of files with hidden rows. The time of a
+  query already tells that. To end both, a restricted user's conditions could prune nothing, and each of their queries would scan the whole table.
+  The random statements missed it, because few of them have a visible input that fails.
 - Time and memory were not measured as channels. LDAP, backups and the data files of an Iceberg publication were not part of this test.
 
 ## Other checks of the same build
 
 | Against PostgreSQL | Result |
 |---|---|
-| Ranks and peer frames over 160,000 rows in 8 MB of memory | 109 equal. 67 failed with 53200, and were not examined further |
+| Ranks and peer frames over 160,000 rows in 8 MB of memory | 109 equal. 67 failed with 53200. Of the 18 frames without `EXCLUDE`, only those with an offset do, as documented |
 | Percentiles of time buckets; correlated `IN`; constant VALUES lists; `IGNORE NULLS`; rows in `count` | 60, 4,000, 1,000, 2,814 and 140 equal |
 | Inlined SQL functions | 5,012 equal. Two print more zeros. Two differ for an argument that the body ignores, which also escapes the check of GROUP BY |
 

@@ -118,7 +118,7 @@ public final class Committer {
         continue;
       }
       try {
-        candidates.add(addStatement(entry, submission));
+        candidates.add(addStatement(entry, base, submission));
       } catch (DeferredException e) {
         submission.deferralCount++;
       } catch (RuntimeException e) {
@@ -129,7 +129,7 @@ public final class Committer {
     return candidates;
   }
 
-  private Candidate addStatement(EntryBuilder entry, Submission submission) {
+  private Candidate addStatement(EntryBuilder entry, Snapshot base, Submission submission) {
     PositionLoader loader = getLoader(submission);
     Rebase rebase = new Rebase(submission.rebase);
     entry.getCommits().forEach(commit -> rebase.validateAgainst(commit, loader));
@@ -140,11 +140,18 @@ public final class Committer {
     FileMetadataLimit.requireFilesFit(entry.getSnapshot(), rebase.getChanges());
     List<RowCheck> checks = rebase.getOpenChecks();
     // Safety needs no reservation, so another statement's predicate never causes a refusal.
+    // The owner of one that this entry logs takes its snapshot after the whole entry.
     if (submission.deferralCount < MAX_TOTAL_DEFERRALS) {
-      checks.addAll(submission.collectReservationChecks(rebase.getChanges(), entry.getSnapshot()));
+      checks.addAll(
+          submission.collectReservationChecks(
+              rebase.getChanges(), base.getReservations(), entry.getSnapshot()));
     }
     if (RowCheck.estimateCost(checks) > Validator.MAX_CRITICAL_SECTION_COST) {
       loader.requireUnbounded();
+    }
+    // Every later commit would wait for these checks, even if this one is alone in its entry.
+    if (submission.deferralCount == 0 && RowCheck.involvesBulkChange(checks)) {
+      throw new DeferredException();
     }
     entry.addStatement(
         submission.summary,

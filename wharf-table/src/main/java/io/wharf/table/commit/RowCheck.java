@@ -24,6 +24,9 @@ record RowCheck(ScanRead read, UUID otherId, List<FileRows> rows) {
   /** Opening a file costs about as much as testing this many rows. */
   private static final int FILE_COST_ROWS = 1000;
 
+  /** The most stored files that a small write is expected to bring into one check. */
+  private static final int MAX_SMALL_WRITE_FILE_COUNT = 4;
+
   /**
    * Rows of one file.
    *
@@ -75,10 +78,27 @@ record RowCheck(ScanRead read, UUID otherId, List<FileRows> rows) {
   }
 
   /** Returns whether one of {@code checks} may have to wait for the store or for a worker. */
-  static boolean readsStoredFile(List<RowCheck> checks) {
+  static boolean readsStore(List<RowCheck> checks) {
+    return checks.stream().anyMatch(check -> check.hasStoredKeys() || check.countStoredFiles() > 0);
+  }
+
+  /**
+   * Returns whether one of {@code checks} has the keys or the files of a bulk change. Those are new
+   * to the caches, so it probably takes several requests to the store in sequence.
+   */
+  static boolean involvesBulkChange(List<RowCheck> checks) {
     return checks.stream()
-        .flatMap(check -> check.rows.stream())
-        .anyMatch(rows -> rows.file().inlineContent() == null);
+        .anyMatch(
+            check ->
+                check.hasStoredKeys() || check.countStoredFiles() > MAX_SMALL_WRITE_FILE_COUNT);
+  }
+
+  private boolean hasStoredKeys() {
+    return !read.objectNames().isEmpty();
+  }
+
+  private long countStoredFiles() {
+    return rows.stream().filter(fileRows -> fileRows.file().inlineContent() == null).count();
   }
 
   /** Returns false only if the statistics of {@code file} exclude all of its rows. */

@@ -227,14 +227,19 @@ public final class Submission {
     clearedReservations.add(ClearedReservation.of(reservation));
   }
 
-  /** Returns the checks of {@code changes} against the reservations that are older than its own. */
-  List<RowCheck> collectReservationChecks(List<Change> changes, Snapshot snapshot) {
+  /**
+   * Returns the checks of {@code changes} against those of {@code reservations} that are older than
+   * its own, and are still live in {@code snapshot}.
+   */
+  List<RowCheck> collectReservationChecks(
+      List<Change> changes, List<Reservation> reservations, Snapshot snapshot) {
     List<RowCheck> checks = new ArrayList<>();
-    for (Reservation reservation : snapshot.getReservations()) {
+    for (Reservation reservation : reservations) {
       if (reservation.ownerId().equals(summary.id())) {
         break;
       }
-      if (clearedReservations.contains(ClearedReservation.of(reservation))) {
+      if (clearedReservations.contains(ClearedReservation.of(reservation))
+          || snapshot.findReservation(reservation.ownerId()) == null) {
         continue;
       }
       for (ScanRead read : reservation.reads()) {

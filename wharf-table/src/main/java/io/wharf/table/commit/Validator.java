@@ -110,7 +110,7 @@ public final class Validator {
       try {
         // A cheap check of inline files waits for the critical section, which may need one anyway.
         if (submission.deferred
-            || RowCheck.readsStoredFile(submission.rebase.getOpenChecks())
+            || RowCheck.readsStore(submission.rebase.getOpenChecks())
             || RowCheck.estimateCost(submission.rebase.getOpenChecks())
                 > MAX_CRITICAL_SECTION_COST / 2) {
           resolveOpenChecks(submission);
@@ -291,7 +291,8 @@ public final class Validator {
 
   private void checkReservations(Submission submission, Snapshot snapshot) {
     List<RowCheck> checks =
-        submission.collectReservationChecks(submission.rebase.getChanges(), snapshot);
+        submission.collectReservationChecks(
+            submission.rebase.getChanges(), snapshot.getReservations(), snapshot);
     RowCheck match = getChecker(submission).findFirstMatch(checks);
     if (match != null) {
       // A statement that has already lost should not wait to learn it.

@@ -16,6 +16,7 @@ import io.wharf.table.model.CommitOutcome.Blocked;
 import io.wharf.table.model.CommitOutcome.Committed;
 import io.wharf.table.model.IdempotencyKey;
 import io.wharf.table.model.Reservation;
+import io.wharf.table.model.ScanRead;
 import io.wharf.table.model.StatementSummary;
 import io.wharf.table.testing.FakeEngine;
 import io.wharf.table.testing.Filter;
@@ -26,10 +27,14 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ValidationTest {
   private TestNode node;
@@ -230,6 +235,96 @@ class ValidationTest {
   }
 
   @Test
+  void reservationDoesNotBlockWritersOfItsOwnEntry() {
+    CommitRequest owner = node.prepareIncrement(Filter.ofIds(10, 20));
+
+    assertThat(node.commitTogether(prepareReservation(owner), node.prepareDelete(Filter.ofId(10))))
+        .allSatisfy(outcome -> assertThat(outcome).isInstanceOf(CommitOutcome.Committed.class))
+        .extracting(outcome -> ((CommitOutcome.Committed) outcome).sequence())
+        .containsOnly(node.log.getLatest().getSequence());
+    assertThat(node.commit(node.prepareDelete(Filter.ofId(11)))).isInstanceOf(Blocked.class);
+    assertRefused(node.commit(owner), SqlState.SERIALIZATION_FAILURE);
+  }
+
+  @Test
+  void reservationBlocksWriterThatWasPreparedBeforeIt() {
+    Submission writer = new Submission(node.prepareDelete(Filter.ofId(10)), false, null);
+    node.validator.prepare(writer);
+    reserve(node.prepareIncrement(Filter.ofIds(10, 20)));
+
+    node.committer.commit(List.of(writer));
+
+    assertThat(writer.getOutcome()).isNull();
+    assertThat(node.submit(List.of(writer))).singleElement().isInstanceOf(Blocked.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void checksFilesOfBulkChangeOutsideTheCriticalSection(boolean conflicts) {
+    Submission writer = new Submission(node.prepareDelete(Filter.ofId(500)), false, null);
+    node.validator.prepare(writer);
+    node.commitOrThrow(
+        node.prepare(
+            snapshot ->
+                new FakeEngine.Effects(
+                    List.of(),
+                    List.of(
+                        new Change.WriteRows(
+                            TABLE_ID,
+                            node.getTable().getDefinition().schemaVersion(),
+                            LongStream.rangeClosed(1, 5)
+                                .mapToObj(
+                                    distance ->
+                                        List.of(
+                                            new Row(500 - distance, 0),
+                                            new Row(500 + distance - (conflicts ? 1 : 0), 0)))
+                                .map(rows -> node.engine.writeFile(snapshot, TABLE_ID, rows))
+                                .toList(),
+                            Map.of())))));
+
+    assertDeferredWithoutEvaluation(writer);
+
+    CommitOutcome outcome = node.submit(List.of(writer)).getFirst();
+    if (conflicts) {
+      assertRefused(outcome, SqlState.SERIALIZATION_FAILURE);
+    } else {
+      assertThat(outcome).isInstanceOf(CommitOutcome.Committed.class);
+    }
+  }
+
+  @Test
+  void checksStoredKeysOfReservationOutsideTheCriticalSection() {
+    Submission writer =
+        new Submission(node.prepareInsert(List.of(new Row(499, 0), new Row(501, 0))), false, null);
+    node.validator.prepare(writer);
+    ScanRead read = Filter.ofId(500).toRead(TABLE_ID, false, Map.of());
+    ScanRead storedRead =
+        new ScanRead(
+            TABLE_ID,
+            read.schemaVersion(),
+            read.domains(),
+            read.predicate(),
+            List.of("keys"),
+            false,
+            Map.of(),
+            null);
+    reserve(node.prepare(_ -> new FakeEngine.Effects(List.of(storedRead), List.of())));
+
+    assertDeferredWithoutEvaluation(writer);
+
+    assertThat(node.submit(List.of(writer)))
+        .singleElement()
+        .isInstanceOf(CommitOutcome.Committed.class);
+  }
+
+  private void assertDeferredWithoutEvaluation(Submission submission) {
+    int evaluationCount = node.evaluationCount;
+    node.committer.commit(List.of(submission));
+    assertThat(submission.getOutcome()).isNull();
+    assertThat(node.evaluationCount).isEqualTo(evaluationCount);
+  }
+
+  @Test
   void fenceDoesNotPassReservation() throws IOException {
     CommitRequest merge = node.prepareIncrement(Filter.ofId(1));
     reserve(merge);
@@ -320,15 +415,18 @@ class ValidationTest {
   }
 
   private void reserve(CommitRequest request) {
-    node.commitOrThrow(
-        node.prepareChanges(
-            new Change.Reserve(
-                new Reservation(
-                    request.summary().id(),
-                    request.snapshotSequence(),
-                    TABLE_ID,
-                    request.reads(),
-                    false))));
+    node.commitOrThrow(prepareReservation(request));
+  }
+
+  private CommitRequest prepareReservation(CommitRequest request) {
+    return node.prepareChanges(
+        new Change.Reserve(
+            new Reservation(
+                request.summary().id(),
+                request.snapshotSequence(),
+                TABLE_ID,
+                request.reads(),
+                false)));
   }
 
   private static CommitRequest withKey(CommitRequest request, long rowCount) {

@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +34,10 @@ final class CommitQueue implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(CommitQueue.class);
   private static final long MIN_LOGGED_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MIN_DEBUG_LOGGED_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final long REPLAY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  /** Their requests leave a share of the store's connections to reads. */
+  static final int MAX_REPLAY_COUNT = 3;
 
   private record Waiter(
       Submission submission,
@@ -48,6 +53,7 @@ final class CommitQueue implements AutoCloseable {
   private final PhaseTimers timers;
   private final BlockingQueue<Waiter> waiters = new LinkedBlockingQueue<>();
   private final BatchCollector<Waiter> collector;
+  private final Semaphore replayPermits = new Semaphore(MAX_REPLAY_COUNT);
   private final Map<Submission, UUID> statementIdsBySubmission = new ConcurrentHashMap<>();
 
   @GuardedBy("this")
@@ -101,7 +107,11 @@ final class CommitQueue implements AutoCloseable {
     int batchCount = 0;
     while (submission.getOutcome() == null && (takesLeadership || isLeader())) {
       long startNanos = clock.getNanos();
-      validator.prepare(submission);
+      if (batchCount == 0 && !log.hasCommitsAfter(submit.request().snapshotSequence())) {
+        prepareFromStore(submission);
+      } else {
+        validator.prepare(submission);
+      }
       timers.recordEnd(Phase.VALIDATION, startNanos);
       validationNanos += clock.getNanos() - startNanos;
       if (submission.getOutcome() == null) {
@@ -126,6 +136,21 @@ final class CommitQueue implements AutoCloseable {
           .log("slow submission ended");
     }
     return new SubmitReply(submission.getOutcome(), log.getLatest().getSequence());
+  }
+
+  /**
+   * Each validation that reads entries from the store has a snapshot and 64 requests in flight. The
+   * end of a partition delivers all that the other side had submitted, so few may run at once.
+   */
+  private void prepareFromStore(Submission submission) {
+    while (!replayPermits.tryAcquire()) {
+      clock.sleep(REPLAY_POLL_NANOS);
+    }
+    try {
+      validator.prepare(submission);
+    } finally {
+      replayPermits.release();
+    }
   }
 
   @Override

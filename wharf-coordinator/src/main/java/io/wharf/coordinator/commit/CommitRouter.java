@@ -17,9 +17,11 @@ import io.wharf.table.log.CommitLog;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.CommitOutcome;
 import java.time.Duration;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -65,6 +67,7 @@ final class CommitRouter {
 
   private final Semaphore largeSubmissions = new Semaphore(1, true);
   private final AtomicInteger activeCommitCount = new AtomicInteger();
+  private final Set<UUID> releasingOwnerIds = ConcurrentHashMap.newKeySet();
   private volatile Stall lastStall = new Stall("", -1);
 
   CommitRouter(
@@ -151,9 +154,12 @@ final class CommitRouter {
     }
   }
 
-  /** Ends a reservation in the background, if it is live. */
+  /**
+   * Ends a reservation in the background, if it is live and no release of it is in flight. Its
+   * expiry repeats this call for as long as this node cannot commit.
+   */
   void releaseReservation(UUID ownerId) {
-    if (log.getLatest().findReservation(ownerId) != null) {
+    if (log.getLatest().findReservation(ownerId) != null && releasingOwnerIds.add(ownerId)) {
       executor.execute(
           () -> {
             try {
@@ -162,6 +168,8 @@ final class CommitRouter {
                       log.getLatest().getSequence(), "RELEASE", new Change.Release(ownerId)));
             } catch (WharfException e) {
               LOGGER.warn("cannot release reservation {}: {}", ownerId, e.getMessage());
+            } finally {
+              releasingOwnerIds.remove(ownerId);
             }
           });
     }

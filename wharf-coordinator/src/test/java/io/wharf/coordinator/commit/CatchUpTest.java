@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.wharf.coordinator.simulation.EventLoop;
 import io.wharf.coordinator.simulation.SimulatedNetwork;
 import io.wharf.memory.ManagedCache;
+import io.wharf.protocol.commit.CommitMessages.SubmitCommit;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.storage.ForwardingObjectStore;
 import io.wharf.storage.MemoryObjectStore;
@@ -14,10 +15,19 @@ import io.wharf.storage.ObjectStore;
 import io.wharf.table.Snapshot;
 import io.wharf.table.commit.CommitRequest;
 import io.wharf.table.model.Change;
+import io.wharf.table.model.Reservation;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Counts the requests of a coordinator that has fallen behind, in simulated time. */
@@ -26,6 +36,7 @@ class CatchUpTest {
       List.of(new NodeAddress("coordinator", 1), new NodeAddress("coordinator", 2));
   private static final int MISSED_ENTRY_COUNT = 300;
   private static final long OUTAGE_NANOS = SECONDS.toNanos(40);
+  private static final Pattern SLOT_NAME = Pattern.compile("log/.*(\\d{20})");
 
   private final EventLoop loop = new EventLoop(0);
   private final SimulatedNetwork network = new SimulatedNetwork(loop);
@@ -60,6 +71,90 @@ class CatchUpTest {
               CompletableFuture.supplyAsync(follower.service::getFreshSnapshot, follower.process);
           assertThat(loop.runUntil(read::isDone, MINUTES.toNanos(1))).isTrue();
           assertThat(read.join().getSequence()).isEqualTo(tailSequence);
+        });
+  }
+
+  @Test
+  void fewLateSubmissionsReadTheLogFromTheStoreAtOnce() {
+    loop.runScenario(
+        () -> {
+          // A validation reads each entry since its snapshot once, in order.
+          Map<Long, Integer> readCountsBySequence = new HashMap<>();
+          SimulatedCoordinator committer =
+              startNode(
+                  0,
+                  new ForwardingObjectStore(store) {
+                    @Override
+                    public byte[] get(String name) throws IOException {
+                      Matcher slot = SLOT_NAME.matcher(name);
+                      if (slot.matches()) {
+                        readCountsBySequence.merge(Long.valueOf(slot.group(1)), 1, Integer::sum);
+                      }
+                      return super.get(name);
+                    }
+                  });
+          long oldSequence = committer.service.getLastKnownSnapshot().getSequence();
+          committer.runToCompletion(CatchUpTest::commitAndPurge);
+          readCountsBySequence.clear();
+
+          CompletableFuture<?> commits =
+              CompletableFuture.allOf(
+                  IntStream.range(0, 12)
+                      .mapToObj(index -> new Change.CreateSchema("late" + index))
+                      .map(change -> CommitRequest.of(oldSequence, "CREATE SCHEMA", change))
+                      .map(
+                          request ->
+                              CompletableFuture.runAsync(
+                                  () -> committer.service.commit(request, Duration.ZERO),
+                                  committer.process))
+                      .toArray(CompletableFuture<?>[]::new));
+          int maxReplayCount = 0;
+          for (int second = 0; second < 300 && !commits.isDone(); second++) {
+            loop.runFor(SECONDS.toNanos(1));
+            maxReplayCount =
+                Math.max(
+                    maxReplayCount,
+                    readCountsBySequence.getOrDefault(oldSequence + 10, 0)
+                        - readCountsBySequence.getOrDefault(oldSequence + 290, 0));
+          }
+
+          assertThat(commits).isCompleted();
+          assertThat(maxReplayCount).isEqualTo(CommitQueue.MAX_REPLAY_COUNT);
+        });
+  }
+
+  @Test
+  void expiryOfAReservationSubmitsOneReleaseAtATime() {
+    loop.runScenario(
+        () -> {
+          SimulatedCoordinator node = startNode(0, store);
+          UUID ownerId = new UUID(1, 1);
+          node.runToCompletion(
+              _ ->
+                  node.service
+                      .reserve(
+                          new Reservation(ownerId, 0, TestCluster.TABLE_ID, List.of(), false),
+                          Duration.ZERO,
+                          () -> {})
+                      .setIdle(true));
+          Set<UUID> releaseIds = new HashSet<>();
+          node.process
+              .getTransport()
+              .setInterceptor(
+                  (_, request, sender) -> {
+                    if (request instanceof SubmitCommit submit) {
+                      releaseIds.add(submit.request().summary().id());
+                    }
+                    return sender.apply(request);
+                  });
+          // This spans four expiries, and is too short for the first release to fail.
+          long outageNanos = SECONDS.toNanos(11);
+          node.store.outageEndNanos = loop.getNanos() + outageNanos;
+
+          loop.runFor(outageNanos + SECONDS.toNanos(5));
+
+          assertThat(releaseIds).hasSize(1);
+          assertThat(node.service.getLastKnownSnapshot().findReservation(ownerId)).isNull();
         });
   }
 

@@ -32,9 +32,10 @@ The cluster had 2 coordinators and 2 workers, first on the simulated store and t
 | 2 | Whether any expression fails on a hidden row | A view is built from all rows, and `REFRESH` sent its owner the failure | 7425c3e6 applies the rule of `system.materialized_views` |
 | 3 | A hidden value, from the message of `chr(n)` or `'NaN'::numeric` | View rewriting filters groups before a policy's join. It fell back to the query's own plan only for class 22, but expressions also raise 0A000, 42601 and 54000 | 9fa36e02 |
 | 4 | About the table's row count | The key check of an INSERT scans hidden rows, and the query history showed that figure | 38002d1b |
+| 5 | The recent statements of a dropped user of the same name | `system.queries` and the console compared names | They compare role ids, as the query history does |
 
 The cause of fault 3 had two more effects. A view's failure and the log quoted the value, and a commit failed with the
-expression's error instead of 40001. Faults 1, 2 and 4 came from reading the code, and fault 3 from the random statements.
+expression's error instead of 40001. Faults 1, 2, 4 and 5 came from reading the code, and fault 3 from the random statements.
 
 The simulated store also took `CopyObject` for an empty PUT, so an export to a prefix had empty files there (21c2325c).
 

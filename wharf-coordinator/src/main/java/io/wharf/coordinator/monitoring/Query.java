@@ -13,6 +13,7 @@ public final class Query {
   final long id;
   final int processId;
   final String user;
+  final long userId;
   final UUID statementId;
   final CommandKind command;
   final String text;
@@ -36,6 +37,7 @@ public final class Query {
       long id,
       int processId,
       String user,
+      long userId,
       UUID statementId,
       CommandKind command,
       String text,
@@ -47,6 +49,7 @@ public final class Query {
     this.id = id;
     this.processId = processId;
     this.user = user;
+    this.userId = userId;
     this.command = command;
     this.text = text;
   }

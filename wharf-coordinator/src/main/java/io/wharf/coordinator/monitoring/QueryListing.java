@@ -17,12 +17,12 @@ public record QueryListing(
     List<QueryStatus> opposingWrites,
     List<NodeAddress> missingCoordinators) {
   /** Hides the texts and stages of the statements of other users, unless {@code canMonitor}. */
-  public QueryListing restrictTo(String user, boolean canMonitor) {
+  public QueryListing restrictTo(long userId, boolean canMonitor) {
     return canMonitor
         ? this
         : new QueryListing(
-            queries.stream().map(query -> query.restrictTo(user)).toList(),
-            opposingWrites.stream().map(query -> query.restrictTo(user)).toList(),
+            queries.stream().map(query -> query.restrictTo(userId)).toList(),
+            opposingWrites.stream().map(query -> query.restrictTo(userId)).toList(),
             missingCoordinators);
   }
 

@@ -14,6 +14,7 @@ import io.wharf.sql.ast.AccessCommand;
 import io.wharf.sql.ast.Command;
 import io.wharf.sql.ast.SessionCommand;
 import io.wharf.sql.ast.Statement;
+import io.wharf.table.model.Role;
 import io.wharf.text.UriCredentials;
 import java.util.List;
 import java.util.Map;
@@ -111,14 +112,14 @@ public final class QueryRegistry implements ManagedCache {
   }
 
   /** Records the start of {@code statement}, whose transaction has {@code statementId}. */
-  public Query start(
-      int processId, String user, UUID statementId, Statement statement, String text) {
+  public Query start(int processId, Role user, UUID statementId, Statement statement, String text) {
     String redactedText = redactText(List.of(statement), text);
     Query query =
         new Query(
             lastId.addAndGet(coordinatorCount),
             processId,
-            user,
+            user.name(),
+            user.id(),
             statementId,
             CommandKind.classify(statement),
             truncate(redactedText, MAX_FULL_TEXT_LENGTH),
@@ -210,6 +211,7 @@ public final class QueryRegistry implements ManagedCache {
         address,
         query.processId,
         query.user,
+        query.userId,
         query.command,
         query.statementId,
         query.startMillis,

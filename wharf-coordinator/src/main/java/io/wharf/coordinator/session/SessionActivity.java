@@ -171,7 +171,7 @@ final class SessionActivity {
             .registry()
             .start(
                 session.processId(),
-                session.user().getRole().name(),
+                session.user().getRole(),
                 transactions.getTransaction().getId(),
                 source.statement(),
                 displayedText),

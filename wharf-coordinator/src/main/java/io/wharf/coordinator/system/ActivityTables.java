@@ -86,7 +86,7 @@ final class ActivityTables {
     QueryListing listing =
         monitor
             .listQueries(Integer.MAX_VALUE)
-            .restrictTo(session.getSessionUserName(), session.getAccessPolicy().canMonitor());
+            .restrictTo(session.getSessionUserId(), session.getAccessPolicy().canMonitor());
     for (NodeAddress coordinator : listing.missingCoordinators()) {
       session.sendNotice(
           "coordinator %s did not answer; its statements are missing".formatted(coordinator));

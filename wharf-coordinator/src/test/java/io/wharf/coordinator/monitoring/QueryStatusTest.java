@@ -11,6 +11,9 @@ import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 final class QueryStatusTest {
+  private static final long OWNER_ID = 7;
+  private static final long OTHER_ID = 8;
+
   @Test
   void otherUserSeesOnlyTheWinnerOfConflict() {
     UUID winnerId = new UUID(1, 2);
@@ -22,6 +25,7 @@ final class QueryStatusTest {
             new NodeAddress("127.0.0.1", 1),
             1,
             "owner",
+            OWNER_ID,
             CommandKind.DELETE,
             new UUID(3, 4),
             0,
@@ -36,8 +40,8 @@ final class QueryStatusTest {
             false,
             "DELETE FROM payroll");
 
-    assertThat(status.restrictTo("owner")).isEqualTo(status);
-    assertThat(status.restrictTo("other").toString()).doesNotContain("payroll");
-    assertThat(status.restrictTo("other").findWinnerId()).isEqualTo(winnerId.toString());
+    assertThat(status.restrictTo(OWNER_ID)).isEqualTo(status);
+    assertThat(status.restrictTo(OTHER_ID).toString()).doesNotContain("payroll");
+    assertThat(status.restrictTo(OTHER_ID).findWinnerId()).isEqualTo(winnerId.toString());
   }
 }

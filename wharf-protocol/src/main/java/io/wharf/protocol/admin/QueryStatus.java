@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One statement of any coordinator, as {@code system.queries} shows it.
  *
+ * @param userId tells the user from a later one of the same name
  * @param statementId the id under which its transaction reserves and commits
  * @param blockerId the owner of the reservation that it waits for, or null
  * @param endedWait null unless it has waited for a reservation
@@ -27,6 +28,7 @@ public record QueryStatus(
     NodeAddress coordinator,
     int processId,
     String user,
+    long userId,
     CommandKind command,
     UUID statementId,
     long startMillis,
@@ -147,9 +149,9 @@ public record QueryStatus(
     return stages.stream().mapToLong(StageStatus::scannedRowCount).sum();
   }
 
-  /** Returns what {@code viewer}, a user who may not monitor, sees of it. */
-  public QueryStatus restrictTo(String viewer) {
-    return user.equals(viewer)
+  /** Returns what {@code viewerId}, a user who may not monitor, sees of it. */
+  public QueryStatus restrictTo(long viewerId) {
+    return userId == viewerId
         ? withContent(hidesStages ? List.of() : stages, text)
         : copy(restrictFailure(), isRolledBack, List.of(), HIDDEN_TEXT);
   }
@@ -191,6 +193,7 @@ public record QueryStatus(
         coordinator,
         processId,
         user,
+        userId,
         command,
         statementId,
         startMillis,

@@ -156,7 +156,7 @@ final class ConsoleRoutes {
                   .getMonitoring()
                   .queries()
                   .findQuery(Long.parseLong(id))
-                  .restrictTo(call.user(), user.canMonitor());
+                  .restrictTo(user.role().id(), user.canMonitor());
           return listing.queries().isEmpty()
               ? HttpReply.ofText(404, "no reachable coordinator has a record of statement " + id)
               : handler.apply(
@@ -167,11 +167,12 @@ final class ConsoleRoutes {
 
   private static List<ConsoleState.Write> listRunningInSession(
       Coordinator coordinator, HttpCall call, int processId) {
+    Authorizer user = coordinator.getAuthorizer(call.user());
     return coordinator
         .getMonitoring()
         .queries()
         .listQueries(0)
-        .restrictTo(call.user(), coordinator.getAuthorizer(call.user()).canMonitor())
+        .restrictTo(user.role().id(), user.canMonitor())
         .queries()
         .stream()
         .filter(query -> query.processId() == processId)

@@ -134,7 +134,7 @@ record ConsoleState(
         return null;
       }
       return failure.privateMessage() != null
-              && (viewer.isAdministrator() || viewer.name().equals(query.user()))
+              && (viewer.isAdministrator() || viewer.id() == query.userId())
           ? failure.privateMessage()
           : failure.sqlState().name().toLowerCase(Locale.ROOT).replace('_', ' ');
     }
@@ -165,7 +165,7 @@ record ConsoleState(
             .listQueries(
                 Math.clamp((lastPageIndex + 1) * PAGE_LENGTH + 1, 1, Integer.MAX_VALUE),
                 user.canMonitor() ? null : call.user())
-            .restrictTo(call.user(), user.canMonitor());
+            .restrictTo(user.role().id(), user.canMonitor());
     Snapshot snapshot = coordinator.getCommits().getLastKnownSnapshot();
     return new ConsoleState(
         call.user(),

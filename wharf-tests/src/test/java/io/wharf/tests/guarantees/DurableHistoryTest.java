@@ -150,6 +150,19 @@ class DurableHistoryTest extends InProcessClusterTest {
   }
 
   @Test
+  void userSeesNoStatementOfADroppedUserOfItsName() {
+    String sql = "SELECT count(*) FROM system.queries WHERE query = 'SELECT 424242'";
+    first.execute("CREATE USER namesake");
+    SqlClient predecessor = connectAs("namesake");
+    predecessor.query("SELECT 424242");
+    assertThat(predecessor.queryLong(sql)).isEqualTo(1);
+
+    first.execute("DROP USER namesake", "CREATE USER namesake");
+
+    assertThat(connectAs("namesake").queryLong(sql)).isZero();
+  }
+
+  @Test
   void auditsTheTablesThatACommandOnAccessEnumerates() {
     first.execute(
         "CREATE TABLE a (id integer)",

@@ -30,15 +30,19 @@ final class ReservationWaiters {
   /** Between those limits, a writer's interval is this fraction of its wait. */
   private static final int WAIT_TO_INTERVAL_RATIO = 100;
 
+  /**
+   * The end of one reservation. Each has its own rate of resumption, so that a writer never queues
+   * behind the waiters of a MERGE that did not block it.
+   */
+  private record Ending(CompletableFuture<Boolean> signal, AtomicLong lastResumptionNanos) {}
+
   private final Clock clock;
-  private final AtomicLong lastResumptionNanos;
   private final CommitLog log;
-  private final Map<UUID, CompletableFuture<Boolean>> endings = new ConcurrentHashMap<>();
+  private final Map<UUID, Ending> endings = new ConcurrentHashMap<>();
   private final AtomicInteger longWaiterCount = new AtomicInteger();
 
   ReservationWaiters(CommitLog log, Clock clock) {
     this.clock = clock;
-    this.lastResumptionNanos = new AtomicLong(clock.getNanos());
     this.log = log;
   }
 
@@ -58,8 +62,7 @@ final class ReservationWaiters {
    * wait.
    */
   boolean awaitEnd(UUID ownerId, Deadline deadline, Runnable cancellationCheck) {
-    CompletableFuture<Boolean> ending =
-        endings.computeIfAbsent(ownerId, _ -> new CompletableFuture<>());
+    CompletableFuture<Boolean> ending = getEnding(ownerId).signal();
     if (log.getLatest().findReservation(ownerId) == null) {
       signalEnd(ownerId);
     }
@@ -84,6 +87,7 @@ final class ReservationWaiters {
   void requireEnd(
       UUID ownerId, Deadline deadline, Runnable cancellationCheck, Runnable onLongWait) {
     long startNanos = clock.getNanos();
+    Ending ending = getEnding(ownerId);
     boolean expiresSoon = deadline.getRemainingNanos() <= LONG_WAIT.toNanos();
     if (awaitEnd(
         ownerId, expiresSoon ? deadline : Deadline.after(clock, LONG_WAIT), cancellationCheck)) {
@@ -92,7 +96,7 @@ final class ReservationWaiters {
     if (!expiresSoon) {
       onLongWait.run();
       if (awaitEndAsLongWaiter(ownerId, deadline, cancellationCheck)) {
-        awaitTurn(startNanos, cancellationCheck);
+        awaitTurn(ending, startNanos, cancellationCheck);
         return;
       }
     }
@@ -102,7 +106,12 @@ final class ReservationWaiters {
         ownerId);
   }
 
-  private void awaitTurn(long waitStartNanos, Runnable cancellationCheck) {
+  private Ending getEnding(UUID ownerId) {
+    return endings.computeIfAbsent(
+        ownerId, _ -> new Ending(new CompletableFuture<>(), new AtomicLong(clock.getNanos())));
+  }
+
+  private void awaitTurn(Ending ending, long waitStartNanos, Runnable cancellationCheck) {
     long nowNanos = clock.getNanos();
     int coordinatorCount = Math.max(1, log.getLatest().getCoordinators().active().size());
     long intervalNanos =
@@ -111,8 +120,9 @@ final class ReservationWaiters {
             MIN_RESUMPTION_INTERVAL_NANOS,
             MAX_RESUMPTION_INTERVAL_NANOS * coordinatorCount);
     long resumptionNanos =
-        lastResumptionNanos.updateAndGet(
-            last -> nowNanos + Math.max(0, last - nowNanos) + intervalNanos);
+        ending
+            .lastResumptionNanos()
+            .updateAndGet(last -> nowNanos + Math.max(0, last - nowNanos) + intervalNanos);
     while (resumptionNanos - clock.getNanos() > 0) {
       cancellationCheck.run();
       clock.sleep(Math.min(POLL_NANOS, resumptionNanos - clock.getNanos()));
@@ -134,9 +144,9 @@ final class ReservationWaiters {
   }
 
   private void signalEnd(UUID ownerId) {
-    CompletableFuture<Boolean> ending = endings.remove(ownerId);
+    Ending ending = endings.remove(ownerId);
     if (ending != null) {
-      ending.complete(true);
+      ending.signal().complete(true);
     }
   }
 }

@@ -2,7 +2,6 @@ package io.wharf.coordinator.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.wharf.coordinator.simulation.EventLoop;
 import io.wharf.coordinator.simulation.Seeds;
 import io.wharf.coordinator.simulation.SimulatedNetwork;
 import io.wharf.coordinator.simulation.SimulatedProcess;
@@ -18,17 +17,40 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ReservationWaitersTest {
   private static final int WAITER_COUNT = 50;
 
-  /** The times are simulated. */
   @ParameterizedTest
   @CsvSource({"1, 1000", "20, 5000"})
   void writersResumeMoreSlowlyAfterALongerWait(int waitSeconds, long expectedMillis) {
+    long millis =
+        measureResumption(
+            scenario -> scenario.blockWriters(WAITER_COUNT, Duration.ofSeconds(waitSeconds)));
+
+    assertThat(millis).isBetween(expectedMillis, expectedMillis + 300);
+  }
+
+  @Test
+  void writerDoesNotQueueBehindTheWaitersOfAnotherReservation() {
+    long millis =
+        measureResumption(
+            scenario -> {
+              var _ = scenario.blockWriters(WAITER_COUNT, Duration.ofSeconds(20));
+              return scenario.blockWriters(1, Duration.ofMillis(400));
+            });
+
+    assertThat(millis).isBetween(20L, 300L);
+  }
+
+  /** Returns the simulated milliseconds from the end of {@code setup} to that of its writes. */
+  private static long measureResumption(Function<Scenario, List<CompletableFuture<Void>>> setup) {
+    AtomicLong elapsedNanos = new AtomicLong();
     Seeds.runSeed(
         0,
         loop -> {
@@ -36,43 +58,55 @@ class ReservationWaitersTest {
               new SimulatedNetwork(loop).startProcess(new NodeAddress("coordinator", 0));
           CompletableFuture<Long> resumptionNanos =
               CompletableFuture.supplyAsync(
-                  () -> measureResumption(loop, process, waitSeconds), process);
+                  () -> {
+                    Scenario scenario =
+                        new Scenario(
+                            process,
+                            SimulatedCommits.startService(
+                                loop,
+                                process,
+                                new MemoryObjectStore(),
+                                List.of(process.getAddress())));
+                    scenario.commitChange(new Change.CreateTable(TestCluster.TABLE));
+                    List<CompletableFuture<Void>> writes = setup.apply(scenario);
+                    long releaseNanos = process.getNanos();
+                    writes.forEach(process::join);
+                    return process.getNanos() - releaseNanos;
+                  },
+                  process);
           assertThat(loop.runUntil(resumptionNanos::isDone, TimeUnit.MINUTES.toNanos(1))).isTrue();
-
-          assertThat(TimeUnit.NANOSECONDS.toMillis(resumptionNanos.join()))
-              .isBetween(expectedMillis, expectedMillis + 300);
+          elapsedNanos.set(resumptionNanos.join());
         });
+    return TimeUnit.NANOSECONDS.toMillis(elapsedNanos.get());
   }
 
-  /** Returns the time from the release of a reservation to the commit of its last waiter. */
-  private static long measureResumption(EventLoop loop, SimulatedProcess process, int waitSeconds) {
-    CommitService service =
-        SimulatedCommits.startService(
-            loop, process, new MemoryObjectStore(), List.of(process.getAddress()));
-    Consumer<Change> committer =
-        change ->
-            service.commit(
-                CommitRequest.of(service.getLastKnownSnapshot().getSequence(), "TEST", change),
-                Duration.ZERO);
-    committer.accept(new Change.CreateTable(TestCluster.TABLE));
-    Reservation reservation =
-        new Reservation(
-            UUID.randomUUID(),
-            0,
-            TestCluster.TABLE_ID,
-            List.of(ScanRead.ofWholeTable(TestCluster.TABLE)),
-            false);
-    List<CompletableFuture<Void>> writes = new ArrayList<>();
-    try (var _ = service.reserve(reservation, Duration.ZERO, () -> {})) {
-      while (writes.size() < WAITER_COUNT) {
-        writes.add(
-            CompletableFuture.runAsync(
-                () -> committer.accept(new Change.Truncate(TestCluster.TABLE_ID)), process));
-      }
-      process.sleep(TimeUnit.SECONDS.toNanos(waitSeconds));
+  private record Scenario(SimulatedProcess process, CommitService service) {
+    void commitChange(Change change) {
+      var _ =
+          service.commit(
+              CommitRequest.of(service.getLastKnownSnapshot().getSequence(), "TEST", change),
+              Duration.ZERO);
     }
-    long releaseNanos = process.getNanos();
-    writes.forEach(process::join);
-    return process.getNanos() - releaseNanos;
+
+    /** Holds a reservation for {@code duration}, and returns the writes that wait for it. */
+    List<CompletableFuture<Void>> blockWriters(int writerCount, Duration duration) {
+      Reservation reservation =
+          new Reservation(
+              UUID.randomUUID(),
+              0,
+              TestCluster.TABLE_ID,
+              List.of(ScanRead.ofWholeTable(TestCluster.TABLE)),
+              false);
+      List<CompletableFuture<Void>> writes = new ArrayList<>();
+      try (var _ = service.reserve(reservation, Duration.ZERO, () -> {})) {
+        while (writes.size() < writerCount) {
+          writes.add(
+              CompletableFuture.runAsync(
+                  () -> commitChange(new Change.Truncate(TestCluster.TABLE_ID)), process));
+        }
+        process.sleep(duration.toNanos());
+      }
+      return writes;
+    }
   }
 }

@@ -76,9 +76,12 @@ final class PredicateLockManager {
     UUID ownerId = reservation.ownerId();
     setRenewed(ownerId, true);
     try {
-      router.commit(
-          CommitRequest.of(
-              log.getLatest().getSequence(), "RESERVE", new Change.Reserve(reservation)));
+      Reservation logged = log.getLatest().findReservation(ownerId);
+      if (logged == null || !logged.covers(reservation)) {
+        router.commit(
+            CommitRequest.of(
+                log.getLatest().getSequence(), "RESERVE", new Change.Reserve(reservation)));
+      }
       Deadline deadline = Deadline.after(clock, lockTimeout);
       // The overlap is only probable, so a timeout is no error: the commit checks rows.
       UUID predecessorId = findPredecessor(reservation);

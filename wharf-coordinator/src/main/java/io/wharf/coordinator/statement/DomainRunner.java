@@ -78,6 +78,10 @@ final class DomainRunner {
       scope.binding().sendNotice("the condition names no key, so no request was recorded");
       return Results.ofWrite(new WriteResult("ERASE 0", 0));
     }
+    // Each deletion of a retry would otherwise wait for a commit of its own reservation.
+    if (scope.transactions().isRetryingAfterConflict() && erase.members().size() > 1) {
+      erasures.reserveKeys(scope.keepSnapshot(), erase.members(), keys);
+    }
     TableDefinition domain = erase.domain();
     List<List<Value>> requestRows = new ArrayList<>();
     List<Change> batchChanges = new ArrayList<>();

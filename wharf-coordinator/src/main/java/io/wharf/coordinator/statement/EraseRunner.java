@@ -95,10 +95,18 @@ public final class EraseRunner {
 
   /** Deletes the rows of {@code keys}, and returns their count. */
   long deleteKeys(StatementScope scope, TableDefinition table, List<Value> keys) {
-    return deleteRows(
-        scope,
-        table,
-        EraseSteps.bindDeletion(table, keys, needsRowTombstones(scope, table), scope.binding()));
+    return deleteRows(scope, table, bindDeletion(scope, table, keys));
+  }
+
+  /** Reserves the rows of {@code keys} in all {@code tables}, in one commit. */
+  void reserveKeys(StatementScope scope, List<TableDefinition> tables, List<Value> keys) {
+    modifications.reserveTogether(
+        scope, tables.stream().map(table -> bindDeletion(scope, table, keys)).toList());
+  }
+
+  private static BoundStatement bindDeletion(
+      StatementScope scope, TableDefinition table, List<Value> keys) {
+    return EraseSteps.bindDeletion(table, keys, needsRowTombstones(scope, table), scope.binding());
   }
 
   /** Deletes the rows whose keys are in {@code set}, and returns their count. */

@@ -80,10 +80,8 @@ public final class ModificationRunner {
       StatementScope scope,
       BoundStatement statement,
       BiConsumer<DistributedPlan, Execution> observer) {
-    ModificationKind kind = ModificationKind.of(statement, scope);
-    scope.transactions().requireWritable(kind.commandName());
-    DistributedPlan plan = scope.plan(kind.modification());
-    PlannedWrite write = new PlannedWrite(scope, kind, plan, kind.listImplicitReads());
+    PlannedWrite write = planWrite(scope, statement);
+    DistributedPlan plan = write.plan();
     try {
       boolean isLong = Reservations.isLong(plan, scope.catalog());
       return switch (chooseReservationMode(write, isLong)) {
@@ -94,12 +92,36 @@ public final class ModificationRunner {
           yield runInOnePass(
               reservePredictedReads(write, prediction), prediction, isLong, statement, observer);
         }
-        case TWO_PASSES -> Results.ofWrite(kind.createResult(runInTwoPasses(write)));
+        case TWO_PASSES -> Results.ofWrite(write.kind().createResult(runInTwoPasses(write)));
       };
     } catch (WharfException e) {
       scope.recordFailedReads(() -> executor.describeReads(scope, plan, null));
       throw e;
     }
+  }
+
+  /**
+   * Reserves the reads of all {@code statements} in one commit. They must have no join, and then
+   * log no reservation of their own when they run.
+   */
+  void reserveTogether(StatementScope scope, List<BoundStatement> statements) {
+    List<PlannedWrite> writes = Lists.mapAll(statements, statement -> planWrite(scope, statement));
+    if (writes.stream()
+        .allMatch(write -> Reservations.isPermitted(scope, write.modification().table()))) {
+      PlannedWrite _ =
+          Reservations.reserveReads(
+              writes.getFirst(),
+              writes.stream()
+                  .flatMap(write -> executor.describeReads(scope, write.plan(), null).stream())
+                  .toList(),
+              false);
+    }
+  }
+
+  private static PlannedWrite planWrite(StatementScope scope, BoundStatement statement) {
+    ModificationKind kind = ModificationKind.of(statement, scope);
+    scope.transactions().requireWritable(kind.commandName());
+    return new PlannedWrite(scope, kind, scope.plan(kind.modification()), kind.listImplicitReads());
   }
 
   private static Reservations.Mode chooseReservationMode(PlannedWrite write, boolean isLong) {

@@ -1,5 +1,6 @@
 package io.wharf.table.model;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 
@@ -19,6 +20,21 @@ public record Reservation(
     long targetTableId,
     List<ScanRead> reads,
     boolean admitsNewRows) {
+  /** Returns whether extending this reservation by {@code added} would protect nothing more. */
+  public boolean covers(Reservation added) {
+    return !admitsNewRows
+        && startSequence <= added.startSequence
+        && added.reads.stream()
+            .allMatch(read -> reads.stream().anyMatch(own -> isSameCondition(own, read)));
+  }
+
+  private static boolean isSameCondition(ScanRead left, ScanRead right) {
+    return left.tableId() == right.tableId()
+        && left.schemaVersion() == right.schemaVersion()
+        && left.domains().equals(right.domains())
+        && Arrays.equals(left.predicate(), right.predicate());
+  }
+
   /**
    * Returns whether the owner of {@code older} probably changes rows that this one reads: both
    * constrain the same columns of its target table, to overlapping values. A key set that is large

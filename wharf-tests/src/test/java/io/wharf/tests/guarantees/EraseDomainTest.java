@@ -426,6 +426,26 @@ class EraseDomainTest extends InProcessClusterTest {
   }
 
   @Test
+  void retryReservesItsKeysInAllMembersWithOneCommit() {
+    execute(first, "BEGIN|" + ERASE);
+    execute(second, "INSERT INTO u VALUES (42, 3)");
+    assertThat(first.tryExecute("COMMIT")).isEqualTo("40001");
+    long version = getVersion();
+    first.execute("BEGIN");
+
+    assertThat(first.execute(expand(ERASE))).isEqualTo(4);
+
+    first.execute("COMMIT");
+    assertThat(
+            first.query(
+                "SELECT count(*) FROM system.commits WHERE command = 'RESERVE' AND sequence > "
+                    + version))
+        .isEqualTo("1");
+    assertThat(first.query("SELECT count(*) FROM u WHERE customer = 42")).isEqualTo("0");
+    assertThat(listIds("t")).isEqualTo("41, 43, 44");
+  }
+
+  @Test
   void unrelatedWritesDoNotConflict() {
     execute(first, "BEGIN|" + ERASE);
     execute(

@@ -67,10 +67,6 @@ public enum FastPath {
   REMOTE_EXCHANGE(Kind.REQUIRED, (2 << 20) + 1),
   /** Streams a task's rows for the client instead of returning them, from this many bytes. */
   STREAMED_RESULT(Kind.REQUIRED, 1 << 20),
-  /** Runs the stages that follow a short query's stage of one task in that task. */
-  FUSED_STAGES(Kind.OPTIONAL, 0),
-  /** Gives one worker the whole scan of such a query, from this many rows in its own share. */
-  SINGLE_WORKER_SCAN(Kind.OPTIONAL, 8193),
   /** Starts a stage's tasks through relays, from this many tasks. */
   TASK_RELAY(Kind.OPTIONAL, 33),
   /** Probes an index that spans files, from this many files for each key. */

@@ -27,7 +27,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -74,8 +73,6 @@ final class Attempt implements TaskContext {
   @GuardedBy("this")
   private boolean areSplitsSealed;
 
-  private final LongAdder fusedStateBytes = new LongAdder();
-
   /** Null unless {@link #startProfiling} was called. */
   private volatile @Nullable OperatorProfiler profiler;
 
@@ -112,15 +109,6 @@ final class Attempt implements TaskContext {
 
   PageBuffer getResults() {
     return results;
-  }
-
-  @Override
-  public void recordFusedStates(long byteCount) {
-    fusedStateBytes.add(byteCount);
-  }
-
-  long getFusedStateBytes() {
-    return fusedStateBytes.sum();
   }
 
   void startProfiling(PlanNode root) {

@@ -369,8 +369,7 @@ public final class TaskService implements AutoCloseable {
           attempt.getOperatorStatistics(),
           rejectedRows,
           attempt.sealSplits(),
-          attempt.getRoundTrips().getRoundTripCount(),
-          attempt.getFusedStateBytes());
+          attempt.getRoundTrips().getRoundTripCount());
     } catch (RuntimeException e) {
       attempt.throwIfPreempted();
       attempt.throwIfRestartable(WharfException.from(e));

@@ -24,7 +24,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,10 +46,6 @@ public final class Execution implements AutoCloseable {
   private final Map<Integer, MergedKeySet> knownKeySets;
   private final KeySetMerger keySetMerger;
   private final QueryStateMachine stateMachine;
-
-  /** Null if every fragment is a stage of its own. */
-  private final @Nullable StageFuser fuser;
-
   private final ProgressPublisher progress;
   private final Cancellation cancellation;
   private final Clock clock;
@@ -80,7 +75,6 @@ public final class Execution implements AutoCloseable {
       PlanInputs inputs,
       StatementContext context,
       ScanAdmission.Ticket ticket,
-      boolean mayFuseStages,
       Cancellation cancellation) {
     this.scheduler = scheduler;
     this.ticket = ticket;
@@ -89,16 +83,10 @@ public final class Execution implements AutoCloseable {
     this.stages = Stage.createAll(fragments);
     this.knownKeySets = inputs.knownKeySets();
     this.keySetMerger = new KeySetMerger(scheduler, context, cancellation);
-    TaskFactory taskFactory =
-        new TaskFactory(scheduler, inputs, context, keySetMerger, ticket, cancellation);
-    this.fuser =
-        mayFuseStages && StageFuser.acceptsPlan(fragments, context)
-            ? new StageFuser(stages, taskFactory, scheduler)
-            : null;
     this.stateMachine =
         new QueryStateMachine(
             stages,
-            taskFactory,
+            new TaskFactory(scheduler, inputs, context, keySetMerger, ticket, cancellation),
             scheduler.createDispatcher(inputs.localInputs(), events::add),
             scheduler.getNodes(),
             scheduler.getHedging(),
@@ -197,14 +185,6 @@ public final class Execution implements AutoCloseable {
    * skipped.
    */
   public LongSummaryStatistics summarizeExchangeBytes(int exchangeId) {
-    for (Stage stage : stages) {
-      if (stage.fusedExchangeIds.contains(exchangeId)
-          && stage.isComplete()
-          && skippedFragmentIds.isEmpty()) {
-        return LongStream.of(stage.tasks.getFirst().getResult().reply().fusedStateBytes())
-            .summaryStatistics();
-      }
-    }
     return stages.stream()
         .flatMap(stage -> Stream.ofNullable(stage.exchangeProducers.get(exchangeId)))
         .filter(stage -> stage.isComplete() && !skippedFragmentIds.contains(stage.fragment.id()))
@@ -266,14 +246,7 @@ public final class Execution implements AutoCloseable {
 
   /** Starts tasks and handles their events, or returns true if every final stage is complete. */
   boolean advance(boolean mayWait) {
-    if (fuser != null) {
-      fuser.fuseReadyStages();
-    }
-    boolean isComplete = stateMachine.advance();
-    if (fuser != null) {
-      fuser.forgetPlannedAssignments();
-    }
-    if (isComplete) {
+    if (stateMachine.advance()) {
       publishRoundTrips();
       progress.publishEnd();
       return true;

@@ -7,7 +7,6 @@ import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.WorkerState;
 import io.wharf.sql.plan.PlanNode;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -117,7 +116,7 @@ final class NodeSelector {
   /**
    * Returns {@code assignment} of {@code stage} on workers that are not {@code excluded}, or
    * nothing if no worker should try it. The files of a scan go to their holders, and so to several
-   * workers, except that those of a fused stage all go to the holder of most rows.
+   * workers.
    */
   List<SplitAssignment> moveAssignment(
       Stage stage, SplitAssignment assignment, Set<NodeAddress> excluded) {
@@ -149,12 +148,6 @@ final class NodeSelector {
         .divideFiles(assignment.getFiles(scan), excluded)
         .forEach(
             (node, files) -> assignments.add(assignment.withNode(node).withFiles(scan, files)));
-    return stage.isFused()
-        ? assignments.stream()
-            .max(Comparator.comparingLong(stage::measureInput))
-            .map(largest -> assignment.withNode(largest.node()))
-            .stream()
-            .toList()
-        : assignments;
+    return assignments;
   }
 }

@@ -158,7 +158,7 @@ public final class Scheduler implements AutoCloseable {
   /**
    * Like {@link #execute}, but starts again without a slow input of a join whose other input turns
    * out to be empty. That changes the read set: see {@link Execution#skipsScan} and {@link
-   * Execution#dependsOnEmptyScan}. It also {@link StageFuser fuses} the stages of a short query.
+   * Execution#dependsOnEmptyScan}.
    *
    * @param plan all fragments of the statement, of which {@code fragments} may be a part
    * @param contexts creates a new context at each call
@@ -172,12 +172,10 @@ public final class Scheduler implements AutoCloseable {
     List<SkippableInput> skippedInputs = new ArrayList<>();
     List<Fragment> remainingPlan = plan;
     List<Fragment> remaining = fragments;
-
     while (true) {
       ScanAdmission.Ticket ticket = admission.createTicket(true);
       Execution execution =
-          createExecution(
-              remaining, inputs, contexts.get(), ticket, /* mayFuseStages= */ true, cancellation);
+          createExecution(remaining, inputs, contexts.get(), ticket, cancellation);
       skippedInputs.forEach(input -> execution.recordSkippedInput(input, plan));
       SkippableInput skipped = null;
       try (ticket;
@@ -187,25 +185,19 @@ public final class Scheduler implements AutoCloseable {
                   remainingPlan,
                   probe ->
                       createExecution(
-                          List.of(probe),
-                          inputs,
-                          contexts.get(),
-                          probeTicket,
-                          /* mayFuseStages= */ false,
-                          cancellation),
+                          List.of(probe), inputs, contexts.get(), probeTicket, cancellation),
                   cancellation)) {
-        while (skipped == null && !execution.advance(/* mayWait= */ true)) {
+        while (skipped == null) {
+          if (execution.advance(/* mayWait= */ true)) {
+            return execution;
+          }
           skipped = monitor.findSkippableInput(execution);
-        }
-        if (skipped == null) {
-          return execution;
         }
       } catch (RuntimeException | Error e) {
         execution.close();
         throw e;
       }
       execution.abandon();
-
       skippedInputs.add(skipped);
       remainingPlan = skipped.pruneFragments(remainingPlan);
       remaining = skipped.pruneFragments(remaining);
@@ -227,9 +219,7 @@ public final class Scheduler implements AutoCloseable {
       StatementContext context,
       ScanAdmission.Ticket ticket,
       Cancellation cancellation) {
-    Execution execution =
-        createExecution(
-            fragments, inputs, context, ticket, /* mayFuseStages= */ false, cancellation);
+    Execution execution = createExecution(fragments, inputs, context, ticket, cancellation);
     try (ticket) {
       execution.run();
       return execution;
@@ -244,10 +234,8 @@ public final class Scheduler implements AutoCloseable {
       PlanInputs inputs,
       StatementContext context,
       ScanAdmission.Ticket ticket,
-      boolean mayFuseStages,
       Cancellation cancellation) {
-    Execution execution =
-        new Execution(this, fragments, inputs, context, ticket, mayFuseStages, cancellation);
+    Execution execution = new Execution(this, fragments, inputs, context, ticket, cancellation);
     liveStatementIds.add(context.statementId());
     return execution;
   }

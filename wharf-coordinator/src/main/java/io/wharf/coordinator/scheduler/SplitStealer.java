@@ -49,9 +49,8 @@ final class SplitStealer {
 
   /** Asks at most one attempt for each idle worker to release splits, the longest unasked first. */
   void requestSplits(Stage stage, long nowNanos) {
-    // The rows of a bucket, and those of a fused stage, must stay in one task.
+    // The rows of a bucket must stay in one task.
     if (stage.partitionedScan == null
-        || stage.isFused()
         || !stage.bucketedScans.isEmpty()
         || nowNanos - stage.startNanos < REQUEST_INTERVAL_NANOS
         || nowNanos - stage.stealingRoundNanos < ROUND_INTERVAL_NANOS) {

@@ -286,12 +286,11 @@ final class SpoolingCursor implements ResultCursor {
     }
   }
 
-  /** The rows of a bucket, and those of a fused stage, must stay in one task. */
+  /** The rows of a bucket must stay in one task. */
   private boolean isDivisible(Task task) {
     return !awaitsAllTasks
         && stage.partitionedScan != null
         && stage.bucketedScans.isEmpty()
-        && !stage.isFused()
         && (task.getInputSize() > CachedFile.MAX_SEGMENT_ROWS
             || task.getAssignment().getFiles(stage.partitionedScan).size() > 1);
   }

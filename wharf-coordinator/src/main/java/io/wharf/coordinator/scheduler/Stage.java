@@ -6,12 +6,10 @@ import io.wharf.protocol.task.ExchangeOutput;
 import io.wharf.protocol.task.ExchangePages;
 import io.wharf.rpc.Encoded;
 import io.wharf.rpc.NodeAddress;
-import io.wharf.sql.plan.Assignment;
 import io.wharf.sql.plan.Exchange;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
-import io.wharf.sql.plan.Variable;
 import io.wharf.storage.file.FileVersion;
 import io.wharf.worker.ExchangeOutputBuilder;
 import java.util.ArrayList;
@@ -26,7 +24,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One fragment of a running plan. Confined to the statement's thread. */
@@ -49,14 +46,6 @@ final class Stage {
   final Map<Integer, Stage> keySetProducers = new HashMap<>();
   final Set<Stage> producers = new LinkedHashSet<>();
   final Set<Stage> consumers = new LinkedHashSet<>();
-
-  /**
-   * The exchanges that a {@link StageFuser} removed. Unless it is empty, the stage has one task.
-   */
-  final List<Integer> fusedExchangeIds = new ArrayList<>();
-
-  /** Null unless the stage has been divided, and has yet to get its tasks. */
-  @Nullable List<SplitAssignment> plannedAssignments;
 
   /** Empty until the stage's producers have finished. */
   final List<Task> tasks = new ArrayList<>();
@@ -160,66 +149,6 @@ final class Stage {
     producers.clear();
     producers.add(intermediate);
     return intermediate;
-  }
-
-  /**
-   * Links and returns a stage that replaces this one and {@code chain}, in which the only leaf of
-   * each stage is the only exchange of the previous one.
-   */
-  Stage fuseWith(List<Stage> chain) {
-    PlanNode root = fragment.root();
-    List<Integer> exchangeIds = new ArrayList<>();
-    Stage last = this;
-    for (Stage consumer : chain) {
-      Exchange exchange =
-          ((Fragment.ToExchanges) last.fragment.destination()).exchanges().getFirst();
-      root = replaceLeaf(consumer.fragment.root(), root, exchange);
-      exchangeIds.add(exchange.id());
-      last = consumer;
-    }
-    Stage fused =
-        new Stage(
-            new Fragment(
-                fragment.id(), root, fragment.distribution(), last.fragment.destination()));
-    fused.fusedExchangeIds.addAll(exchangeIds);
-    fused.exchangeProducers.putAll(exchangeProducers);
-    fused.keySetProducers.putAll(keySetProducers);
-    fused.producers.addAll(producers);
-    for (Stage producer : producers) {
-      producer.consumers.remove(this);
-      producer.consumers.add(fused);
-    }
-    fused.consumers.addAll(last.consumers);
-    for (Stage consumer : last.consumers) {
-      consumer.replaceProducer(last, fused);
-    }
-    return fused;
-  }
-
-  boolean isFused() {
-    return !fusedExchangeIds.isEmpty();
-  }
-
-  private void replaceProducer(Stage replaced, Stage replacement) {
-    exchangeProducers.replaceAll((_, stage) -> stage.equals(replaced) ? replacement : stage);
-    keySetProducers.replaceAll((_, stage) -> stage.equals(replaced) ? replacement : stage);
-    producers.remove(replaced);
-    producers.add(replacement);
-  }
-
-  private static PlanNode replaceLeaf(PlanNode node, PlanNode producer, Exchange exchange) {
-    if (!(node instanceof PlanNode.ExchangeInput)) {
-      return PlanNodes.mapChildren(node, child -> replaceLeaf(child, producer, exchange));
-    }
-    List<Variable> outputs = node.outputs();
-    if (outputs.equals(producer.outputs()) && outputs.equals(exchange.columns())) {
-      return producer;
-    }
-    return new PlanNode.Project(
-        producer,
-        IntStream.range(0, outputs.size())
-            .mapToObj(index -> new Assignment(outputs.get(index), exchange.columns().get(index)))
-            .toList());
   }
 
   /** Returns the ids of the exchanges that the stage reads, other than broadcasts. */

@@ -79,8 +79,8 @@ final class TaskFactory {
     this.maxBucketCount = Math.max(1, scheduler.getWorkerCount());
   }
 
-  /** Returns the shares of {@code stage}, whose input is complete. It may wait for admission. */
-  List<SplitAssignment> divideStage(Stage stage) {
+  /** Gives {@code stage}, whose input is complete, its tasks. It may wait for admission. */
+  void createTasks(Stage stage) {
     Map<Integer, List<FileVersion>> files = new HashMap<>();
     stage.scans.forEach(scan -> files.put(scan.getFileListId(), listFiles(stage, scan)));
     ticket.admitStage(files.values().stream().mapToLong(List::size).sum(), cancellation);
@@ -89,30 +89,22 @@ final class TaskFactory {
           case SINGLE -> List.of();
           case SOURCE -> divideSource(stage, files);
           case EXCHANGE ->
-              stage.isFused()
-                  ? List.of()
-                  : SkewedPartitionSplitter.balance(
-                      stage, divideBuckets(stage, files), scheduler.getNodes().listWorkers());
+              SkewedPartitionSplitter.balance(
+                  stage, divideBuckets(stage, files), scheduler.getNodes().listWorkers());
         };
-    return assignments.isEmpty()
-        ? List.of(
-            SplitAssignment.createWhole(
-                scheduler.getNodes().getCoordinator(),
-                files,
-                getInputBucketCount(stage),
-                findImport(stage)))
-        : assignments;
-  }
-
-  /** Gives {@code stage}, whose input is complete, its tasks. It may wait for admission. */
-  void createTasks(Stage stage) {
-    List<SplitAssignment> assignments =
-        stage.plannedAssignments != null ? stage.plannedAssignments : divideStage(stage);
-    stage.plannedAssignments = null;
+    if (assignments.isEmpty()) {
+      assignments =
+          List.of(
+              SplitAssignment.createWhole(
+                  scheduler.getNodes().getCoordinator(),
+                  files,
+                  getInputBucketCount(stage),
+                  findImport(stage)));
+    }
     assignments.forEach(
         assignment -> stage.tasks.add(new Task(stage, stage.tasks.size(), assignment)));
     stage.initialTaskCount = assignments.size();
-    if (stage.twoLevelExchange == null && !context.modifiesRows() && !stage.isFused()) {
+    if (stage.twoLevelExchange == null && !context.modifiesRows()) {
       stage.twoLevelExchange = TwoLevelExchange.tryCreate(stage, scheduler.getNodes());
     }
     stage.bucketCount =

@@ -47,7 +47,7 @@ class ResultCursorTest {
   private static List<Integer> readRowCounts(Transport transport) {
     TaskReply.Succeeded reply =
         new TaskReply.Succeeded(
-            createReply(0), ScanStatistics.ZERO, List.of(), List.of(), Map.of(), 0, 0);
+            createReply(0), ScanStatistics.ZERO, List.of(), List.of(), Map.of(), 0);
     ResultCursor cursor =
         new StreamingCursor(
             transport,

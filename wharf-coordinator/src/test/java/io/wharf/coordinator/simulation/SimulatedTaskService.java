@@ -392,13 +392,7 @@ final class SimulatedTaskService {
       }
       reply.complete(
           new TaskReply.Succeeded(
-              output,
-              ScanStatistics.ZERO,
-              List.of(),
-              List.of(),
-              Map.copyOf(releasedPositions),
-              0,
-              0));
+              output, ScanStatistics.ZERO, List.of(), List.of(), Map.copyOf(releasedPositions), 0));
     }
 
     TaskOutput writeOutput(List<Row> rows) {

@@ -13,7 +13,6 @@ import io.wharf.exec.operator.SeriesOperator;
 import io.wharf.exec.operator.ValuesSource;
 import io.wharf.exec.pipeline.OperatorProfiler;
 import io.wharf.exec.pipeline.Producer;
-import io.wharf.exec.pipeline.StreamingSink;
 import io.wharf.exec.pipeline.TaskRuntime;
 import io.wharf.exec.result.CachedAggregation;
 import io.wharf.exec.scan.DeferredRows;
@@ -28,7 +27,6 @@ import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.Variable;
 import io.wharf.type.Value;
-import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSink;
 import io.wharf.vector.BatchSource;
 import java.util.List;
@@ -167,33 +165,10 @@ final class PlanCompiler {
 
   private Producer compileCompleteAggregation(PlanNode.Aggregate node) {
     Producer byKeyRange = KeyRangeAggregation.tryCreate(runtime, node, this::compile);
-    if (byKeyRange != null) {
-      return byKeyRange;
-    }
-    Producer input = compileInput(node.input(), ThresholdPushdown.findSelector(node));
-    boolean isFused =
-        node.input() instanceof PlanNode.Aggregate partial
-            && partial.step() == PlanNode.Step.PARTIAL;
-    return new CompleteAggregation(
-        runtime,
-        node,
-        isFused && runtime.getContext().usesResultCache() ? measureStates(input) : input);
-  }
-
-  /** The size of a query's partial groups decides whether it gets an automatic view. */
-  private Producer measureStates(Producer states) {
-    return sinks ->
-        states.produce(
-            () ->
-                new StreamingSink(sinks.get()) {
-                  @Override
-                  public boolean accept(Batch batch) {
-                    runtime
-                        .getContext()
-                        .recordFusedStates(OperatorProfiler.computeByteCount(batch));
-                    return downstream.accept(batch);
-                  }
-                });
+    return byKeyRange != null
+        ? byKeyRange
+        : new CompleteAggregation(
+            runtime, node, compileInput(node.input(), ThresholdPushdown.findSelector(node)));
   }
 
   private Producer compilePartialAggregation(PlanNode.Aggregate node) {

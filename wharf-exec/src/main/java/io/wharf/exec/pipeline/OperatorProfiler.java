@@ -107,8 +107,7 @@ public final class OperatorProfiler {
     }
   }
 
-  /** Returns the size of the values of {@code batch}, uncompressed. */
-  public static long computeByteCount(Batch batch) {
+  private static long computeByteCount(Batch batch) {
     long byteCount = 0;
     for (ColumnVector column : batch.columns()) {
       if (column instanceof BytesColumn bytes) {

@@ -42,9 +42,6 @@ public interface TaskContext {
   /** Adds to the counts of the partitions that spilled joins have to join, and have joined. */
   default void recordJoinPartitions(int addedCount, int finishedCount) {}
 
-  /** Adds to the size of the partial groups that the task merges itself, without an exchange. */
-  default void recordFusedStates(long byteCount) {}
-
   default RoundTripCounter getRoundTrips() {
     return new RoundTripCounter();
   }

@@ -14,8 +14,6 @@ public sealed interface TaskReply {
    *
    * @param operatorStatistics empty without profiling
    * @param releasedPositions by file id, the position from which it left a file to other tasks
-   * @param fusedStateBytes the size of the partial groups that it merged itself, without an
-   *     exchange
    */
   record Succeeded(
       TaskOutput output,
@@ -23,8 +21,7 @@ public sealed interface TaskReply {
       List<OperatorStatistics> operatorStatistics,
       List<RejectedRow> rejectedRows,
       Map<Long, Integer> releasedPositions,
-      int storeRoundTripCount,
-      long fusedStateBytes)
+      int storeRoundTripCount)
       implements TaskReply {
     public Succeeded withOutput(TaskOutput newOutput) {
       return new Succeeded(
@@ -33,8 +30,7 @@ public sealed interface TaskReply {
           operatorStatistics,
           rejectedRows,
           releasedPositions,
-          storeRoundTripCount,
-          fusedStateBytes);
+          storeRoundTripCount);
     }
   }
 

@@ -7,12 +7,10 @@ MAX_READ_GAP_SECONDS = 5
 # The manual promises a takeover after about a second, but states no limit. This one finds stalls.
 MAX_COMMIT_GAP_SECONDS = 10
 
-# The errors that a request may get without any fault. A purge expires versions and key sets (72000).
-EXPECTED_SQLSTATES = {
-    "claim": ("23505",),
-    "access_read": ("42501",),
-    "person_write": ("22023", "55000"),
-}
+# A purge expires the versions of its table, and fails the statements that still read them.
+PURGED_TABLE_KINDS = (
+    "person_read", "person_changes", "person_write", "shipment_read", "shipment_write", "large_result", "export", "optimize",
+)  # fmt: skip
 WRITE_KINDS = (
     "transfer", "counter", "claim", "upsert", "shipment_write", "person_write", "access_write", "alter_layout", "optimize", "purge",
 )  # fmt: skip
@@ -28,10 +26,11 @@ def is_error_expected(event):
     if sqlstate == "40001":
         return kind in WRITE_KINDS
     if sqlstate == "72000":
-        return kind in ("person_read", "person_changes", "person_write") or event.get("operation") == "merge"
-    if kind == "person_write" and event["operation"] != "revert":
-        return False
-    return sqlstate in EXPECTED_SQLSTATES.get(kind, ())
+        return kind in PURGED_TABLE_KINDS
+    if event.get("operation") == "revert":
+        # The commit changed no row, or shares its version with an ERASE.
+        return sqlstate in ("22023", "55000")
+    return (kind, sqlstate) in (("claim", "23505"), ("access_read", "42501"))
 
 
 def may_fail_request(fault, event):

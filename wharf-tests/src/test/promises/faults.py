@@ -8,16 +8,19 @@ import time
 
 from cluster import ZONES
 
-# (action, target). Each cycle runs all of them in a random order.
-FAULTS = (
-    *itertools.product(("kill", "pause", "isolate", "cut_store"), ("worker", "coordinator", "leader")),
-    *itertools.product(("kill", "isolate"), ("zone",)),
-    *itertools.product(("drain", "cut_peers", "cut_inbound"), ("worker", "leader")),
-    *itertools.product(("kill", "pause"), ("store", "worker_and_leader")),
-    ("kill", "worker"),
-    ("kill", "all_coordinators"),
-    ("kill", "all_nodes"),
-)
+# Each cycle runs all of these in a random order. In "a+b", b hits another node while a lasts.
+FAULTS = """
+    kill:worker kill:worker kill:coordinator kill:leader kill:worker_and_leader kill:zone kill:store
+    kill:all_coordinators kill:all_nodes drain:worker drain:leader
+    pause:worker pause:coordinator pause:leader pause:worker_and_leader pause:store
+    isolate:worker isolate:coordinator isolate:leader isolate:zone
+    cut_store:worker cut_store:coordinator cut_store:leader
+    cut_peers:worker cut_peers:leader cut_inbound:worker cut_inbound:leader
+    isolate:leader+kill:coordinator pause:leader+kill:coordinator cut_peers:leader+cut_store:coordinator
+    pause:store+kill:leader pause:worker+kill:worker
+""".split()
+DURATIONS_SECONDS = (0.5, 2, 4, 8, 12)
+OUTER_DURATION_SECONDS = 18
 
 
 class FaultInjector:
@@ -35,12 +38,28 @@ class FaultInjector:
 
     def inject_faults(self, deadline, faults):
         while True:
-            for action, target in self.random.sample(faults, len(faults)):
+            for fault in self.random.sample(faults, len(faults)):
                 time.sleep(self.random.uniform(2, 5))
                 self.restart_exited_nodes()
                 if time.monotonic() > deadline:
                     return
-                self._inject_fault(action, target)
+                self._inject_overlapping_faults([part.split(":") for part in fault.split("+")])
+
+    def _inject_overlapping_faults(self, faults):
+        node_lists = []
+        for _, target in faults:
+            nodes = self._select_nodes(target)
+            while nodes in node_lists:
+                nodes = self._select_nodes(target)
+            node_lists.append(nodes)
+        durations = [OUTER_DURATION_SECONDS] * (len(faults) - 1) + [self.random.choice(DURATIONS_SECONDS)]
+        with concurrent.futures.ThreadPoolExecutor() as executor:
+            futures = []
+            for (action, target), nodes, duration in zip(faults, node_lists, durations):
+                time.sleep(self.random.uniform(0, 2) if futures else 0)
+                futures.append(executor.submit(self._inject_fault, action, target, nodes, duration))
+            for future in futures:
+                future.result()
 
     def restart_exited_nodes(self):
         for node in self.cluster.nodes:
@@ -85,9 +104,7 @@ class FaultInjector:
         links = list(itertools.product(others, nodes))
         return links if action == "cut_inbound" else links + list(itertools.product(nodes, others))
 
-    def _inject_fault(self, action, target):
-        nodes = self._select_nodes(target)
-        duration = self.random.choice((0.5, 2, 4, 8, 12))
+    def _inject_fault(self, action, target, nodes, duration):
         disks = {}
         start = time.monotonic()
         if action in ("kill", "drain"):

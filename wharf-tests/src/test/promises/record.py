@@ -63,8 +63,7 @@ def record_run(cluster, options):
         return process
 
     processes = [start_client(f"{client[0].__name__}-{i}", *client) for i, client in enumerate(list_clients(cluster))]
-    faults = [fault for fault in FAULTS if not options.faults or ":".join(fault) in options.faults]
-    injector.inject_faults(deadline - 10, faults)
+    injector.inject_faults(deadline - 10, options.faults)
     recorder.write_event(
         "run", origin, deadline=deadline, seed=options.seed, wall_clock_offset=time.time() - time.monotonic()
     )
@@ -80,9 +79,7 @@ def main():
     parser.add_argument("--seconds", type=int, default=300)
     parser.add_argument("--seed", type=int, default=1, help="decides the faults and the clients' statements")
     parser.add_argument("--workers", type=int, default=6)
-    parser.add_argument(
-        "--faults", nargs="+", choices=sorted({":".join(fault) for fault in FAULTS}), metavar="ACTION:TARGET"
-    )
+    parser.add_argument("--faults", nargs="+", choices=FAULTS, default=FAULTS, metavar="ACTION:TARGET")
     options = parser.parse_args()
     if "WHARF_IN_NAMESPACE" not in os.environ:
         os.environ["WHARF_IN_NAMESPACE"] = "true"

@@ -56,6 +56,8 @@ SETUP_STATEMENTS = (
             WITH (erase_key = 'person_id', erase_domain = 'person', index_columns = 'person_id')"""
         for table in ("contacts", "messages")
     ),
+    """CREATE MATERIALIZED VIEW message_totals WITH (incremental = true) AS
+       SELECT person_id, secret, count(*), sum(revision) FROM messages GROUP BY 1, 2""",
     "CREATE TABLE regions AS SELECT i AS region FROM generate_series(0, 9999) g (i)",
     "CREATE USER analyst PASSWORD '{password}'",
     "ALTER TABLE regions ENABLE ROW LEVEL SECURITY",

@@ -12,8 +12,10 @@ from cluster import SQL_PORT
 STATEMENT_TIMEOUT_SECONDS = 60
 
 
-def is_outcome_unknown(sqlstate):
-    return sqlstate is None or sqlstate.startswith("08") or sqlstate == "57P01"
+def is_outcome_unknown(error):
+    if error.sqlstate == "57P01":
+        return "did not run this request" not in str(error)
+    return error.sqlstate is None or error.sqlstate.startswith("08")
 
 
 class Recorder:
@@ -89,7 +91,7 @@ class Session:
         try:
             fields |= {"result": action(), "outcome": "ok"}
         except psycopg.Error as error:
-            outcome = "unknown" if is_outcome_unknown(error.sqlstate) else "failed"
+            outcome = "unknown" if is_outcome_unknown(error) else "failed"
             fields |= {"outcome": outcome, "sqlstate": error.sqlstate, "message": str(error)[:500]}
             fields["connected"] = self.connect_time
         for notice in self.notices:

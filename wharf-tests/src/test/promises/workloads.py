@@ -444,12 +444,15 @@ class Client:
     def purge_persons(self):
         """Purges, and searches the store for the secrets of purged persons and of three live ones."""
         searched_ids = set()
-        for _ in self.generate_steps(20):
+        for step in self.generate_steps(20):
+            if step % 4 == 0:
+                self.session.record_statement("purge", "OPTIMIZE shipments PURGE", table="shipments")
+                self.session.record_statement("purge", "VACUUM shipments", table="shipments")
             self.purge_and_search(searched_ids)
 
     def purge_and_search(self, searched_ids):
         for statement in ("OPTIMIZE contacts PURGE", "OPTIMIZE messages PURGE", "VACUUM contacts", "VACUUM messages"):
-            self.session.record_statement("purge", statement, statement_text=statement)
+            self.session.record_statement("purge", statement, table=statement.split()[1])
         query = """SELECT request_id::bigint, true FROM system.erasure_requests GROUP BY 1 HAVING bool_and(state = 'purged')
             UNION ALL (SELECT DISTINCT person_id, false FROM messages ORDER BY 1 LIMIT 3)"""
         rows = self.session.record_until_success("purge_state", query)["result"]

@@ -9,10 +9,12 @@ MAX_COMMIT_GAP_SECONDS = 10
 
 # A purge expires the versions of its table, and fails the statements that still read them.
 PURGED_TABLE_KINDS = (
-    "person_read", "person_changes", "person_write", "shipment_read", "shipment_write", "large_result", "export", "optimize",
+    "person_read", "person_changes", "person_write", "shipment_read", "shipment_write",
+    "large_result", "export", "optimize",
 )  # fmt: skip
 WRITE_KINDS = (
-    "transfer", "counter", "claim", "upsert", "shipment_write", "person_write", "access_write", "alter_layout", "optimize", "purge",
+    "transfer", "counter", "claim", "upsert", "shipment_write", "person_write",
+    "access_write", "alter_layout", "optimize", "purge",
 )  # fmt: skip
 FAULT_SQLSTATES = (None, "08006", "08007", "25006", "53000", "57P01", "57P03", "58030")
 

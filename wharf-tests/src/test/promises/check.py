@@ -16,24 +16,32 @@ from history import History, load_events
 CHECKS = safety.CHECKS + availability.CHECKS
 
 
+def count_values(values):
+    return dict(collections.Counter(values).most_common())
+
+
 def print_summary(history):
     requests = [event for event in history.events if "statement_count" in event]
-    outcomes = collections.Counter(event.get("sqlstate") or event["outcome"] for event in requests)
     faults = history.get_events("fault")
-    print(
-        f"{len(requests)} requests with {sum(event['statement_count'] for event in requests)} statements: {dict(outcomes)}"
-    )
-    print(f"{sum('commit' in event and not event.get('is_repetition') for event in requests)} acknowledged commits")
-    print(
-        f"{sum('is_repetition' in event for event in requests)} repeated keys, {len(history.get_successes('resolve'))} resolved"
-    )
-    print(f"{len(faults)} faults: {dict(collections.Counter(fault['action'] for fault in faults))}")
-    print(
-        f"restarts by disk: {dict(collections.Counter(disk for fault in faults for disk in fault['disks'].values()))}"
-    )
-    print(
-        f"plans: {dict(collections.Counter(name for event in history.get_successes('plan') for name in event['result']))}"
-    )
+    worker_losses = [fault for fault in faults if any(name.startswith("w") for name in fault["ready_times"])]
+    figures = {
+        "requests": len(requests),
+        "statements": sum(event["statement_count"] for event in requests),
+        "outcomes": count_values(event.get("sqlstate") or event["outcome"] for event in requests),
+        "acknowledged commits": sum("commit" in event and "is_repetition" not in event for event in requests),
+        "repeated keys": sum("is_repetition" in event for event in requests),
+        "resolved keys": len(history.get_successes("resolve")),
+        "faults": count_values(fault["action"] for fault in faults),
+        "restarts by disk": count_values(disk for fault in faults for disk in fault["disks"].values()),
+        "sampled plans": count_values(name for event in history.get_successes("plan") for name in event["result"]),
+        "successes during which a worker was lost": count_values(
+            event["kind"]
+            for event in history.get_successes("large_result", "export", "optimize", "shipment_write")
+            if any(event["start"] < fault["start"] < event["end"] for fault in worker_losses)
+        ),
+    }
+    for name, value in figures.items():
+        print(f"{name}: {value}")
 
 
 def describe_last_fault(history, event):

@@ -2,7 +2,6 @@
 
 import collections
 import hashlib
-import io
 import itertools
 import random
 import re
@@ -16,6 +15,7 @@ import psycopg
 
 import schema
 from cluster import LAUNCHER, RPC_PORT, SQL_PORT, STORE_URI, create_environment, is_listening, wait_until
+from exports import DirectoryExport, S3Export, compute_csv_digest
 from session import Recorder, Session
 
 LEDGER_QUERY = """SELECT stream, count(*), sum(step) FROM transfers GROUP BY 1
@@ -43,12 +43,6 @@ FINAL_QUERIES = {
     "ledger_read": LEDGER_QUERY,
 }
 HOT_CUSTOMER_COUNT = 3000
-
-
-def compute_csv_digest(chunks):
-    """Returns the digest of CSV rows that start with shipment_id, status and charge."""
-    rows = numpy.loadtxt(io.BytesIO(b"".join(chunks)), dtype=numpy.int64, delimiter=",", usecols=(0, 1, 2), ndmin=2)
-    return [schema.compute_digest(*rows.T)]
 
 
 def compute_secret(person_id):
@@ -288,34 +282,23 @@ class Client:
         """Reads each export when it returns, and again later, when a paused worker has resumed."""
         pending_exports = collections.deque()
 
-        def read_export(directory):
-            if not (directory / "_SUCCESS").exists():
-                return None
-            return compute_csv_digest(path.read_bytes() for path in directory.rglob("[!_.]*") if path.is_file())
-
         def record_second_read():
-            directory, event = pending_exports.popleft()
-            if (digest := read_export(directory)) is not None or event["outcome"] == "ok":
-                self.recorder.write_event(
-                    "export_reread",
-                    event["start"],
-                    outcome="ok",
-                    query="digest",
-                    snapshot=event.get("snapshot"),
-                    result=digest,
-                )
-            shutil.rmtree(directory, ignore_errors=True)
+            export, event = pending_exports.popleft()
+            if (digest := export.compute_digest()) is not None or event["outcome"] == "ok":
+                fields = {"outcome": "ok", "query": "digest", "snapshot": event.get("snapshot"), "result": digest}
+                self.recorder.write_event("export_reread", event["start"], **fields)
+            export.delete_files()
 
         for step in self.generate_steps(3):
-            directory = self.cluster.directory / "exports" / str(step)
+            export = (DirectoryExport if step % 2 else S3Export)(self.cluster, step)
 
             def export_rows():
-                self.session.execute(
-                    f"COPY (SELECT shipment_id, status, charge FROM shipments) TO '{directory}/' (FORMAT csv)"
-                )
-                return read_export(directory)
+                query = "SELECT shipment_id, status, charge FROM shipments"
+                self.session.execute(f"COPY ({query}) TO '{export.location}/' (FORMAT csv)")
+                return export.compute_digest()
 
-            pending_exports.append((directory, self.session.record_request("export", export_rows, query="digest")))
+            event = self.session.record_request("export", export_rows, query="digest", location=str(export.location))
+            pending_exports.append((export, event))
             if len(pending_exports) > 8:
                 record_second_read()
         while pending_exports:

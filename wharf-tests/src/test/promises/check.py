@@ -51,7 +51,7 @@ def describe_last_fault(history, event):
     fault = faults[-1]
     start, healed, end = (fault[name] - history.origin for name in ("start", "healed", "end"))
     nodes = fault["disks"] or list(fault["ready_times"])
-    return f"last fault: {fault['action']}:{fault['target']} {nodes} from {start:.1f} to {healed:.1f} s, ready at {end:.1f} s"
+    return f"last fault: {fault['action']} {nodes} from {start:.1f} to {healed:.1f} s, ready at {end:.1f} s"
 
 
 def main():

@@ -298,7 +298,8 @@ def compare_person_totals(model, erasures, read, rows):
     ]
     if sorted(rows) in results:
         return None
-    return f"unexpected rows {[row for row in rows if row not in results[0]]}, missing {[row for row in results[0] if row not in rows]}"
+    missing_rows = [row for row in results[0] if row not in rows]
+    return f"unexpected rows {[row for row in rows if row not in results[0]]}, missing rows {missing_rows}"
 
 
 def check_erase_domain(history):

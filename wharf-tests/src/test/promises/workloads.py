@@ -25,7 +25,8 @@ PERSONS_QUERY = """SELECT 'contacts', person_id, count(*), sum(revision) FROM co
 SHIPMENT_QUERIES = {
     "by_status": """SELECT status, count(*), sum(charge) FROM shipments
         WHERE ship_date >= DATE '2026-03-01' + {argument} GROUP BY 1 ORDER BY 1""",
-    "by_carrier": "SELECT carrier, count(*), sum(charge) FROM shipments WHERE status = {argument} GROUP BY 1 ORDER BY 1",
+    "by_carrier": """SELECT carrier, count(*), sum(charge) FROM shipments
+        WHERE status = {argument} GROUP BY 1 ORDER BY 1""",
     "highest": "SELECT max(charge) FROM shipments WHERE ship_date = DATE '2026-03-01' + {argument}",
     "lookup": "SELECT shipment_id, status, charge FROM shipments WHERE customer_id = {argument} ORDER BY 1",
     "by_customer": """SELECT count(*), sum(row_count * total)
@@ -171,7 +172,8 @@ class Client:
                 USING (SELECT i FROM generate_series({offset}::bigint, {schema.MAX_SHIPMENT_COUNT - 1},
                   {schema.MERGE_STRIDE}) g (i)) s ON t.shipment_id = s.i
                 WHEN MATCHED AND mod(s.i, 97) = {residue} THEN DELETE
-                WHEN MATCHED THEN UPDATE SET charge = t.charge + {delta}, status = mod(t.status + 1, {schema.STATUS_COUNT})
+                WHEN MATCHED THEN UPDATE SET charge = t.charge + {delta},
+                  status = mod(t.status + 1, {schema.STATUS_COUNT})
                 WHEN NOT MATCHED THEN INSERT VALUES ({schema.format_shipment("s.i", delta)})"""
             self.commit_statements(
                 "shipment_write", step, [statement], operation="merge", offset=offset, delta=delta, residue=residue
@@ -200,7 +202,8 @@ class Client:
                 )
                 continue
             statement = {
-                "update": f"UPDATE shipments SET charge = mod(charge * 3 + 1, 5000), status = {schema.STATUS_COUNT - 1} - status",
+                "update": f"""UPDATE shipments SET charge = mod(charge * 3 + 1, 5000),
+                    status = {schema.STATUS_COUNT - 1} - status""",
                 "delete": "DELETE FROM shipments",
             }[operation] + f" WHERE customer_id = {customer_id}"
             self.commit_statements("shipment_write", step, [statement], operation=operation, customer_id=customer_id)
@@ -346,7 +349,8 @@ class Client:
         address = f"127.0.0.1:{RPC_PORT}"
         command = [
             LAUNCHER, "coordinator", "--address", address, "--coordinators", address, "--port", str(SQL_PORT),
-            "--store", directory / "store", "--local-directory", directory / "local", "--threads", "2", "--warm-up", "0",
+            "--store", directory / "store", "--local-directory", directory / "local",
+            "--threads", "2", "--warm-up", "0",
         ]  # fmt: skip
         with open(self.cluster.directory / "restored.log", "ab") as log:
             process = subprocess.Popen(command, env=create_environment("1g"), stdout=log, stderr=log)
@@ -436,7 +440,8 @@ class Client:
     def purge_and_search(self, searched_ids):
         for statement in ("OPTIMIZE contacts PURGE", "OPTIMIZE messages PURGE", "VACUUM contacts", "VACUUM messages"):
             self.session.record_statement("purge", statement, table=statement.split()[1])
-        query = """SELECT request_id::bigint, true FROM system.erasure_requests GROUP BY 1 HAVING bool_and(state = 'purged')
+        query = """SELECT request_id::bigint, true FROM system.erasure_requests
+            GROUP BY 1 HAVING bool_and(state = 'purged')
             UNION ALL (SELECT DISTINCT person_id, false FROM messages ORDER BY 1 LIMIT 3)"""
         rows = self.session.record_until_success("purge_state", query)["result"]
         purged_ids = {person_id for person_id, is_purged in rows if is_purged} - searched_ids

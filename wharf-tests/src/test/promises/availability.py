@@ -14,7 +14,7 @@ PURGED_TABLE_KINDS = (
 )  # fmt: skip
 WRITE_KINDS = (
     "transfer", "counter", "claim", "upsert", "shipment_write", "person_write",
-    "access_write", "alter_layout", "optimize", "purge",
+    "duplicate_merge", "access_write", "alter_layout", "optimize", "purge",
 )  # fmt: skip
 FAULT_SQLSTATES = (None, "08006", "08007", "25006", "53000", "57P01", "57P03", "58030")
 
@@ -32,7 +32,7 @@ def is_error_expected(event):
     if event.get("operation") == "revert":
         # The commit changed no row, or shares its version with an ERASE.
         return sqlstate in ("22023", "55000")
-    return (kind, sqlstate) in (("claim", "23505"), ("access_read", "42501"))
+    return (kind, sqlstate) in (("claim", "23505"), ("duplicate_merge", "21000"), ("access_read", "42501"))
 
 
 def may_fail_request(fault, event):

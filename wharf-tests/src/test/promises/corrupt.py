@@ -77,6 +77,10 @@ def commit_key_twice(events):
     select_events(events, "transfer", is_repetition=True)[-1]["commit"][0] += 1
 
 
+def accept_duplicate_merge(events):
+    select_events(events, "duplicate_merge", outcome="failed")[0]["outcome"] = "ok"
+
+
 def mix_upsert_batches(events):
     read = select_events(events, "upsert_read")[-1]
     read["result"] = [[read["group_id"], write["token"], 20, 20] for write in select_events(events, "upsert")[-2:]]
@@ -160,6 +164,7 @@ CORRUPTIONS = (
     (safety.check_version_order, report_stale_snapshot),
     (safety.check_idempotency_keys, commit_key_twice),
     (safety.check_serializability, duplicate_first_row("final_counters")),
+    (safety.check_merge_cardinality, accept_duplicate_merge),
     (safety.check_unique_keys, duplicate_first_row("final_claims")),
     (safety.check_upsert_batches, mix_upsert_batches),
     (safety.check_upsert_batches, return_overwritten_upsert),

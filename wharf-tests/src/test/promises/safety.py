@@ -188,6 +188,12 @@ def check_serializability(history):
             yield read, compare_values(number, index)
 
 
+def check_merge_cardinality(history):
+    """A MERGE whose target row matches two source rows never succeeds."""
+    for event in history.get_events("duplicate_merge"):
+        yield event, "expected 21000" if event["outcome"] == "ok" else None
+
+
 def check_unique_keys(history):
     """No key has two rows, and an INSERT gets 23505 only for a key that has a row."""
     for read in history.get_successes("final_claims"):
@@ -405,6 +411,7 @@ CHECKS = (
     check_version_order,
     check_idempotency_keys,
     check_serializability,
+    check_merge_cardinality,
     check_unique_keys,
     check_upsert_batches,
     check_shipment_writes,

@@ -125,6 +125,14 @@ class Client:
                 "insert", f"INSERT INTO inserts VALUES ('{token}')", token=token, is_probe=True
             )
 
+    def merge_duplicate_rows(self):
+        """Sends a MERGE that must fail. If it changed a balance, the ledger would show that."""
+        for _ in self.generate_steps(3):
+            account_id = random.randrange(schema.ACCOUNT_COUNT)
+            statement = f"""MERGE INTO accounts USING (VALUES ({account_id}), ({account_id})) s (id) ON account_id = id
+                WHEN MATCHED THEN UPDATE SET balance = balance + 1"""
+            self.session.record_statement("duplicate_merge", statement)
+
     # Isolation and unique keys.
 
     def write_counters(self):
@@ -537,6 +545,7 @@ def list_clients(cluster):
     ]
     return clients + [
         (Client.read_shipments, ("by_customer", "by_customer", "self_join", "digest"), 1),
+        (Client.merge_duplicate_rows,),
         (Client.merge_shipments,),
         (Client.erase_shipments,),
         (Client.recluster_shipments,),

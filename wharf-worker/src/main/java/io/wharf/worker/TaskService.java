@@ -281,7 +281,7 @@ public final class TaskService implements AutoCloseable {
             () ->
                 System.nanoTime() - startNanos < request.timeoutNanos()
                     ? WARMING_JOBS_PER_SLOT * scheduler.getSlotCount()
-                    : 1)
+                    : 0)
         .join();
     return Acknowledgement.INSTANCE;
   }

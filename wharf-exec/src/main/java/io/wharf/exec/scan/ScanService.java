@@ -157,7 +157,8 @@ public final class ScanService {
    * number of jobs, or in one for each field if the files are few. Uncommitted files also enter the
    * disk cache whole.
    *
-   * @param jobLimit the positive number of jobs that may take another file, which may fall
+   * @param jobLimit the number of jobs that may take another file, which may fall. At 0, one job
+   *     continues if there are {@code fields}, and otherwise the remaining files are skipped
    */
   public CompletableFuture<Void> warm(
       List<FileVersion> files, List<Field> fields, Executor executor, IntSupplier jobLimit) {
@@ -175,7 +176,8 @@ public final class ScanService {
       Queue<FileVersion> queue = new ConcurrentLinkedQueue<>(files);
       while (jobs.size() < Math.min(files.size(), MAX_WARMING_JOB_COUNT)) {
         int jobIndex = jobs.size();
-        BooleanSupplier mayContinue = () -> jobIndex < jobLimit.getAsInt();
+        BooleanSupplier mayContinue =
+            () -> jobIndex < Math.max(jobLimit.getAsInt(), fields.isEmpty() ? 0 : 1);
         jobs.add(
             CompletableFuture.runAsync(
                 () -> warmQueuedFiles(queue, fields, mayContinue), executor));

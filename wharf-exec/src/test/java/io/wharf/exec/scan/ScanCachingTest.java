@@ -191,8 +191,9 @@ final class ScanCachingTest {
         .isLessThan(file.file().byteSize() + ParquetFooter.SMALL_FILE_BYTES);
   }
 
-  @Test
-  void warmsManyFilesInAtMostTheLimitOfJobs() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void warmsFilesAfterTheTimeoutOnlyForHotFields(boolean hasHotFields) {
     List<FileVersion> files =
         rows.stream()
             .limit(100)
@@ -212,7 +213,11 @@ final class ScanCachingTest {
 
     CompletableFuture<Void> warming =
         new ScanService(StoreReader.ofLocalStore(store), 1 << 30)
-            .warm(files, FIELDS, jobs::add, () -> readNames.size() < 10 ? 6 : 1);
+            .warm(
+                files,
+                hasHotFields ? FIELDS : List.of(),
+                jobs::add,
+                () -> readNames.size() < 10 ? 6 : 0);
 
     assertThat(jobs).hasSize(32);
     jobs.subList(6, 32).forEach(Runnable::run);
@@ -221,7 +226,7 @@ final class ScanCachingTest {
     assertThat(readNames).hasSize(10);
     jobs.getFirst().run();
     assertThat(warming).isCompleted();
-    assertThat(readNames).hasSize(files.size());
+    assertThat(readNames).hasSize(hasHotFields ? files.size() : 10);
   }
 
   @ParameterizedTest

@@ -10,8 +10,8 @@ import java.util.List;
  * Loads into the node's caches what its recent scans of {@code table} would need from {@code
  * files}.
  *
- * @param timeoutNanos how long the sender waits. The node then loads one file at a time, which
- *     leaves the store to the change's commit
+ * @param timeoutNanos how long the sender waits. The node then loads one file at a time, or none if
+ *     it has not scanned the table, which leaves the store to the change's commit
  */
 public record WarmFiles(long tableId, List<FileDescriptor> files, long timeoutNanos)
     implements Request<Acknowledgement> {

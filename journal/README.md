@@ -86,7 +86,7 @@ The reviews and independent tests that the entries mention were run by models.
 
 - [scheduling](scheduling.md): stages, tasks and exchanges.
 - [acknowledged-page-buffer](acknowledged-page-buffer.md): one page buffer for results and exchanges.
-- [fused-stages](fused-stages.md): one task for a short query.
+- [fused-stages](fused-stages.md): one task for a short query, which gained nothing and was removed.
 - [short-query-cost](short-query-cost.md): the fixed cost of a short query.
 - [few-bytes](few-bytes.md): moving fewer bytes between workers.
 - [two-level-exchange](two-level-exchange.md): fewer connections in a shuffle of hundreds of workers.

@@ -68,5 +68,5 @@ a user's expression outside the statement's plan, or reads what the statement do
 Eight sessions ran data-modifying `WITH` statements on three counters, a queue and a table's own count, with and without
 transactions and idempotency keys. After 3,813 commits and 1,532 conflicts, the tables had exactly the acknowledged rows.
 
-The combination test ran the new seeds 810000 to 810059 at 261a5f32, 820000 to 820063 at b13c5c29, and 820064 to 820098 at 37eab7b9. Only 820063 failed, and the fault is
+The combination test ran the new seeds 810000 to 810059 at 261a5f32, 820000 to 820063 at b13c5c29, and 820064 to 820098 and 830000 to 830044 at 37eab7b9. Only 820063 failed, and the fault is
 the model's: for the covariance with a constant, PostgreSQL returns a rounding error of 2e-8, and Wharf returns 0. The test still reports that case.

@@ -97,6 +97,7 @@ The reviews and independent tests that the entries mention were run by models.
 
 ## Caches and latency
 
+- [restarts](restarts.md): reads after a restart of all nodes, and after a long partition.
 - [result-cache](result-cache.md): caching partial aggregates of each file.
 - [materialized-views](materialized-views.md): materialized views made of immutable segments.
 - [rollup-cache](rollup-cache.md): the cache that materialized views replaced.

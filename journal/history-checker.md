@@ -205,3 +205,5 @@ Two more runs with 3 coordinators, at about 83e30388, also **failed** on P7 alon
 | A one-way partition of a coordinator, a worker and the store | A probe on that coordinator failed after 6 s with 53200, because a node's heap of 1 GiB was nearly full. This is unexplained |
 
 The other, of 480 s, had 5 violations in 13 faults, on 16 cores of a machine whose other 16 were generating files. Its record was not kept. So starvation by other programs may not be the whole cause.
+
+[The causes were found later](restarts.md).

@@ -64,3 +64,20 @@ Two coordinators of 1.5 GiB and one worker ran on the simulated cloud store, on 
 
 **The heap was not flat.** From minute 15 it grew by 1.6 MiB a minute, mostly in `TinyFile` entries of the data cache: 84,000 at the end, which must include files that compaction had removed.
 That cache has a byte limit, but the run ended before it was reached. Evicting a removed inline file at once was not tried.
+
+## Evicting emptied files
+
+A file leaves its table with its last live row, which `RemovedFileEvictor` did not notice. It also discarded each round's removed files if they had under 1 MiB. It now sees both, and accumulates them (`RemovedFilesTest`).
+
+One coordinator and one worker of 1.5 GiB ran the same `pgbench` load for 10 minutes on a directory, with both builds at the same time:
+
+| Minute | 2 | 4 | 6 | 8 | 10 |
+|---|--:|--:|--:|--:|--:|
+| The coordinator's `TinyFile`s, before | 5,875 | 11,883 | 17,763 | 23,765 | 29,570 |
+| After | 671 | 1,419 | 1,304 | 1,019 | 456 |
+| The worker's live heap, MiB, before | 29 | 38 | 46 | 54 | 63 |
+| After | 22 | 23 | 24 | 23 | 23 |
+| The coordinator's, before | 55 | 80 | 104 | 128 | 152 |
+| After | 52 | 73 | 93 | 112 | 132 |
+
+The coordinator gains 2 MiB a minute, which is about what the hour above grew by. Its heap still grows in these first minutes, probably in the log's history and the idempotency keys, which have limits. **No run was long enough to show it flat.**

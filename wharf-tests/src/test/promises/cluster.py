@@ -144,8 +144,13 @@ class Cluster:
         heap = {"store": "1g", "coordinator": "2g", "worker": "1500m"}[node.role]
         command = ["nsenter", "--target", node.namespace_holder.pid, "--net", LAUNCHER, *self._get_arguments(node)]
         with open(node.directory / "log", "ab") as log:
+            # In the caller's process group, a paused node would get SIGHUP when the starting shell exits.
             node.process = subprocess.Popen(
-                [str(argument) for argument in command], env=create_environment(heap), stdout=log, stderr=log
+                [str(argument) for argument in command],
+                env=create_environment(heap),
+                stdout=log,
+                stderr=log,
+                start_new_session=True,
             )
 
     def is_ready(self, node):

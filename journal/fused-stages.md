@@ -59,3 +59,15 @@ A partial step for percentiles of time buckets took the operators of the widest 
 Parsing, binding and planning were 11% of the coordinator's samples for queries that views answer, and 15% for the `bench-bi` dashboards. Most of it is the optimizer,
 which needs the literals' values and the snapshot's statistics. Reusing only the binding of a Parse for its Execute would save 2%, and would have to repeat the
 binder's privilege checks and its records for the history. Neither was built.
+
+## Removal
+
+Fusion gained nothing on four workers with second copies either, so it was removed, with `SINGLE_WORKER_SCAN`. Commit 6d0ea0e8 has the code.
+Two clusters on the simulated cloud store ran `bench-bi observability` with 5 million rows in turn, for 15 s each, after one untimed run. They shared 8 vCPUs of a busy machine, and the answers were not checked.
+
+| ms | Fused | With `FUSED_STAGES` off |
+|---|--:|--:|
+| p50 | 8.4, 7.9, 7.5 | 7.3, 7.5, 7.5 |
+| p99 | 25.5, 28.8, 25.7 | 26.5, 25.5, 22.9 |
+
+None of the nine queries had a lower median with fusion in all three pairs. The fused queries were not counted, and no run had a network delay between the nodes.

@@ -67,3 +67,37 @@ over 1.7 appends to under 1.3. Under the same load, a quarter to two fifths of t
 
 Four more alternating rounds ran `bench writers` with 50 clients for 5 s, on 2 coordinators and 2 workers of 512 MiB, again on a busy machine. Its last phase reached 212, 252, 271 and 276 commits/s with the delay,
 and 205, 266, 270 and 275 without. That is no gain either. These runs were far below the rate that two appends for each commit allow, so the delay still needs a measurement on a quiet machine.
+
+## The delay, and the limit of 50 writers
+
+Two clusters with 2 coordinators and 4 workers each ran `pgbench` in turn for 7 s, with customer DELETEs and point UPDATEs on 10 million rows. They shared 8 vCPUs of a busy machine with their stores, and the rows were not checked.
+
+| Commits/s | With `COMMIT_DELAY` | Without |
+|---|--:|--:|
+| 16 clients | 159, 167, 173 | 153, 158, 160 |
+| 50 clients | 275, 376, 417 | 344, 381, 402 |
+
+The delay gains 4 to 8% in each round with 16 clients, and nothing with 50, whose statements probably need most of its time on these cores. It stays for the former. A quiet machine was still not tried.
+
+Without the delay, each commit takes two batches, so 50 writers reach at most 25 divided by a batch's duration. That is 500 a second only if a batch takes no longer than the store's 50 ms.
+With it, a cycle is one batch plus the time in which all 50 clients run their next statement. In the last phase of `bench writers`, without a profiler, a batch took 68 ms at 350 commits/s.
+A run under the profiler, on newer JVMs, divided a batch of 25 commits and 82 KB as follows:
+
+| Step of the commit thread | ms |
+|---|--:|
+| Validation against the previous entry | 3.3 |
+| Validation inside the entry, and applying its statements to the snapshot | 15.8 |
+| Row checks, and encoding | 1.4 |
+| The PUT, with the store's sync and the SDK | 60.6 |
+| Installing the entry | 1.3 |
+
+Building the next entry during the append would leave the PUT, and so 410 to 480 commits/s. **500 needs either several appends in flight, or the delay and much cheaper statements.** Neither was built.
+
+A small commit took 8.6 to 9.8 ms of CPU time on the four nodes in that last phase, against a target of 2. The coordinators had 5.1 to 6.0 of them, and the workers 3.5 to 3.8. That includes the JIT compiler
+in the nodes' first 90 s, compaction, and cores that shared their caches with other work. The profile is flat, so nothing was changed:
+
+| Work | Share of the coordinators' Java samples |
+|---|--:|
+| Binding, planning and scheduling the statement | 26 to 35% |
+| Building an entry on the leader, or applying it on the follower. A DELETE marks about 100 files | 20% |
+| GETs, probably most from read barriers that missed their 5 ms | 8% |

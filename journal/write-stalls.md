@@ -33,7 +33,7 @@ The first three were measured only together, and with other changes, at five tim
 In simulated time, a writer that waits 0.4 s for one reservation, just after 50 others have waited 20 s for another, now commits within 0.3 s of its release. The others need 5 s.
 
 In the run with 7,746 ms, the slowest INSERTs spent 3.7 s outside all timed phases, so before their execution or between it and their commit. No submission took over 2.2 s on the leader.
-That run was overloaded, but it suggests where to look for the 4,964 ms: in admission, the read barrier and binding.
+That run had 200 writes in flight, and a coordinator admits 32, so they probably queued. `write_phases_ms` omits that wait, which the query history has.
 
 **Wrong guess:** the committer's timeout of 1 s. It applies from a submission's fourth round, and none had more than three in eight runs.
 

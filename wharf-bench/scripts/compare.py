@@ -31,6 +31,7 @@ SUSTAIN = "mixed --warm-up 5 --duration 24 --merge-at 8"
 CASES = {
     "mixed": (MIXED, "", ""),
     "keys": (MIXED, "--keys", ""),
+    "erase_domain": (MIXED, "--erase-domain 20", ""),
     "clustered": (MIXED, "--clustered", ""),
     "capacity": (CAPACITY, "--rate 800", "--rate 100 --write-multiplier 0"),
     "capacity_uncached": (CAPACITY, f"--rate 300 {NO_RESULT_CACHE}", ""),
@@ -40,6 +41,7 @@ CASES = {
     "cold": ("queries --warm-up 10 --repeats 5 --adopt", NO_RESULT_CACHE, ""),
     "merge": ("merge", "", ""),
     "writers": ("writers --duration 15", "", ""),
+    "upserts": ("upserts --warm-up 10 --duration 20", "", ""),
     "debris": ("debris --warm-up 5", NO_RESULT_CACHE, ""),
     "kill_worker": (KILL, "", ""),
     "kill_coordinator": (KILL, "", ""),
@@ -58,7 +60,7 @@ STORE_CREDENTIALS = {
 }
 KILLED_NODES = {"kill_worker": "worker-1", "kill_coordinator": "coordinator-0"}
 PRINTED_METRICS = re.compile(
-    r"(dashboard|(hot_|warm_)?commit)(_during_merge|_outside_merge)?_p(50|99)_ms|.*(seconds|debris_ratio.*|per_second)"
+    r"((unloaded_)?dashboard|(hot_|warm_|disjoint_)?commit)(_during_merge|_outside_merge)?_p(50|99)_ms|.*(seconds|debris_ratio.*|per_second)"
     r"|max_query_rate|.*(answers|refusals|peak_gib)|[adw]\d_(p50|p99|fresh)_ms"
 )
 

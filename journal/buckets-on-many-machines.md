@@ -67,3 +67,42 @@ The runs above left three things open that one machine cannot show, because they
 1. On 30 workers: do buckets beat the plain layout when both have sparse ids, and what slows the dashboards after the MERGE?
 2. On 300, once that is known: does p99 stay flat with the fan-out, and is the residual better replicated or shuffled there?
 3. On the same 300: does the history checker pass with kills and partitions?
+
+### On 30 workers
+
+The cluster had 2 coordinators of 4 cores and 8 one-core store servers. Each column is one run with sparse ids, on the same machines.
+
+| | Plain (ecb0ad7a) | 32 buckets (about f49a07d4) |
+|---|--:|--:|
+| Dashboard p50; p99, ms | 17; 355 | 25; 391 |
+| p99 before; during; after the MERGE | 310; 391; 365 | 157; 282; 798 |
+| D6; D7, median | 47; 223 | 58; 119 |
+| p99 of writes that share no row with the MERGE | 356 | 5,063 |
+| MERGE, s | 32 | 89 |
+| Answers checked; wrong | 6,956; 0 | 9,636; 0 |
+
+So the 136 ms of the earlier plain runs came from compact ids. Buckets halve p99 until the MERGE, and then lose that gain.
+
+| Observation | Change |
+|---|---|
+| A COPY failed after four minutes, when the PUT of its manifest timed out. Each worker warmed 32 files at a time, also after the coordinator had stopped waiting, and those reads queued at the slowest store server. This also explains the three failures above | Six jobs for each core, and one after the timeout. The next COPY committed |
+| Only 23 or 24 workers had a task, two cached nothing, and the others' caches were full. The shard assignment bounded loads in blocks of 16 and 64 shards, which is loose for the first 32 | The first two shards of each worker are assigned in rounds. Not timed by itself. Four rounds moved 305 shards when a worker joined 300, against 228. With two, a join moves 4.4 of 32 buckets instead of 1.3 |
+| The MERGE spent 70 s in its stages, 4 s on warming and 11 s on the views' deltas. Writing 4,600 files took 27 s. **Wrong guess:** that the unexplained half was mostly outside the stages | None |
+| After its commit, INSERTs took up to 6 s, probably behind the 120 deletes that had waited for it | Each reservation paces its own waiters |
+| The first D7 on an old window read 26 MB from the store for 19,009 residual rows | None |
+
+### On 300 workers
+
+The cluster had 4 coordinators of 8 cores and 48 store servers of 2. **Its hosts were overloaded:** the coordinators' steal time was 0.55 to 2.2 times their CPU time,
+and they marked a worker as slow about 500 times each. The simulated store now limits a table to S3's initial 5,500 reads and 3,500 writes a second, which no earlier run had.
+
+**COPY into 300 buckets was the first failure.** A COPY writes where it reads, and a writer's memory holds about 2.3 million of a day's 16 million rows. So it wrote 786,898 files of 7,600 rows
+instead of 109,500. That took about 8 minutes, which is what the write limit allows for the files and their indexes, and the commit took another two. Warming, indexing and `OPTIMIZE` then competed for the read
+limit: in three minutes, 2,900 of 109,503 rewrites committed, and no index. We abandoned that table. Warming now ends at its timeout if the table has never been scanned.
+
+| Option | Outcome |
+|---|---|
+| Writers that spill, and write each partition once | Not built. It is the fix |
+| A shuffle in COPY | Not built. Each writer would then fill its memory from all 365 days |
+| `OPTIMIZE FULL` of the adopted table | Not tried. It runs 27 rewrites at a time with 300 buckets |
+| **Adopt the files, and copy 25 days at a time with `INSERT ... SELECT`** | Used. It shuffles by partition, and each statement fits the writers' memory: 411 million rows in 45 s, in files of 54,000 rows |

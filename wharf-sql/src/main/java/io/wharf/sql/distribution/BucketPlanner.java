@@ -38,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 final class BucketPlanner {
   private static final int MIN_GROUP_COUNT = 1000;
 
+  /** Every worker fetches each new file of a replicated residual from the store. */
+  private static final int MAX_REPLICATING_WORKER_COUNT = 32;
+
   private final OptimizerContext context;
   private final Statistics statistics;
   private final FragmentGraph graph;
@@ -185,6 +188,7 @@ final class BucketPlanner {
     // A replicated residual starts tasks for all buckets, even for those that keys exclude.
     boolean replicatesResidual =
         layout.hasSmallResidual()
+            && statistics.getWorkerCount() <= MAX_REPLICATING_WORKER_COUNT
             && !domains.containsKey(bucketing.fieldId())
             && scan.dynamicFilters().isEmpty();
     for (PlanNode.ScanColumn column : scan.columns()) {

@@ -2,6 +2,7 @@ package io.wharf.sql.distribution;
 
 import static java.util.Objects.requireNonNull;
 
+import io.wharf.schema.Bucketing;
 import io.wharf.sql.plan.PlanNode.Scan;
 import io.wharf.sql.plan.Statistics;
 import io.wharf.statistics.ColumnStatistics;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Statistics with a row count for each table and a range from 0 for some columns. No file is
- * pruned.
+ * pruned. The table {@code bucketed} has 300 buckets of its first column, and a small residual.
  *
  * @param distinctCounts keyed by column name
  */
@@ -46,7 +47,10 @@ record FakeStatistics(
 
   @Override
   public @Nullable BucketLayout findBucketLayout(Scan scan, Map<Integer, Domain> domains) {
-    return null;
+    return scan.tableName().endsWith("bucketed")
+        ? new BucketLayout(
+            new Bucketing(scan.columns().getFirst().field().id(), 300, Map.of()), true)
+        : null;
   }
 
   @Override

@@ -23,6 +23,7 @@ class LargeClusterPlannerTest {
           CREATE TABLE orders (account_id bigint, store_id integer, amount numeric(12,2), ratio float8, note text);
           CREATE TABLE accounts (account_id bigint, tier text, balance integer);
           CREATE TABLE stores (store_id integer, region text);
+          CREATE TABLE bucketed (account_id bigint);
           """);
 
   @Test
@@ -66,15 +67,33 @@ class LargeClusterPlannerTest {
         .noneMatch(sql -> explain(sql).contains("TopKeys"));
   }
 
+  @Test
+  void replicatesResidualOnlyToFewWorkers() {
+    String sql = "SELECT count(DISTINCT account_id) FROM bucketed";
+    Map<String, Long> rowCounts = Map.of("bucketed", 3_000_000_000L);
+    assertThat(formatPlan(createPlan(sql, new FakeStatistics(rowCounts, Map.of(), 32))))
+        .contains("[replicated] [files without a bucket]");
+    assertThat(formatPlan(createPlan(sql, new FakeStatistics(rowCounts, Map.of(), 33))))
+        .contains("[300 buckets of account_id]", "[bucket by")
+        .doesNotContain("[replicated]");
+  }
+
   private String explain(String sql) {
-    DistributedPlan plan =
-        Planner.plan(
-            session.bindLogical(sql),
-            List.of(),
-            ExpressionInterpreter::evaluateConstant,
-            STATISTICS,
-            () -> {});
+    DistributedPlan plan = createPlan(sql, STATISTICS);
     DistributedPlanValidator.validate(plan);
+    return formatPlan(plan);
+  }
+
+  private DistributedPlan createPlan(String sql, FakeStatistics statistics) {
+    return Planner.plan(
+        session.bindLogical(sql),
+        List.of(),
+        ExpressionInterpreter::evaluateConstant,
+        statistics,
+        () -> {});
+  }
+
+  private static String formatPlan(DistributedPlan plan) {
     return String.join("\n", PlanPrinter.print(plan));
   }
 }

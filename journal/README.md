@@ -149,6 +149,7 @@ The reviews and independent tests that the entries mention were run by models.
 - [test-run-time](test-run-time.md): the time of a test run.
 - [soak](soak.md): one hour under load.
 - [baseline](baseline.md): the first measured version.
+- [final-measurements](final-measurements.md): the runs behind the performance pages, including the failed ones.
 - [oracle](oracle.md): the cost of checking a benchmark's answers.
 - [trino](trino.md): setting up a fair comparison with Trino.
 

@@ -61,7 +61,7 @@ Ids of 34 bits take 8 bytes in memory; 5 would free about 2 GB.
 
 ## The full scale
 
-[performance.md](../docs/performance.md#production-density) has the results. They precede the last two rows of the second table, which respond to them:
+Dashboard p99 was 507 ms on the plain layout and 2,277 ms on the clustered one, with MERGEs of 16 and 65 s; [later runs](final-measurements.md#production-density) were faster. These results precede the last two rows of the second table, which respond to them:
 
 - The disk had 32 GB free for two workers, so their caches held 21 GB in the plain run and 14 GB in the clustered one.
 - The clustered run made 300,000 requests. Each slice of a key range counted as a sparse read, and fetched its own pages. Compaction also ran, and the store grew to 37 GB.

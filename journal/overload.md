@@ -16,7 +16,7 @@ at load averages of 60 to 200. Other processes mostly left those cores only from
 | Slots for each user and CPU level, with restarts; thread CPU time instead of elapsed time | Still fell behind |
 | A thread that waits for `HeapGuard` lends its short slot; 4 ms slices between users | p99 40 s, 35 failed |
 | A short task keeps its permit while the lane is saturated; writing tasks restart too; demotion once a user has waiters above level 1 | Kept the rate, p50 1.0 s, p99 11 s |
-| Demotion once a user has more long statements than a level has slots, and any waiter | p50 32 ms and p99 136 ms after 100 s. [The full run](../docs/benchmarks.md#overload) |
+| Demotion once a user has more long statements than a level has slots, and any waiter | p50 32 ms and p99 136 ms after 100 s. [The full run](final-measurements.md#figures-that-left-the-manual) |
 
 The first guess, that fair queues suffice, was wrong. Time slicing among a hundred heavy tasks keeps all of their buffers live: 600 MB of objects filled 950 MB of ZGC
 pages, the collector used a core, and allocation stalls of 100 to 280 ms hit every thread. A thread dump showed two pool threads, as many as the short lane has slots,

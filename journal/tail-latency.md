@@ -137,4 +137,4 @@ machine then ran out of memory while the oracle worked, so none of these answers
 
 ## Three runs at `7475313`, with `--pre-touch`
 
-![The slowest query of each second, in three runs of each engine](../docs/performance/mixed.png)
+![The slowest query of each second, in three runs of each engine](tail-latency.png)

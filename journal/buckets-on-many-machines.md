@@ -106,3 +106,33 @@ limit: in three minutes, 2,900 of 109,503 rewrites committed, and no index. We a
 | A shuffle in COPY | Not built. Each writer would then fill its memory from all 365 days |
 | `OPTIMIZE FULL` of the adopted table | Not tried. It runs 27 rewrites at a time with 300 buckets |
 | **Adopt the files, and copy 25 days at a time with `INSERT ... SELECT`** | Used. It shuffles by partition, and each statement fits the writers' memory: 411 million rows in 45 s, in files of 54,000 rows |
+
+Two such statements ran at a time. They took 38 to 135 s as indexing joined them, and left 114,258 files. The spanning indexes were complete 9 minutes after the last one.
+
+| At 9d6db9ec, one run each | Plain | Buckets, replicated residual | Buckets, shuffled residual |
+|---|--:|--:|--:|
+| p50; p99 before the MERGE, ms | 42; 1,325 | 53; 12,829 | 35; 224 |
+| D7 | Median of 911 | Mean of 1,277 in one window | Mean of 151 in one window |
+| p99 of the whole run | 1,497 | Stopped before the MERGE | 1,061, when it was stopped |
+| MERGE, s | 122 | | Over 290 |
+| Answers checked; wrong | 13,387; 0 | Not checked | Not checked |
+
+**The residual is now shuffled above 32 workers.** One D7 spent 143 s of thread time on 11,127 residual rows, because all 300 workers fetched the same new files. Without a residual, it took 176 to 241 ms in the same minute.
+Two things exaggerate the difference. Indexing still used the store's request limit in the second column, and the simulator gives each server a 48th of that limit, so one object got 115 reads a second.
+The value 32 is only the size at which replication was last seen to help.
+
+| Observation | Cause |
+|---|---|
+| The plain layout had three times the p99 of the runs with compact ids, and twice their MERGE time | Not isolated. D7 sends more bytes, the hosts were overloaded, and A2 no longer replicates `customers`, so it shuffled 3 to 6 billion rows for 23 to 77 s of each minute. No earlier release ran on these machines |
+| That MERGE took 11 s for its prediction, 79 for its stages, 16 for warming, 8 for the deltas and 8 for the commit. One delete then failed with 40001 | The driver stopped retrying it. Not examined further |
+| The bucketed MERGE had scanned 96% of the rows after 190 s, and 99% after 290 s, in 1,467 tasks | Probably the request limit: we had skipped the load's final read, so its columns were cold, and 114,000 files of 14 such chunks need 290 s. Idle workers that take over splits read them from the store too. Not confirmed |
+| While there were 74 unmerged spanning indexes, probes timed out | Each lookup probes all of them |
+| In a burst of 400 queries/s without writes, p99 was 1,888 ms and none was refused. Outside it, p99 was 370 ms. None of 7,103 answers was wrong | D6 and D7 use every worker |
+| Four coordinators that restarted together answered after 23 to 24 s | Not profiled |
+
+The history checker then ran for 270 s at `--rate 20` on an empty warehouse, with five faults: a kill of a coordinator and 30 workers, two partitions, a pause, and a restart of as many nodes with empty disks.
+Its 13 workloads had no violation in 2,181 writes, 238 unknown outcomes and 8,130 `mixed` answers, and the longest gap between commits was 2.6 s. **The run failed: no VACUUM ended within the client's 30 s.**
+One alone also took over 40 s afterwards. Every listing goes to one store server, which asks the other 47, and that server's CPU was saturated. We suspect the simulator, but did not show it.
+
+So the answer to the second question is that buckets keep p99 near that of 30 workers only while the table is quiet. A run on 1,000 machines would have added nothing.
+The next steps are writers that spill, a MERGE that reads only the chunks of its rows, and a layout that serves both keys.

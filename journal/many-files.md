@@ -3,7 +3,7 @@
 ## Problem
 
 `mixed` on 400,000 files killed 4 GiB workers and filled a 5 GiB coordinator. The first round kept the nodes alive, and the
-second cut the CPU time for each file until `mixed` held its rates. [docs/scaling.md](../docs/scaling.md#400000-files) has the present figures.
+second cut the CPU time for each file until `mixed` held its rates. [The last section](#figures-before-the-second-release) has the present figures.
 
 ## First round: memory
 
@@ -99,3 +99,40 @@ All of `wide` did not fit its page cache: p99 was 256 ms before the MERGE, which
   1,000 values, a tenth in Thrift.
 - **Iceberg allows one vector for a file,** so a changed vector rewrites its manifest of 1,024 entries, and each delete changes a hundred
   files. Smaller manifests would trade that against readers' time; they were not tried.
+
+## Figures before the second release
+
+`mixed` holds 40 queries/s and its write rates on 400,000 adopted files, **but misses its p99 target of 250 ms, because reads take up to 4.5 s in the six seconds
+around the MERGE's commit.** In one run of 300 s, recorded at commit 26eaf25e, no statement failed, and none of 14,604 answers was wrong.
+
+One coordinator (4 GiB), two workers (6 GiB) and the driver shared an otherwise idle virtual machine with 8 cores (AMD EPYC) and 32 GiB, with default options and a
+directory store. **The files had 250 rows each, a quarter of `wide`'s,** so that they fit into that memory beside the heaps. The table was first adopted and indexed,
+and one scan cached the dashboards' columns.
+
+```sh
+bin/wharf bench mixed --scale wide --rows 100000000 --no-load
+```
+
+| `mixed` | |
+|---|---|
+| Dashboard p50; p99 | 13 ms; **578 ms**. Before the MERGE, p99 was 73 ms |
+| Median privacy delete; point UPDATE; INSERT | 60; 24; 88 ms |
+| MERGE of 1 million rows | 25 s |
+
+| Target | Measured |
+|---|---|
+| Planning a 30-day query in 5 ms at p99 | 8.7, 4.6, 4.2 and 4.1 ms in four consecutive rounds of 1,000 `EXPLAIN`s after a restart, at the client |
+| Restart in 10 s | **Missed:** 11.1 to 11.6 s from `cluster start` to the answer of a point lookup, in three restarts after `mixed`, and 11.5 to 15.9 s beside workers that had just started. Loading a checkpoint of 219 MB and the later entries takes 7 s |
+| 1 KB of heap a file | Counting the coordinator's whole live heap, 0.80 KB before `mixed`, and 0.96 KB after it and a restart. **Missed without the restart:** 2.2 KB, which includes the rollup cache and the log's recent history |
+
+With all 400 million rows, the 16 GB of files exceeded that machine's page cache, and the MERGE took 190 s. That run preceded the present handling of
+large changes, and reads were refused after the commit. [journal/many-files.md](many-files.md) has each bottleneck.
+
+These have been measured only on release 11d07ce, with all of `wide` on 12 shared cores:
+
+| Cost | Measured on 11d07ce |
+|---|---|
+| A point UPDATE | Medians of 17 to 25 ms, against 17 to 24 ms on 100 of `standard`'s files, in four alternating rounds |
+| Iceberg `loadTable`, 15 s apart during `mixed` | 10 s for the first; at most 1.9 s until the MERGE committed, 13 s just after, then 3.9 to 5.7 s. 22 loads wrote 889 MB |
+| Building the [spanning indexes](../docs/architecture.md#finding-rows-by-key) | 70 s; 0.4 ms of worker CPU a file; 1.8 bytes an entry |
+| Caching the dashboards' 11 columns | 0.6 to 0.8 ms of worker CPU a file; 24 bytes a row |

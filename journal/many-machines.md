@@ -70,3 +70,118 @@ coordinator had a 6 GiB heap, and was restarted by the next test before its log 
 
 On one overloaded machine with store latency, `writers` reached 24 commits/s. That says nothing about the commit path, which was
 therefore not measured with warm caches.
+
+## Figures with compact customer ids
+
+These runs preceded the second release, and their store had no limit on its request rate. [Later runs](buckets-on-many-machines.md) have sparse ids.
+`many-machines/plot.py` draws the plot.
+
+### 300 workers
+
+[`mixed`](../docs/benchmarks.md) ran at 40 queries/s over 500 connections, with default options, 4 coordinators of 8 cores, and [the simulated store](../docs/testing.md#the-simulated-object-store) on 45 machines.
+The table had 6 billion rows in 12,000 adopted files. Each run continued for 120 s after the MERGE.
+
+Workers were virtual machines with one core and 4 GiB. **They differed in speed by up to 2x, shared their hosts, and had a slow network:**
+2 ms or more for a round trip, through a tunnel that uses the worker's core. The tunnel delays the first packet to a peer that has been idle for 30 s by about
+a second, so a script sent keepalive packets to the store servers and to each worker's [exchange peers](../docs/architecture.md#a-query).
+
+| | Run 1 | Run 2 | Run 3 |
+|---|--:|--:|--:|
+| Commit | b2f881f9 | c3ffc203 | 659eaf11 |
+| Workers | 300 | 299 | 300 |
+| Dashboard p50; p99 over the whole run, ms | 23; 462 | 23; 449 | 22; 454 |
+| p99 before; during; after the MERGE | 337; 796; 405 | 299; 794; 368 | 302; 926; 362 |
+| p99 of the worst 10 s | 1,242 | 1,794 | 1,999 |
+| MERGE, s | 60 | 65 | 66 |
+| p99 of writes that share no row with the MERGE, ms | 321 | 308 | 312 |
+| Failed reads; failed writes | 0; 0 | 0; 0 | 0; 0 |
+| Answers checked; wrong | 15,126; 0 | 15,379; 0 | 15,411; 0 |
+
+| Run 3 | D1 | D2 | D3 | D4 | D5 | D6 | D7 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| p50, ms | 11 | 20 | 15 | 42 | 31 | 117 | 274 |
+| p99, ms | 31 | 45 | 35 | 218 | 119 | 938 | 1,537 |
+
+A fourth run, of c3ffc203, had the faults and the burst in this plot. It also lost two machines at unplanned times. None of its 18,296 answers was wrong.
+
+![Dashboard latency on 300 workers, in windows of 10 s](many-machines/timeline.png)
+
+| Target for 300 workers | Measured | Limit |
+|---|---|---|
+| p99 under 250 ms at 40 queries/s, and within 2x of that on 30 workers | **Missed:** 449 to 462 ms, which is 3.5x | D7 is 5% of the queries. It shuffles about 100 MB, and waits three times for the slowest worker |
+| No 10 s with a p99 above 1 s | **Missed** in one or two windows of each run, all during the MERGE | The MERGE shares the cores and the network with the dashboards |
+| MERGE in 60 s, with p99 during it within 2x | **Missed:** 60 to 66 s, and 2.4 to 3.1x | The same. Its join stage takes 17 s, because every worker fetches from every other |
+| Other writes keep a p99 under 1 s | About 0.3 s | Deletes of the MERGE's rows wait until it commits |
+| With one worker killed and one paused, the MERGE takes at most 1.5x as long | 1.1x. The store was not checked for orphans | |
+| p99 under 1 s at 400 queries/s | **Missed:** 2.7 s for a burst of 10 s, and 1,012 of its 3,918 queries were [refused](../docs/workload.md#load-shedding) | D6 and D7 use all workers |
+| p99 is normal within 10 s of that burst | 346 ms in the next 10 s, in which two queries were refused | |
+| After a coordinator and 15 workers are killed, p99 under 2 s and normal in 30 s | 597, 440 and 277 ms in the next three windows | |
+| Scans at 80% of linear from 30 workers | 85%: 47 billion rows/s, in 80 unchecked runs of A1 from 8 psql sessions without the result cache | |
+
+The [history checker](../docs/testing.md#the-history-checker) has run on 300 workers only with release 11d07ce, where it passed 115 s with kills and pauses.
+On 1,000 machines too, only that release has run, whose scheduler had no tree, second copies or movable splits. It had a p50 of 5 s and a p99 of 56 s at 10 queries/s, with 606 of 904 workers
+still cold. None of its 1,680 answers was wrong.
+
+### 30 workers
+
+`mixed` ran on the same kind of workers, with 600 million rows, a MERGE of 8 million, 2 coordinators of 4 cores and 6 store servers.
+Each column is one run with `--warm-up 35` on new processes whose disk caches were warm. The first is of commit 26eaf25e, and the others are of
+slightly earlier builds. **The target for p99, 125 ms, is narrowly missed.** D6 and D7 set it.
+
+| | Steady cluster | 20 ms store reads, 50 ms writes | 27 workers; 3 empty ones join, then drain together |
+|---|--:|--:|--:|
+| Duration, s | 130 | 130 | 204 |
+| Dashboard p50; p99 over the whole run, ms | 17; 128 | 19; 136 | 18; 136 |
+| p99 before; during; after the MERGE | 122; 147; 119 | 118; 157; 123 | 132; 175; not measured |
+| p99 of the worst 10 s | 154 | 183 | 249, at the MERGE's commit |
+| MERGE, s | 22 | 29 | 23 |
+| Median privacy delete; point UPDATE, ms | 60; 71 | 148; 213 | 66; 72 |
+| p99 of writes that share no row with the MERGE | 167 | 405 | 176 |
+| Failed reads; failed writes | 0; 0 | 0; 0 | 0; 0 |
+| Answers checked; wrong | 7,778; 0 | 7,798; 0 | 11,106; 0 |
+
+| Target | Measured |
+|---|---|
+| With that store latency, warm p99 within 1.2x | 1.06x |
+| 50 writers reach 200 commits/s with it | **Missed:** 134, in one unchecked run of 20 s |
+| Adding and draining 10% more workers keeps p99 within 2x | The p99 of each 10 s was 108 to 136 ms before the join, at most 168 after it, and at most 156 between the drain and the MERGE |
+| Scans without the result cache | 3.7 billion rows/s on processes that were a minute old, and 5.5 after `mixed`. Their answers were not checked |
+
+[journal/one-core.md](one-core.md) has the pauses of each collector, and the effect of thread priorities.
+
+### Capacity model
+
+**Every figure in the second table is modelled, not measured.** It extends these costs, measured on release 11d07ce, to 2 trillion rows in 400,000 files, on 300
+workers of 64 cores. It assumes that 64 cores do the work of 64 of the one-core machines, and a network that is no limit.
+
+| Cost | Value | Source |
+|---|--:|---|
+| Filtering and grouping a cached row | 5.9 ns | The slower scan run on 30 workers |
+| A worker's other work for a query: messages, compilation, lookups, writes | 7 ms | 45% CPU use at 40 queries/s on 30 workers, less the scans |
+| A coordinator's work for a task | 1.3 ms | Its CPU use on 300 workers; an upper bound |
+| Finding a MERGE's rows, for each row of the table | 1.0 µs; 15 bytes from the store | Median task on 300 workers, beside the dashboards |
+| Reading, joining and writing a source row | 45 µs | Sum of the other stages' median tasks |
+| A file | 16 bytes in each task that scans it | The protocol |
+| A row in Parquet; in the key index | 33; 0.6 bytes | The store |
+| A row of the 14 cached columns | 28 bytes | Estimated from their packed widths |
+
+| Modelled, for 2 trillion rows | |
+|---|---|
+| Rows that a dashboard query scans: 13.3 of 365 days | 73 billion |
+| Cores for 40 queries/s at 50% use, without the result cache | 34,000, or 535 workers |
+| Result cache hit rate that 300 workers need, by rows | 44% at 40 queries/s and 50% use; 89% at 400 queries/s and full use. D7 never hits, so 95% is the limit |
+| Coordinator cores | 16 at 40 queries/s; 156 at 400 |
+| Cache for each worker | 46 GB holds the newest 90 days, and so 86% of the 30-day windows. p99 needs all days: 187 GB of memory or local disk, and up to twice that with second copies |
+| Store | 66 TB, and 1.3 TB of key index |
+| Privacy delete, with 20 ms reads and 50 ms writes | 130 ms: two index reads, a 5-million-row file on each of up to 200 workers, and one commit |
+| MERGE of 80 million rows | 105 s without stragglers, and 280 s with those measured on 300 workers. It reads 30 TB, so the store or local disks must supply 290 GB/s |
+
+| Check against the runs of 11d07ce | Modelled | Measured |
+|---|--:|--:|
+| MERGE on 30, 100 and 300 workers, s | 29, 29, 32 | 31, 48, 85 |
+| Scan on 300 workers, billion rows/s | 51 | 32 |
+| Highest query rate, per second | 88 | 53 and 118 on 30 workers, closed-loop; below 80 on 300 |
+| Privacy delete on 30 workers with store latency, ms | 103 | 155 |
+
+The model has no term for stragglers, so it is a lower bound on time: 1.1x too low on 30 workers, and 1.6 to 2.7x on 300. The
+costs come from the same runs that check it, and no run had more than 0.3% of the modelled rows.

@@ -20,7 +20,7 @@ servers, with 600 million rows and a MERGE of 8 million. The hosts were busy: on
 | Splits stolen only from stragglers; thread priorities on some workers; one worker lost | 22; 309 | 209; 482; 201 | |
 | `BackgroundThreads`, and distinct values buffered from 33 groups on | 24; 176 | 165; 208; 157 | |
 
-[docs/scaling.md](../docs/scaling.md#30-workers) has the later runs, whose answers were checked.
+[Another entry](many-machines.md#30-workers) has the later runs, whose answers were checked.
 
 ## Collector
 

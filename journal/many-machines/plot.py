@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws the plot of docs/scaling.md from timeline.csv beside this script. Needs Matplotlib."""
+"""Draws the plot of journal/many-machines.md from timeline.csv beside this script. Needs Matplotlib."""
 
 import csv
 from pathlib import Path

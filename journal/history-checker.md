@@ -207,3 +207,18 @@ Two more runs with 3 coordinators, at about 83e30388, also **failed** on P7 alon
 The other, of 480 s, had 5 violations in 13 faults, on 16 cores of a machine whose other 16 were generating files. Its record was not kept. So starvation by other programs may not be the whole cause.
 
 [The causes were found later](restarts.md).
+
+## Thirty minutes with three coordinators
+
+After [the fixes for restarts](restarts.md), `LongHistoryTest` **passed** its one run of 1,800 s at 6434a52c. It had 3 coordinators, 4 workers instead of the default 8, and a store of 20 ms reads and 50 ms writes.
+It ran on 20 vCPUs of its own, while another fault check used the machine's other 12.
+
+There were 62 faults, among them 8 kills of all nodes, 8 restarts with empty and 8 with old disks, and 22 partitions. No workload had a violation in 23,480 writes, 3,007 unknown outcomes, 135,011 probes and 53,667 `mixed` answers,
+and the store had no orphan. The one later change of the engine, dab1df21, affects only plans for more than 32 workers.
+
+```sh
+bin/maven -pl wharf-tests -am test -Dtest=LongHistoryTest -Dwharf.history.seconds=1800 -Dwharf.history.coordinators=3 \
+  -Dwharf.history.workers=4 -Dwharf.history.readMillis=20 -Dwharf.history.writeMillis=50 -Dwharf.history.checkerHeap=8g
+```
+
+On 10 vCPUs the same test had failed with reads of 5.1 to 6.2 s, so P7's margin after a restart of all nodes is still small. [A run on 300 workers](buckets-on-many-machines.md#on-300-workers) failed for its VACUUM.

@@ -113,7 +113,7 @@ Two such statements ran at a time. They took 38 to 135 s as indexing joined them
 |---|--:|--:|--:|
 | p50; p99 before the MERGE, ms | 42; 1,325 | 53; 12,829 | 35; 224 |
 | D7 | Median of 911 | Mean of 1,277 in one window | Mean of 151 in one window |
-| p99 of the whole run | 1,497 | Stopped before the MERGE | 1,061, when it was stopped |
+| p50; p99 of the whole run | 64; 1,497 | Stopped before the MERGE | 42; 1,061, when it was stopped |
 | MERGE, s | 122 | | Over 290 |
 | Answers checked; wrong | 13,387; 0 | Not checked | Not checked |
 
@@ -134,5 +134,5 @@ The history checker then ran for 270 s at `--rate 20` on an empty warehouse, wit
 Its 13 workloads had no violation in 2,181 writes, 238 unknown outcomes and 8,130 `mixed` answers, and the longest gap between commits was 2.6 s. **The run failed: no VACUUM ended within the client's 30 s.**
 One alone also took over 40 s afterwards. Every listing goes to one store server, which asks the other 47, and that server's CPU was saturated. We suspect the simulator, but did not show it.
 
-So the answer to the second question is that buckets keep p99 near that of 30 workers only while the table is quiet. A run on 1,000 machines would have added nothing.
+So the answer to the second question is that buckets keep p99 near that of 30 workers only until the MERGE. A run on 1,000 machines would have added nothing.
 The next steps are writers that spill, a MERGE that reads only the chunks of its rows, and a layout that serves both keys.

@@ -144,6 +144,7 @@ The reviews and independent tests that the entries mention were run by models.
 - [sequence-test](sequence-test.md): random sequences of loads, rebuilds and erasures.
 - [simulation](simulation.md): deterministic simulation of the coordinator.
 - [history-checker](history-checker.md): checking what clients see while nodes fail.
+- [final-promise-check](final-promise-check.md): an independent check of every promise under faults.
 - [mutations](mutations.md): which deliberate mistakes the tests detect.
 - [fault-test-review](fault-test-review.md): whether changes weakened the fault tests.
 - [test-run-time](test-run-time.md): the time of a test run.

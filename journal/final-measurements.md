@@ -8,6 +8,24 @@ These runs measured each target once at its size, and the main job three times. 
 Each group of runs had a new virtual machine with 32 vCPUs (AMD EPYC) and 128 GiB, of which 90 to 100 GiB were touched first, so that the host had allocated them.
 The host reports how long the vCPUs waited for it. That wait decided which runs are usable.
 
+## The main job
+
+The five configurations ran in the order of this table, three times, on one machine. No Wharf answer was wrong. Latencies are in ms.
+
+| Configuration | Dashboard p99 | Slowest dashboard query | A1; A2, by run | Refused and retried |
+|---|--:|--:|---|--:|
+| c25ce429, cloud store | 102.8, 121.7, 101.1 | 288, 306, 192 | 100, 84, 98; 555, 590, 629 | 6, 4, 4 |
+| 6434a52c, cloud store | 30.0, 19.7, 20.1 | 61, 45, 57 | 37, 73, 72; 341, 240, 225 | 5, 4, 4 |
+| DuckDB | 714, 898, 1,008 | 2,200, 1,520, 1,605 | 215, 174, 173; 901, 1,362, 752 | 0, 26, 0 |
+| 11d07ce, cloud store | 444, 449, 451 | 1,370, 1,665, 1,284 | 1,925, 1,886, 2,023; 727, 1,026, 693 | 17, 17, 17 |
+| 6434a52c, directory | 18.5, 26.0, 17.7 | 35, 60, 41 | 71, 80, 70; 204, 309, 226 | 4, 4, 4 |
+
+The vCPUs waited 267, 46 and 27 s during the first three rows of each round, 23, 61 and 0.4 s during the last two, and 135 s during `keys` and `writers`. Wharf's worst run on each store falls into the period with the longest wait.
+
+- **The ratio to DuckDB depends on DuckDB's run.** The same comparison at dbf79613, on another machine, gave 20.7, 21.7 and 25.3 ms against 553, 409 and 396, or 19x. Here it is 45x, while Wharf barely changed.
+- **Commits that share no row with the MERGE did not improve** on the cloud store: their p99 is 612 to 923 ms, against 561 to 966 at c25ce429. At dbf79613 it was 600, 584 and 4,964 ms. No such stall appeared here, but three runs cannot exclude it. See [write-stalls](write-stalls.md).
+- 50 writers reached 402 commits/s in their last phase, in one run on the cluster that had just run `keys`. At 8ed2fca2 they had 418 to 432.
+
 ## Faults
 
 All cases ran `faults.py --rate 500` at `standard` scale. The cluster's capacity was not measured, so 500/s is only assumed to be about 40% of it.

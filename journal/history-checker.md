@@ -222,3 +222,9 @@ bin/maven -pl wharf-tests -am test -Dtest=LongHistoryTest -Dwharf.history.second
 ```
 
 On 10 vCPUs the same test had failed with reads of 5.1 to 6.2 s, so P7's margin after a restart of all nodes is still small. [A run on 300 workers](buckets-on-many-machines.md#on-300-workers) failed for its VACUUM.
+
+## A failure of the short run on an overloaded machine
+
+At df163e5d, `HistoryTest` **failed** in a full test run that shared its 32 vCPUs with a long `SequenceTest`, at a load average of up to 269. No full-table UPDATE succeeded within the test's time, so its checks never ran.
+Of 12 attempts, five met a killed coordinator, five got 40001 and two 72000. The three that were logged took 11 to 17 s, had no reservation, and spent 5 to 7 s waiting for their views' deltas.
+So that wait lengthens the time in which a write of this size can lose a conflict. Neither the test nor the engine was changed. Skipping the wait for a write without a reservation was not tried.

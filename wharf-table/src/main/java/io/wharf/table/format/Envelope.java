@@ -17,8 +17,8 @@ import java.util.zip.CRC32C;
 
 /** The frame of every stored message: magic, format version, message, CRC-32C of all before it. */
 public enum Envelope {
-  ENTRY("WLOG", 5),
-  CHECKPOINT("WCKP", 6),
+  ENTRY("WLOG", 6),
+  CHECKPOINT("WCKP", 7),
   CHECKPOINT_PART("WCKF", 1),
   MANIFEST("WMAN", 3),
   POSITION_MAP("WMAP", 1),

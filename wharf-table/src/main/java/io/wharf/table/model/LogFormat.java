@@ -12,7 +12,7 @@ import io.wharf.error.WharfException;
  */
 public record LogFormat(int version, long lastFlatSequence) {
   /** The version that this release writes, and the highest that it reads. */
-  public static final int CURRENT_VERSION = 4;
+  public static final int CURRENT_VERSION = 5;
 
   public static final LogFormat UNRECORDED = new LogFormat(0, Long.MAX_VALUE);
 

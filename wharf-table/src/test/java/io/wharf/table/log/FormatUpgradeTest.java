@@ -70,7 +70,7 @@ class FormatUpgradeTest {
     assertThat(tryAppendEntry(log)).isFalse();
     appendEntries(log, 2);
 
-    assertThat(openLog().getLatest().getFormat()).isEqualTo(new LogFormat(4, 4));
+    assertThat(openLog().getLatest().getFormat()).isEqualTo(new LogFormat(5, 4));
     assertThat(openLog().getLatest().getSequence()).isEqualTo(5);
   }
 

@@ -59,18 +59,23 @@ class ReleasedFormatThreeTest {
     }
   }
 
-  /** Concurrent test runs share the adopted files, so no test may change or delete them. */
   static ObjectStore unpackStoreAndLake(Path directory) throws Exception {
     ObjectStore store = ReleasedStoreTest.unpackStore("format-3.tar.gz", directory);
-    Files.createDirectories(LAKE_DIRECTORY);
-    for (String name : List.of("day1.parquet", "day2.parquet")) {
-      if (!Files.exists(LAKE_DIRECTORY.resolve(name))) {
-        Path copy = Files.createTempFile(LAKE_DIRECTORY.getParent(), name, null);
+    shareAdoptedFiles(directory, LAKE_DIRECTORY, List.of("day1.parquet", "day2.parquet"));
+    return store;
+  }
+
+  /** Concurrent test runs share the adopted files, so no test may change or delete them. */
+  static void shareAdoptedFiles(Path directory, Path lakeDirectory, List<String> names)
+      throws Exception {
+    Files.createDirectories(lakeDirectory);
+    for (String name : names) {
+      if (!Files.exists(lakeDirectory.resolve(name))) {
+        Path copy = Files.createTempFile(lakeDirectory.getParent(), name, null);
         Files.write(copy, Files.readAllBytes(directory.resolve("lake").resolve(name)));
-        Files.move(copy, LAKE_DIRECTORY.resolve(name), ATOMIC_MOVE);
+        Files.move(copy, lakeDirectory.resolve(name), ATOMIC_MOVE);
       }
     }
-    return store;
   }
 
   private static void assertWholeWarehouse(InProcessCluster cluster) throws Exception {
@@ -89,7 +94,7 @@ class ReleasedFormatThreeTest {
     assertIntact(cluster.store);
   }
 
-  private static void assertIntact(ObjectStore store) throws Exception {
+  static void assertIntact(ObjectStore store) throws Exception {
     try (ExternalFiles files = new ExternalFiles(S3Options.DEFAULT)) {
       assertThat(Verifier.verify(new AdoptingObjectStore(store, files), true).corruptions())
           .isEmpty();

@@ -1,6 +1,7 @@
 package io.wharf.simulator;
 
 import static io.wharf.simulator.S3Reply.formatElement;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.wharf.error.WharfException;
 import io.wharf.storage.ObjectStore;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -34,6 +36,11 @@ import org.xml.sax.SAXException;
  */
 final class S3Service {
   private static final String COPY_SOURCE_HEADER = "x-amz-copy-source";
+  private static final int MAX_KEY_BYTES = 1024;
+  private static final int MAX_PART_NUMBER = 10_000;
+  private static final int MIN_PART_BYTES = 5 << 20;
+  private static final String INTERNAL_ERROR_FIELDS =
+      formatElement("Code", "InternalError") + formatElement("Message", "injected fault");
   private static final Pattern RANGE = Pattern.compile("bytes=(\\d+)-(\\d+)");
 
   private final ObjectStore store;
@@ -51,7 +58,33 @@ final class S3Service {
   }
 
   S3Reply execute(S3Request request) {
+    return execute(request, false);
+  }
+
+  /**
+   * Returns one of S3's transient errors at random. S3 sends status 200 before it copies an object,
+   * completes an upload or deletes a batch, so their errors can also be in the body, or leave it
+   * empty.
+   */
+  S3Reply injectError(S3Request request) {
+    boolean hasEarlyStatus =
+        request.headers().containsKey(COPY_SOURCE_HEADER)
+            || (request.method().equals("POST") && !request.parameters().containsKey("uploads"));
+    return switch (hasEarlyStatus ? ThreadLocalRandom.current().nextInt(3) : 0) {
+      case 0 -> S3Reply.ofError(503, "SlowDown", "injected fault");
+      case 1 -> S3Reply.ofXml(200, "Error", INTERNAL_ERROR_FIELDS);
+      default ->
+          request.parameters().containsKey("delete")
+              ? execute(request, true)
+              : S3Reply.ofStatus(200);
+    };
+  }
+
+  private S3Reply execute(S3Request request, boolean failsKeys) {
     try {
+      if (request.key().getBytes(UTF_8).length > MAX_KEY_BYTES) {
+        return S3Reply.ofError(400, "KeyTooLongError", request.key());
+      }
       if (hasWrongChecksum(request)) {
         return S3Reply.ofError(400, "BadDigest", request.key());
       }
@@ -78,7 +111,7 @@ final class S3Service {
             hasUploads
                 ? startUpload(request)
                 : request.parameters().containsKey("delete")
-                    ? deleteObjects(request)
+                    ? deleteObjects(request, failsKeys)
                     : refuseUnsupported(request);
         case "DELETE" -> {
           store.delete(getObjectName.apply(request));
@@ -156,8 +189,8 @@ final class S3Service {
     return "\"%x-%d\"".formatted(checksum.getValue(), content.length);
   }
 
-  /** Reports every key as deleted, or fails as a whole. */
-  private S3Reply deleteObjects(S3Request request) throws IOException {
+  /** If {@code failsKeys}, the first key and every second one after it get an error. */
+  private S3Reply deleteObjects(S3Request request, boolean failsKeys) throws IOException {
     NodeList keys;
     try {
       DocumentBuilderFactory parsers = DocumentBuilderFactory.newDefaultInstance();
@@ -170,13 +203,22 @@ final class S3Service {
     } catch (ParserConfigurationException | SAXException e) {
       return S3Reply.ofError(400, "MalformedXML", e.toString());
     }
-    if (keys.getLength() > ObjectStore.MAX_DELETION_COUNT) {
-      return S3Reply.ofError(400, "MalformedXML", keys.getLength() + " keys exceed the limit");
+    if (keys.getLength() == 0 || keys.getLength() > ObjectStore.MAX_DELETION_COUNT) {
+      return S3Reply.ofError(
+          400, "MalformedXML", keys.getLength() + " keys are outside the limits");
     }
     List<String> names = new ArrayList<>();
     StringBuilder children = new StringBuilder();
     for (int index = 0; index < keys.getLength(); index++) {
       String key = keys.item(index).getTextContent();
+      if (failsKeys && index % 2 == 0) {
+        children
+            .append("<Error>")
+            .append(formatElement("Key", key))
+            .append(INTERNAL_ERROR_FIELDS)
+            .append("</Error>");
+        continue;
+      }
       names.add(getObjectName.apply(request) + key);
       children.append("<Deleted>").append(formatElement("Key", key)).append("</Deleted>");
     }
@@ -211,11 +253,18 @@ final class S3Service {
     switch (request.method()) {
       case "PUT" -> {
         int partNumber = Integer.parseInt(request.parameters().getOrDefault("partNumber", ""));
+        if (partNumber < 1 || partNumber > MAX_PART_NUMBER) {
+          return S3Reply.ofError(400, "InvalidArgument", "part number " + partNumber);
+        }
         upload.partsByNumber().put(partNumber, request.body());
         return new S3Reply(200, Map.of("ETag", "\"" + partNumber + "\""), ByteBuffer.allocate(0));
       }
       case "POST" -> {
-        store.put(getObjectName.apply(request), List.copyOf(upload.partsByNumber().values()));
+        List<ByteBuffer> parts = List.copyOf(upload.partsByNumber().values());
+        if (parts.reversed().stream().skip(1).anyMatch(part -> part.remaining() < MIN_PART_BYTES)) {
+          return S3Reply.ofError(400, "EntityTooSmall", uploadId);
+        }
+        store.put(getObjectName.apply(request), parts);
         uploadsById.remove(uploadId);
         return S3Reply.ofXml(200, "CompleteMultipartUploadResult", formatElement("ETag", uploadId));
       }

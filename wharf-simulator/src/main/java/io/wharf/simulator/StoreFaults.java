@@ -7,7 +7,7 @@ import java.util.concurrent.ThreadLocalRandom;
  *
  * @param readLatencyMillis added to every GET request
  * @param writeLatencyMillis added to every other request
- * @param errorPercent of requests are refused with status 503
+ * @param errorPercent of requests fail with status 503, or with an error inside a 200 reply
  * @param lostReplyPercent of requests are executed, and their connection is closed without a reply
  * @param delayPercent of requests wait {@code delayMillis} before they are executed, and as many
  *     before their reply

@@ -110,9 +110,11 @@ public final class StoreServer implements AutoCloseable {
       StoreFaults current = faults;
       Thread.sleep(current.getLatencyMillis(request.method()) + current.drawDelayMillis());
       S3Reply reply =
-          current.drawError() || !rateLimits.tryAdmit(request)
-              ? S3Reply.ofError(503, "SlowDown", "injected fault or rate limit")
-              : clientService.execute(request);
+          current.drawError()
+              ? clientService.injectError(request)
+              : rateLimits.tryAdmit(request)
+                  ? clientService.execute(request)
+                  : S3Reply.ofError(503, "SlowDown", "rate limit");
       Thread.sleep(current.drawDelayMillis());
       if (!current.drawLostReply()) {
         reply.send(exchange);

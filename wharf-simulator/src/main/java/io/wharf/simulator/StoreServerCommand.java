@@ -45,7 +45,9 @@ public final class StoreServerCommand implements Callable<Integer> {
   @Option(names = "--write-latency-ms", description = "Replaces --latency-ms for all but reads.")
   Optional<Long> writeLatencyMillis = Optional.empty();
 
-  @Option(names = "--error-percent", description = "Requests that get status 503.")
+  @Option(
+      names = "--error-percent",
+      description = "Requests that get status 503, or an error inside a 200 reply.")
   double errorPercent;
 
   @Option(

@@ -38,8 +38,12 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 
 final class StoreServerTest {
   private final List<StoreServer> servers = new ArrayList<>();
@@ -147,12 +151,52 @@ final class StoreServerTest {
     assertThat(store.listAfter("data/", "data/0049"))
         .extracting(ObjectStore.ObjectInfo::name)
         .isEqualTo(names.subList(50, 1100));
-    assertThatThrownBy(() -> store.deleteAll(names))
-        .hasMessageContaining("1100 keys exceed the limit");
-    store.deleteAll(names.subList(0, 1000));
+    try (S3Client client =
+        S3Client.builder()
+            .endpointOverride(getFirstUrl())
+            .region(Region.of("simulated"))
+            .credentialsProvider(AnonymousCredentialsProvider.create())
+            .forcePathStyle(true)
+            .build()) {
+      List<ObjectIdentifier> objects =
+          names.stream().map(name -> ObjectIdentifier.builder().key(name).build()).toList();
+      assertThatThrownBy(
+              () ->
+                  client.deleteObjects(
+                      request ->
+                          request.bucket("lake").delete(deletion -> deletion.objects(objects))))
+          .hasMessageContaining("1100 keys are outside the limits");
+    }
+    store.deleteAll(names.subList(0, 1050));
     assertThat(store.list("data/"))
         .extracting(ObjectStore.ObjectInfo::name)
-        .isEqualTo(names.subList(1000, 1100));
+        .isEqualTo(names.subList(1050, 1100));
+  }
+
+  @Test
+  void exportsEveryFileDespiteErrorsInSuccessfulReplies() throws IOException {
+    int fileCount = 40;
+    try (ExternalFiles files = new ExternalFiles(StoreServer.getClientOptions(getFirstUrl()))) {
+      ExportDirectory export = new ExportDirectory(files, "s3://lake/wharf/out/", new UUID(0, 0));
+      export.acquire();
+      List<ExportDirectory.StagedFile> staged = new ArrayList<>();
+      for (int index = 0; index < fileCount; index++) {
+        staged.add(new ExportDirectory.StagedFile(export.stageFile(new byte[1], ".csv"), ""));
+      }
+      servers.getFirst().setFaults(new StoreFaults(0, 0, 40, 0, 0, 0));
+      for (int index = 0; index < fileCount; index++) {
+        export.publishFile(staged.get(index), index);
+      }
+      export.release(true);
+    }
+
+    assertThat(clients.getLast().list("out/part-")).hasSize(fileCount);
+    assertThat(clients.getLast().list("out/_"))
+        .containsExactly(new ObjectStore.ObjectInfo("out/_SUCCESS", 0));
+  }
+
+  private URI getFirstUrl() {
+    return URI.create("http://127.0.0.1:" + servers.getFirst().getPort());
   }
 
   @Test

@@ -12,12 +12,12 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.regex.Matcher;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,12 +26,17 @@ import org.jspecify.annotations.Nullable;
  * and the coordinator publishes those of the accepted attempts. Thread-safe.
  *
  * <p>Invariant: the directory had no other visible file, no file is replaced, and once it has
- * {@link #SUCCESS_NAME}, its visible files hold each row exactly once.
+ * {@link #SUCCESS_NAME}, all its files together hold each row exactly once.
  */
 public final class ExportDirectory {
   private static final String SUCCESS_NAME = "_SUCCESS";
   private static final String LOCK_NAME = "_wharf-export.lock";
   private static final String STAGING_PREFIX = "_wharf-staging-";
+
+  /** A bucket has no directories, so this object shows that the staging directory exists. */
+  private static final String STAGING_MARKER_NAME = "open";
+
+  private static final byte[] NO_CONTENT = new byte[0];
 
   /** A file of an attempt, and the subdirectory for it, which is empty or ends with '/'. */
   public record StagedFile(String name, String subdirectory) {}
@@ -68,15 +73,19 @@ public final class ExportDirectory {
           location);
     }
     try {
-      if (listNames("").stream()
+      List<String> names = listNames("");
+      if (names.stream()
           .anyMatch(name -> !name.equals(LOCK_NAME) && !name.startsWith(STAGING_PREFIX))) {
         throw WharfException.format(
             SqlState.DUPLICATE_FILE,
             "\"%s\" is not empty, and COPY TO neither replaces files nor adds to them",
             location);
       }
+      deleteFiles(names.stream().filter(name -> name.startsWith(STAGING_PREFIX)).toList());
       if (bucket == null) {
         Files.createDirectory(Path.of(prefix + getStagingDirectory()));
+      } else {
+        boolean _ = createFile(getStagingDirectory() + STAGING_MARKER_NAME, NO_CONTENT);
       }
     } catch (IOException | RuntimeException e) {
       deleteFiles(List.of(LOCK_NAME));
@@ -84,10 +93,7 @@ public final class ExportDirectory {
     }
   }
 
-  /**
-   * Stores {@code content} under a hidden name that ends with {@code suffix}, and returns that
-   * name.
-   */
+  /** Stores {@code content} in a hidden file, and returns a name that ends with {@code suffix}. */
   public String stageFile(byte[] content, String suffix) throws IOException {
     String name = UUID.randomUUID() + suffix;
     if (bucket == null && !Files.isDirectory(Path.of(prefix + getStagingDirectory()))) {
@@ -96,17 +102,39 @@ public final class ExportDirectory {
           "a worker does not see the coordinator's directory \"%s\": export to a path that all nodes share, or to an s3:// URI",
           location);
     }
-    if (!createFile(getStagingDirectory() + name, content)) {
-      throw new FileAlreadyExistsException(location + getStagingDirectory() + name);
+    String stagedName = getStagedName(name);
+    if (!createFile(stagedName, bucket == null ? content : NO_CONTENT)) {
+      throw new FileAlreadyExistsException(location + stagedName);
+    }
+    if (bucket != null) {
+      fillObject(bucket, prefix + stagedName, content);
     }
     return name;
+  }
+
+  /**
+   * The upload of a canceled attempt can arrive at any time, so it only replaces an empty object.
+   * If the marker exists after that object, {@link #release} will list the object and delete it.
+   * Some services ignore the condition for a deleted object, so the marker is checked again.
+   */
+  private void fillObject(S3ObjectStore store, String key, byte[] content) throws IOException {
+    String markerKey = prefix + getStagingDirectory() + STAGING_MARKER_NAME;
+    boolean isStaged =
+        store.get(markerKey) != null
+            && (store.replaceIfEqual(key, NO_CONTENT, content)
+                || Arrays.equals(store.get(key), content))
+            && store.get(markerKey) != null;
+    if (!isStaged) {
+      store.delete(key);
+      throw new IOException("the export to \"%s\" no longer accepts files".formatted(location));
+    }
   }
 
   /**
    * Gives {@code file} a visible name that has {@code index} and the export's id, and so is new.
    */
   public void publishFile(StagedFile file, int index) throws IOException {
-    String source = prefix + getStagingDirectory() + file.name();
+    String source = prefix + getStagedName(file.name());
     String name =
         "%spart-%05d-%s%s"
             .formatted(
@@ -131,20 +159,56 @@ public final class ExportDirectory {
 
   /** Marks the export as complete, or else deletes the files that it has published. */
   public void release(boolean isComplete) throws IOException {
-    if (!isComplete) {
-      deleteFiles(List.copyOf(publishedNames));
-    } else if (createFile(SUCCESS_NAME, new byte[0]) && bucket == null) {
-      LocalFiles.syncDirectory(Path.of(prefix));
-    }
-    deleteFiles(listNames(getStagingDirectory()));
+    boolean keepsFiles = false;
     try {
-      if (bucket == null) {
-        Files.deleteIfExists(Path.of(prefix + getStagingDirectory()));
+      deleteStagingDirectory();
+      keepsFiles = isComplete;
+    } finally {
+      if (!keepsFiles) {
+        deleteFiles(List.copyOf(publishedNames));
       }
-    } catch (DirectoryNotEmptyException _) {
-      // An attempt that was canceled has staged another file, which stays hidden.
+    }
+    // Another export is excluded by the lock, a published file or the marker.
+    if (isComplete && publishedNames.isEmpty()) {
+      createSuccessMarker();
     }
     deleteFiles(List.of(LOCK_NAME));
+    if (isComplete && !publishedNames.isEmpty()) {
+      createSuccessMarker();
+    }
+  }
+
+  /** After a failure the marker may still appear, so the published files must stay. */
+  private void createSuccessMarker() throws IOException {
+    if (bucket == null) {
+      LocalFiles.syncDirectory(Path.of(prefix));
+    }
+    if (createFile(SUCCESS_NAME, NO_CONTENT) && bucket == null) {
+      LocalFiles.syncDirectory(Path.of(prefix));
+    }
+  }
+
+  /** Afterward, no attempt can stage a row. */
+  private void deleteStagingDirectory() throws IOException {
+    if (bucket != null) {
+      deleteFiles(List.of(getStagingDirectory() + STAGING_MARKER_NAME));
+    }
+    while (true) {
+      deleteFiles(listNames(getStagingDirectory()));
+      try {
+        if (bucket == null) {
+          Files.deleteIfExists(Path.of(prefix + getStagingDirectory()));
+        }
+        return;
+      } catch (DirectoryNotEmptyException _) {
+        // A canceled attempt has staged another file. It starts none after its cancellation.
+      }
+    }
+  }
+
+  /** Omits the suffix of {@code name}, so that no reader's pattern matches a staged file. */
+  private String getStagedName(String name) {
+    return getStagingDirectory() + name.substring(0, name.indexOf('.'));
   }
 
   private String getStagingDirectory() {
@@ -186,10 +250,7 @@ public final class ExportDirectory {
 
   private void deleteFiles(List<String> names) throws IOException {
     if (bucket != null) {
-      for (List<String> batch :
-          names.stream().map(name -> prefix + name).gather(Gatherers.windowFixed(1000)).toList()) {
-        bucket.deleteAll(batch);
-      }
+      bucket.deleteAll(names.stream().map(name -> prefix + name).toList());
       return;
     }
     for (String name : names) {

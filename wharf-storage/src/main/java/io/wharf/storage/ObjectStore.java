@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * exception is SQLSTATE 53100, a full disk, which means that it had no effect.
  */
 public interface ObjectStore extends AutoCloseable {
-  /** The limit of S3's DeleteObjects. */
+  /** The limit of one DeleteObjects request. {@link #deleteAll} divides a longer list. */
   int MAX_DELETION_COUNT = 1000;
 
   /** An entry of a listing. */
@@ -78,8 +78,8 @@ public interface ObjectStore extends AutoCloseable {
   void delete(String name) throws IOException;
 
   /**
-   * Deletes up to {@link #MAX_DELETION_COUNT} objects, in no order. If the store refuses some, the
-   * others are still deleted.
+   * Deletes any number of objects, in no order. If the store refuses some, the others are still
+   * deleted.
    */
   default void deleteAll(List<String> names) throws IOException {
     StoreSteps.attemptAll(names, this::delete);

@@ -32,9 +32,7 @@ import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.MultipartUpload;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
-import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
-import software.amazon.awssdk.services.s3.model.S3Error;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /**
@@ -63,7 +61,7 @@ public final class S3ObjectStore implements ObjectStore {
   /** The objects that can exceed one part. Other programs may share a bucket's root. */
   private static final Pattern OWN_NAME =
       Pattern.compile(
-          "(data|iceberg/tables|iceberg/locations)/\\d+/.*|(checkpoints|backup|gc/summaries)/\\d{20}.*|log/([0-9a-f-]{36}/)?\\d{20}");
+          "(data|checkpoint-parts|iceberg/tables|iceberg/locations)/\\d+/.*|views/[\\d_]+-[0-9a-f]{32}-.*|(checkpoints|backup|gc/summaries)/\\d{20}.*|log/([0-9a-f-]{36}/)?\\d{20}");
 
   private static final int MAX_CONFLICT_ATTEMPTS = 8;
   private static final int CONFLICT = 409;
@@ -79,6 +77,7 @@ public final class S3ObjectStore implements ObjectStore {
 
   private final S3Client client;
   private final S3Uploads uploads;
+  private final S3Deletions deletions;
   private final S3RetryStrategy retryStrategy;
   private final String bucket;
   private final String keyPrefix;
@@ -127,6 +126,7 @@ public final class S3ObjectStore implements ObjectStore {
       throw createFailure("open", "", e);
     }
     uploads = new S3Uploads(client, bucket);
+    deletions = new S3Deletions(client, bucket, retryStrategy);
   }
 
   @Override
@@ -305,30 +305,10 @@ public final class S3ObjectStore implements ObjectStore {
 
   @Override
   public void deleteAll(List<String> names) throws IOException {
-    if (names.isEmpty()) {
-      return;
-    }
-    List<ObjectIdentifier> objects =
-        names.stream()
-            .map(name -> ObjectIdentifier.builder().key(keyPrefix + name).build())
-            .toList();
-    List<S3Error> errors;
     try {
-      errors =
-          client
-              .deleteObjects(
-                  request -> request.bucket(bucket).delete(deletion -> deletion.objects(objects)))
-              .errors();
+      deletions.deleteKeys(names.stream().map(name -> keyPrefix + name).toList());
     } catch (SdkException e) {
       throw createFailure("delete the batch of", names.getFirst(), e);
-    }
-    // The status is 200 even if every key has an error.
-    if (!errors.isEmpty()) {
-      S3Error first = errors.getFirst();
-      throw new IOException(
-          "could not delete %d of %d objects, such as s3://%s/%s: %s: %s"
-              .formatted(
-                  errors.size(), names.size(), bucket, first.key(), first.code(), first.message()));
     }
   }
 

@@ -12,6 +12,7 @@ import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
 import software.amazon.awssdk.http.Abortable;
 import software.amazon.awssdk.http.SdkHttpResponse;
 import software.amazon.awssdk.services.s3.model.CompleteMultipartUploadResponse;
+import software.amazon.awssdk.services.s3.model.CopyObjectResponse;
 import software.amazon.awssdk.services.s3.model.CreateMultipartUploadResponse;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
 import software.amazon.awssdk.services.s3.model.ListMultipartUploadsResponse;
@@ -75,6 +76,8 @@ final class S3ResponseValidator implements ExecutionInterceptor {
       case CreateMultipartUploadResponse upload -> upload.uploadId() != null;
       case UploadPartResponse part -> part.eTag() != null;
       case CompleteMultipartUploadResponse upload -> upload.eTag() != null;
+      case CopyObjectResponse copy ->
+          copy.copyObjectResult() != null && copy.copyObjectResult().eTag() != null;
       case DeleteObjectsResponse deletion -> deletion.hasDeleted() || deletion.hasErrors();
       default -> true;
     };

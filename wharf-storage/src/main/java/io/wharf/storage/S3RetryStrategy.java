@@ -3,12 +3,16 @@ package io.wharf.storage;
 import io.wharf.error.CancellationScope;
 import io.wharf.error.Completions;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkServiceException;
 import software.amazon.awssdk.retries.api.AcquireInitialTokenRequest;
 import software.amazon.awssdk.retries.api.AcquireInitialTokenResponse;
@@ -22,7 +26,7 @@ import software.amazon.awssdk.retries.api.RetryToken;
 import software.amazon.awssdk.retries.api.TokenAcquisitionFailedException;
 
 /**
- * Retries a request that the service throttles or fails with a server error until a timeout, with
+ * Retries a request that the service throttles, fails or answers incompletely until a timeout, with
  * exponential backoff and full jitter. S3 throttles a prefix until it has repartitioned it, which
  * outlasts any small attempt count. Failed connections are retried during the first seconds of an
  * outage, which a restart of the service needs. Other failures keep the SDK's default strategy.
@@ -34,6 +38,11 @@ import software.amazon.awssdk.retries.api.TokenAcquisitionFailedException;
 final class S3RetryStrategy implements RetryStrategy {
   private static final Set<Integer> THROTTLING_STATUS_CODES = Set.of(429, 503);
   private static final Set<Integer> SERVER_ERROR_STATUS_CODES = Set.of(500, 502, 504);
+
+  /** S3 can also send these errors in the body of a reply with status 200. */
+  private static final Map<String, Integer> STATUS_CODES_BY_ERROR =
+      Map.of("InternalError", 500, "ServiceUnavailable", 503, "SlowDown", 503);
+
   private static final Duration MAX_DELAY = Duration.ofSeconds(2);
   private static final BackoffStrategy BACKOFF =
       BackoffStrategy.exponentialDelay(Duration.ofMillis(20), MAX_DELAY);
@@ -48,7 +57,8 @@ final class S3RetryStrategy implements RetryStrategy {
   /** Failed connections without a reply between them. */
   private record Outage(long startNanos, long lastFailureNanos) {}
 
-  private record Token(RetryToken defaultToken, long startNanos, int attempt)
+  /** {@code replyNanos} is the time of the request's last reply, or else of its start. */
+  private record Token(RetryToken defaultToken, long startNanos, int attempt, long replyNanos)
       implements RetryToken {}
 
   private final RetryStrategy defaultStrategy = AwsRetryStrategy.defaultRetryStrategy();
@@ -67,18 +77,31 @@ final class S3RetryStrategy implements RetryStrategy {
     return throttledUntilNanos - System.nanoTime() > 0;
   }
 
+  static boolean isTransientError(@Nullable String errorCode) {
+    return errorCode != null && STATUS_CODES_BY_ERROR.containsKey(errorCode);
+  }
+
+  /** Waits for the backoff after {@code attempt}, or returns false if the timeout has expired. */
+  boolean awaitRetry(long startNanos, int attempt) {
+    if (System.nanoTime() - startNanos >= timeout.toNanos()) {
+      return false;
+    }
+    sleepUnlessCanceled(BACKOFF.computeDelay(attempt + 1));
+    return true;
+  }
+
   @Override
   public AcquireInitialTokenResponse acquireInitialToken(AcquireInitialTokenRequest request) {
     AcquireInitialTokenResponse response = defaultStrategy.acquireInitialToken(request);
+    long nowNanos = System.nanoTime();
     return AcquireInitialTokenResponse.create(
-        new Token(response.token(), System.nanoTime(), 1), response.delay());
+        new Token(response.token(), nowNanos, 1, nowNanos), response.delay());
   }
 
   @Override
   public RefreshRetryTokenResponse refreshRetryToken(RefreshRetryTokenRequest request) {
     Token token = (Token) request.token();
-    int statusCode =
-        request.failure() instanceof SdkServiceException reply ? reply.statusCode() : 0;
+    int statusCode = getStatusCode(request.failure());
     if (statusCode != 0) {
       outage = null;
     } else if (hasIoCause(request.failure())) {
@@ -86,22 +109,36 @@ final class S3RetryStrategy implements RetryStrategy {
         throw new TokenAcquisitionFailedException(
             "the service is unreachable", token, request.failure());
       }
-      return delayRetry(token, CONNECTION_BACKOFF);
+      sleepUnlessCanceled(CONNECTION_BACKOFF.computeDelay(token.attempt() + 1));
+      return createRetry(token, token.replyNanos());
     }
     if (THROTTLING_STATUS_CODES.contains(statusCode)) {
       throttledUntilNanos = System.nanoTime() + 2 * MAX_DELAY.toNanos();
-    } else if (!SERVER_ERROR_STATUS_CODES.contains(statusCode)) {
+    } else if (!SERVER_ERROR_STATUS_CODES.contains(statusCode)
+        && !(request.failure() instanceof RetryableException)) {
       RefreshRetryTokenResponse response =
           defaultStrategy.refreshRetryToken(
               request.toBuilder().token(token.defaultToken()).build());
       return RefreshRetryTokenResponse.create(
-          new Token(response.token(), token.startNanos(), token.attempt()), response.delay());
+          new Token(response.token(), token.startNanos(), token.attempt(), System.nanoTime()),
+          response.delay());
     }
-    if (System.nanoTime() - token.startNanos() >= timeout.toNanos()) {
+    if (!awaitRetry(token.startNanos(), token.attempt())) {
       throw new TokenAcquisitionFailedException(
           "the retry timeout of " + timeout + " has expired", token, request.failure());
     }
-    return delayRetry(token, BACKOFF);
+    return createRetry(token, System.nanoTime());
+  }
+
+  /** Returns the status that the reply's error stands for, or 0 if there was no reply. */
+  private static int getStatusCode(Throwable failure) {
+    if (failure instanceof AwsServiceException reply
+        && reply.statusCode() == HttpURLConnection.HTTP_OK
+        && reply.awsErrorDetails() != null) {
+      return STATUS_CODES_BY_ERROR.getOrDefault(
+          String.valueOf(reply.awsErrorDetails().errorCode()), reply.statusCode());
+    }
+    return failure instanceof SdkServiceException reply ? reply.statusCode() : 0;
   }
 
   private static boolean hasIoCause(@Nullable Throwable failure) {
@@ -120,14 +157,13 @@ final class S3RetryStrategy implements RetryStrategy {
             ? nowNanos
             : known.startNanos();
     outage = new Outage(startNanos, nowNanos);
-    return Math.max(nowNanos - startNanos, nowNanos - token.startNanos()) < timeoutNanos;
+    return Math.max(nowNanos - startNanos, nowNanos - token.replyNanos()) < timeoutNanos;
   }
 
-  private static RefreshRetryTokenResponse delayRetry(Token token, BackoffStrategy backoff) {
-    int attempt = token.attempt() + 1;
-    sleepUnlessCanceled(backoff.computeDelay(attempt));
+  private static RefreshRetryTokenResponse createRetry(Token token, long replyNanos) {
     return RefreshRetryTokenResponse.create(
-        new Token(token.defaultToken(), token.startNanos(), attempt), Duration.ZERO);
+        new Token(token.defaultToken(), token.startNanos(), token.attempt() + 1, replyNanos),
+        Duration.ZERO);
   }
 
   /** The SDK's own sleep would not notice that the calling task is canceled. */

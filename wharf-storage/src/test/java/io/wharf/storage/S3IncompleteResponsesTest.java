@@ -2,6 +2,7 @@ package io.wharf.storage;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -31,7 +33,7 @@ class S3IncompleteResponsesTest {
 
   private final Queue<String> responses = new ConcurrentLinkedQueue<>();
   private ServerSocket server;
-  private ObjectStore store;
+  private S3ObjectStore store;
 
   @BeforeEach
   void startServer() throws IOException {
@@ -99,8 +101,43 @@ class S3IncompleteResponsesTest {
     store.put("a", List.of(ByteBuffer.allocate(17 << 20)));
   }
 
+  @Test
+  void repeatsCopyWithEmptyReplyOrErrorInItsBody() throws IOException {
+    for (int count = 0; count < 3; count++) {
+      responses.add(EMPTY);
+      addBody("<Error><Code>InternalError</Code></Error>");
+    }
+    addResult("<ETag>1</ETag>");
+
+    store.copyObject("a", "b");
+  }
+
+  @Test
+  void repeatsDeletionOfKeyWithTransientError() throws IOException {
+    addResult("<Deleted><Key>a</Key></Deleted><Error><Key>b</Key><Code>SlowDown</Code></Error>");
+    addResult("<Error><Key>b</Key><Code>InternalError</Code></Error>");
+    addResult("<Deleted><Key>b</Key></Deleted>");
+
+    store.deleteAll(List.of("a", "b"));
+  }
+
+  @Test
+  void sendsLaterBatchAfterRefusedKey() {
+    addResult("<Error><Key>0</Key><Code>AccessDenied</Code></Error>");
+    addResult("<Deleted><Key>1000</Key></Deleted>");
+
+    assertThatThrownBy(
+            () ->
+                store.deleteAll(IntStream.rangeClosed(0, 1000).mapToObj(String::valueOf).toList()))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("s3://bucket/0: AccessDenied");
+  }
+
   private void addResult(String elements) {
-    String body = "<Result>" + elements + "</Result>";
+    addBody("<Result>" + elements + "</Result>");
+  }
+
+  private void addBody(String body) {
     responses.add(TRUNCATED + "Content-Length: " + body.length() + "\r\n\r\n" + body);
   }
 

@@ -2,6 +2,7 @@ package io.wharf.storage;
 
 import static io.wharf.storage.SqlStateAssertions.assertFailsWith;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +12,7 @@ import io.wharf.memory.MemoryPool;
 import io.wharf.memory.MemoryReservation;
 import io.wharf.storage.ExternalFiles.ExternalFile;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
@@ -21,11 +23,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.core.exception.SdkException;
@@ -278,8 +283,15 @@ class S3ObjectStoreTest extends ObjectStoreContract {
   void abortsOnlyUploadsOfWarehouseObjects() throws IOException {
     try (S3Client client = createClient()) {
       client.createBucket(request -> request.bucket("shared"));
+      String digest = "0".repeat(32);
       String ownKey = ObjectNames.create(1, 1, ObjectNames.Kind.PARQUET);
-      for (String key : List.of(ownKey, "data/video.mp4", "exports/a.csv")) {
+      for (String key :
+          List.of(
+              ownKey,
+              "views/1_2-" + digest + "-3.declared",
+              "checkpoint-parts/1/files-" + digest,
+              "data/video.mp4",
+              "exports/a.csv")) {
         client.createMultipartUpload(request -> request.bucket("shared").key(key));
       }
 
@@ -299,6 +311,64 @@ class S3ObjectStoreTest extends ObjectStoreContract {
     try (ExternalFiles files = new ExternalFiles(options)) {
       assertThat(files.listAbsentLocations(locations)).isEqualTo(locations);
     }
+  }
+
+  /** The export ends before the request {@code requestIndex} of a canceled attempt. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void canceledAttemptLeavesNoFileBesideSuccessMarker(int requestIndex) throws IOException {
+    String prefix = location + "-export/";
+    UUID exportId = UUID.randomUUID();
+    try (ExternalFiles observer = new ExternalFiles(options);
+        ExternalFiles coordinator =
+            openWithRequestHook(
+                () -> {
+                  if (observer.exists(prefix + "_SUCCESS")) {
+                    assertThat(observer.expand(prefix + "**")).hasSize(2);
+                  }
+                })) {
+      ExportDirectory directory = new ExportDirectory(coordinator, prefix, exportId);
+      directory.acquire();
+      directory.publishFile(
+          new ExportDirectory.StagedFile(directory.stageFile(new byte[5], ".csv"), ""), 0);
+      AtomicInteger requestCount = new AtomicInteger();
+      try (ExternalFiles worker =
+          openWithRequestHook(
+              () -> {
+                if (requestCount.getAndIncrement() == requestIndex) {
+                  directory.release(true);
+                }
+              })) {
+        assertThatThrownBy(
+                () -> new ExportDirectory(worker, prefix, exportId).stageFile(new byte[3], ".csv"))
+            .hasMessageContaining("no longer accepts files");
+      }
+
+      assertThat(observer.expand(prefix + "**"))
+          .extracting(ExternalFiles.ExternalFile::location)
+          .containsExactly(prefix + "_SUCCESS", prefix + "part-00000-" + exportId + ".csv");
+    }
+  }
+
+  private interface RequestHook {
+    void run() throws IOException;
+  }
+
+  /** The SDK resolves the credentials before each request. */
+  private ExternalFiles openWithRequestHook(RequestHook hook) {
+    return new ExternalFiles(
+        new S3Options(
+            options.endpoint(),
+            options.region(),
+            options.pathStyle(),
+            () -> {
+              try {
+                hook.run();
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+              return requireNonNull(options.credentials()).resolveCredentials();
+            }));
   }
 
   @Test

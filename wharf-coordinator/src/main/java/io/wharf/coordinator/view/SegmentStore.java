@@ -145,10 +145,7 @@ public final class SegmentStore {
                 indexes.forEach(index -> names.add(chain.getObjectName(index)));
               }
             });
-    for (int start = 0; start < names.size(); start += ObjectStore.MAX_DELETION_COUNT) {
-      store.deleteAll(
-          names.subList(start, Math.min(names.size(), start + ObjectStore.MAX_DELETION_COUNT)));
-    }
+    store.deleteAll(names);
     return !names.isEmpty();
   }
 

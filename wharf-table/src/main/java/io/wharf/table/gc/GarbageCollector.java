@@ -1,6 +1,5 @@
 package io.wharf.table.gc;
 
-import io.wharf.error.DeferredFailure;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.storage.ObjectNames;
@@ -28,7 +27,6 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -320,27 +318,8 @@ public final class GarbageCollector {
 
   /** Throws the error of a refused deletion after the other objects are deleted. */
   static void deleteObjects(Environment environment, List<ObjectStore.ObjectInfo> garbage) {
-    DeferredFailure refusal = new DeferredFailure();
-    // S3 counts each name against its prefix's write rate, so the batches run one at a time.
-    for (List<String> batch :
-        garbage.stream()
-            .map(ObjectStore.ObjectInfo::name)
-            .gather(Gatherers.windowFixed(ObjectStore.MAX_DELETION_COUNT))
-            .toList()) {
-      try {
-        environment.store().deleteAll(batch);
-      } catch (IOException e) {
-        // In an outage, each further batch would wait for its timeout.
-        requireReachableStore(environment);
-        refusal.recordFailure(e);
-      }
-    }
-    refusal.throwIfFailed();
-  }
-
-  private static void requireReachableStore(Environment environment) {
     try {
-      byte[] _ = environment.store().get(PROGRESS_NAME);
+      environment.store().deleteAll(garbage.stream().map(ObjectStore.ObjectInfo::name).toList());
     } catch (IOException e) {
       throw WharfException.from(e);
     }

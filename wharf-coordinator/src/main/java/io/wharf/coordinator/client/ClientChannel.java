@@ -46,6 +46,15 @@ public interface ClientChannel {
   }
 
   /**
+   * Like {@link #callWithViewMemory}, for the plans of writes that earlier messages have sent, and
+   * whose syntax trees and parameters take {@code byteCount} bytes. A nested call does not wait.
+   */
+  default <T> T callWithWriteMemory(
+      String userName, long byteCount, Runnable check, Supplier<T> action) {
+    return action.get();
+  }
+
+  /**
    * Returns a test of whether the message that is being processed, when the test is called, had
    * already been decoded at this call. It never holds for a message that was sent later.
    */

@@ -1,6 +1,7 @@
 package io.wharf.coordinator.client;
 
 import io.wharf.coordinator.client.ClientChannel.MemoryCharge;
+import io.wharf.sql.plan.Expression.Constant;
 import io.wharf.type.Value;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,6 +44,14 @@ public final class MemoryAccount implements AutoCloseable {
   /** Returns the heap size of {@code value} with its container. */
   public static long estimateBytes(Value value) {
     return VALUE_BYTES + (value instanceof Value.BytesValue(byte[] bytes) ? bytes.length : 0L);
+  }
+
+  /** Returns the heap size of {@code executions}, which are lists of parameters. */
+  public static long estimateBytes(List<List<Constant>> executions) {
+    return executions.stream()
+        .flatMap(List::stream)
+        .mapToLong(parameter -> estimateBytes(parameter.value()))
+        .sum();
   }
 
   /** Charges {@code copyCount} copies of each of {@code values}. */

@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
  * run. pgjdbc waits for replies after about 250 statements, so its batch would otherwise write a
  * file for each partition that often. Confined to the session's thread.
  *
- * <p>Invariant: they run before the session's next statement, or the part of the transaction that
- * holds them is rolled back. Only a concurrent change or a lack of resources can then make them
- * fail.
+ * <p>Invariant: they run before the session's next statement, or the whole transaction is rolled
+ * back. It therefore has no savepoint, to which a client could return after their failure. Only a
+ * concurrent change or a lack of resources can make them fail.
  */
 final class DeferredUpserts {
   static final String COMMAND_TAG = "INSERT 0 1";
@@ -63,11 +63,7 @@ final class DeferredUpserts {
 
   /** Returns false, and appends nothing, if the session cannot get the memory. */
   boolean tryAppend(Prepared prepared, List<List<Constant>> executions) {
-    long addedBytes =
-        executions.stream()
-            .flatMap(List::stream)
-            .mapToLong(parameter -> MemoryAccount.estimateBytes(parameter.value()))
-            .sum();
+    long addedBytes = MemoryAccount.estimateBytes(executions);
     try {
       memory.addBytes(addedBytes);
     } catch (WharfException _) {

@@ -1,6 +1,7 @@
 package io.wharf.coordinator.session;
 
 import io.wharf.coordinator.client.ClientSession;
+import io.wharf.coordinator.client.MemoryAccount;
 import io.wharf.coordinator.client.StatementResult;
 import io.wharf.coordinator.monitoring.Query;
 import io.wharf.coordinator.scheduler.Cancellation;
@@ -125,6 +126,7 @@ final class Session implements ClientSession, SessionDirectory.Member {
       deferred.runAll(this::runUpserts);
     }
     if (transactions.isExplicit()
+        && !transactions.hasSavepoint()
         && transactions.findKeyedTransaction() == null
         && DeferredUpserts.isCandidate(prepared)
         && areUnconditionalUpserts(prepared, executions)
@@ -153,8 +155,25 @@ final class Session implements ClientSession, SessionDirectory.Member {
     return commandTags;
   }
 
-  /** The rows were valid when the client got its replies, so a violation is a conflict. */
   private void runUpserts(DeferredUpserts.Work work) {
+    boolean _ =
+        transactions.callRestoringWrites(
+            () ->
+                context
+                    .channel()
+                    .callWithWriteMemory(
+                        getUserName(),
+                        toSource(work.statement()).estimateHeapBytes()
+                            + MemoryAccount.estimateBytes(work.executions()),
+                        beginWait(),
+                        () -> {
+                          runValidUpserts(work);
+                          return true;
+                        }));
+  }
+
+  /** The rows were valid when the client got its replies, so a violation is a conflict. */
+  private void runValidUpserts(DeferredUpserts.Work work) {
     try {
       runAndCompareCounts(work);
     } catch (WharfException e) {
@@ -264,12 +283,15 @@ final class Session implements ClientSession, SessionDirectory.Member {
   }
 
   private void requireUsableTransaction(Statement statement) {
-    if (transactions.getStatus() == TransactionStatus.FAILED
-        && !SessionCommandRunner.endsFailedTransaction(statement)) {
+    if (SessionCommandRunner.endsFailedTransaction(statement)) {
+      return;
+    }
+    if (transactions.getStatus() == TransactionStatus.FAILED) {
       throw new WharfException(
           SqlState.IN_FAILED_SQL_TRANSACTION,
           "current transaction is aborted, commands ignored until end of transaction block");
     }
+    transactions.requireAcknowledgedWrites();
   }
 
   @Override

@@ -12,6 +12,7 @@ import io.wharf.sql.parser.SourceStatement;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +66,17 @@ public final class SessionObjects implements AutoCloseable {
   /** Returns null if no statement was prepared under {@code name}. */
   @Nullable Prepared findPrepared(String name) {
     return preparedByName.get(name);
+  }
+
+  /** Calls {@code action} while {@code prepared} has its name, even if it has been deallocated. */
+  <T> T callWithPrepared(Prepared prepared, Supplier<T> action) {
+    String name = prepared.statement().name();
+    Prepared current = preparedByName.put(name, prepared);
+    try {
+      return action.get();
+    } finally {
+      preparedByName.compute(name, (_, _) -> current);
+    }
   }
 
   /** Returns 0 if no statement was prepared under {@code name}. */

@@ -35,6 +35,7 @@ import io.wharf.table.model.StoredWrites.Effect;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -118,7 +119,10 @@ public final class StatementLifecycle {
             return binder.bindStatement(
                 source, declaredTypes, getStartMicroseconds(), cancellation);
           };
-      return session.transactions().callWithRedo(() -> callWithViewMemory(binding)).statement();
+      return session
+          .transactions()
+          .callWithRedo(cancellation, () -> callWithViewMemory(binding))
+          .statement();
     } catch (WharfException e) {
       KeyedStatement keyed = KeyedStatement.tryCreate(session, source, List.of());
       if (keyed == null) {
@@ -160,7 +164,8 @@ public final class StatementLifecycle {
               || source.statement() instanceof Command.ModifyingWith
               || source.statement() instanceof Query
               || source.statement() instanceof Command.Execute;
-      Results results = isRepeatable ? session.transactions().callWithRedo(attempt) : attempt.get();
+      Results results =
+          isRepeatable ? session.transactions().callWithRedo(cancellation, attempt) : attempt.get();
       // A cancel request between two fetches must not end the query.
       return results
           .onSuspend(
@@ -240,7 +245,7 @@ public final class StatementLifecycle {
               binding.get(), binding, bound -> runBoundBatch(bound, executions, commandTags));
         };
     try {
-      return session.transactions().callWithRedo(() -> callWithViewMemory(attempt));
+      return session.transactions().callWithRedo(cancellation, () -> callWithViewMemory(attempt));
     } catch (RuntimeException e) {
       if (keyed != null) {
         keyed.recordFailure(e);
@@ -272,7 +277,7 @@ public final class StatementLifecycle {
               scope -> new BatchRunner(runner, scope).areUnconditionalUpserts(executions));
         };
     try (MemoryAccount _ = session.objects().getStatementMemory()) {
-      return session.transactions().callWithRedo(() -> callWithViewMemory(attempt));
+      return session.transactions().callWithRedo(cancellation, () -> callWithViewMemory(attempt));
     } finally {
       binder.resetReadBarrier();
     }
@@ -321,23 +326,25 @@ public final class StatementLifecycle {
       List<WriteResult> writes) {
     RedoLog log = session.transactions().getRedoLog();
     SourceStatement source = bound.scope().source();
-    if (!(getExecutedStatement(bound) instanceof BoundStatement.Modify modify)
-        || !modify.resultColumns().isEmpty()) {
+    if (!RedoRules.canRunAgain(bound.statement(), session.transactions().isExplicit())) {
       log.discardWrites();
       return;
     }
     long startMicroseconds = bound.scope().startMicroseconds();
-    WriteIntent intent = requireNonNull(WriteIntents.describeWrite(modify));
+    WriteIntent intent = requireNonNull(WriteIntents.describeWrite(bound.statement()));
+    SessionObjects.Prepared prepared =
+        source.statement() instanceof Command.Execute execute
+            ? session.objects().findPrepared(execute.name())
+            : null;
+    Supplier<List<WriteResult>> redo =
+        () -> redoWrites(source, executions, startMicroseconds, intent);
+    long retainedBytes = source.estimateHeapBytes() + MemoryAccount.estimateBytes(executions);
     log.addWrite(
         () ->
             writes.equals(
-                callWithViewMemory(
-                    () -> redoWrites(source, executions, startMicroseconds, intent))),
-        source.estimateHeapBytes()
-            + executions.stream()
-                .flatMap(List::stream)
-                .mapToLong(parameter -> MemoryAccount.estimateBytes(parameter.value()))
-                .sum());
+                prepared == null ? redo.get() : session.objects().callWithPrepared(prepared, redo)),
+        retainedBytes,
+        retainedBytes + (prepared == null ? 0 : prepared.source().estimateHeapBytes()));
   }
 
   private static BoundStatement getExecutedStatement(StatementBinder.Bound bound) {
@@ -346,8 +353,26 @@ public final class StatementLifecycle {
         : bound.statement();
   }
 
-  /** Returns no results if the statement's target is no longer that of {@code intent}. */
+  /** Returns too few results if the statement's target is no longer that of {@code intent}. */
   private List<WriteResult> redoWrites(
+      SourceStatement source,
+      List<List<Expression.Constant>> executions,
+      long startMicroseconds,
+      WriteIntent intent) {
+    List<WriteResult> writes = new ArrayList<>();
+    while (writes.size() < executions.size()) {
+      List<List<Expression.Constant>> remaining =
+          executions.subList(writes.size(), executions.size());
+      if (!writes.addAll(
+          callWithViewMemory(() -> redoPrefix(source, remaining, startMicroseconds, intent)))) {
+        break;
+      }
+    }
+    return writes;
+  }
+
+  /** Runs at least one of the {@code executions}, unless the target has changed. */
+  private List<WriteResult> redoPrefix(
       SourceStatement source,
       List<List<Expression.Constant>> executions,
       long startMicroseconds,
@@ -362,8 +387,9 @@ public final class StatementLifecycle {
       if (!intent.targetIds().isEmpty()) {
         session.transactions().getTransaction().beginDurableWrite();
       }
-      if (executions.size() > 1) {
-        return runBatchPrefix(bound, executions);
+      List<WriteResult> writes = runBatchPrefix(bound, executions);
+      if (!writes.isEmpty()) {
+        return writes;
       }
       try (Results results =
           runValidated(

@@ -1,7 +1,5 @@
 package io.wharf.coordinator.transaction;
 
-import static java.util.Objects.requireNonNull;
-
 import io.wharf.coordinator.access.PrivilegeCommands;
 import io.wharf.coordinator.access.SessionUser;
 import io.wharf.coordinator.client.ClientChannel;
@@ -96,6 +94,9 @@ public final class TransactionController {
   /** Null unless the transaction has reserved rows. */
   private @Nullable ReservationLease lease;
 
+  /** Null unless the transaction lacks a write whose result the client has received. */
+  private @Nullable WharfException lostWriteFailure;
+
   private Consumer<Cancellation> commitPreparation = _ -> {};
   private int maxSavepointCount;
   private long startMicroseconds;
@@ -178,33 +179,71 @@ public final class TransactionController {
    * Runs {@code action}. If it has a conflict that the {@link RedoLog} can resolve, the transaction
    * begins again, with reservations, and {@code action} is repeated.
    */
-  public <T> T callWithRedo(Supplier<T> action) {
-    WharfException conflict = null;
+  public <T> T callWithRedo(Cancellation cancellation, Supplier<T> action) {
     for (int redoCount = 0; ; redoCount++) {
-      boolean isRedoing = conflict != null;
       try {
-        if (isRedoing && !redoLog.redoWrites()) {
-          break;
-        }
-        isRedoing = false;
         return action.get();
       } catch (WharfException e) {
-        if (e.getSqlState() != SqlState.SERIALIZATION_FAILURE) {
-          if (isRedoing && e.getSqlState() != SqlState.QUERY_CANCELED) {
-            break; // The error belongs to a statement that has succeeded.
-          }
+        if (!canRedo(e, redoCount)) {
           throw e;
         }
-        if (redoCount == MAX_REDO_COUNT || !redoLog.isUsable() || getTransaction().pinsSnapshot()) {
-          throw e;
-        }
-        conflict = e;
-        discardTransaction();
-        isRetryingAfterConflict = true;
+        int earlierCount = redoCount;
+        redoCount = callRestoringWrites(() -> redoWrites(e, earlierCount, cancellation));
       }
     }
-    redoLog.discardWrites();
-    throw requireNonNull(conflict);
+  }
+
+  private boolean canRedo(WharfException failure, int redoCount) {
+    return failure.getSqlState() == SqlState.SERIALIZATION_FAILURE
+        && redoCount < MAX_REDO_COUNT
+        && lostWriteFailure == null
+        && redoLog.isUsable()
+        && !getTransaction().pinsSnapshot();
+  }
+
+  /**
+   * Replaces the transaction by one with the same writes, or throws. Returns {@code earlierCount}
+   * plus the number of runs that had a further conflict.
+   */
+  private int redoWrites(WharfException conflict, int earlierCount, Cancellation cancellation) {
+    for (int redoCount = earlierCount; ; redoCount++) {
+      discardTransaction();
+      isRetryingAfterConflict = true;
+      try {
+        if (redoLog.redoWrites(user.getRole().name(), cancellation::throwIfRequested)) {
+          return redoCount;
+        }
+      } catch (WharfException e) {
+        if (canRedo(e, redoCount + 1)) {
+          continue;
+        }
+        // Any other error belongs to a statement that has succeeded.
+        if (e.getSqlState() == SqlState.QUERY_CANCELED) {
+          throw e;
+        }
+      }
+      throw conflict;
+    }
+  }
+
+  /**
+   * Calls {@code action}, which adds writes whose results the client has already received. If it
+   * throws, the transaction can only be rolled back, even if a caller discards the error.
+   */
+  public <T> T callRestoringWrites(Supplier<T> action) {
+    try {
+      return action.get();
+    } catch (RuntimeException | Error e) {
+      lostWriteFailure = WharfException.from(e);
+      throw e;
+    }
+  }
+
+  /** Throws the failure of {@link #callRestoringWrites}, if the transaction has had one. */
+  public void requireAcknowledgedWrites() {
+    if (lostWriteFailure != null) {
+      throw lostWriteFailure;
+    }
   }
 
   /**
@@ -213,6 +252,10 @@ public final class TransactionController {
    */
   public boolean canDeferWrite() {
     return status != TransactionStatus.FAILED && !keyScope.isInRepeatedBatch();
+  }
+
+  public boolean hasSavepoint() {
+    return !savepoints.isEmpty();
   }
 
   public Cursors getCursors() {
@@ -423,6 +466,7 @@ public final class TransactionController {
    */
   public void commit(Cancellation cancellation) {
     try {
+      requireAcknowledgedWrites();
       keyScope.requireKeyUsed(
           writeEffects, hasKey(), !getSettings().get(Setting.IDEMPOTENCY_KEY).isEmpty());
       if (keyed != null && keyed.isRetry() && hasWritten()) {
@@ -431,6 +475,7 @@ public final class TransactionController {
         WriteResult write = lastWrite;
         boolean _ =
             callWithRedo(
+                cancellation,
                 () -> {
                   commitPreparation.accept(cancellation);
                   commitWrites(write, cancellation);
@@ -620,6 +665,7 @@ public final class TransactionController {
   private void endTransaction() {
     discardTransaction();
     redoLog.reset();
+    lostWriteFailure = null;
     initialState = null;
     lastWrite = null;
     writeEffects = HashTreePSet.empty();

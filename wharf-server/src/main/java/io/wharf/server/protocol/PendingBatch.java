@@ -90,7 +90,8 @@ final class PendingBatch implements AutoCloseable {
       if (e.getSqlState() == SqlState.QUERY_CANCELED) {
         throw e;
       }
-      return false; // The message fails again when it is processed.
+      // The message fails again when it is processed. A transaction keeps the loss of a write.
+      return false;
     }
   }
 

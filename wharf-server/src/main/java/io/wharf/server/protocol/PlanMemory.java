@@ -26,6 +26,16 @@ final class PlanMemory {
   private static final PlanMemory VIEWS =
       new PlanMemory(Runtime.getRuntime().maxMemory() / 8, WAIT_TIMEOUT);
 
+  /** Separate for the same reason: deferred upserts and second runs precede another statement. */
+  private static final PlanMemory EARLIER_WRITES =
+      new PlanMemory(Runtime.getRuntime().maxMemory() / 8, WAIT_TIMEOUT);
+
+  /** Bound while a session holds {@link #EARLIER_WRITES}, for which it must not wait again. */
+  private static final ScopedValue<Boolean> HOLDS_EARLIER_WRITES = ScopedValue.newInstance();
+
+  /** A syntax tree or parameter of this size counts as one character of a statement. */
+  private static final int RETAINED_BYTES_PER_CHARACTER = 40;
+
   /**
    * A view's syntax tree is discarded after binding, so its text counts less than a statement's.
    */
@@ -72,12 +82,30 @@ final class PlanMemory {
   /** Like {@link #runStatement}, for the views that a statement expands. */
   static <T> T callWithViewText(
       String userName, int textLength, Runnable cancellationCheck, Supplier<T> action) {
-    List<T> results = new ArrayList<>(1);
-    VIEWS.runStatement(
+    return VIEWS.callStatement(
+        userName, textLength / VIEW_CHARACTERS_PER_CHARACTER, cancellationCheck, action);
+  }
+
+  /**
+   * Like {@link #runStatement}, for writes that retain {@code byteCount} bytes. They have been
+   * acknowledged, so none is refused for its size.
+   */
+  static <T> T callWithEarlierWrites(
+      String userName, long byteCount, Runnable cancellationCheck, Supplier<T> action) {
+    if (HOLDS_EARLIER_WRITES.isBound()) {
+      return action.get();
+    }
+    return EARLIER_WRITES.callStatement(
         userName,
-        textLength / VIEW_CHARACTERS_PER_CHARACTER,
-        () -> cancellationCheck,
-        () -> results.add(action.get()));
+        Math.clamp(byteCount / RETAINED_BYTES_PER_CHARACTER, 0, EARLIER_WRITES.sharedTextLength),
+        cancellationCheck,
+        () -> ScopedValue.where(HOLDS_EARLIER_WRITES, true).call(action::get));
+  }
+
+  private <T> T callStatement(
+      String userName, int textLength, Runnable cancellationCheck, Supplier<T> action) {
+    List<T> results = new ArrayList<>(1);
+    runStatement(userName, textLength, () -> cancellationCheck, () -> results.add(action.get()));
     return results.getFirst();
   }
 

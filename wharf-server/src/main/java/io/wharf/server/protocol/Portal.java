@@ -66,10 +66,9 @@ final class Portal implements AutoCloseable {
   }
 
   /** Ends an Execute whose statement has run as part of a batch. */
-  void completeExecution(String commandTag, MessageWriter writer) {
+  void completeExecution() {
     started = true;
     completed = true;
-    writer.write('C', body -> MessageWriter.appendString(body, commandTag));
   }
 
   Formats getResultFormats() {
@@ -102,11 +101,15 @@ final class Portal implements AutoCloseable {
     return new PortalCursor(session.execute(prepared, parameters), resultFormats);
   }
 
-  /** Sends up to {@code rowLimit} rows, then the message that ends an Execute. */
-  void execute(ClientSession session, long rowLimit, RowCodec codec, MessageWriter writer) {
+  /**
+   * Sends up to {@code rowLimit} rows. Returns the command tag for the caller to send, or null
+   * after sending another message that ends an Execute.
+   */
+  @Nullable String execute(
+      ClientSession session, long rowLimit, RowCodec codec, MessageWriter writer) {
     if (statement.isEmpty()) {
       writer.write('I');
-      return;
+      return null;
     }
     if (!started) {
       cursor = startStatement(session);
@@ -130,11 +133,11 @@ final class Portal implements AutoCloseable {
             : cursor.sendRows(returnsRows ? rowLimit : Long.MAX_VALUE, codec, writer);
     if (commandTag == null) {
       writer.write('s');
-      return;
+      return null;
     }
     completed = true;
     close();
-    writer.write('C', body -> MessageWriter.appendString(body, commandTag));
+    return commandTag;
   }
 
   @Override

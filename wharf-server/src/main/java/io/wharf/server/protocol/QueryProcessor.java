@@ -61,6 +61,13 @@ final class QueryProcessor implements AutoCloseable {
   /** The command tags of the next Execute messages, whose statements have run as a batch. */
   private final Deque<String> batchTags = new ArrayDeque<>();
 
+  /**
+   * Null unless a CommandComplete of an implicit transaction awaits the next message. If that is
+   * Sync, a failed commit is reported in its place, because psycopg cannot handle a pipeline's
+   * error that belongs to no statement.
+   */
+  private @Nullable String pendingCommandTag;
+
   QueryProcessor(ClientSession session, SessionChannel channel, MessageWriter writer) {
     this.session = session;
     this.channel = channel;
@@ -85,6 +92,7 @@ final class QueryProcessor implements AutoCloseable {
     }
     Portal portal = portals.get(UNNAMED);
     if (portal != null && beginsBatch(message, portal)) {
+      sendPendingCommandTag();
       isInCycle = true;
       boolean _ = channel.skipMessageOfCopy(message.getType());
       pendingBatch =
@@ -226,7 +234,18 @@ final class QueryProcessor implements AutoCloseable {
     }
   }
 
+  private void sendPendingCommandTag() {
+    String commandTag = pendingCommandTag;
+    pendingCommandTag = null;
+    if (commandTag != null) {
+      writer.write('C', body -> MessageWriter.appendString(body, commandTag));
+    }
+  }
+
   private void dispatch(FrontendMessage message) {
+    if (message.getType() != 'S') {
+      sendPendingCommandTag();
+    }
     startBoundQueries(message);
     switch (message.getType()) {
       case 'Q' -> admitSimpleQuery(message);
@@ -236,7 +255,10 @@ final class QueryProcessor implements AutoCloseable {
       case 'E' -> executePortal(message);
       case 'C' -> closeTarget(message);
       case 'H' -> writer.flush();
-      case 'S' -> commitImplicitTransaction();
+      case 'S' -> {
+        commitImplicitTransaction();
+        sendPendingCommandTag();
+      }
       case 'd', 'c', 'f' -> {} // The remainder of a COPY that has failed.
       case 'F' ->
           throw new WharfException(
@@ -464,22 +486,32 @@ final class QueryProcessor implements AutoCloseable {
     Portal portal = getPortal(message.readString());
     int rowLimit = message.readInt();
     message.requireEnd();
-    if (!batchTags.isEmpty()) {
-      portal.completeExecution(batchTags.remove(), writer);
-      return;
-    }
     TransactionStatus previousStatus = session.getTransactionStatus();
+    if (batchTags.isEmpty()) {
+      runPortal(portal, rowLimit);
+    } else {
+      portal.completeExecution();
+      pendingCommandTag = batchTags.remove();
+    }
+    closePortalsIfTransactionEnded(previousStatus);
+    if (previousStatus != TransactionStatus.IDLE
+        || session.getTransactionStatus() != TransactionStatus.IDLE) {
+      sendPendingCommandTag();
+    }
+  }
+
+  private void runPortal(Portal portal, int rowLimit) {
     try {
       runWithPlanMemory(
           portal.getPlannedTextLength(session),
           () ->
-              portal.execute(
-                  session, rowLimit > 0 ? rowLimit : Long.MAX_VALUE, getCodec(), writer));
+              pendingCommandTag =
+                  portal.execute(
+                      session, rowLimit > 0 ? rowLimit : Long.MAX_VALUE, getCodec(), writer));
     } catch (RuntimeException | StackOverflowError e) {
       portal.close();
       throw e;
     }
-    closePortalsIfTransactionEnded(previousStatus);
   }
 
   private void closeTarget(FrontendMessage message) {
@@ -521,6 +553,7 @@ final class QueryProcessor implements AutoCloseable {
       channel.closePortals(null);
     }
     session.abortStatement();
+    pendingCommandTag = null;
     writer.writeError("ERROR", error);
   }
 

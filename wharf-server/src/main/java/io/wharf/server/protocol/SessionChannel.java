@@ -138,6 +138,12 @@ final class SessionChannel implements ClientChannel {
     return PlanMemory.callWithViewText(userName, textLength, check, action);
   }
 
+  @Override
+  public <T> T callWithWriteMemory(
+      String userName, long byteCount, Runnable check, Supplier<T> action) {
+    return PlanMemory.callWithEarlierWrites(userName, byteCount, check, action);
+  }
+
   /** Charges the statement or portal {@code name}, which retains {@code byteCount} other bytes. */
   MemoryCharge reserveMemory(String name, long byteCount) {
     return name.isEmpty()

@@ -3,21 +3,13 @@ package io.wharf.tests.guarantees;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.BufferedOutputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.assertj.core.api.Assertions;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,28 +17,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Portals and parameters, in message sequences that the JDBC driver does not send. */
-class ExtendedProtocolTest extends InProcessClusterTest {
+class ExtendedProtocolTest extends WireProtocolTest {
   private static final String INCREMENT = "UPDATE t SET v = v + 1 WHERE id = 1";
-  private static final short ZERO = 0;
-  private static final short ONE = 1;
   private static final int BPCHAR_OID = 1042;
   private static final int INTERVAL_OID = 1186;
 
-  private Socket socket;
-  private DataOutputStream output;
-
   @BeforeEach
-  void openSocket() throws IOException {
+  void createRows() {
     createTable(3);
-    socket = new Socket(InetAddress.getLoopbackAddress(), cluster.getClientPort(0));
-    output = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
-    writeBody(3 << 16, "user", "wharf", "search_path", getSchemaName(), "");
-    readUntil('Z');
-  }
-
-  @AfterEach
-  void closeSocket() throws IOException {
-    socket.close();
   }
 
   @ParameterizedTest
@@ -263,71 +241,5 @@ class ExtendedProtocolTest extends InProcessClusterTest {
             .formatted(getSchemaName(), keyedWrite));
     writeMessage('Q', remainder);
     return readUntil('Z') + "; " + readUntil('Z');
-  }
-
-  private void bindPortal(String name, String sql) throws IOException {
-    writeMessage('P', "", sql, ZERO);
-    writeMessage('B', name, "", ZERO, ZERO, ZERO);
-  }
-
-  private String executePortal(String name, int rowLimit) throws IOException {
-    writeMessage('E', name, rowLimit);
-    return sendSync();
-  }
-
-  private String sendSync() throws IOException {
-    writeMessage('S');
-    return readUntil('Z');
-  }
-
-  private String runQuery(String sql) throws IOException {
-    writeMessage('Q', sql);
-    return readUntil('Z');
-  }
-
-  private void writeMessage(char type, Object... fields) throws IOException {
-    output.write(type);
-    writeBody(fields);
-  }
-
-  private void writeBody(Object... fields) throws IOException {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    DataOutputStream body = new DataOutputStream(bytes);
-    for (Object field : fields) {
-      switch (field) {
-        case String text -> body.write((text + "\0").getBytes(UTF_8));
-        case Short number -> body.writeShort(number);
-        case Integer number -> body.writeInt(number);
-        default -> body.write((byte[]) field);
-      }
-    }
-    output.writeInt(Integer.BYTES + bytes.size());
-    bytes.writeTo(output);
-  }
-
-  /**
-   * Returns the single-column rows, command tags and SQLSTATEs up to a message of {@code lastType},
-   * or to the end of the connection.
-   */
-  private String readUntil(char lastType) throws IOException {
-    output.flush();
-    DataInputStream input = new DataInputStream(socket.getInputStream());
-    StringJoiner results = new StringJoiner(", ");
-    int type;
-    do {
-      type = input.read();
-      if (type < 0) {
-        assertThat(results.toString()).as("the error that ends the connection").endsWith("55000");
-        break;
-      }
-      String body = new String(input.readNBytes(input.readInt() - Integer.BYTES), UTF_8);
-      switch (type) {
-        case 'D' -> results.add(body.substring(Short.BYTES + Integer.BYTES));
-        case 'C' -> results.add(body.trim());
-        case 'E' -> results.add(body.substring(body.indexOf("\0C") + 2).substring(0, 5));
-        default -> {}
-      }
-    } while (type != lastType);
-    return results.toString();
   }
 }

@@ -40,17 +40,13 @@ class UpsertTest extends InProcessClusterTest {
 
   @Test
   void repeatsAllWritesWhenNextStatementFindsConflict() {
-    first.execute(
-        "INSERT INTO t VALUES (2, 0)",
-        "BEGIN",
-        "DELETE FROM t WHERE id = 2",
-        INCREMENT.formatted(1));
+    first.execute("BEGIN", "INSERT INTO t VALUES (2, 0)", INCREMENT.formatted(1));
     second.execute("INSERT INTO t VALUES (1, 10)");
 
-    assertThat(first.query(CONTENT)).isEqualTo("1 11");
+    assertThat(first.query(CONTENT)).isEqualTo("1 11, 2 0");
     first.execute("COMMIT");
 
-    assertDurableResult(CONTENT, "1 11");
+    assertDurableResult(CONTENT, "1 11, 2 0");
   }
 
   @Test

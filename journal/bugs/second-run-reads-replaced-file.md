@@ -1,0 +1,10 @@
+# A second run read a replaced file
+
+- **Found by:** a model-run design review, and independently by model-run tests of the connectors and of recorded histories.
+- **Symptom:** a transaction loaded three chunks through one path with `read_csv`, and committed the last chunk three times.
+- **Cause:** the redo log accepted every write without RETURNING, and compared only row counts.
+- **Fix:** `RedoRules` accepts only plans without an external input, which excludes files and system tables. In a transaction block it also excludes
+  `clock_timestamp()`.
+- **Rejected:** excluding `random()` and `gen_random_uuid()`. The client cannot have seen their values, and upserts with such defaults must succeed.
+- **Cost:** an upsert from a file gets 40001 after a conflict, as COPY does.
+- **Tests:** `SecondRunTest.writeWithExternalInputDoesNotRunAgain`.

@@ -10,7 +10,6 @@ import io.wharf.table.format.Stored;
 import io.wharf.table.log.CheckpointParts;
 import io.wharf.table.log.CommitLog;
 import io.wharf.table.log.Corruption;
-import io.wharf.table.log.LogStore;
 import io.wharf.table.log.SlotNames;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -85,7 +84,7 @@ public final class Backup {
     Set<String> storedNames = ConcurrentHashMap.newKeySet();
     storedNames.addAll(storedSizes.keySet());
     requireReplaceable(
-        StoreContent.findBackupSnapshot(target), log.readToTail(), options.replacesBackup());
+        StoreContent.findBackupSequence(target), log.readToTail(), options.replacesBackup());
     ObjectPass pass = new ObjectPass(source);
     Set<Corruption> previousCorruptions = Set.of();
     List<String> warnings = new ArrayList<>();
@@ -128,18 +127,18 @@ public final class Backup {
   }
 
   private static void requireReplaceable(
-      @Nullable Snapshot previous, Snapshot current, boolean replacesBackup) {
-    if (previous != null && !replacesBackup) {
+      @Nullable Long previousSequence, Snapshot current, boolean replacesBackup) {
+    if (previousSequence != null && !replacesBackup) {
       throw WharfException.format(
           SqlState.CONFIG_FILE_ERROR,
           "the target holds a complete backup of version %d: choose another, or add --update",
-          previous.getSequence());
+          previousSequence);
     }
-    if (previous != null && previous.getSequence() > current.getSequence()) {
+    if (previousSequence != null && previousSequence > current.getSequence()) {
       throw WharfException.format(
           SqlState.CONFIG_FILE_ERROR,
           "the target holds a backup of version %d, but the store's log ends at version %d",
-          previous.getSequence(),
+          previousSequence,
           current.getSequence());
     }
   }
@@ -147,7 +146,7 @@ public final class Backup {
   private static void completeBackup(
       ObjectStore source, ObjectStore target, Snapshot snapshot, Set<String> obsoleteNames)
       throws IOException {
-    String snapshotName = StoreContent.SNAPSHOT_PREFIX + LogStore.pad(snapshot.getSequence());
+    String snapshotName = StoreContent.getSnapshotName(snapshot.getSequence());
     CheckpointParts parts = new CheckpointParts(StoreContent.createEnvironment(target));
     Stored.Checkpoint checkpoint =
         parts

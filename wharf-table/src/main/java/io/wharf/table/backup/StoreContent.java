@@ -12,6 +12,7 @@ import io.wharf.table.format.ValueCodec;
 import io.wharf.table.log.CheckpointParts;
 import io.wharf.table.log.CommitLog;
 import io.wharf.table.log.Corruption;
+import io.wharf.table.log.LogStore;
 import io.wharf.table.log.SlotNames;
 import java.io.IOException;
 import java.util.Arrays;
@@ -62,7 +63,8 @@ enum StoreContent {
           target.list("").stream()
               .filter(object -> !object.name().startsWith(ObjectStores.CHECK_PREFIX))
               .toList();
-      if (!objects.isEmpty()) {
+      // A concurrent run writes its marker before any other object.
+      if (!objects.isEmpty() && identify(target) == NOTHING) {
         throw WharfException.format(
             SqlState.CONFIG_FILE_ERROR,
             "the target is not empty: it holds \"%s\"",
@@ -78,39 +80,51 @@ enum StoreContent {
     }
   }
 
-  /** Returns the snapshot of a backup, or null if the backup is incomplete. */
-  static @Nullable Snapshot findBackupSnapshot(ObjectStore store) throws IOException {
-    List<ObjectStore.ObjectInfo> snapshots = store.list(SNAPSHOT_PREFIX);
-    if (snapshots.isEmpty()) {
-      return null;
-    }
-    String name = snapshots.getLast().name();
-    return new CheckpointParts(createEnvironment(store))
-        .readSnapshot(name, store.getExisting(name));
+  /** Returns the sequence of a backup's snapshot, or null if the backup is incomplete. */
+  static @Nullable Long findBackupSequence(ObjectStore store) throws IOException {
+    return store.list(SNAPSHOT_PREFIX).stream()
+        .map(object -> object.name().substring(SNAPSHOT_PREFIX.length()))
+        .filter(suffix -> suffix.matches("00\\d{18}"))
+        .map(Long::valueOf)
+        .max(Long::compare)
+        .orElse(null);
   }
 
-  /** Returns the missing and damaged parts of a backup's snapshot. */
+  static String getSnapshotName(long sequence) {
+    return SNAPSHOT_PREFIX + LogStore.pad(sequence);
+  }
+
+  /** Returns the missing and damaged objects that hold a backup's snapshot. */
   static List<Corruption> checkBackupParts(ObjectStore store) throws IOException {
-    List<ObjectStore.ObjectInfo> snapshots = store.list(SNAPSHOT_PREFIX);
-    if (snapshots.isEmpty()) {
+    Long sequence = findBackupSequence(store);
+    if (sequence == null) {
       return List.of();
     }
-    String name = snapshots.getLast().name();
-    return new CheckpointParts(createEnvironment(store))
-        .checkParts(
-            CheckpointParts.listNames(
-                Envelope.CHECKPOINT.unwrap(
-                    name, store.getExisting(name), Stored.Checkpoint.parser())));
+    String name = getSnapshotName(sequence);
+    byte[] bytes = store.getExisting(name);
+    try {
+      return new CheckpointParts(createEnvironment(store))
+          .checkParts(
+              CheckpointParts.listNames(
+                  Envelope.CHECKPOINT.unwrap(name, bytes, Stored.Checkpoint.parser())));
+    } catch (WharfException e) {
+      if (e.getSqlState() != SqlState.DATA_CORRUPTED) {
+        throw e;
+      }
+      return List.of(Corruption.of(name, e));
+    }
   }
 
   static Snapshot readBackupSnapshot(ObjectStore store) throws IOException {
-    Snapshot snapshot = findBackupSnapshot(store);
-    if (snapshot == null) {
+    Long sequence = findBackupSequence(store);
+    if (sequence == null) {
       throw new WharfException(
           SqlState.DATA_CORRUPTED,
           "the backup is incomplete: run 'wharf backup' again to resume it");
     }
-    return snapshot;
+    String name = getSnapshotName(sequence);
+    return new CheckpointParts(createEnvironment(store))
+        .readSnapshot(name, store.getExisting(name));
   }
 
   /** Returns false if the entry is absent, or if a later release has expired or redacted it. */

@@ -306,6 +306,40 @@ class BackupTest {
   }
 
   @Test
+  @ExtendWith(DividedCheckpoints.class)
+  void updateReplacesDamagedSnapshotAndPart() throws IOException {
+    Backup.run(source, backup, false);
+    for (String prefix : List.of(CheckpointParts.PREFIX, "backup/")) {
+      String name = listNames(backup, prefix).getFirst();
+      backup.put(name, List.of(ByteBuffer.allocate(20)));
+      assertThat(listCorruptNames(backup)).containsExactly(name);
+
+      Backup.run(source, backup, true);
+
+      assertThat(Verifier.verify(backup, true).corruptions()).isEmpty();
+    }
+  }
+
+  @Test
+  void shardAcceptsTargetThatAnotherShardClaimsMeanwhile() throws IOException {
+    ObjectStore racingTarget =
+        new ForwardingObjectStore(backup) {
+          @Override
+          public List<ObjectInfo> list(String prefix) throws IOException {
+            if (prefix.isEmpty()) {
+              Backup.run(source, backup, new Backup.Options(false, 0, 1, 2));
+            }
+            return super.list(prefix);
+          }
+        };
+
+    Backup.run(source, racingTarget, new Backup.Options(false, 0, 0, 2));
+
+    Backup.run(source, backup, false);
+    assertThat(Verifier.verify(backup, true).corruptions()).isEmpty();
+  }
+
+  @Test
   void updateWithoutSampleReadsOnlyNewObjectsAndThoseOfAWrongSize() throws IOException {
     client.execute(
         "CREATE TABLE names WITH (auto_compaction = false, partitioning = 'part') AS SELECT i, i % 20 AS part FROM generate_series(1, 100) g(i)");

@@ -209,6 +209,16 @@ public final class CommitLog {
    */
   public Snapshot readUpTo(long sequence) throws IOException {
     requireVerifiedTail();
+    SlotNames names;
+    // The absence of a flat name proves nothing once an entry has changed the later slots' names.
+    do {
+      names = slots.getNames();
+      readEntries(sequence);
+    } while (!names.equals(slots.getNames()));
+    return latest;
+  }
+
+  private void readEntries(long sequence) throws IOException {
     long lastReadSequence = -1;
     long maxSequence = sequence;
     for (int readCount = 1; latest.getSequence() < maxSequence; readCount++) {
@@ -229,7 +239,6 @@ public final class CommitLog {
         maxSequence = readFullGroups(maxSequence);
       }
     }
-    return latest;
   }
 
   /**

@@ -61,6 +61,21 @@ public final class LogSlots {
     names = SlotNames.of(tail);
   }
 
+  /** Returns 0, or the first version of a restored warehouse. */
+  public long getBaseSequence() {
+    return baseSequence;
+  }
+
+  /**
+   * Returns a reader of the slot after {@code checkpoint}, which this node may not have reached.
+   */
+  LogSlots withNamesOf(Stored.Checkpoint checkpoint) {
+    long lastFlatSequence =
+        checkpoint.getFormatVersion() > 0 ? checkpoint.getLastFlatSequence() : Long.MAX_VALUE;
+    return new LogSlots(
+        environment, new SlotNames(names.warehouseId(), lastFlatSequence), baseSequence);
+  }
+
   /** Returns the position of a checkpoint's entry, or of entry 0 if that one is not stored. */
   LogPosition getCheckpointPosition(long sequence) {
     return new LogPosition(names, sequence <= baseSequence ? 0 : sequence, null);

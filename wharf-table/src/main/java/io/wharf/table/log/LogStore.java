@@ -147,7 +147,9 @@ public final class LogStore {
     try {
       snapshot = parts.readSnapshot(name, bytes);
     } catch (NoSuchFileException e) {
-      if (!slots.hasStubsAfter(newest)) {
+      Stored.Checkpoint checkpoint =
+          Envelope.CHECKPOINT.unwrap(name, bytes, Stored.Checkpoint.parser());
+      if (!slots.withNamesOf(checkpoint).hasStubsAfter(newest)) {
         throw e;
       }
       // A collector has passed this checkpoint, and has written a later one.

@@ -130,6 +130,14 @@ class CheckpointPartsTest {
   }
 
   @Test
+  void startingNodeMovesToTheCheckpointOfACollectorThatDeletesItsParts() throws IOException {
+    node.commitOrThrow(node.prepareCompaction(false));
+    runBeforeFirst(Operation.GET, CheckpointParts.PREFIX, () -> node.collect(Duration.ZERO, false));
+
+    assertThat(node.startPeer().readRows()).isEqualTo(node.readRows());
+  }
+
+  @Test
   void lateCheckpointOfExpiredVersionIsTooOldAndNotDamage() throws IOException {
     long sequence = node.log.getLatest().getSequence();
     String name = LogStore.getCheckpointName(sequence);

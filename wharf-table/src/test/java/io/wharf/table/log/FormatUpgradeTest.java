@@ -87,6 +87,23 @@ class FormatUpgradeTest {
     assertThat(openLog().getLatest().getSequence()).isEqualTo(103);
   }
 
+  /** A reader of many entries probes flat names beyond the upgrade. */
+  @Test
+  void openingReadsPastTheUpgradeOfALongLog() throws IOException {
+    for (long sequence = 3; sequence <= 20; sequence++) {
+      assertThat(tryAppendFlatEntry(sequence, 0)).isTrue();
+    }
+    appendEntries(openLog(), 30);
+
+    assertThat(openLog().getLatest().getSequence()).isEqualTo(50);
+
+    String lostName = new SlotNames(WAREHOUSE_ID, 21).getName(49);
+    store.delete(lostName);
+    assertThatThrownBy(this::openLog)
+        .hasFieldOrPropertyWithValue("sqlState", SqlState.DATA_CORRUPTED)
+        .hasMessageContaining(lostName);
+  }
+
   @Test
   void checkpointAtTheUpgradeLeadsToTheLaterEntries() throws IOException {
     CommitLog lagging = openLog();

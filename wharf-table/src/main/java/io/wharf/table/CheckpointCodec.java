@@ -81,6 +81,7 @@ public final class CheckpointCodec {
                 .addKeyReassignmentsBuilder()
                 .setTableId(tableId)
                 .addAllBounds(ranges.bounds()));
+    checkpoint.setErasureActivity(ErasureActivityCodec.encode(snapshot.erasureActivity));
     checkpoint.setDroppedTables(DroppedTablesCodec.encode(snapshot.droppedTables));
     return checkpoint;
   }
@@ -138,6 +139,7 @@ public final class CheckpointCodec {
           editor.erasures.plus(stored.getTableId(), ErasureCodec.decodeBatches(stored));
     }
     editor.droppedTables = DroppedTablesCodec.decode(checkpoint, envelopeVersion, editor);
+    editor.erasureActivity = ErasureActivityCodec.decode(checkpoint, editor);
     editor.idempotencyKeys = IdempotencyCodec.decodeKeys(checkpoint);
     return editor.build();
   }

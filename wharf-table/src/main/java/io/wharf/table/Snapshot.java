@@ -53,6 +53,7 @@ public final class Snapshot {
   final FileLedger fileLedger;
   final DroppedTables droppedTables;
   final PMap<Long, SequenceRanges> keyReassignments;
+  final ErasureActivity erasureActivity;
   final IdempotencyKeys idempotencyKeys;
 
   /** Returns the state before entry 0. */
@@ -79,6 +80,7 @@ public final class Snapshot {
     fileLedger = FileLedger.EMPTY;
     droppedTables = DroppedTables.EMPTY;
     keyReassignments = TreePMap.empty();
+    erasureActivity = ErasureActivity.EMPTY;
     idempotencyKeys = IdempotencyKeys.EMPTY;
   }
 
@@ -101,6 +103,7 @@ public final class Snapshot {
     fileLedger = editor.fileLedger;
     droppedTables = editor.droppedTables;
     keyReassignments = editor.keyReassignments;
+    erasureActivity = editor.erasureActivity;
     idempotencyKeys = editor.idempotencyKeys;
   }
 
@@ -233,6 +236,10 @@ public final class Snapshot {
    */
   public SequenceRanges getKeyReassignments(long tableId, long startSequence) {
     return keyReassignments.getOrDefault(tableId, SequenceRanges.EMPTY).removeUpTo(startSequence);
+  }
+
+  public ErasureActivity getErasureActivity() {
+    return erasureActivity;
   }
 
   public DroppedTables getDroppedTables() {

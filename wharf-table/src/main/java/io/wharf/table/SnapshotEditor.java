@@ -66,6 +66,7 @@ public final class SnapshotEditor {
   FileLedger fileLedger;
   DroppedTables droppedTables;
   PMap<Long, SequenceRanges> keyReassignments;
+  ErasureActivity erasureActivity;
   IdempotencyKeys idempotencyKeys;
 
   /** The dropped tables of this statement. A later change of it may pass their tombstones on. */
@@ -91,6 +92,7 @@ public final class SnapshotEditor {
     fileLedger = base.fileLedger;
     droppedTables = base.droppedTables;
     keyReassignments = base.keyReassignments;
+    erasureActivity = base.erasureActivity;
     idempotencyKeys = base.idempotencyKeys;
   }
 
@@ -162,6 +164,7 @@ public final class SnapshotEditor {
     Map<Long, DataFile> markedFiles = new HashMap<>();
     boolean declaresErasures = changes.stream().anyMatch(Change.Erase.class::isInstance);
     for (Change change : changes) {
+      recordErasureActivity(change, changes);
       applyChange(change, sequence, markedFiles);
       if (!declaresErasures) {
         inferErasure(change);
@@ -186,6 +189,21 @@ public final class SnapshotEditor {
         PackedFileMap.packFiles(markedFiles),
         PositionDeleteDigest.of(changes),
         null);
+  }
+
+  /** {@code change} is one of a committed statement's {@code changes}. */
+  private void recordErasureActivity(Change change, List<Change> changes) {
+    if (change instanceof Change.Erase erase
+        && erase.keyCount() > 0
+        && !ErasureActivity.isTakeover(erase, changes)) {
+      erasureActivity =
+          erasureActivity.recordErasure(getTable(erase.tableId()).definition, sequence);
+    } else if (change instanceof Change.ReassignEraseKey(long tableId)
+        && tables.containsKey(tableId)) {
+      erasureActivity = erasureActivity.recordReassignment(getTable(tableId).definition, sequence);
+    } else if (change instanceof Change.DropTable(long tableId)) {
+      erasureActivity = erasureActivity.recordDrop(tableId);
+    }
   }
 
   private static Change packPositionDeletes(Change change) {
@@ -435,10 +453,12 @@ public final class SnapshotEditor {
   private void inferErasure(Change change) {
     if (change instanceof Change.WriteRows write
         && TableKind.of(getTable(write.tableId()).definition) == TableKind.KEY_TOMBSTONES) {
-      addErasure(
+      Change.Erase erase =
           Change.Erase.of(
               TableKind.KEY_TOMBSTONES.getOwnerId(write.tableId()),
-              write.addedFiles().stream().mapToLong(DataFile::rowCount).sum()));
+              write.addedFiles().stream().mapToLong(DataFile::rowCount).sum());
+      recordErasureActivity(erase, List.of());
+      addErasure(erase);
     }
   }
 

@@ -6,6 +6,7 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.EraseDomains;
 import io.wharf.schema.Field;
+import io.wharf.schema.StoredViews;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
 import io.wharf.schema.TableKind;
@@ -15,7 +16,6 @@ import io.wharf.storage.ObjectStore;
 import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.DeletionVector;
 import io.wharf.table.DomainIndex;
-import io.wharf.table.ErasureRetention;
 import io.wharf.table.Snapshot;
 import io.wharf.table.SnapshotEditor;
 import io.wharf.table.TableState;
@@ -30,7 +30,6 @@ import io.wharf.table.model.StatementSummary;
 import io.wharf.type.Value;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -87,7 +86,10 @@ final class LaterErasures {
               throw content.createError("--erasures-from", "a warehouse or a backup");
         };
     newer = sourceLog == null ? StoreContent.readBackupSnapshot(source) : sourceLog.getLatest();
-    requireDescendant(newer, saved);
+    String divergence = ErasureSources.findDivergence(saved, newer, sourceLog);
+    if (divergence != null) {
+      unprovenCauses.add("every table may lack erasures, because " + divergence);
+    }
     Corruption lostTail =
         sourceLog == null
             ? null
@@ -132,6 +134,7 @@ final class LaterErasures {
    *
    * @param savedBytes the stored form of {@code saved}
    * @param allowsUnproven false to throw 0A000 if a table may lack an erasure
+   * @param warnings receives a line for each relation that the result lacks
    */
   static Snapshot apply(
       Snapshot saved,
@@ -139,16 +142,21 @@ final class LaterErasures {
       ObjectStore source,
       ObjectStore target,
       Set<String> storedNames,
-      boolean allowsUnproven)
+      boolean allowsUnproven,
+      List<String> warnings)
       throws IOException {
     LaterErasures erasures = new LaterErasures(saved, savedBytes, source, target);
+    List<TableState> storedViews = new ArrayList<>();
     for (TableState table : saved.getTables()) {
-      if (TableKind.of(table.getDefinition()) == TableKind.USER) {
+      if (StoredViews.isStoredView(table.getDefinition())) {
+        storedViews.add(table);
+      } else if (TableKind.of(table.getDefinition()) == TableKind.USER) {
         erasures.addChanges(table);
       } else if (EraseDomains.isDomain(table.getDefinition())) {
         erasures.addDomain(table.getDefinition());
       }
     }
+    storedViews.forEach(view -> erasures.addStoredView(view, warnings));
     erasures.addTombstoneFiles();
     if (!allowsUnproven && !erasures.unprovenCauses.isEmpty()) {
       throw WharfException.format(
@@ -183,24 +191,26 @@ final class LaterErasures {
     return editor.build();
   }
 
-  private static void requireDescendant(Snapshot newer, Snapshot saved) {
-    // A warehouse that was itself restored has another id, but the same table ids.
-    if (!newer.getWarehouseId().equals(saved.getWarehouseId())
-        && saved.getTables().stream()
-            .allMatch(table -> newer.findTable(table.getDefinition().id()) == null)) {
-      throw new WharfException(
-          SqlState.CONFIG_FILE_ERROR, "--erasures-from holds none of the backup's tables");
+  /**
+   * Drops {@code view} if one of its tables gets an erase key, as the source had to. It may hold
+   * the erased rows, and no REFRESH could run.
+   */
+  private void addStoredView(TableState view, List<String> warnings) {
+    TableDefinition definition = view.getDefinition();
+    try {
+      for (Change change : changes) {
+        if (change instanceof Change.AlterTable(TableDefinition table)) {
+          StoredViews.checkSource(definition, table);
+        }
+      }
+    } catch (WharfException conflict) {
+      changes.addFirst(new Change.DropTable(definition.id()));
+      warnings.add(
+          "materialized view \"%s.%s\" is not restored, because one of its tables has got an erase key since the backup: %s"
+              .formatted(definition.schemaName(), definition.name(), conflict.getMessage()));
+      return;
     }
-    boolean hasCorrectedClock =
-        newer.getWarehouseId().equals(saved.getWarehouseId())
-            && newer.getTime().floor().sequence() > saved.getSequence();
-    if (newer.getTimestampMillis() < saved.getTimestampMillis() && !hasCorrectedClock) {
-      throw WharfException.format(
-          SqlState.CONFIG_FILE_ERROR,
-          "--erasures-from ends at %s, before the backup's %s",
-          Instant.ofEpochMilli(newer.getTimestampMillis()),
-          Instant.ofEpochMilli(saved.getTimestampMillis()));
-    }
+    addChanges(view);
   }
 
   private void addChanges(TableState table) {
@@ -237,6 +247,10 @@ final class LaterErasures {
     if (addedKeyCount > 0) {
       checkKeyColumn(definition);
       readReassignments(definition, finder);
+      if (successors.hasUntrackedReassignments()) {
+        addUnprovenCause(
+            definition, "was dropped or replaced, and its rows may have got other erase keys");
+      }
     }
     Map<Long, DeletionVector> positionDeletes = finder.findRows(target, table);
     if (addedKeyCount == 0 && positionDeletes.isEmpty()) {
@@ -390,33 +404,16 @@ final class LaterErasures {
   private void checkDroppedTombstones(TableDefinition table, TableSuccessors successors) {
     if (successors.hasDroppedErasures()) {
       addUnprovenCause(
-          table, "probably was replaced by a table that was dropped with its tombstones");
+          table, "was dropped or replaced, and a table was dropped with later tombstones");
     }
     if (newer.findTable(table.id()) != null) {
       return;
     }
     if (successors.hasLaterErasures(table.id())) {
       addUnprovenCause(table, "was dropped, with its tombstones");
-    } else if (ErasureRetention.mayOmitDroppedTables(newer)) {
-      addUnprovenCause(table, "was dropped, and its erasures are no longer known");
-    } else if (hasDomainWithFirstErasure()) {
-      addUnprovenCause(
-          table, "was dropped, and may have joined an erase domain before its first erasure");
+    } else if (successors.mayHaveJoinedDomain()) {
+      addUnprovenCause(table, "was dropped, and may have joined an erase domain before that");
     }
-  }
-
-  /**
-   * A table that joins a domain without tombstones gets no batch, so its drop leaves no record of
-   * that.
-   */
-  private boolean hasDomainWithFirstErasure() {
-    DomainIndex later = new DomainIndex(newer);
-    return later.listDomains().stream()
-        .anyMatch(
-            domain ->
-                later.countTombstones(TableKeys.listTombstoneSets(domain)) > 0
-                    && new DomainIndex(saved).countTombstones(List.of(TableKeys.getOwnSet(domain)))
-                        == 0);
   }
 
   /**

@@ -4,6 +4,7 @@ import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.ObjectNames;
 import io.wharf.storage.file.FileVersion;
 import io.wharf.table.CheckpointCodec;
+import io.wharf.table.ErasureActivity;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.format.ChangeCodec;
@@ -129,11 +130,22 @@ final class PortableSnapshots {
 
   /** Returns {@code snapshot} as the oldest version, {@code sequence}, of another warehouse. */
   static Snapshot rebase(Snapshot snapshot, UUID warehouseId, long sequence) {
-    return build(
-        // By the former id, ADD FILES recognizes the exports of the source.
+    // By the former id, ADD FILES recognizes the source's exports, and a restore its descendants.
+    Stored.Checkpoint.Builder checkpoint =
         toBuilder(
-                snapshot.overlay(
-                    List.of(new Change.AddLedgerDigests(0, List.of(snapshot.getWarehouseId())))))
+            snapshot.overlay(
+                List.of(new Change.AddLedgerDigests(0, List.of(snapshot.getWarehouseId())))));
+    if (sequence > snapshot.getSequence()) {
+      // The tables that the skipped versions created are gone, with their erasures.
+      checkpoint
+          .getErasureActivityBuilder()
+          .addTablesBuilder()
+          .setTableId(ErasureActivity.DROPPED_TABLES_ID)
+          .setErasureSequence(sequence)
+          .setReassignmentSequence(sequence);
+    }
+    return build(
+        checkpoint
             .setWarehouseId(ValueCodec.encodeUuid(warehouseId))
             .setSequence(sequence)
             .setFormatVersion(LogFormat.CURRENT_VERSION)

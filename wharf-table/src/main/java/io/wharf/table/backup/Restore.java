@@ -58,13 +58,19 @@ public final class Restore {
     if (!corruptions.isEmpty()) {
       throw ObjectPass.createCorruptionError("restore", corruptions);
     }
-    byte[] savedBytes =
-        backup.getExisting(StoreContent.SNAPSHOT_PREFIX + LogStore.pad(saved.getSequence()));
+    byte[] savedBytes = backup.getExisting(StoreContent.getSnapshotName(saved.getSequence()));
+    List<String> warnings = new ArrayList<>();
     Snapshot erased =
         erasureSource == null
             ? saved
             : LaterErasures.apply(
-                saved, savedBytes, erasureSource, target, storedNames, allowsUnprovenErasures);
+                saved,
+                savedBytes,
+                erasureSource,
+                target,
+                storedNames,
+                allowsUnprovenErasures,
+                warnings);
     Environment environment = StoreContent.createEnvironment(target);
     Snapshot restored =
         PortableSnapshots.rebase(erased, environment.createId(), erased.getSequence());
@@ -74,13 +80,10 @@ public final class Restore {
     environment.runInParallel(List.copyOf(storedNames), target::delete);
     registerResidualDirectories(target, restored);
     LogStore.createLog(environment, restored);
-    return new CopyReport(
-        restored,
-        objects.getNames().size(),
-        pass.getByteCount(),
-        Envelope.getVersion(savedBytes) < LaterErasures.FORMAT_WITH_ORIGINALS
-            ? describeUnknownOriginals(restored)
-            : List.of());
+    if (Envelope.getVersion(savedBytes) < LaterErasures.FORMAT_WITH_ORIGINALS) {
+      warnings.addAll(describeUnknownOriginals(restored));
+    }
+    return new CopyReport(restored, objects.getNames().size(), pass.getByteCount(), warnings);
   }
 
   private static List<String> describeUnknownOriginals(Snapshot restored) {

@@ -1,0 +1,233 @@
+package io.wharf.tests.guarantees;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.wharf.error.SqlState;
+import io.wharf.storage.MemoryObjectStore;
+import io.wharf.storage.ObjectStore;
+import io.wharf.table.backup.Backup;
+import io.wharf.table.backup.Restore;
+import io.wharf.table.format.Envelope;
+import io.wharf.table.format.Stored;
+import io.wharf.table.log.CommitLog;
+import io.wharf.table.log.LogStore;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A restore refuses the erasures that it cannot assign to a table, and accepts dbt's rebuilds. */
+class RestoreAccountingTest {
+  private static final String CREATE_MEMBER =
+      "CREATE ERASE DOMAIN d AS bigint; CREATE TABLE member WITH (erase_key = 'customer', erase_domain = 'd') AS TABLE raw;";
+  private static final String ERASE_DOMAIN = "ERASE FROM DOMAIN d WHERE VALUE = 42;";
+  private static final String ASSIGN = "UPDATE member SET customer = 42 WHERE id = 2;";
+  private static final String REBUILD =
+      "CREATE TABLE rebuilt AS TABLE member; BEGIN; DROP TABLE member; ALTER TABLE rebuilt RENAME TO member; COMMIT;";
+  private static final String MOVE =
+      "CREATE SCHEMA app; CREATE TABLE app.moved WITH (erase_key = 'customer') AS TABLE raw; DROP TABLE raw;";
+  private static final String ERASE_MOVED = "ERASE FROM app.moved WHERE customer = 42;";
+
+  @TempDir Path directory;
+  private final ObjectStore backup = new MemoryObjectStore();
+  private final ObjectStore restored = new MemoryObjectStore();
+  private InProcessCluster cluster;
+  private SqlClient client;
+
+  @BeforeEach
+  void createTable() throws IOException {
+    cluster = new InProcessCluster(directory.resolve("original"));
+    client = cluster.connect(0);
+    execute(
+        "CREATE TABLE raw (id integer, customer bigint); INSERT INTO raw VALUES (1, 42), (2, NULL), (3, 7)");
+  }
+
+  @AfterEach
+  void stopCluster() throws IOException {
+    cluster.reset();
+    cluster.close();
+  }
+
+  @Test
+  void refusesUnrelatedWarehouse() throws IOException {
+    waitForAuditLog(client);
+    Backup.run(cluster.store, backup, false);
+    try (InProcessCluster other = new InProcessCluster(directory.resolve("other"))) {
+      waitForAuditLog(other.connect(0));
+
+      assertThatThrownBy(() -> Restore.run(backup, restored, other.store, true))
+          .hasFieldOrPropertyWithValue("sqlState", SqlState.CONFIG_FILE_ERROR)
+          .hasMessageContaining("none of the backup's tables");
+    }
+  }
+
+  @Test
+  void refusesAncestorOfTheBackupsWarehouse() throws IOException {
+    ObjectStore child = new MemoryObjectStore();
+    ObjectStore childBackup = new MemoryObjectStore();
+    Backup.run(cluster.store, backup, false);
+    Restore.run(backup, child, null, false);
+    Backup.run(child, childBackup, false);
+    execute("CREATE SCHEMA later");
+
+    assertThatThrownBy(() -> Restore.run(childBackup, restored, cluster.store, false))
+        .hasFieldOrPropertyWithValue("sqlState", SqlState.FEATURE_NOT_SUPPORTED)
+        .hasMessageContaining("no record of a restore");
+    Restore.run(backup, new MemoryObjectStore(), child, false);
+  }
+
+  @Test
+  void refusesWarehouseRestoredFromEarlierBackup() throws IOException {
+    ObjectStore child = new MemoryObjectStore();
+    Backup.run(cluster.store, backup, false);
+    Restore.run(backup, child, null, false);
+    execute("CREATE SCHEMA later");
+    Backup.run(cluster.store, backup, true);
+    new InProcessCluster(directory.resolve("child"), child).close();
+
+    assertThatThrownBy(() -> Restore.run(backup, restored, child, false))
+        .hasFieldOrPropertyWithValue("sqlState", SqlState.FEATURE_NOT_SUPPORTED)
+        .hasMessageContaining("restored from a version before");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        ASSIGN + ERASE_DOMAIN + REBUILD,
+        ASSIGN + "DROP TABLE member;" + ERASE_DOMAIN,
+        REBUILD + ASSIGN + ERASE_DOMAIN,
+        REBUILD + ASSIGN + REBUILD + ERASE_DOMAIN
+      })
+  void refusesRebuiltMemberWhoseKeysWereAssigned(String script) throws IOException {
+    execute(CREATE_MEMBER);
+    Backup.run(cluster.store, backup, false);
+    execute(script);
+
+    assertRefusal("public.member");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        MOVE + ERASE_MOVED,
+        MOVE + ERASE_MOVED + "CREATE TABLE raw (id integer, customer bigint)",
+        MOVE + ERASE_MOVED + "SET wharf.ignore_erasures = on; DROP TABLE app.moved",
+        MOVE + "ALTER TABLE app.moved SET (erase_domain = 'd');" + ERASE_DOMAIN,
+        MOVE
+            + "ALTER TABLE app.moved SET (erase_domain = 'd'); DROP TABLE app.moved;"
+            + ERASE_DOMAIN
+      })
+  void refusesTableThatGotItsKeyUnderAnotherName(String script) throws IOException {
+    execute("CREATE ERASE DOMAIN d AS bigint; ERASE FROM DOMAIN d WHERE VALUE = 1");
+    Backup.run(cluster.store, backup, false);
+    execute(script);
+
+    assertRefusal("public.raw");
+  }
+
+  @Test
+  void acceptsDbtRunsBesideErasures() throws IOException {
+    execute(CREATE_MEMBER);
+    execute(
+        """
+        CREATE TABLE landing WITH (erase_key = 'customer') AS TABLE raw;
+        CREATE TABLE first WITH (erase_key = 'customer') AS TABLE raw;
+        CREATE TABLE second WITH (erase_key = 'customer') AS TABLE raw;
+        ERASE FROM first WHERE customer = 7; ERASE FROM second WHERE customer = 42;
+        CREATE TABLE model AS TABLE member; CREATE TABLE keyless AS TABLE raw""");
+    Backup.run(cluster.store, backup, false);
+    for (int run = 0; run < 3; run++) {
+      List.of("first", "second", "keyless").forEach(name -> rebuildModel(name, "raw"));
+      rebuildModel("model", "member");
+      execute(
+          ERASE_DOMAIN
+              + "CREATE TABLE added%d AS TABLE member;".formatted(run)
+              + "UPDATE landing SET customer = 42 WHERE id = 2; ERASE FROM landing WHERE customer = 42");
+    }
+    writeCheckpoint();
+
+    Restore.run(backup, restored, cluster.store, false);
+
+    assertThat(queryRestored("landing", "first", "second", "model", "keyless"))
+        .containsExactly("3", "1, 2", "2, 3", "2, 3", "1, 2, 3");
+  }
+
+  @Test
+  void refusesRebuiltMemberBehindCheckpointOfEarlierFormat() throws IOException {
+    execute(CREATE_MEMBER);
+    Backup.run(cluster.store, backup, false);
+    execute(ASSIGN + ERASE_DOMAIN + REBUILD);
+    String name = writeCheckpoint();
+    Stored.Checkpoint checkpoint =
+        Envelope.CHECKPOINT.unwrap(
+            name, cluster.store.getExisting(name), Stored.Checkpoint.parser());
+    byte[] earlier =
+        Envelope.CHECKPOINT.wrap(checkpoint.toBuilder().clearErasureActivity().build());
+    assertRefusal("public.member");
+
+    cluster.store.put(name, List.of(ByteBuffer.wrap(earlier)));
+
+    assertRefusal("public.member");
+  }
+
+  @Test
+  void omitsStoredViewsOfTableThatGotEraseKey() throws IOException {
+    execute(
+        "CREATE MATERIALIZED VIEW report AS TABLE raw; CREATE MATERIALIZED VIEW derived AS TABLE report; CREATE MATERIALIZED VIEW kept AS SELECT 5 AS id");
+    Backup.run(cluster.store, backup, false);
+    execute(
+        "DROP MATERIALIZED VIEW derived, report; ALTER TABLE raw SET (erase_key = 'customer'); ERASE FROM raw WHERE customer = 42");
+
+    assertThat(Restore.run(backup, restored, cluster.store, false).warnings())
+        .hasSize(2)
+        .anyMatch(warning -> warning.contains("\"public.report\""));
+
+    assertThat(queryRestored("raw", "kept")).containsExactly("2, 3", "5");
+    assertThat(StoreAudit.openLog(restored).getLatest().findTable("public", "report")).isNull();
+  }
+
+  private void execute(String script) {
+    client.execute(script.strip().split(";"));
+  }
+
+  private void rebuildModel(String name, String sourceName) {
+    execute(
+        "BEGIN; CREATE TABLE %1$s__tmp AS TABLE %2$s; ALTER TABLE %1$s RENAME TO %1$s__backup; ALTER TABLE %1$s__tmp RENAME TO %1$s; COMMIT; DROP TABLE %1$s__backup"
+            .formatted(name, sourceName));
+  }
+
+  private String writeCheckpoint() throws IOException {
+    CommitLog log = StoreAudit.openLog(cluster.store);
+    log.getLogStore().writeCheckpoint(log.getLatest());
+    return LogStore.CHECKPOINT_PREFIX + LogStore.pad(log.getLatest().getSequence());
+  }
+
+  private static void waitForAuditLog(SqlClient session) {
+    session.execute("CREATE USER audited");
+    Concurrency.waitUntil(
+        "the audit log has a row",
+        () -> session.queryLong("SELECT count(*) FROM system.audit_log") > 0);
+  }
+
+  private void assertRefusal(String tableName) {
+    assertThatThrownBy(() -> Restore.run(backup, restored, cluster.store, false))
+        .hasFieldOrPropertyWithValue("sqlState", SqlState.FEATURE_NOT_SUPPORTED)
+        .hasMessageContaining("\"" + tableName + "\"");
+  }
+
+  private List<String> queryRestored(String... tableNames) throws IOException {
+    try (InProcessCluster copy = new InProcessCluster(directory.resolve("copy"), restored)) {
+      SqlClient session = copy.connect(0);
+      return List.of(tableNames).stream()
+          .map(name -> session.query("SELECT id FROM " + name + " ORDER BY 1"))
+          .toList();
+    }
+  }
+}

@@ -133,6 +133,19 @@ class LdapLoginTest {
   }
 
   @Test
+  void removalFromGroupEndsAdminOption() throws Exception {
+    String admins = "SELECT coalesce(admins, 'none') FROM system.roles WHERE name = 'accountants'";
+    server.putGroup("finance", "pooled");
+    assertThat(query("pooled", PASSWORD, admins)).isEqualTo("none");
+    administer("GRANT accountants TO pooled WITH ADMIN OPTION");
+    assertThat(query("pooled", PASSWORD, admins)).isEqualTo("{pooled}");
+
+    server.putGroup("finance");
+
+    assertThat(query("pooled", PASSWORD, "GRANT accountants TO pooled")).isEqualTo("42501");
+  }
+
+  @Test
   void eachLoginUpdatesOnlyTheMappedRoles() throws Exception {
     String groups =
         "SELECT string_agg(role_name, ',' ORDER BY role_name) FROM system.role_members WHERE member_name = 'bob' AND direct";

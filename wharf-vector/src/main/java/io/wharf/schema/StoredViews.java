@@ -30,6 +30,12 @@ public final class StoredViews {
   /** With the offset of a FROM entry, the array of the column names that it had at creation. */
   private static final String COLUMNS_PREFIX = "materialized_view_columns_";
 
+  /**
+   * With the offset of a FROM entry, the array of its table's id and of its columns' ids. Log
+   * format 4 did not record it.
+   */
+  private static final String FIELD_IDS_PREFIX = "materialized_view_field_ids_";
+
   /** Present after WITH NO DATA. */
   private static final String UNPOPULATED = "materialized_view_unpopulated";
 
@@ -59,6 +65,9 @@ public final class StoredViews {
       properties.put(
           COLUMNS_PREFIX + source.offset(),
           ArrayText.format(new ArrayList<@Nullable String>(source.columnNames())));
+      List<@Nullable String> ids = new ArrayList<>(List.of(Long.toString(source.tableId())));
+      source.fieldIds().forEach(id -> ids.add(id.toString()));
+      properties.put(FIELD_IDS_PREFIX + source.offset(), ArrayText.format(ids));
     }
     return properties;
   }
@@ -75,13 +84,15 @@ public final class StoredViews {
         .forEach(
             (name, _) -> {
               if (name.startsWith(COLUMNS_PREFIX)) {
+                int offset = Integer.parseInt(name.substring(COLUMNS_PREFIX.length()));
+                List<String> ids = parseList(table.properties(), FIELD_IDS_PREFIX + offset);
                 sources.add(
                     new ViewDefinition.Source(
-                        Integer.parseInt(name.substring(COLUMNS_PREFIX.length())),
+                        offset,
                         parseList(table.properties(), name),
                         List.of(),
-                        0,
-                        List.of()));
+                        ids.isEmpty() ? 0 : Long.parseLong(ids.getFirst()),
+                        ids.stream().skip(1).map(Integer::valueOf).toList()));
               }
             });
     return new ViewDefinition(

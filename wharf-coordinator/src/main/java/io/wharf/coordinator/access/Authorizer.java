@@ -105,17 +105,31 @@ public record Authorizer(
       return this;
     }
     requireOnSchema(view.schemaName(), Privilege.USAGE);
-    // Only a REFRESH binds the query of a stored materialized view, which is a table.
-    TableState stored = snapshot.findTable(view.schemaName(), view.name());
-    Securable object =
-        stored == null ? identifyView(view) : Securable.ofTable(stored.getDefinition().id());
-    if (stored == null) {
-      require(object, Privilege.SELECT, "view " + view.name());
-    } else {
-      requireOwner(stored.getDefinition());
-    }
-    Role owner = getAccess().getRole(getAccess().getList(object).ownerName());
-    return new Authorizer(owner, snapshot, temporarySchemaName, checkListener);
+    Securable object = identifyView(view);
+    require(object, Privilege.SELECT, "view " + view.name());
+    return new Authorizer(getOwner(object), snapshot, temporarySchemaName, checkListener);
+  }
+
+  /**
+   * Requires the ownership of {@code storedView}, and returns the privileges of its owner, which do
+   * not cover this session's temporary tables.
+   */
+  public Authorizer enterStoredView(TableDefinition storedView) {
+    requireOwner(storedView);
+    return new Authorizer(
+        getOwner(Securable.ofTable(storedView.id())),
+        snapshot,
+        TableDefinition.TEMPORARY_SCHEMA_PREFIX,
+        checkListener);
+  }
+
+  private Role getOwner(Securable object) {
+    return getAccess().getRole(getAccess().getList(object).ownerName());
+  }
+
+  @Override
+  public void recordAccessLookup(@Nullable String roleName, boolean includesPrivileges) {
+    checkListener.accept(CatalogRead.RoleAccess.of(roleName, includesPrivileges, snapshot));
   }
 
   @Override

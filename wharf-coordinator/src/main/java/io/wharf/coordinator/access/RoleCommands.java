@@ -187,6 +187,10 @@ public record RoleCommands(Authorizer user, ToLongFunction<String> timestampPars
       throw WharfException.format(
           SqlState.INVALID_PARAMETER_VALUE, "invalid connection limit: %d", connectionLimit);
     }
+    if (role.connectionLimit() != Role.UNLIMITED
+        && (connectionLimit == Role.UNLIMITED || connectionLimit > role.connectionLimit())) {
+      user.requireAdministrator("raise or remove a CONNECTION LIMIT");
+    }
     String verifier = role.verifier();
     if (options.password() != null) {
       String text = options.password().text();

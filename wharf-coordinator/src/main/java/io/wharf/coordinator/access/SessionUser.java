@@ -64,8 +64,12 @@ public final class SessionUser {
     // Any other requirement is met through the transaction's changes, which had their own.
     Consumer<CatalogRead> checkListener =
         requirement -> {
-          // An administrator copies default privileges from the pinned snapshot.
-          if (requirement.holdsIn(committed)
+          if (requirement instanceof CatalogRead.RoleAccess lookup) {
+            reads.add(
+                CatalogRead.RoleAccess.of(
+                    lookup.roleName(), lookup.includesPrivileges(), committed));
+          } else if (requirement.holdsIn(committed)
+              // An administrator copies default privileges from the pinned snapshot.
               || (requirement instanceof CatalogRead.DefaultGrant && requirement.holdsIn(base))) {
             reads.add(requirement);
           }
@@ -79,7 +83,7 @@ public final class SessionUser {
         new Authorizer(
             role,
             transaction.pinsSnapshot() && !role.isAdministrator()
-                ? newest.overlay(transaction.listCatalogChanges())
+                ? transaction.overlayAuthorizedChanges(newest)
                 : snapshot,
             temporarySchemaName,
             checkListener);

@@ -15,10 +15,12 @@ import io.wharf.table.access.AccessControl;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.Role;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * Thread-safe.
  *
  * <p>Invariant: only a role with {@link RoleAttribute#LDAP} is changed, and only in its membership
- * in the mapped roles.
+ * in the mapped roles and its admin option on them.
  */
 public final class DirectoryRoles {
   private static final Logger LOGGER = LoggerFactory.getLogger(DirectoryRoles.class);
@@ -75,13 +77,12 @@ public final class DirectoryRoles {
             null,
             null,
             null);
+    List<Change> changes = new ArrayList<>(List.of(new Change.PutRole(role)));
+    changes.addAll(planAdminRemovals(snapshot.getAccess(), role));
+    changes.add(history.createAuditChange(List.of(event), snapshot.getSequence()));
     try {
       return MaintenanceCommits.tryCommit(
-          commits,
-          snapshot,
-          COMMAND_TAG,
-          new Change.PutRole(role),
-          history.createAuditChange(List.of(event), snapshot.getSequence()));
+          commits, snapshot, COMMAND_TAG, changes.toArray(Change[]::new));
     } catch (WharfException e) {
       // A pool opens several first connections at once.
       if (e.getSqlState() == SqlState.DUPLICATE_OBJECT) {
@@ -89,6 +90,17 @@ public final class DirectoryRoles {
       }
       throw e;
     }
+  }
+
+  /** As with REVOKE, {@code next} loses the admin option on each group that it leaves. */
+  private static List<Change> planAdminRemovals(AccessControl access, Role next) {
+    return Stream.ofNullable(access.findRole(next.name()))
+        .flatMap(previous -> previous.groupNames().stream())
+        .filter(groupName -> !next.groupNames().contains(groupName))
+        .map(access::getRole)
+        .filter(group -> group.adminNames().contains(next.name()))
+        .<Change>map(group -> new Change.PutRole(group.withAdmin(next.name(), false)))
+        .toList();
   }
 
   /** Returns the next version of the role, or null if it needs no change. */

@@ -8,6 +8,7 @@ import io.wharf.coordinator.settings.Settings;
 import io.wharf.coordinator.system.SessionView;
 import io.wharf.exec.copy.RejectedRow;
 import io.wharf.exec.expression.ExpressionCompiler;
+import io.wharf.schema.TableDefinition;
 import io.wharf.sql.ast.SessionCommand;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.binder.Catalog;
@@ -16,10 +17,12 @@ import io.wharf.sql.parser.SourceStatement;
 import io.wharf.sql.plan.ConstantEvaluator;
 import io.wharf.sql.plan.EvaluationContext.Conventions;
 import io.wharf.table.Snapshot;
+import io.wharf.table.model.Role;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -27,12 +30,17 @@ import org.jspecify.annotations.Nullable;
  * What the binder and the system tables see of one statement and its session.
  *
  * @param startMicroseconds the value of {@code statement_timestamp()}
+ * @param viewOwner empty unless {@link #assumeOwner} has replaced the session's roles
  */
 record BindScope(
-    SessionContext session, SourceStatement source, long startMicroseconds, SnapshotCatalog catalog)
+    SessionContext session,
+    SourceStatement source,
+    long startMicroseconds,
+    SnapshotCatalog catalog,
+    AtomicReference<Authorizer> viewOwner)
     implements SessionView {
   BindScope withCatalog(SnapshotCatalog other) {
-    return new BindScope(session, source, startMicroseconds, other);
+    return new BindScope(session, source, startMicroseconds, other, viewOwner);
   }
 
   @Override
@@ -59,7 +67,7 @@ record BindScope(
 
   @Override
   public List<RejectedRow> listRejectedRows() {
-    return session.objects().getRejectedRows();
+    return isOtherSessionUser() ? List.of() : session.objects().getRejectedRows();
   }
 
   @Override
@@ -85,17 +93,33 @@ record BindScope(
 
   @Override
   public String getSessionUserName() {
-    return session.user().getRole().name();
+    return getSessionRole().name();
   }
 
   @Override
   public long getSessionUserId() {
-    return session.user().getRole().id();
+    return getSessionRole().id();
   }
 
   @Override
   public Authorizer getAccessPolicy() {
-    return session.user().getAuthorizer();
+    Authorizer owner = viewOwner.get();
+    return owner != null ? owner : session.user().getAuthorizer();
+  }
+
+  @Override
+  public void assumeOwner(TableDefinition storedView) {
+    viewOwner.set(session.user().getAuthorizer().enterStoredView(storedView));
+  }
+
+  private Role getSessionRole() {
+    Authorizer owner = viewOwner.get();
+    return owner != null ? owner.role() : session.user().getRole();
+  }
+
+  /** The session's cursors and rejected rows belong to the role that logged in. */
+  private boolean isOtherSessionUser() {
+    return getSessionUserId() != session.user().getRole().id();
   }
 
   @Override
@@ -184,6 +208,8 @@ record BindScope(
 
   @Override
   public List<SessionCommand.DeclareCursor> listCursors() {
-    return session.transactions().getCursors().listDeclarations();
+    return isOtherSessionUser()
+        ? List.of()
+        : session.transactions().getCursors().listDeclarations();
   }
 }

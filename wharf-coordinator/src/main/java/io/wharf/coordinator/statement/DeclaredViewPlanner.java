@@ -2,6 +2,7 @@ package io.wharf.coordinator.statement;
 
 import static java.util.Objects.requireNonNull;
 
+import io.wharf.coordinator.access.Authorizer;
 import io.wharf.coordinator.catalog.CatalogLookups;
 import io.wharf.coordinator.catalog.CatalogSources;
 import io.wharf.coordinator.catalog.SnapshotCatalog;
@@ -24,6 +25,7 @@ import io.wharf.sql.plan.EvaluationContext;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.table.Snapshot;
+import io.wharf.table.model.Securable;
 import io.wharf.text.DateOrder;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +44,9 @@ public final class DeclaredViewPlanner implements ViewPlanner {
     Context context =
         new Context(
             new SnapshotCatalog(sources, snapshot, new CatalogLookups(snapshot, List::of)),
-            new EvaluationContext(requireNonNull(view.materializedTimeZone()), DateOrder.MDY, 0));
+            new EvaluationContext(requireNonNull(view.materializedTimeZone()), DateOrder.MDY, 0),
+            Authorizer.of(
+                snapshot.getAccess().getList(Securable.ofView(view)).ownerName(), snapshot));
     String text =
         "TABLE "
             + FormatFunctions.quoteIdentifier(view.schemaName())
@@ -58,10 +62,11 @@ public final class DeclaredViewPlanner implements ViewPlanner {
   }
 
   /**
-   * An incremental view does not depend on its session. Privileges are checked for each query, and
-   * a view only replaces scans that the query itself has.
+   * An incremental view does not depend on its session. Whether its build fails is observable, so
+   * it is built only while its {@code owner} may read all that its query reads.
    */
-  private record Context(Catalog catalog, EvaluationContext evaluation) implements BindContext {
+  private record Context(Catalog catalog, EvaluationContext evaluation, AccessPolicy owner)
+      implements BindContext {
     @Override
     public Catalog getCatalog() {
       return catalog;
@@ -89,7 +94,7 @@ public final class DeclaredViewPlanner implements ViewPlanner {
 
     @Override
     public AccessPolicy getAccessPolicy() {
-      return AccessPolicy.UNRESTRICTED;
+      return owner;
     }
 
     @Override
@@ -114,7 +119,7 @@ public final class DeclaredViewPlanner implements ViewPlanner {
 
     @Override
     public @Nullable String findSetting(String name) {
-      return null;
+      return name.equals("row_security") ? "off" : null;
     }
 
     @Override

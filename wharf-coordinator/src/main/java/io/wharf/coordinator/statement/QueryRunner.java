@@ -136,7 +136,9 @@ public final class QueryRunner {
     MatchedPlan own = matchViews(scope, plan);
     MatchedPlan canonical = own.query().usesView() ? null : tryCanonicalPlan(scope, query);
     MatchedPlan chosen = canonical != null && canonical.query().usesOnlyViews() ? canonical : own;
-    return Lists.concatenate(PlanPrinter.print(chosen.plan()), chosen.query().describePlan());
+    return Lists.concatenate(
+        PlanPrinter.print(chosen.plan()),
+        chosen.query().describePlan(scope.binding().getAccessPolicy()::canSelectAll));
   }
 
   /** An incremental view is always current, so a REFRESH only waits until it needs no scan. */

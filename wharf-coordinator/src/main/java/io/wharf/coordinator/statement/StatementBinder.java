@@ -23,6 +23,7 @@ import io.wharf.table.commit.Transaction;
 import io.wharf.type.Type;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -154,7 +155,11 @@ final class StatementBinder {
       lookups.ignoreErasures();
     }
     return new BindScope(
-        session, source, startMicroseconds, new SnapshotCatalog(catalogSources, snapshot, lookups));
+        session,
+        source,
+        startMicroseconds,
+        new SnapshotCatalog(catalogSources, snapshot, lookups),
+        new AtomicReference<>());
   }
 
   private Snapshot beginFreshStatement() {

@@ -103,7 +103,11 @@ public final class StatementRunner {
               scope,
               change.command().commandTag(),
               new AccessCommandRunner(scope).planChanges(change));
-      case BoundStatement.RestoreDropped restore -> erasures.restoreDropped(scope, restore);
+      case BoundStatement.RestoreDropped restore -> {
+        Results results = erasures.restoreDropped(scope, restore);
+        RestoredAccess.restrictTable(scope, restore);
+        yield results;
+      }
       case BoundStatement.CopyErasures copy ->
           EraseDomains.isMember(copy.table())
               ? domains.copyErasures(scope, copy)

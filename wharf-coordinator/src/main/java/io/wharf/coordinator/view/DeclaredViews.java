@@ -123,6 +123,7 @@ final class DeclaredViews {
         || change instanceof Change.DropView
         || change instanceof Change.CreateTable
         || change instanceof Change.AlterTable
-        || change instanceof Change.DropTable;
+        || change instanceof Change.DropTable
+        || change instanceof Change.AccessChange;
   }
 }

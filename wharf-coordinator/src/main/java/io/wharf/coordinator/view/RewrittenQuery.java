@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -86,20 +87,26 @@ public final class RewrittenQuery {
   }
 
   /**
-   * Returns the lines of EXPLAIN: the views that are used, or else why the declared ones are not.
+   * Returns the lines of EXPLAIN: the views that are used, or else why the declared ones are not. A
+   * view's figures depend on all columns that it reads, so a line is omitted unless {@code
+   * canSelectAll} accepts the ids of its tables.
    */
-  public List<String> describePlan() {
+  public List<String> describePlan(Predicate<List<Long>> canSelectAll) {
+    Predicate<ViewReader> isVisible =
+        reader ->
+            canSelectAll.test(Lists.mapAll(reader.view.shape.listTables(), table -> table.id()));
     List<String> lines = new ArrayList<>();
     readersByAggregation.forEach(
         (aggregation, readers) -> {
           ViewReader chosen = chooseReader(readers);
-          if (chosen != null) {
+          if (chosen != null && isVisible.test(chosen)) {
             lines.add(
                 "Fragment %d: %s".formatted(aggregation.fragment().id(), chosen.describePlan()));
             return;
           }
           readers.stream()
-              .filter(reader -> reader.view.isDeclared())
+              .filter(
+                  reader -> chosen == null && reader.view.isDeclared() && isVisible.test(reader))
               .forEach(
                   reader ->
                       lines.add(

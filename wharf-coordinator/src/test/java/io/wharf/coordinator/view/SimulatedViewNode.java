@@ -164,7 +164,7 @@ final class SimulatedViewNode {
         executed.stream()
             .anyMatch(fragment -> fragment.distribution() == Fragment.Distribution.SOURCE);
     loop.countEvent(hasScanned ? "Miss" : isOld ? "OldSnapshotHit" : "Hit");
-    if (!hasScanned && query.describePlan().getFirst().contains("automatic_")) {
+    if (!hasScanned && query.describePlan(_ -> true).getFirst().contains("automatic_")) {
       loop.countEvent("AutomaticViewHit");
     }
     long actual = aggregation.mergeStates(states);

@@ -29,6 +29,10 @@ import org.jspecify.annotations.Nullable;
  * and {@link #requireCopy}, each of which puts them into the plan. All else refuses that role.
  */
 final class AccessChecker {
+  private static final Set<String> ROLE_TABLE_NAMES = Set.of("system.roles", "system.role_members");
+  private static final Set<String> PRIVILEGE_TABLE_NAMES =
+      Set.of("system.privileges", "system.column_privileges");
+
   private record Guard(TableDefinition table, Field field) {}
 
   private record PolicyUse(AccessPolicy role, long tableId) {}
@@ -38,15 +42,26 @@ final class AccessChecker {
   /** The policies that are being bound. */
   private final Set<PolicyUse> expansions = new HashSet<>();
 
-  private final AccessPolicy userPolicy;
+  private AccessPolicy userPolicy;
   private AccessPolicy policy;
   private int hiddenReadCount;
   private @Nullable RowPolicies targetPolicies;
   private boolean readsTarget;
 
+  /**
+   * The role that the function being expanded, such as pg_has_role, inquires about, if constant.
+   */
+  private @Nullable String inquiredRoleName;
+
   AccessChecker(AccessPolicy policy) {
     this.userPolicy = policy;
     this.policy = policy;
+  }
+
+  /** Checks the rest of the statement as if the role of {@code newPolicy} had sent it. */
+  void replaceUser(AccessPolicy newPolicy) {
+    userPolicy = newPolicy;
+    policy = newPolicy;
   }
 
   void requireSchemaUsage(String schemaName) {
@@ -204,6 +219,28 @@ final class AccessChecker {
       return binder.get();
     } finally {
       expansions.remove(expansion);
+    }
+  }
+
+  /**
+   * Runs {@code binder} on the body of a function that reads the access of only one role. {@code
+   * roleName} is null unless that role is a constant.
+   */
+  <T> T bindRoleInquiry(@Nullable String roleName, Supplier<T> binder) {
+    String outerRoleName = inquiredRoleName;
+    inquiredRoleName = roleName;
+    try {
+      return binder.get();
+    } finally {
+      inquiredRoleName = outerRoleName;
+    }
+  }
+
+  /** Records a read of a system table, which decides the role's access if a policy has it. */
+  void recordSystemRead(String sourceName) {
+    boolean hasPrivileges = PRIVILEGE_TABLE_NAMES.contains(sourceName);
+    if (!expansions.isEmpty() && (hasPrivileges || ROLE_TABLE_NAMES.contains(sourceName))) {
+      policy.recordAccessLookup(inquiredRoleName, hasPrivileges);
     }
   }
 

@@ -48,6 +48,9 @@ public interface AccessPolicy {
         public void requireSchemaUsage(String schemaName) {}
 
         @Override
+        public void recordAccessLookup(@Nullable String roleName, boolean includesPrivileges) {}
+
+        @Override
         public AccessPolicy enterView(ViewDefinition view) {
           return this;
         }
@@ -87,6 +90,13 @@ public interface AccessPolicy {
   void requireOwner(ViewDefinition view);
 
   void requireSchemaUsage(String schemaName);
+
+  /**
+   * Has a write validate at its commit the memberships that a row policy reads, and the privileges
+   * too if {@code includesPrivileges}. They are those of {@code roleName}, or of all roles if that
+   * is null.
+   */
+  void recordAccessLookup(@Nullable String roleName, boolean includesPrivileges);
 
   /** Requires SELECT on {@code view}, and returns the policy for its query: that of its owner. */
   AccessPolicy enterView(ViewDefinition view);

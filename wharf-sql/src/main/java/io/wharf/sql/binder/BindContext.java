@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import io.wharf.schema.TableDefinition;
 import io.wharf.sql.plan.ConstantEvaluator;
 import io.wharf.sql.plan.EvaluationContext.Conventions;
 import java.util.List;
@@ -29,6 +30,14 @@ public interface BindContext {
 
   /** Returns the privileges of the session's user. */
   AccessPolicy getAccessPolicy();
+
+  /**
+   * Makes the owner of {@code storedView} the current user and the session user for the rest of the
+   * statement. Throws 42501 unless the session's user may act as that owner.
+   */
+  default void assumeOwner(TableDefinition storedView) {
+    throw new UnsupportedOperationException("only a session refreshes " + storedView.name());
+  }
 
   String getDatabaseName();
 

@@ -24,6 +24,11 @@ final class CatalogCalls {
   private static final Set<String> REFERENCE_TYPES =
       Set.of("regclass", "regtype", "regnamespace", "regproc");
 
+  /**
+   * A function with this first parameter reads the memberships and privileges of that role only.
+   */
+  private static final String INQUIRED_ROLE_PARAMETER = "login";
+
   private CatalogCalls() {}
 
   static boolean isReferenceType(TypeName type) {
@@ -44,8 +49,19 @@ final class CatalogCalls {
     }
     Scope scope = Scope.createRoot(state).createChild(Namespace.of(parameters, null), Clause.WHERE);
     RelationResolver relations = state.getRelations();
+    String inquiredRoleName =
+        !parameters.isEmpty()
+                && parameters.getFirst().name().equals(INQUIRED_ROLE_PARAMETER)
+                && arguments.getFirst() instanceof Expression.Constant(_, Value.BytesValue roleName)
+            ? roleName.toString()
+            : null;
     Supplier<Expression> binder =
-        () -> relations.bindWithoutRecording(() -> scope.bind(function.body()));
+        () ->
+            state
+                .getAccess()
+                .bindRoleInquiry(
+                    inquiredRoleName,
+                    () -> relations.bindWithoutRecording(() -> scope.bind(function.body())));
     Expression body =
         function.equals(BuiltinCatalog.findFunction("to_regclass", 1))
                 && arguments.getFirst() instanceof Expression.Constant(_, Value.BytesValue name)

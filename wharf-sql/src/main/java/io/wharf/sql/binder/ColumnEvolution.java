@@ -66,7 +66,7 @@ final class ColumnEvolution {
         : text;
   }
 
-  private static boolean isWidening(Type source, Type target) {
+  static boolean isWidening(Type source, Type target) {
     if (source.equals(target)) {
       return true;
     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.schema.Field;
 import io.wharf.schema.StoredViews;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
@@ -16,6 +17,8 @@ import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.RowOperation;
+import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -111,18 +114,55 @@ final class MaterializedViewBinder {
     }
     TableDefinition previous = ((Catalog.Table) relation).definition();
     ViewDefinition view = requireNonNull(StoredViews.findQuery(previous));
+    // The owner reads the stored rows, so they must not depend on who refreshes.
+    context.assumeOwner(previous);
+    state.getAccess().replaceUser(context.getAccessPolicy());
     BoundQuery query =
-        !refresh.withData()
-            ? null
-            : state
-                .getAccess()
-                .bindInView(
-                    view, () -> RelationBinder.bindView(view, refresh.name().position(), state));
+        refresh.withData() ? RelationBinder.bindView(view, refresh.name().position(), state) : null;
+    TableDefinition widened = query == null ? previous : widenColumns(previous, query);
     Map<String, String> properties = recordSources(previous.properties(), query);
     TableDefinition table =
-        properties.equals(previous.properties()) ? previous : previous.withProperties(properties);
+        properties.equals(previous.properties()) ? widened : widened.withProperties(properties);
     return new BoundStatement.StoreView(
         previous, table, query == null ? null : bindRows(table, query), null);
+  }
+
+  /**
+   * Returns {@code view} with columns that store each value of {@code query} unchanged. Throws
+   * 42804 if that needs more than a widening.
+   */
+  private static TableDefinition widenColumns(TableDefinition view, BoundQuery query) {
+    ResultColumnTypes types = new ResultColumnTypes(query.plan());
+    TableDefinitionBuilder builder = new TableDefinitionBuilder(view);
+    for (int index = 0; index < view.fields().size(); index++) {
+      Field field = view.fields().get(index);
+      Expression value = query.columns().get(index).value();
+      Type type = types.getColumnType(value);
+      if (ColumnEvolution.isWidening(type, field.type())) {
+        continue;
+      }
+      if (ColumnEvolution.isWidening(field.type(), type)) {
+        builder.widenType(field, type);
+      } else if (!keepsAllDigits(value.type(), field.type())) {
+        throw WharfException.format(
+            SqlState.DATATYPE_MISMATCH,
+            "column \"%s\" of materialized view \"%s\" has type %s, but its query now returns %s: drop the view and create it again",
+            field.name(),
+            view.name(),
+            field.type(),
+            type);
+      }
+    }
+    TableDefinition widened = builder.build();
+    return widened.fields().equals(view.fields()) ? view : widened;
+  }
+
+  /** Returns whether both types are exact numbers, and a conversion can fail but never rounds. */
+  private static boolean keepsAllDigits(Type source, Type target) {
+    return Stream.of(source, target)
+            .allMatch(type -> type.isInteger() || type.kind() == TypeKind.DECIMAL)
+        && !source.isInexact()
+        && (target.isUnconstrained() || source.scale() <= target.scale());
   }
 
   /**

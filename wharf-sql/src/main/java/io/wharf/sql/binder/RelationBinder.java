@@ -68,8 +68,10 @@ final class RelationBinder {
               ErasureRequestsView.bindRows(state);
           case Catalog.External external when HistoryViews.listRelations().contains(external) ->
               HistoryViews.bindRows(external, state);
-          case Catalog.External(String sourceName, List<ResultColumn> columns, long rowCount) ->
-              exposeOutputs(createExternalInput(sourceName, columns, false, rowCount, state));
+          case Catalog.External(String sourceName, List<ResultColumn> columns, long rowCount) -> {
+            state.getAccess().recordSystemRead(sourceName);
+            yield exposeOutputs(createExternalInput(sourceName, columns, false, rowCount, state));
+          }
         };
     TableDefinition table =
         match.relation() instanceof Catalog.Table(TableDefinition definition) ? definition : null;

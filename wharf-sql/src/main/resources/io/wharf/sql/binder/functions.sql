@@ -93,6 +93,7 @@ CREATE FUNCTION pg_my_temp_schema() RETURN
 CREATE FUNCTION pg_is_other_temp_schema(id oid) RETURN false;
 -- One key names a role and an object, so that these subqueries are not correlated.
 CREATE FUNCTION wharf_has_privilege(login name, object_key text, privileges text) RETURN
+  CASE WHEN login || object_key || privileges IS NOT NULL THEN
   login IN (SELECT name FROM system.roles WHERE superuser)
   OR login || '/' || object_key IN (
     SELECT m.member_name || '/' || CASE p.kind WHEN 'database' THEN 'database'
@@ -102,7 +103,7 @@ CREATE FUNCTION wharf_has_privilege(login name, object_key text, privileges text
       LEFT JOIN system.schemas s ON s.name = p.schema_name
       LEFT JOIN system.relations r ON (r.schema_name, r.name) = (p.schema_name, p.name)
     WHERE p.kind <> 'future_relations' AND p.privilege = ANY (string_to_array(
-      regexp_replace(replace(upper(privileges), ' ', ''), 'TEMP(ORARY)?', 'TEMPORARY'), ',')));
+      regexp_replace(replace(upper(privileges), ' ', ''), 'TEMP(ORARY)?', 'TEMPORARY'), ','))) END;
 CREATE FUNCTION has_database_privilege(login name, object text, privileges text) RETURN
   wharf_has_privilege(login, 'database', privileges);
 CREATE FUNCTION has_schema_privilege(login name, object regnamespace, privileges text) RETURN
@@ -111,7 +112,8 @@ CREATE FUNCTION has_schema_privilege(login name, object regnamespace, privileges
     SELECT oid FROM system.schemas WHERE name ~ '^(pg_.*|information_schema|system)$'));
 CREATE FUNCTION has_table_privilege(login name, object regclass, privileges text) RETURN
   wharf_has_privilege(login, 'relation ' || object, privileges)
-  OR object IN (SELECT oid FROM system.relations WHERE temporary AND login = current_user)
+  OR (privileges IS NOT NULL
+    AND object IN (SELECT oid FROM system.relations WHERE temporary AND login = current_user))
   OR (upper(privileges) LIKE '%SELECT%' AND object IN (SELECT oid FROM system.relations
     WHERE schema_name IN ('pg_catalog', 'information_schema', 'system')));
 CREATE FUNCTION has_database_privilege(object text, privileges text) RETURN
@@ -132,13 +134,22 @@ CREATE FUNCTION has_any_column_privilege(login name, object regclass, privileges
 CREATE FUNCTION has_any_column_privilege(object regclass, privileges text) RETURN
   has_any_column_privilege(current_user, object, privileges);
 CREATE FUNCTION has_column_privilege(login name, object regclass, attribute text, privileges text) RETURN
-  has_table_privilege(login, object, privileges) OR wharf_has_column_grant(login, object, attribute, privileges);
+  CASE WHEN attribute IS NOT NULL THEN
+  has_table_privilege(login, object, privileges) OR wharf_has_column_grant(login, object, attribute, privileges) END;
 CREATE FUNCTION has_column_privilege(object regclass, attribute text, privileges text) RETURN
   has_column_privilege(current_user, object, attribute, privileges);
 CREATE FUNCTION pg_has_role(login name, group_name name, privileges text) RETURN
-  login IN (SELECT name FROM system.roles WHERE superuser)
-  OR EXISTS (SELECT FROM system.role_members m JOIN system.roles r ON r.name = m.role_name
-    WHERE m.member_name = login AND group_name IN (r.name, r.oid::text));
+  CASE WHEN login || group_name || privileges IS NOT NULL THEN
+    login IN (SELECT unnest(ARRAY[name, oid::text]) FROM system.roles WHERE superuser)
+    OR (upper(privileges) ~ '(^|,) *(MEMBER|USAGE|SET) *(,|$)' AND EXISTS (
+      SELECT FROM system.role_members m JOIN system.roles r ON r.name = m.role_name
+        JOIN system.roles l ON l.name = m.member_name
+      WHERE login IN (l.name, l.oid::text) AND group_name IN (r.name, r.oid::text)))
+    OR (upper(privileges) ~ 'WITH (ADMIN|GRANT) OPTION' AND EXISTS (
+      SELECT FROM system.role_members m
+        JOIN (SELECT oid, name, unnest(admins::text[]) AS admin FROM system.roles) r ON r.admin = m.role_name
+        JOIN system.roles l ON l.name = m.member_name
+      WHERE login IN (l.name, l.oid::text) AND group_name IN (r.name, r.oid::text))) END;
 CREATE FUNCTION pg_has_role(group_name name, privileges text) RETURN
   pg_has_role(current_user, group_name, privileges);
 CREATE FUNCTION has_type_privilege(object text, privilege text) RETURN true;

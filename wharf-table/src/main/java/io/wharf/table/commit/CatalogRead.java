@@ -356,6 +356,32 @@ public sealed interface CatalogRead {
     }
   }
 
+  /**
+   * The memberships that a row policy has read, and the privileges if {@code includesPrivileges}.
+   *
+   * @param roleName null for all roles
+   */
+  record RoleAccess(@Nullable String roleName, boolean includesPrivileges, String digest)
+      implements CatalogRead {
+    public static RoleAccess of(
+        @Nullable String roleName, boolean includesPrivileges, Snapshot snapshot) {
+      return new RoleAccess(
+          roleName,
+          includesPrivileges,
+          AccessDigests.computeDigest(snapshot.getAccess(), roleName, includesPrivileges));
+    }
+
+    @Override
+    public boolean holdsIn(Snapshot snapshot) {
+      return equals(of(roleName, includesPrivileges, snapshot));
+    }
+
+    @Override
+    public String describeViolation() {
+      return "the memberships or privileges that a row policy reads were changed";
+    }
+  }
+
   /** The tables of a schema that have an index named {@code name}, in ascending order. */
   record IndexName(String schemaName, String name, List<Long> tableIds) implements CatalogRead {
     public static IndexName of(String schemaName, String name, Snapshot snapshot) {

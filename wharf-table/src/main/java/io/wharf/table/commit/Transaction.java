@@ -102,6 +102,28 @@ public final class Transaction {
         .toList();
   }
 
+  /**
+   * Returns {@code newest} with the transaction's changes to the catalog.
+   *
+   * @throws WharfException 40001 if a role has lost there what authorized those changes
+   */
+  public Snapshot overlayAuthorizedChanges(Snapshot newest) {
+    List<Change> catalogChanges = listCatalogChanges();
+    if (!catalogChanges.isEmpty()) {
+      CatalogRead.requireAll(
+          catalogReads.stream()
+              .filter(
+                  read ->
+                      read instanceof CatalogRead.Permission
+                          || read instanceof CatalogRead.Membership
+                          || read instanceof CatalogRead.RoleAuthority)
+              .toList(),
+          List.of(),
+          newest);
+    }
+    return newest.overlay(catalogChanges);
+  }
+
   /** Returns the sequence of the snapshot that the latest statement read. */
   public long getSnapshotSequence() {
     return (base != null ? base : validator.log.getLatest()).getSequence();

@@ -53,6 +53,7 @@ public final class CommitService implements AutoCloseable {
   private final CoordinatorMembership membership;
   private final ReadBarrier readBarrier;
   private final Validator validator;
+  private final OpenWrites openWrites = new OpenWrites();
   private final CommitQueue queue;
   private final CommitRouter router;
   private final LeaderHandover handover;
@@ -226,6 +227,10 @@ public final class CommitService implements AutoCloseable {
 
   public KeyFinder getKeyFinder() {
     return validator.getKeyFinder();
+  }
+
+  public OpenWrites getOpenWrites() {
+    return openWrites;
   }
 
   /** Begins a transaction, which holds no resources. */

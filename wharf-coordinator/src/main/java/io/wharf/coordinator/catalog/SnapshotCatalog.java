@@ -36,6 +36,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -153,8 +154,7 @@ public final class SnapshotCatalog implements Catalog, Statistics {
         !newest.getKeyReassignments(tableId, sequence).bounds().isEmpty());
   }
 
-  @Override
-  public void requireReadableHistory(long tableId, long sequence) {
+  private void requireReadableHistory(long tableId, long sequence) {
     Snapshot past = getPastSnapshot(sequence);
     TableState state = past.findTable(tableId);
     if (state == null) {
@@ -385,11 +385,7 @@ public final class SnapshotCatalog implements Catalog, Statistics {
       case ScanVersion.Reinserted reinserted ->
           selections.computeIfAbsent(
               new Selection(tableId, reinserted),
-              _ ->
-                  selectReassigningWrites(
-                      tableId,
-                      new ScanVersion.Reassigned(
-                          reinserted.start(), new ScanVersion.Unvalidated())));
+              _ -> selectReinsertedRows(tableId, reinserted.start()));
       case ScanVersion.Difference difference ->
           selections.computeIfAbsent(
               new Selection(tableId, difference), _ -> subtractRows(tableId, difference));
@@ -441,19 +437,32 @@ public final class SnapshotCatalog implements Catalog, Statistics {
   private TableState selectReassignedRows(long tableId, ScanVersion.Reassigned range) {
     return countTombstones(tableId, range.start()) == countTombstones(tableId, range.end())
         ? requireNonNull(findTable(tableId, range.end())).selectFiles(List.of())
-        : selectReassigningWrites(tableId, range);
+        : selectWrites(
+            tableId,
+            range,
+            resolveSnapshot(range.end())
+                .getKeyReassignments(tableId, range.start().sequence())
+                .streamSequences());
   }
 
-  /** Returns all rows of the commits in {@code range} that reassigned a key or reinserted a row. */
-  private TableState selectReassigningWrites(long tableId, ScanVersion.Reassigned range) {
+  /** An entry from before log format 4 does not tell whether it reinserted a row. */
+  private TableState selectReinsertedRows(long tableId, ScanVersion.Past start) {
+    long lastUnmarkedSequence =
+        Math.min(snapshot.getFormat().lastFlatSequence(), snapshot.getSequence());
+    return selectWrites(
+        tableId,
+        new ScanVersion.Reassigned(start, new ScanVersion.Unvalidated()),
+        LongStream.concat(
+            LongStream.rangeClosed(start.sequence() + 1, lastUnmarkedSequence),
+            snapshot
+                .getKeyReassignments(tableId, Math.max(start.sequence(), lastUnmarkedSequence))
+                .streamSequences()));
+  }
+
+  /** Returns all rows that the entries {@code marked}, which are in {@code range}, wrote. */
+  private TableState selectWrites(long tableId, ScanVersion.Reassigned range, LongStream marked) {
     TableState table = requireNonNull(findTable(tableId, range.end()));
-    List<Long> sequences =
-        resolveSnapshot(range.end())
-            .getKeyReassignments(tableId, range.start().sequence())
-            .streamSequences()
-            .limit(MAX_REASSIGNING_ENTRY_COUNT + 1)
-            .boxed()
-            .toList();
+    List<Long> sequences = marked.limit(MAX_REASSIGNING_ENTRY_COUNT + 1).boxed().toList();
     if (sequences.size() > MAX_REASSIGNING_ENTRY_COUNT) {
       throw WharfException.format(
           SqlState.PROGRAM_LIMIT_EXCEEDED,

@@ -23,11 +23,12 @@ final class EraseGuards {
 
   /**
    * Without tombstones, a load needs neither its keys' hashes nor the shuffle that filters them. It
-   * then depends on their absence, which its reservation protects.
+   * then depends on their absence, which its reservation protects. A write that may change a key
+   * keeps its guard, whose count {@link #applyCounts} needs.
    */
   static PlannedWrite removeUnneededGuard(PlannedWrite write) {
     EraseGuard guard = write.modification().eraseGuard();
-    if (guard == null || !write.kind().alwaysReserves()) {
+    if (guard == null || guard.assignsKey() || !write.kind().alwaysReserves()) {
       return write;
     }
     StatementScope scope = write.scope();

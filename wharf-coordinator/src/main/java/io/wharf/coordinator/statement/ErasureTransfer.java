@@ -7,6 +7,7 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.EraseDomains;
 import io.wharf.schema.Field;
+import io.wharf.schema.StoredViews;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
 import io.wharf.sql.binder.BoundStatement;
@@ -157,7 +158,7 @@ final class ErasureTransfer {
         if (!isIgnored || committedNames.contains(name)) {
           freeNames.add(name);
         }
-      } else if (holder != null) {
+      } else if (holder != null && !StoredViews.isStoredView(holder.getDefinition())) {
         TableDefinition target = holder.getDefinition();
         // Its tombstones are no longer a copy, even if it gets none of the source's.
         inheritNames(target.id(), List.of());
@@ -214,10 +215,28 @@ final class ErasureTransfer {
     }
     for (long heirId : obligation.heirIds()) {
       TableDefinition heir = requireNonNull(end.findTable(heirId)).getDefinition();
+      if (precedesMembership(heir, source) && !repetitions.contains(new Repetition(source, heir))) {
+        throw WharfException.format(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "cannot drop table \"%s\", because it joined erase domain \"%s\" after it passed its erasures to table \"%s\": run ERASE FROM %s LIKE %s after it joins, so that both join, or do not let it join",
+            source.name(),
+            EraseDomains.getDomainName(source),
+            heir.name(),
+            heir.name(),
+            source.name());
+      }
       if (!erasures.hasAllTombstones(scope, heir, source)) {
         repetitions.add(new Repetition(source, heir));
       }
     }
+  }
+
+  /**
+   * Returns whether {@code heir} ran {@code ERASE ... LIKE} before {@code source} joined a domain.
+   * That statement is no consent to the domain's erasures.
+   */
+  private static boolean precedesMembership(TableDefinition heir, TableDefinition source) {
+    return EraseDomains.isMember(source) && !EraseDomains.isMember(heir);
   }
 
   /** Nobody owns the dropped members whose names a domain reserves. */
@@ -235,7 +254,7 @@ final class ErasureTransfer {
         && erasures.hasAllTombstones(scope, target, source)) {
       return;
     }
-    if (!obligation.heirIds().contains(target.id())) {
+    if (!obligation.heirIds().contains(target.id()) || precedesMembership(target, source)) {
       requireRebuild(obligation, target);
     }
     repetitions.add(new Repetition(source, target));

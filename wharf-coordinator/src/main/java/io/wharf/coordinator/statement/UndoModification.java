@@ -5,8 +5,6 @@ import io.wharf.coordinator.scheduler.ResultCursor;
 import io.wharf.coordinator.scheduler.Scheduler;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.schema.Field;
-import io.wharf.schema.TableKeys;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.binder.RevertOptions;
 import io.wharf.sql.binder.RevertOptions.Decision;
@@ -68,7 +66,8 @@ record UndoModification(BoundStatement.Undo statement) implements ModificationKi
   @Override
   public void checkSnapshot(StatementScope scope, StatementExecutor executor) {
     long[] rowCounts = countRows(scope, executor);
-    long deletedCount = rowCounts[UndoneRow.DELETED.ordinal()];
+    long keylessDeletedCount = rowCounts[UndoneRow.DELETED_WITHOUT_KEY.ordinal()];
+    long deletedCount = rowCounts[UndoneRow.DELETED.ordinal()] + keylessDeletedCount;
     RevertOptions options = statement.revertOptions();
     if (options == null) {
       if (deletedCount > 0) {
@@ -114,15 +113,16 @@ record UndoModification(BoundStatement.Undo statement) implements ModificationKi
         }
       }
     }
-    long replacementCount = rowCounts[UndoneRow.INSERTED_AND_DELETED.ordinal()];
-    List<Field> uniqueKey = TableKeys.getUniqueKey(modification().table());
+    // A pair of a deleted and an inserted row is ambiguous if either lacks a unique key.
+    long replacementCount =
+        rowCounts[UndoneRow.INSERTED_AND_DELETED_WITHOUT_KEY.ordinal()]
+            + (keylessDeletedCount > 0 ? rowCounts[UndoneRow.INSERTED_AND_DELETED.ordinal()] : 0);
     if (deletedCount > 0
         && replacementCount > 0
         && mayReinsertRows()
-        && !options.reinsertsReplacedRows()
-        && uniqueKey.isEmpty()) {
+        && !options.reinsertsReplacedRows()) {
       refusals.add(
-          "%d rows that the commit inserted were deleted later, and without a unique key any row that it deleted may be an earlier copy of one, so those need deleted_rows = 'reinsert_all' or 'skip'"
+          "%d rows that the commit inserted were deleted later, and without a unique key that is not NULL any row that it deleted may be an earlier copy of one, so those need deleted_rows = 'reinsert_all' or 'skip'"
               .formatted(replacementCount));
     }
     if (!refusals.isEmpty()) {

@@ -62,14 +62,10 @@ public interface Catalog {
 
   /**
    * Returns null if no ERASE on the table has committed after {@code sequence}. All calls answer
-   * from one snapshot. Includes {@link #requireReadableHistory}.
+   * from one snapshot. Throws 72000 if the table was dropped or renamed, and another has had an
+   * ERASE.
    */
   @Nullable Erasures findErasures(long tableId, long sequence);
-
-  /**
-   * Throws 72000 if another table has had the table's name, and an ERASE, after {@code sequence}.
-   */
-  void requireReadableHistory(long tableId, long sequence);
 
   /** Returns whether a row of the table in {@code version} may have NULL in a NOT NULL column. */
   boolean mayViolateNotNull(long tableId, ScanVersion version);

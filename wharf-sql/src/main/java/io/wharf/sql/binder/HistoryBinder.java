@@ -128,7 +128,6 @@ final class HistoryBinder {
           table.name(),
           version.sequence());
     }
-    state.getContext().getCatalog().requireReadableHistory(table.id(), version.sequence());
     VersionComparison comparison =
         new VersionComparison(table, version, new ScanVersion.Unvalidated(), state);
     Side added = comparison.selectAddedRows();

@@ -1,5 +1,7 @@
 package io.wharf.sql.binder;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
@@ -12,12 +14,13 @@ import io.wharf.sql.plan.ScanVersion;
 import io.wharf.sql.plan.Variable;
 import io.wharf.type.Type;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
 
 /**
  * Reads past versions without the rows that were erased since. A version of a row is hidden if it
  * has an erased key, or if a later version had one and the row does not now have this version's key
- * again. A barrier keeps hidden rows out of error messages.
+ * again. {@link UnkeyedRows} covers the versions that precede the key. A barrier keeps hidden rows
+ * out of error messages.
  */
 final class PastRows {
   /** The part {@code version} of a set, which may have keys of the past version. */
@@ -72,40 +75,35 @@ final class PastRows {
     }
     ScanVersion addedVersion = new ScanVersion.Difference(end, start);
     Variable rowId = KeyLookups.getColumn(scan, Field.ROW_ID);
+    // A version from before the table has no rows.
     TableDefinition past =
-        state.getContext().getCatalog().getVersion(start.sequence()).findDefinition(table.id());
-    // The column that had the name of the key in that version.
-    Field predecessor = past == null ? null : past.findField(key.name());
-    boolean precedesKey = past != null && !past.hasField(key.id());
-    PlanNode.Scan extended = addColumn(scan, predecessor, state);
+        requireNonNullElse(
+            state.getContext().getCatalog().getVersion(start.sequence()).findDefinition(table.id()),
+            table);
+    UnkeyedRows unkeyed = new UnkeyedRows(scan, table, past, start, end, state);
+    boolean precedesKey = !past.hasField(key.id());
     PlanNode rows =
         removeMatches(
-            extended,
+            unkeyed.getScan(),
             rowId,
             RelationBinder.createScan(
                 TableKind.ROW_TOMBSTONES.describeTable(table.id()),
                 addedVersion,
                 List.of(),
                 state));
-    List<Variable> pastKeys =
-        extended.columns().stream()
-            .filter(
-                column ->
-                    (column.field().id() == key.id() && !precedesKey)
-                        || (predecessor != null && column.field().id() == predecessor.id()))
-            .map(PlanNode.ScanColumn::variable)
-            .toList();
-    Expression pastKey =
-        pastKeys.isEmpty() ? PlanBuilders.createNull(key.type()) : pastKeys.getLast();
+    // A version from before the table got a set can hold any of its keys.
+    Function<TombstoneSet, Tombstones> selectTombstones =
+        set ->
+            new Tombstones(
+                set,
+                TableKeys.listTombstoneSets(past).stream()
+                        .noneMatch(known -> known.id() == set.id())
+                    ? end
+                    : addedVersion);
     for (TombstoneSet set : TableKeys.listTombstoneSets(table)) {
-      // A version from before the table got a set can hold any of its keys.
-      boolean precedesSet =
-          past != null
-              && TableKeys.listTombstoneSets(past).stream()
-                  .noneMatch(known -> known.id() == set.id());
-      Tombstones tombstones = new Tombstones(set, precedesSet ? end : addedVersion);
-      for (Variable column : pastKeys) {
-        rows = tombstones.removeErasedKeys(rows, column, state);
+      Tombstones tombstones = selectTombstones.apply(set);
+      if (!precedesKey) {
+        rows = tombstones.removeErasedKeys(rows, KeyLookups.getColumn(scan, key), state);
       }
       if (!key.initialDefault().isNull() && precedesKey) {
         rows = hideErasedDefault(rows, rowId, table, key, addedVersion, tombstones, state);
@@ -115,7 +113,8 @@ final class PastRows {
             findReassignedRows(
                 table, key, new ScanVersion.Reassigned(start, end), tombstones, state);
         Expression hasKeyAgain =
-            KeyLookups.equate(KeyLookups.hashKey(set, pastKey), reassigned.outputs().getLast());
+            KeyLookups.equate(
+                KeyLookups.hashKey(set, unkeyed.createPastKey()), reassigned.outputs().getLast());
         rows =
             KeyLookups.filterByMatch(
                 PlanNode.JoinKind.ANTI,
@@ -129,7 +128,10 @@ final class PastRows {
                                 List.of(hasKeyAgain, Expression.FALSE), Type.BOOLEAN)))));
       }
     }
-    return new PlanNode.Barrier(rows);
+    return new PlanNode.Barrier(
+        unkeyed.requireProvenKeys(
+            rows,
+            set -> KeyLookups.scanTombstones(set, selectTombstones.apply(set).version(), state)));
   }
 
   /**
@@ -158,15 +160,6 @@ final class PastRows {
             PlanNode.JoinKind.LEFT, rows, present, KeyLookups.equate(rowId, presentRowId)),
         lastKey,
         state);
-  }
-
-  /** Returns {@code scan} itself if {@code field} is null or among its columns. */
-  private static PlanNode.Scan addColumn(
-      PlanNode.Scan scan, @Nullable Field field, BindState state) {
-    return field == null
-            || scan.columns().stream().anyMatch(column -> column.field().id() == field.id())
-        ? scan
-        : RelationBinder.addColumns(scan, List.of(field.withNullable(true)), state);
   }
 
   /**

@@ -1,5 +1,7 @@
 package io.wharf.sql.binder;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Field;
@@ -45,6 +47,8 @@ final class RevertBinder {
   private final ScanVersion.Past previousVersion;
   private final ScanVersion before;
   private final ScanVersion after;
+  private final TableDefinition pastTable;
+  private final List<PastColumn> pastColumns;
 
   private RevertBinder(
       TableDefinition table, RevertOptions options, long sequence, int position, BindState state) {
@@ -55,6 +59,11 @@ final class RevertBinder {
     previousVersion = new ScanVersion.Past(sequence - 1);
     before = position == 0 ? previousVersion : new ScanVersion.WithinEntry(sequence, position);
     after = new ScanVersion.WithinEntry(sequence, position + 1);
+    pastTable =
+        requireNonNullElse(
+            state.getContext().getCatalog().getVersion(sequence - 1).findDefinition(table.id()),
+            table);
+    pastColumns = PastColumn.listAll(table, pastTable);
   }
 
   static BoundStatement bind(Command.Revert revert, BindState state) {
@@ -79,7 +88,6 @@ final class RevertBinder {
               ? "the commit has an ERASE, which cannot be undone"
               : "the commit created or altered the table, and REVERT changes only rows");
     }
-    catalog.requireReadableHistory(table.id(), sequence - 1);
     return new RevertBinder(table, options, sequence, commit.position(), state).bindInverse();
   }
 
@@ -117,7 +125,7 @@ final class RevertBinder {
   }
 
   private BoundStatement bindInverse() {
-    PlanNode.Scan removed = scanRows(new ScanVersion.Difference(before, after));
+    PlanNode.Scan removed = scanRemovedRows();
     PlanNode.Scan added = scanRows(new ScanVersion.Difference(after, before));
     PlanNode.Scan present = scanRows(new ScanVersion.Difference(PRESENT, before));
     Field eraseKey = TableKeys.findEraseKey(table);
@@ -126,7 +134,7 @@ final class RevertBinder {
     PlanNode.Scan visible = removed;
     PlanNode oldRows = removed;
     if (eraseKey != null) {
-      visible = scanRows(removed.version());
+      visible = scanRemovedRows();
       oldRows =
           joinByRowId(
               JoinKind.LEFT,
@@ -157,7 +165,8 @@ final class RevertBinder {
               getRowId(reinserted));
       wasDeletedLater = testPresent(reinserted);
       List<Field> uniqueKey = TableKeys.getUniqueKey(table);
-      if (!uniqueKey.isEmpty() && !options.reinsertsReplacedRows()) {
+      if (!testLacksUniqueKey(removed).equals(Expression.TRUE)
+          && !options.reinsertsReplacedRows()) {
         PlanNode keys = selectDeletedKeys(uniqueKey);
         rows =
             PlanBuilders.createJoin(
@@ -184,7 +193,8 @@ final class RevertBinder {
             List.of(
                 createBranch(UndoneRow.UNAFFECTED, testPresent(present)),
                 createBranch(UndoneRow.UNAFFECTED, testAbsent(visible)),
-                createBranch(UndoneRow.DELETED_LATER, wasDeletedLater)),
+                createBranch(UndoneRow.DELETED_LATER, wasDeletedLater),
+                createBranch(UndoneRow.DELETED_WITHOUT_KEY, testLacksUniqueKey(removed))),
             UndoneRow.DELETED.createCode());
     Expression isUpdatedLater =
         new Expression.Not(
@@ -196,6 +206,11 @@ final class RevertBinder {
         PlanBuilders.createCase(
             List.of(
                 new Expression.When(testAbsent(added), deletedKind),
+                createBranch(
+                    UndoneRow.INSERTED_AND_DELETED_WITHOUT_KEY,
+                    testAbsent(present),
+                    testAbsent(removed),
+                    testLacksUniqueKey(added)),
                 createBranch(
                     UndoneRow.INSERTED_AND_DELETED, testAbsent(present), testAbsent(removed)),
                 createBranch(UndoneRow.UNAFFECTED, testAbsent(present), testAbsent(visible)),
@@ -248,6 +263,7 @@ final class RevertBinder {
     operations.put(UndoneRow.UPDATED, RowOperation.UPDATE);
     if (options.deletedRows() == RevertOptions.Decision.APPLY) {
       operations.put(UndoneRow.DELETED, RowOperation.INSERT);
+      operations.put(UndoneRow.DELETED_WITHOUT_KEY, RowOperation.INSERT);
     }
     if (options.eraseKeys() == RevertOptions.Decision.APPLY) {
       operations.put(UndoneRow.REASSIGNED, RowOperation.UPDATE);
@@ -267,6 +283,12 @@ final class RevertBinder {
             KeyLookups.getColumn(present, Field.FILE_ID),
             KeyLookups.getColumn(present, Field.POSITION),
             rowId);
+    List<Expression> oldValues = new ArrayList<>(getValues(old));
+    pastColumns.forEach(
+        column ->
+            oldValues.set(
+                table.fields().indexOf(column.field()),
+                column.requireFilled(old, previousVersion.sequence())));
     ModificationBuilder builder =
         new ModificationBuilder(
             table,
@@ -277,10 +299,28 @@ final class RevertBinder {
             EnumSet.copyOf(operations.values()),
             PlanBuilders.createCase(
                 branches, PlanBuilders.createInteger(RowOperation.NONE.getCode())),
-            getValues(old),
+            oldValues,
             state);
-    builder.declareUpdate(target.row(), getValues(old));
+    builder.declareUpdate(target.row(), oldValues);
     return builder.build(target, List.of());
+  }
+
+  /** A NULL equals no key, and a column that the commit did not write tells no rows apart. */
+  private Expression testLacksUniqueKey(PlanNode.Scan scan) {
+    List<Field> uniqueKey = TableKeys.getUniqueKey(table);
+    return uniqueKey.isEmpty()
+            || !uniqueKey.stream().allMatch(field -> pastTable.hasField(field.id()))
+        ? Expression.TRUE
+        : new Expression.Or(
+            Lists.mapAll(
+                uniqueKey, field -> new Expression.IsNull(KeyLookups.getColumn(scan, field))));
+  }
+
+  private PlanNode.Scan scanRemovedRows() {
+    return PastColumn.addMissingFields(
+        scanRows(new ScanVersion.Difference(before, after)),
+        Lists.mapAll(pastColumns, PastColumn::predecessor),
+        state);
   }
 
   private PlanNode.Scan scanRows(ScanVersion version) {

@@ -11,6 +11,7 @@ import io.wharf.schema.FieldNames;
 import io.wharf.schema.PartitionField;
 import io.wharf.schema.PartitionField.Transform;
 import io.wharf.schema.PartitionSpecs;
+import io.wharf.schema.ReplacedFields;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableIndex;
 import io.wharf.schema.TableKeys;
@@ -118,6 +119,7 @@ final class TableDefinitionBuilder {
 
   void addColumn(String columnName, Type type, boolean nullable) {
     checkNameAvailable(columnName);
+    ReplacedFields.takeName(properties, lastFieldId + 1, columnName);
     fields.add(Field.create(lastFieldId + 1, columnName, type, nullable));
     lastFieldId += 1 + type.countDescendants();
     SelectBinder.checkColumnCount(fields.size());
@@ -148,6 +150,7 @@ final class TableDefinitionBuilder {
           SqlState.FEATURE_NOT_SUPPORTED, "cannot drop the only column of table \"%s\"", name);
     }
     fields.remove(field);
+    ReplacedFields.vacateName(properties, field, true);
     // A former name of the dropped column passes to the next column that had it.
     for (String key : List.copyOf(properties.keySet())) {
       if (key.startsWith(LATER_HOLDERS_PREFIX)) {
@@ -165,6 +168,8 @@ final class TableDefinitionBuilder {
     Field field = resolveField(columnName);
     checkNameAvailable(newName);
     addFormerName(columnName, field.id());
+    ReplacedFields.vacateName(properties, field, false);
+    ReplacedFields.takeName(properties, field.id(), newName);
     replaceField(field, newName, field.nullable(), field.defaultExpression());
   }
 

@@ -16,6 +16,8 @@ public enum UndoneRow {
   REASSIGNED_FROM_ERASED,
   /** The undone commits deleted it. */
   DELETED,
+  /** Like {@link #DELETED}, for a row that no unique key identifies. Only REVERT reports it. */
+  DELETED_WITHOUT_KEY,
   /** A later commit updated it. */
   UPDATED_LATER,
   /** A later commit deleted it, or the row that replaced it. */
@@ -24,7 +26,9 @@ public enum UndoneRow {
    * The commit inserted it, perhaps in place of a row that it deleted, and a later commit deleted
    * it.
    */
-  INSERTED_AND_DELETED;
+  INSERTED_AND_DELETED,
+  /** Like {@link #INSERTED_AND_DELETED}, for a row that no unique key identifies. */
+  INSERTED_AND_DELETED_WITHOUT_KEY;
 
   Expression createCode() {
     return PlanBuilders.createInteger(ordinal());

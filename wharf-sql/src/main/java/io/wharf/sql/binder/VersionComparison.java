@@ -19,7 +19,7 @@ import java.util.Map;
 
 /**
  * Compares two versions of a table by row id. It reads only the rows whose positions differ, unless
- * a column was replaced by another of its name, which can change every row.
+ * a column was replaced by another, which can change every row.
  */
 final class VersionComparison {
   static final List<Field> LINEAGE_FIELDS =
@@ -40,7 +40,9 @@ final class VersionComparison {
   private final ScanVersion later;
   private final BindState state;
 
-  /** For a column that was added since {@link #earlier}, the dropped one that had its name. */
+  private final List<PastColumn> pastColumns;
+
+  /** For a column that was added since {@link #earlier}, the dropped one that it replaced. */
   private final Map<Field, Field> replacedFields = new LinkedHashMap<>();
 
   /**
@@ -54,16 +56,10 @@ final class VersionComparison {
     this.state = state;
     TableDefinition previous =
         state.getContext().getCatalog().getVersion(earlier.sequence()).findDefinition(table.id());
-    for (Field field : table.fields()) {
-      Field replaced =
-          previous != null && field.id() > previous.lastFieldId()
-              ? previous.findField(field.name())
-              : null;
-      if (replaced != null
-          && table.fields().stream().noneMatch(kept -> kept.id() == replaced.id())) {
-        replacedFields.put(field, replaced);
-      }
-    }
+    pastColumns = PastColumn.listAll(table, previous);
+    pastColumns.stream()
+        .filter(PastColumn::isConvertible)
+        .forEach(column -> replacedFields.put(column.field(), column.predecessor()));
   }
 
   /** Returns the names of the columns whose earlier values are those of a dropped column. */
@@ -111,21 +107,39 @@ final class VersionComparison {
   }
 
   private Input scanRows(ScanVersion version, ScanVersion otherVersion) {
-    Map<Field, Field> sourceFields = version.equals(earlier) ? replacedFields : Map.of();
+    boolean isEarlier = version.equals(earlier);
+    // Only RESTORE writes the earlier values.
+    List<PastColumn> sources =
+        pastColumns.stream()
+            .filter(
+                column ->
+                    isEarlier && (column.isConvertible() || !(later instanceof ScanVersion.Past)))
+            .toList();
     PlanNode.Scan scan =
-        RelationBinder.createScan(
-            version.equals(earlier) ? table.withNullableFields() : table,
-            replacedFields.isEmpty() ? new ScanVersion.Difference(version, otherVersion) : version,
-            Lists.concatenate(LINEAGE_FIELDS, List.copyOf(sourceFields.values())),
+        PastColumn.addMissingFields(
+            RelationBinder.createScan(
+                isEarlier ? table.withNullableFields() : table,
+                replacedFields.isEmpty()
+                    ? new ScanVersion.Difference(version, otherVersion)
+                    : version,
+                LINEAGE_FIELDS,
+                state),
+            Lists.mapAll(sources, PastColumn::predecessor),
             state);
     Projection projection = new Projection(hideErasures(scan, version), state);
     for (Field field : Lists.concatenate(table.fields(), LINEAGE_FIELDS)) {
-      Field source = sourceFields.get(field);
       projection.append(
           field.name(),
-          source == null
-              ? KeyLookups.getColumn(scan, field)
-              : TargetColumns.convertValue(KeyLookups.getColumn(scan, source), field, state));
+          sources.stream()
+              .filter(column -> column.field().equals(field))
+              .findFirst()
+              .map(
+                  column ->
+                      column.isConvertible()
+                          ? TargetColumns.convertValue(
+                              KeyLookups.getColumn(scan, column.predecessor()), field, state)
+                          : column.requireFilled(scan, earlier.sequence()))
+              .orElseGet(() -> KeyLookups.getColumn(scan, field)));
     }
     return new Input(projection.build(), scan);
   }

@@ -90,9 +90,6 @@ public final class FakeSession implements BindContext, Catalog {
   }
 
   @Override
-  public void requireReadableHistory(long tableId, long sequence) {}
-
-  @Override
   public boolean hasSchema(String schemaName) {
     return schemas.contains(schemaName);
   }

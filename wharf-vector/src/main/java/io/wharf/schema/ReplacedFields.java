@@ -1,0 +1,68 @@
+package io.wharf.schema;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records which column replaced which. A column replaces the one whose name it takes, and is then
+ * linked to it by field id, so that later renames do not affect the link.
+ */
+public final class ReplacedFields {
+  /** Followed by a name that no column has; lists its last holder and that one's predecessors. */
+  private static final String VACATED_NAME_PREFIX = "vacated_name.";
+
+  /** Followed by a field id; lists the ids of the fields that it replaced, the latest first. */
+  private static final String PREDECESSORS_PREFIX = "predecessors.";
+
+  private ReplacedFields() {}
+
+  /** Records in {@code properties} that {@code field} is renamed, or else {@code isDropped}. */
+  public static void vacateName(Map<String, String> properties, Field field, boolean isDropped) {
+    String key = PREDECESSORS_PREFIX + field.id();
+    properties.put(
+        VACATED_NAME_PREFIX + field.name(),
+        formatIds(Stream.concat(Stream.of(field.id()), parseIds(properties.get(key)))));
+    if (isDropped) {
+      properties.remove(key);
+    }
+  }
+
+  /** Records in {@code properties} that the field {@code fieldId} gets {@code name}. */
+  public static void takeName(Map<String, String> properties, int fieldId, String name) {
+    String holderIds = properties.remove(VACATED_NAME_PREFIX + name);
+    if (holderIds != null) {
+      properties.merge(
+          PREDECESSORS_PREFIX + fieldId,
+          holderIds,
+          (known, added) -> formatIds(Stream.concat(parseIds(added), parseIds(known))));
+    }
+  }
+
+  /**
+   * Returns the column of {@code past} that {@code field} of the later definition {@code table} has
+   * replaced, or null if none is recorded.
+   */
+  public static @Nullable Field findPredecessor(
+      TableDefinition table, Field field, TableDefinition past) {
+    return listPredecessorIds(table, field).stream()
+        .filter(id -> id != field.id() && past.hasField(id))
+        .map(past::getField)
+        .findFirst()
+        .orElse(null);
+  }
+
+  public static List<Integer> listPredecessorIds(TableDefinition table, Field field) {
+    return parseIds(table.properties().get(PREDECESSORS_PREFIX + field.id())).toList();
+  }
+
+  private static Stream<Integer> parseIds(@Nullable String text) {
+    return text == null ? Stream.empty() : Stream.of(text.split(",")).map(Integer::valueOf);
+  }
+
+  private static String formatIds(Stream<Integer> ids) {
+    return ids.distinct().map(String::valueOf).collect(Collectors.joining(","));
+  }
+}

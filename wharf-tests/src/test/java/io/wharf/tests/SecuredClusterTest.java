@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.NodeTls;
 import io.wharf.rpc.NodeUnreachableException;
+import io.wharf.rpc.Polling;
 import io.wharf.rpc.Request;
 import io.wharf.rpc.RpcNode;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -154,6 +156,12 @@ class SecuredClusterTest {
     assertThat(fetchPath("/console/state", dashboard).statusCode()).isEqualTo(403);
     runPsql(ADMINISTRATOR, "GRANT CONNECT ON DATABASE wharf TO PUBLIC;");
     assertThat(fetchPath(tables, dashboard).statusCode()).isEqualTo(200);
+    String denials =
+        "SELECT user_name FROM system.audit_log WHERE category = 'denial' AND action = 'HTTP /iceberg/**';";
+    assertThat(
+            Polling.waitUntil(
+                Duration.ofMinutes(2), () -> runPsql(ADMINISTRATOR, denials).contains("dashboard")))
+        .isTrue();
   }
 
   @Test

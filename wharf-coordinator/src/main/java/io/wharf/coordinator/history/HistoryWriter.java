@@ -16,7 +16,9 @@ import io.wharf.sql.collection.Lists;
 import io.wharf.storage.ObjectStore;
 import io.wharf.table.Snapshot;
 import io.wharf.table.commit.CommitRequest;
+import io.wharf.table.log.AppliedEntry;
 import io.wharf.table.model.Change;
+import io.wharf.table.model.CommitRecord;
 import io.wharf.type.Value;
 import io.wharf.worker.Node;
 import java.time.Duration;
@@ -26,6 +28,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -33,6 +36,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +44,8 @@ import org.jspecify.annotations.Nullable;
  * HistoryTables} in the background. Thread-safe.
  *
  * <p>Invariant: a row is appended at most once. A request whose outcome is unknown is repeated
- * unchanged, and the committer recognizes its statement id.
+ * unchanged, and the committer recognizes its statement id. Once the log has refused that id, the
+ * rows get a new request.
  */
 public final class HistoryWriter {
   private static final String COMMAND_TAG = "RECORD HISTORY";
@@ -80,6 +85,9 @@ public final class HistoryWriter {
   @GuardedBy("this")
   private @Nullable CommitRequest unresolvedRequest;
 
+  /** The statement id of the latest request. Null before the first, and once the log refuses it. */
+  private final AtomicReference<@Nullable UUID> unrefusedId = new AtomicReference<>();
+
   public HistoryWriter(
       CommitService commits, Node node, Membership membership, Monitoring monitoring) {
     this.commits = commits;
@@ -95,6 +103,16 @@ public final class HistoryWriter {
             "wharf.history.dropped.rows",
             "Rows of the query history and the audit log that did not fit into memory",
             droppedRowCount::get);
+    commits.addListener(this::recordRefusals);
+  }
+
+  /** The SQLSTATE does not tell a logged refusal from a failure that leaves the outcome unknown. */
+  private void recordRefusals(AppliedEntry entry) {
+    for (CommitRecord commit : entry.commits()) {
+      if (commit.refusal() != null) {
+        unrefusedId.updateAndGet(id -> commit.summary().id().equals(id) ? null : id);
+      }
+    }
   }
 
   /** Costs the statement one append to a queue. */
@@ -218,7 +236,11 @@ public final class HistoryWriter {
       return;
     }
     commits.requireAdmission();
-    CommitRequest request = unresolvedRequest != null ? unresolvedRequest : createRequest();
+    CommitRequest request = unresolvedRequest;
+    if (request == null || unrefusedId.get() == null) {
+      request = createRequest();
+      unrefusedId.set(request.summary().id());
+    }
     try {
       commits.commit(request, Duration.ZERO);
     } catch (WharfException e) {

@@ -67,6 +67,21 @@ public final class SessionHistory {
     }
   }
 
+  /** Records a session command, such as SET ROLE, that has failed with 42501. */
+  public void recordDeniedCommand(SourceStatement source) {
+    RecordedText text = describeText(source, new StatementProgress(), List.of());
+    writer.recordEvent(
+        new AuditEvent(
+            System.currentTimeMillis(),
+            getActor(),
+            Category.DENIAL,
+            getFirstWord(text),
+            Outcome.FAILED,
+            null,
+            text,
+            SqlState.INSUFFICIENT_PRIVILEGE));
+  }
+
   /**
    * Returns the event that must commit with a write of permanent objects, or null if the write only
    * changes rows in the ordinary way.
@@ -90,11 +105,17 @@ public final class SessionHistory {
    */
   public void recordRead(
       SourceStatement source, BoundStatement statement, Transaction transaction) {
+    if (statement instanceof BoundStatement.Execute execute) {
+      recordRead(source, execute.statement(), transaction);
+      return;
+    }
     if (statement instanceof BoundStatement.CopyTo copy && copy.location() != null) {
       writer.recordEvent(
           createEvent(source, Category.EXPORT, "COPY", Outcome.STARTED, transaction));
     }
-    if (statement instanceof BoundStatement.SignalSessions || ignoresErasures()) {
+    // The setting has no effect on another role's reads.
+    if (statement instanceof BoundStatement.SignalSessions
+        || (ignoresErasures() && user.getAuthorizer().role().isAdministrator())) {
       String action =
           statement instanceof BoundStatement.SignalSessions
               ? "SIGNAL SESSIONS"
@@ -130,8 +151,7 @@ public final class SessionHistory {
   }
 
   private boolean ignoresErasures() {
-    return user.getAuthorizer().role().isAdministrator()
-        && settings.get().isOn(Setting.IGNORE_ERASURES);
+    return settings.get().isOn(Setting.IGNORE_ERASURES);
   }
 
   private AuditEvent createEvent(

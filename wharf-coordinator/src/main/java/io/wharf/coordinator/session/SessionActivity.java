@@ -88,9 +88,16 @@ final class SessionActivity {
       SourceStatement source, String displayedText, Supplier<StatementResult> body) {
     finishUncommitted();
     if (!(source.statement() instanceof SessionCommand.Commit) || !transactions.hasChanges()) {
-      StatementResult result = runActive(body);
-      recordRollback();
-      return result;
+      try {
+        StatementResult result = runActive(body);
+        recordRollback();
+        return result;
+      } catch (WharfException e) {
+        if (e.getSqlState() == SqlState.INSUFFICIENT_PRIVILEGE) {
+          session.history().recordDeniedCommand(source);
+        }
+        throw e;
+      }
     }
     if (transactions.getStatus() == TransactionStatus.FAILED) {
       uncommittedWrites.rollBackTo(0);

@@ -2,12 +2,15 @@ package io.wharf.server.cli;
 
 import io.wharf.coordinator.Coordinator;
 import io.wharf.coordinator.commit.JoinOptions;
+import io.wharf.coordinator.history.Actor;
+import io.wharf.coordinator.history.AuditEvent;
 import io.wharf.coordinator.monitoring.QueryRegistry;
 import io.wharf.coordinator.workload.AdmissionLimits;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.iceberg.IcebergImporter;
 import io.wharf.iceberg.RestCatalog;
+import io.wharf.server.http.HttpCall;
 import io.wharf.server.http.HttpReply;
 import io.wharf.server.http.HttpServer;
 import io.wharf.server.http.Route;
@@ -154,7 +157,20 @@ final class CoordinatorCommand extends NodeCommand {
         .map(
             route ->
                 route.requireConnectPrivilege(user -> coordinator.getAuthorizer(user).canConnect()))
+        .map(route -> route.withDenialListener(call -> recordDenial(coordinator, route, call)))
         .toList();
+  }
+
+  /** The record has the route's pattern, because a request's own path may hold any text. */
+  private static void recordDenial(Coordinator coordinator, Route route, HttpCall call) {
+    coordinator
+        .getHistory()
+        .recordEvent(
+            AuditEvent.ofClient(
+                Actor.ofClient(coordinator.getAuthorizer(call.user()).role(), call.clientAddress()),
+                AuditEvent.Category.DENIAL,
+                "HTTP " + route.pathPattern(),
+                SqlState.INSUFFICIENT_PRIVILEGE));
   }
 
   /** A long change on another coordinator counts, because its workers may share these cores. */

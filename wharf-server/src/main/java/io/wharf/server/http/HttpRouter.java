@@ -72,12 +72,15 @@ final class HttpRouter {
           "the Origin header must match the Host header, which must be a loopback address unless a password is set");
     }
     try {
-      Role _ =
+      Authenticator.Client client =
+          new Authenticator.Client(
+              credentials.user(), clientAddress, true, !credentials.password().isEmpty());
+      Role role =
           authenticator.authenticate(
-              new Authenticator.Client(
-                  credentials.user(), clientAddress, true, !credentials.password().isEmpty()),
+              client,
               verifier -> PasswordChecker.checkPassword(verifier, credentials.password()),
               credentials::password);
+      authenticator.recordLogin(client, role, null);
     } catch (RejectedExecutionException _) {
       return HttpReply.ofText(
           503, "too many logins with a high SCRAM iteration count are waiting: retry later");

@@ -2,6 +2,7 @@ package io.wharf.server.http;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -39,6 +40,21 @@ public record Route(
                 ? handler.apply(call)
                 : HttpReply.ofText(
                     403, "role \"%s\" lacks CONNECT on database wharf".formatted(call.user())));
+  }
+
+  /** Returns this route, which passes each call that it answers with 403 to {@code listener}. */
+  public Route withDenialListener(Consumer<HttpCall> listener) {
+    return new Route(
+        method,
+        pathPattern,
+        requiresLogin,
+        call -> {
+          HttpReply reply = handler.apply(call);
+          if (reply.statusCode() == 403) {
+            listener.accept(call);
+          }
+          return reply;
+        });
   }
 
   boolean matches(HttpCall call) {

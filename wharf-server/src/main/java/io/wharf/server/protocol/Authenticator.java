@@ -69,7 +69,8 @@ public final class Authenticator {
   }
 
   /**
-   * Returns the role of {@code client}, or throws 28P01 or 28000.
+   * Returns the role of {@code client}, or throws 28P01 or 28000. Only a failure is recorded, so
+   * the caller must {@link #recordLogin} once it has admitted or refused that role.
    *
    * @param passwordCheck returns whether the client knows the password of a verifier
    * @param passwordReader asks the client for the password itself
@@ -99,9 +100,16 @@ public final class Authenticator {
       }
       throw e;
     }
-    logins.recordLogin(
-        new LoginService.Login(role, client.address(), client.isHttp(), method, null));
     return role;
+  }
+
+  /**
+   * Records the login of an authenticated {@code role}. {@code failure} is null if it succeeded.
+   */
+  public void recordLogin(Client client, Role role, @Nullable SqlState failure) {
+    logins.recordLogin(
+        new LoginService.Login(
+            role, client.address(), client.isHttp(), chooseMethod(role), failure));
   }
 
   static WharfException createPasswordError(String user) {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -124,20 +125,36 @@ final class ClientConnection {
       throw new WharfException(
           SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "no user name specified in startup packet");
     }
+    Authenticator.Client client =
+        new Authenticator.Client(user, Authenticator.getClientAddress(channel), false, true);
     Role role =
         authenticator.authenticate(
-            new Authenticator.Client(user, Authenticator.getClientAddress(channel), false, true),
+            client,
             verifier -> ScramAuthenticator.runExchange(verifier, queue::take, writer),
             this::readPassword);
     memory.setUser(user);
     decoder.markAuthenticated();
     startupTimeout.cancel(false);
-    sessionLimit.acquirePermit(role.isAdministrator());
+    AtomicBoolean hasSession = new AtomicBoolean();
     try {
-      writer.writeAuthentication(0, "");
-      runSession(user, parameters);
-    } finally {
-      sessionLimit.releasePermit();
+      sessionLimit.acquirePermit(role.isAdministrator());
+      try {
+        writer.writeAuthentication(0, "");
+        runSession(
+            user,
+            parameters,
+            () -> {
+              hasSession.set(true);
+              authenticator.recordLogin(client, role, null);
+            });
+      } finally {
+        sessionLimit.releasePermit();
+      }
+    } catch (RuntimeException e) {
+      if (!hasSession.get()) {
+        authenticator.recordLogin(client, role, WharfException.from(e).getSqlState());
+      }
+      throw e;
     }
   }
 
@@ -153,7 +170,7 @@ final class ClientConnection {
     return password;
   }
 
-  private void runSession(String user, Map<String, String> parameters) {
+  private void runSession(String user, Map<String, String> parameters, Runnable openListener) {
     SessionChannel sessionChannel =
         new SessionChannel(
             Authenticator.getClientAddress(channel),
@@ -163,6 +180,7 @@ final class ClientConnection {
             () -> decoder.markArrivedMessages(channel));
     try (ClientSession session = sessions.openSession(user, parameters, sessionChannel);
         QueryProcessor processor = new QueryProcessor(session, sessionChannel, writer)) {
+      openListener.run();
       writer.setCancellationCheck(session::throwIfCanceled);
       Thread watcher =
           Thread.ofVirtual()

@@ -32,6 +32,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -52,7 +53,12 @@ import java.util.stream.Stream;
  */
 public final class InProcessCluster implements AutoCloseable {
   /** A call of {@link ObjectStore}'s method {@code methodName}, which {@code action} makes. */
-  record StoreCall(String nodeName, String methodName, String objectName, Callable<Object> action) {
+  record StoreCall(
+      String nodeName,
+      String methodName,
+      String objectName,
+      List<Object> arguments,
+      Callable<Object> action) {
     boolean writes(String suffix) {
       return methodName.equals("put") && objectName.endsWith(suffix);
     }
@@ -433,6 +439,7 @@ public final class InProcessCluster implements AutoCloseable {
                         nodeName,
                         method.getName(),
                         String.valueOf(arguments[0]),
+                        Arrays.asList(arguments),
                         () -> method.invoke(target, arguments)));
               } catch (InvocationTargetException e) {
                 throw e.getCause();

@@ -9,6 +9,7 @@ import io.wharf.table.model.LocationAliases;
 import io.wharf.table.model.ResidualCopy;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -192,7 +193,7 @@ public record ResidualCopies(
 
   /** Returns {@code copies} with and without the aliases under which the table may list them. */
   private Set<ResidualCopy> listAllForms(long tableId, List<ResidualCopy> copies) {
-    Set<ResidualCopy> forms = new TreeSet<>(copies);
+    Set<ResidualCopy> forms = new HashSet<>(copies);
     copies.forEach(copy -> forms.add(copy.toRedacted()));
     if (copies.stream().anyMatch(copy -> LocationAliases.isAlias(copy.location()))) {
       forms.addAll(

@@ -34,6 +34,14 @@ final class LogFollower {
 
   private static final int MAX_MISSED_HEARTBEATS = 5;
   private static final int MAX_ENTRIES_PER_REPLY = 64;
+
+  /**
+   * Each heartbeat and each read barrier may hold a reply. So a larger entry is never sent: {@link
+   * #STORED_ENTRY} stands for it, and one thread of the receiver reads it from the store.
+   */
+  private static final int MAX_SENT_BYTES = 4 << 20;
+
+  private static final byte[] STORED_ENTRY = new byte[0];
   private static final long PUSH_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long PREFETCH_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2000);
 
@@ -264,8 +272,10 @@ final class LogFollower {
               for (int i = 0; i < tail.entries().size(); i++) {
                 applyEntry(afterSequence + 1 + i, tail.entries().get(i));
               }
-              if (tail.entries().size() == MAX_ENTRIES_PER_REPLY
-                  && log.getLatest().getSequence() < tail.sequence()) {
+              long sequence = log.getLatest().getSequence();
+              if (!tail.entries().isEmpty()
+                  && sequence > afterSequence
+                  && sequence < tail.sequence()) {
                 return fetchEntries(peer, false);
               }
               return CompletableFuture.completedFuture(tail);
@@ -305,7 +315,9 @@ final class LogFollower {
       for (String peer : getPeers(snapshot)) {
         if (isResponsive(peer)) {
           transport.notify(
-              NodeAddress.parse(peer), new PushLogEntry(snapshot.getSequence(), entry.bytes()));
+              NodeAddress.parse(peer),
+              new PushLogEntry(
+                  snapshot.getSequence(), limitEntries(List.of(entry.bytes())).getFirst()));
         }
       }
     }
@@ -329,8 +341,22 @@ final class LogFollower {
     return new LogTail(
         incarnationId,
         log.getLatest().getSequence(),
-        log.getEntriesAfter(fetch.afterSequence(), MAX_ENTRIES_PER_REPLY),
+        limitEntries(log.getEntriesAfter(fetch.afterSequence(), MAX_ENTRIES_PER_REPLY)),
         getOwnHealth());
+  }
+
+  /**
+   * Returns the first {@code entries} that one message may hold, or one that stands for the first.
+   */
+  static List<byte[]> limitEntries(List<byte[]> entries) {
+    long byteCount = 0;
+    for (int count = 0; count < entries.size(); count++) {
+      byteCount += entries.get(count).length;
+      if (byteCount > MAX_SENT_BYTES) {
+        return count == 0 ? List.of(STORED_ENTRY) : entries.subList(0, count);
+      }
+    }
+    return entries;
   }
 
   private Acknowledgement handlePrefetch(PrefetchManifest prefetch) {
@@ -348,7 +374,11 @@ final class LogFollower {
     }
     applyLock.lock();
     try {
-      log.acceptEntry(sequence, entry);
+      if (entry.length == STORED_ENTRY.length) {
+        requireSequence(sequence);
+      } else {
+        log.acceptEntry(sequence, entry);
+      }
     } catch (IOException e) {
       throw WharfException.from(e);
     } finally {

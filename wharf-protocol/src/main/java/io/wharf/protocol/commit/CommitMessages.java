@@ -12,7 +12,9 @@ import org.jspecify.annotations.Nullable;
 public final class CommitMessages {
   private CommitMessages() {}
 
-  /** A durable log entry, from its writer. */
+  /**
+   * A durable log entry, from its writer. It is empty if the receiver must read it from the store.
+   */
   public record PushLogEntry(long sequence, byte[] entry) implements Request<Acknowledgement> {}
 
   /** Loads a change manifest before the entry that names it arrives. */
@@ -34,7 +36,8 @@ public final class CommitMessages {
   /**
    * A peer's highest sequence.
    *
-   * @param entries the first entries after the requested sequence; possibly not all of them
+   * @param entries the first entries after the requested sequence; possibly not all of them. An
+   *     empty one must be read from the store
    */
   public record LogTail(UUID incarnationId, long sequence, List<byte[]> entries, Health health) {}
 

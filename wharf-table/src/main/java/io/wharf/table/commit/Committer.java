@@ -113,7 +113,8 @@ public final class Committer {
         candidates.add(new Candidate(submission, List.of()));
         continue;
       }
-      if (candidates.stream().anyMatch(earlier -> earlier.submission().excludes(submission))) {
+      if (entry.isFull()
+          || candidates.stream().anyMatch(earlier -> earlier.submission().excludes(submission))) {
         submission.exclusionCount++;
         continue;
       }

@@ -21,10 +21,14 @@ import java.util.function.Function;
 
 /** Collects the statements of the next log entry, and the state that they lead to. */
 public final class EntryBuilder {
+  /** An entry exceeds this size by at most one statement. */
+  private static final int MAX_SHARED_BYTES = 4 << 20;
+
   private final Stored.Entry.Builder entry;
   private final List<CommitRecord> commits = new ArrayList<>();
   private final List<String> manifestNames = new ArrayList<>();
   private Snapshot snapshot;
+  private long changeBytes;
 
   /** Starts the entry after {@code previous}, with the same running time. */
   public EntryBuilder(Environment environment, Snapshot previous, String committer) {
@@ -71,6 +75,11 @@ public final class EntryBuilder {
     return commits;
   }
 
+  /** Returns whether further statements must wait for the next entry. */
+  public boolean isFull() {
+    return changeBytes >= MAX_SHARED_BYTES;
+  }
+
   /** Adds a statement, or throws the error of a change and adds nothing. */
   public void addStatement(
       StatementSummary summary, List<Change> changes, Function<Change, Stored.Change> encoder) {
@@ -83,6 +92,7 @@ public final class EntryBuilder {
       }
     }
     entry.addStatements(encodeSummary(summary).addAllChanges(storedChanges));
+    changeBytes += storedChanges.stream().mapToLong(Stored.Change::getSerializedSize).sum();
     commits.add(commit);
     snapshot = editor.build();
   }

@@ -137,7 +137,9 @@ class ChangeEncodingTest {
                         List.of("r"),
                         new RowPolicy.Condition(
                             new ViewDefinition("s", "t", List.of("c"), "c", List.of(), 0, null),
-                            List.of(1)),
+                            List.of(1),
+                            List.of(),
+                            List.of()),
                         null)))),
         "a20142"
             + "0a100a055441424c45110700000000000000"

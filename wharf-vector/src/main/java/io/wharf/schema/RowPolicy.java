@@ -26,8 +26,15 @@ public record RowPolicy(
    * @param text has the expression as its query, and the names that the table and the columns that
    *     it uses had at its creation
    * @param fieldIds one for each of those columns
+   * @param sourceIds the tables that its subqueries read at its creation, also through views
+   * @param sourceOwnerIds the roles that owned those tables and views. Log format 4 recorded
+   *     neither list
    */
-  public record Condition(ViewDefinition text, List<Integer> fieldIds) {}
+  public record Condition(
+      ViewDefinition text,
+      List<Integer> fieldIds,
+      List<Long> sourceIds,
+      List<Long> sourceOwnerIds) {}
 
   public boolean appliesTo(Privilege statement) {
     return command == null || command == statement;

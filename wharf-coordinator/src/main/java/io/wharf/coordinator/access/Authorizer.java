@@ -13,6 +13,7 @@ import io.wharf.schema.ViewDefinition;
 import io.wharf.sql.ast.AccessCommand;
 import io.wharf.sql.binder.AccessPolicy;
 import io.wharf.sql.binder.BuiltinCatalog;
+import io.wharf.sql.binder.Catalog;
 import io.wharf.storage.ExternalFiles;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
@@ -36,11 +37,15 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: {@code snapshot} is the newest one, with the transaction's own changes to the
  * catalog. So neither a pinned snapshot nor time travel brings a revoked privilege back.
  *
- * @param temporarySchemaName the session's schema, whose tables the role owns
+ * @param temporarySchemaName the session's schema, whose objects have no access list
  * @param checkListener gets each requirement that the role has met, to be validated at COMMIT
  */
 public record Authorizer(
-    Role role, Snapshot snapshot, String temporarySchemaName, Consumer<CatalogRead> checkListener)
+    Role role,
+    Snapshot snapshot,
+    String temporarySchemaName,
+    TemporaryOwners temporaryOwners,
+    Consumer<CatalogRead> checkListener)
     implements AccessPolicy {
   /** Returns the privileges of {@code roleName} outside a statement, or throws 42704. */
   public static Authorizer of(String roleName, Snapshot snapshot) {
@@ -48,6 +53,7 @@ public record Authorizer(
         snapshot.getAccess().getRole(roleName),
         snapshot,
         TableDefinition.TEMPORARY_SCHEMA_PREFIX,
+        new TemporaryOwners(roleName),
         _ -> {});
   }
 
@@ -69,7 +75,7 @@ public record Authorizer(
 
   @Override
   public void requireGrant(TableDefinition table, Privilege privilege, @Nullable Field column) {
-    if (!isTemporary(table)) {
+    if (!ownsTemporaryTable(table)) {
       requireOnSchema(table.schemaName(), Privilege.USAGE);
       require(
           identifyColumn(table, column),
@@ -80,7 +86,7 @@ public record Authorizer(
 
   @Override
   public boolean hasGrant(TableDefinition table, Privilege privilege, @Nullable Field column) {
-    return isTemporary(table)
+    return ownsTemporaryTable(table)
         || (getAccess().hasPrivilege(role, Securable.ofSchema(table.schemaName()), Privilege.USAGE)
             && getAccess().hasPrivilege(role, identifyColumn(table, column), privilege));
   }
@@ -107,7 +113,8 @@ public record Authorizer(
     requireOnSchema(view.schemaName(), Privilege.USAGE);
     Securable object = identifyView(view);
     require(object, Privilege.SELECT, "view " + view.name());
-    return new Authorizer(getOwner(object), snapshot, temporarySchemaName, checkListener);
+    return new Authorizer(
+        getOwner(object), snapshot, temporarySchemaName, temporaryOwners, checkListener);
   }
 
   /**
@@ -120,11 +127,34 @@ public record Authorizer(
         getOwner(Securable.ofTable(storedView.id())),
         snapshot,
         TableDefinition.TEMPORARY_SCHEMA_PREFIX,
+        temporaryOwners,
         checkListener);
   }
 
   private Role getOwner(Securable object) {
     return getAccess().getRole(getAccess().getList(object).ownerName());
+  }
+
+  @Override
+  public long getOwnerId(Catalog.Relation relation) {
+    return getOwner(identifyRelation(relation)).id();
+  }
+
+  @Override
+  public void requireOwnerOfBoth(Catalog.Relation source, TableDefinition table) {
+    Role owner = getOwner(identifyRelation(source));
+    if (!getAccess().isOwner(owner, Securable.ofTable(table.id()))) {
+      throw WharfException.format(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "it reads a relation of role \"%s\", which owned none of its relations when it was written: to accept that relation, repeat the condition in ALTER POLICY",
+          owner.name());
+    }
+  }
+
+  private static Securable identifyRelation(Catalog.Relation relation) {
+    return relation instanceof Catalog.View(ViewDefinition view)
+        ? Securable.ofView(view)
+        : Securable.ofTable(((Catalog.Table) relation).definition().id());
   }
 
   @Override
@@ -261,7 +291,7 @@ public record Authorizer(
   }
 
   void requireOwner(TableDefinition table) {
-    if (!isTemporary(table)) {
+    if (!ownsTemporaryTable(table)) {
       requireOnSchema(table.schemaName(), Privilege.USAGE);
       requireOwner(Securable.ofTable(table.id()), "table " + table.name());
     }
@@ -397,8 +427,9 @@ public record Authorizer(
     return Securable.ofView(view);
   }
 
-  private boolean isTemporary(TableDefinition table) {
-    return table.schemaName().equals(temporarySchemaName);
+  private boolean ownsTemporaryTable(TableDefinition table) {
+    return table.schemaName().equals(temporarySchemaName)
+        && canActAs(temporaryOwners.getOwnerName(table.id()));
   }
 
   private boolean isTemporary(ViewDefinition view) {

@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * Confines the files that a role reads and writes to its granted locations. Thread-safe.
  *
  * <p>Invariant: unless the role is an administrator, each file is below a granted prefix, is
- * reached without a symbolic link, is no {@link SecretFiles secret}, is not and was not adopted by
- * a table, and is in no directory of a warehouse, a backup or a node.
+ * reached without a symbolic link, is neither hidden nor a {@link SecretFiles secret}, is not and
+ * was not adopted by a table, and is in no directory of a warehouse, a backup or a node.
  */
 public final class LocationGuard {
   private static final Pattern LOCATION =
@@ -150,6 +150,10 @@ public final class LocationGuard {
           && (KERNEL_LOCATION.matcher(location).matches()
               || SecretFiles.contains(Path.of(location)))) {
         throw createError(text, "it reaches a file with a node's secrets");
+      }
+      // Programs keep their credentials and their startup scripts under such names.
+      if (location.startsWith("/") && location.indexOf("/.", root.length() - 1) >= 0) {
+        throw createError(text, "it reaches a hidden file or directory");
       }
       if (user.snapshot().getFileLedger().isAdopted(location)
           || user.snapshot().getResidualCopies().hasOriginal(location)) {

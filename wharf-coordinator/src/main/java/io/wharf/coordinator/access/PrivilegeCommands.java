@@ -10,11 +10,14 @@ import io.wharf.schema.ViewDefinition;
 import io.wharf.sql.ast.AccessCommand;
 import io.wharf.sql.binder.Catalog;
 import io.wharf.table.TableState;
+import io.wharf.table.access.AccessList;
 import io.wharf.table.commit.CatalogRead;
+import io.wharf.table.commit.DefinitionLimit;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.Role;
 import io.wharf.table.model.Securable;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -56,14 +59,15 @@ public record PrivilegeCommands(Authorizer user) {
     List<String> granteeNames =
         command.granteeNames().stream()
             .map(name -> name.equals(Role.PUBLIC) ? name : user.resolveRole(name).name())
+            .distinct()
             .toList();
     List<Change> changes = new ArrayList<>();
     BiConsumer<Securable, Set<Privilege>> planner =
-        (object, privileges) ->
-            granteeNames.forEach(
-                name ->
-                    changes.add(new Change.Grant(object, name, privileges, command.isGranted())));
-    for (Securable object : listOwnedObjects(command.target(), relations)) {
+        (object, privileges) -> {
+          DefinitionLimit.requireChangeCount(changes.size() + 1L);
+          changes.add(new Change.Grant(object, granteeNames, privileges, command.isGranted()));
+        };
+    for (Securable object : new LinkedHashSet<>(listOwnedObjects(command.target(), relations))) {
       if (command.privileges() != null) {
         Set<Privilege> privileges = resolvePrivileges(command.privileges(), object);
         planner.accept(object, privileges);
@@ -128,9 +132,7 @@ public record PrivilegeCommands(Authorizer user) {
     Role owner = user.resolveRole(command.ownerName());
     List<Securable> objects = listOwnedObjects(command.target(), relations);
     user.requireMembership(owner);
-    return objects.stream()
-        .<Change>map(object -> new Change.SetOwner(object, owner.name()))
-        .toList();
+    return objects.stream().flatMap(object -> planTransfer(object, owner)).toList();
   }
 
   public List<Change> planReassign(AccessCommand.ReassignOwned command) {
@@ -139,8 +141,26 @@ public record PrivilegeCommands(Authorizer user) {
     List<String> names = resolveFormerOwners(command.names());
     return user.getAccess().getStoredLists().entrySet().stream()
         .filter(entry -> names.contains(entry.getValue().ownerName()))
-        .<Change>map(entry -> new Change.SetOwner(entry.getKey(), owner.name()))
+        .flatMap(entry -> planTransfer(entry.getKey(), owner))
         .toList();
+  }
+
+  /** As in PostgreSQL, the former owner keeps nothing that was granted to it on the object. */
+  private Stream<Change> planTransfer(Securable object, Role owner) {
+    String formerName = user.getAccess().getList(object).ownerName();
+    Stream<Securable> columns =
+        object.kind() != Securable.Kind.TABLE
+            ? Stream.empty()
+            : getTable(object).fields().stream()
+                .map(field -> Securable.ofColumn(object.tableId(), field.id()));
+    List<Change> changes = new ArrayList<>(List.of(new Change.SetOwner(object, owner.name())));
+    for (Securable part : Stream.concat(Stream.of(object), columns).toList()) {
+      Set<Privilege> held = user.getAccess().getList(part).getPrivileges(formerName);
+      if (!held.isEmpty() && !formerName.equals(owner.name())) {
+        changes.add(new Change.Grant(part, List.of(formerName), held, false));
+      }
+    }
+    return changes.stream();
   }
 
   /** Revokes the roles' privileges, and drops their views, tables and schemas, in that order. */
@@ -156,7 +176,7 @@ public record PrivilegeCommands(Authorizer user) {
               for (Map.Entry<String, Set<Privilege>> grant : list.grants().entrySet()) {
                 if (names.contains(grant.getKey())) {
                   revocations.add(
-                      new Change.Grant(object, grant.getKey(), grant.getValue(), false));
+                      new Change.Grant(object, List.of(grant.getKey()), grant.getValue(), false));
                 }
               }
               if (names.contains(list.ownerName())) {
@@ -192,6 +212,9 @@ public record PrivilegeCommands(Authorizer user) {
   private List<Change> planNewRelation(Securable object, String schemaName) {
     List<Change> changes = new ArrayList<>();
     if (TableDefinition.isTemporarySchema(schemaName)) {
+      if (object.kind() == Securable.Kind.TABLE) {
+        user.temporaryOwners().recordOwner(object.tableId(), user.role().name());
+      }
       return changes;
     }
     String creatorName = user.role().name();
@@ -200,12 +223,11 @@ public record PrivilegeCommands(Authorizer user) {
     }
     for (String scope : List.of("", schemaName)) {
       Securable defaults = Securable.ofFutureRelations(scope, creatorName);
-      user.getAccess()
-          .getList(defaults)
-          .grants()
+      AccessList list = user.getAccess().getList(defaults);
+      changes.addAll(list.describeGrants(object, true));
+      list.grants()
           .forEach(
               (name, privileges) -> {
-                changes.add(new Change.Grant(object, name, privileges, true));
                 for (Privilege privilege : privileges) {
                   user.checkListener()
                       .accept(new CatalogRead.DefaultGrant(defaults, name, privilege));
@@ -240,6 +262,7 @@ public record PrivilegeCommands(Authorizer user) {
         yield List.of(Securable.DATABASE);
       }
       case AccessCommand.FutureRelations(List<String> creatorNames, List<String> schemaNames) -> {
+        DefinitionLimit.requireChangeCount((long) creatorNames.size() * schemaNames.size());
         List<Securable> objects = new ArrayList<>();
         for (String creatorName : creatorNames) {
           Role creator = user.resolveRole(creatorName);

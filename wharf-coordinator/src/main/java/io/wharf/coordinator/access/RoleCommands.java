@@ -6,6 +6,7 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.RoleAttribute;
 import io.wharf.sql.ast.AccessCommand;
+import io.wharf.table.commit.DefinitionLimit;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.Role;
 import java.util.ArrayList;
@@ -121,6 +122,11 @@ public record RoleCommands(Authorizer user, ToLongFunction<String> timestampPars
 
   public List<Change> planMembership(AccessCommand.GrantRoles command) {
     List<Role> groups = command.groupNames().stream().map(this::resolveGroup).distinct().toList();
+    List<Role> members = command.memberNames().stream().map(user::resolveRole).distinct().toList();
+    DefinitionLimit.requireChangeCount((long) groups.size() * members.size());
+    List<String> groupNames = groups.stream().map(Role::name).toList();
+    List<String> memberNames = members.stream().map(Role::name).toList();
+    boolean isGranted = command.isGranted();
     Map<String, Role> changedRoles = new HashMap<>();
     List<Change> changes = new ArrayList<>();
     BiConsumer<Role, UnaryOperator<Role>> planner =
@@ -129,16 +135,23 @@ public record RoleCommands(Authorizer user, ToLongFunction<String> timestampPars
           changedRoles.put(role.name(), changed);
           changes.add(new Change.PutRole(changed));
         };
-    for (Role member : command.memberNames().stream().map(user::resolveRole).distinct().toList()) {
-      for (Role group : groups) {
-        if (command.isGranted() || !command.namesAdminOption()) {
-          planner.accept(member, role -> role.withMembership(group.name(), command.isGranted()));
-        }
-        if (command.isGranted()
-            ? command.namesAdminOption()
-            : group.adminNames().contains(member.name())) {
-          planner.accept(group, role -> role.withAdmin(member.name(), command.isGranted()));
-        }
+    if (isGranted || !command.namesAdminOption()) {
+      for (Role member : members) {
+        planner.accept(
+            member,
+            role ->
+                role.withGroupsAndSettings(
+                    Role.updateNames(role.groupNames(), groupNames, isGranted), role.settings()));
+      }
+    }
+    for (Role group : groups) {
+      if (isGranted
+          ? command.namesAdminOption()
+          : memberNames.stream().anyMatch(group.adminNames()::contains)) {
+        planner.accept(
+            group,
+            role ->
+                role.withAdminNames(Role.updateNames(role.adminNames(), memberNames, isGranted)));
       }
     }
     return changes;

@@ -20,6 +20,7 @@ import java.util.function.Consumer;
  */
 public final class SessionUser {
   private final CommitService commits;
+  private final TemporaryOwners temporaryOwners;
 
   /** Tasks read it, for the rows of system tables. */
   private volatile Authorizer authorizer;
@@ -32,6 +33,7 @@ public final class SessionUser {
   /** Throws unless the authenticated role {@code name} may connect. */
   public SessionUser(CommitService commits, String name) {
     this.commits = commits;
+    temporaryOwners = new TemporaryOwners(name);
     authorizer = Authorizer.of(name, commits.getLastKnownSnapshot());
     loginRole = authorizer.role();
     authorizer.requireOnDatabase(Privilege.CONNECT);
@@ -74,6 +76,9 @@ public final class SessionUser {
             reads.add(requirement);
           }
         };
+    if (!transaction.hasChanges()) {
+      temporaryOwners.removeDroppedTables(newest);
+    }
     Role role = resolveCurrentRole(roleSetting, newest);
     if (!loginRole.isBuiltIn()) {
       checkListener.accept(
@@ -86,6 +91,7 @@ public final class SessionUser {
                 ? transaction.overlayAuthorizedChanges(newest)
                 : snapshot,
             temporarySchemaName,
+            temporaryOwners,
             checkListener);
   }
 

@@ -38,6 +38,7 @@ public final class CatalogLookups {
   private final Set<RelationName> relationNames = ConcurrentHashMap.newKeySet();
   private final Set<CatalogRead> otherReads = ConcurrentHashMap.newKeySet();
   private final Set<Long> historyTableIds = ConcurrentHashMap.newKeySet();
+  private final Set<Long> hiddenConditionTableIds = ConcurrentHashMap.newKeySet();
   private final Set<String> settingNames = ConcurrentHashMap.newKeySet();
   private final Map<String, FileImport> fileImports = new ConcurrentHashMap<>();
   private final Map<String, BatchSource> localInputs = new ConcurrentHashMap<>();
@@ -125,6 +126,15 @@ public final class CatalogLookups {
   /** Returns the names of the settings that the statement reads, in ascending order. */
   public List<String> listSettingNames() {
     return settingNames.stream().sorted().toList();
+  }
+
+  /** Makes the table's read sets omit the statement's conditions on all but its unique key. */
+  public void hideReadConditions(long tableId) {
+    hiddenConditionTableIds.add(tableId);
+  }
+
+  public boolean hidesReadConditions(long tableId) {
+    return hiddenConditionTableIds.contains(tableId);
   }
 
   public void addSetting(String name) {

@@ -202,6 +202,11 @@ record BindScope(
   }
 
   @Override
+  public void hideReadConditions(long tableId) {
+    catalog.getLookups().hideReadConditions(tableId);
+  }
+
+  @Override
   public void hideProgress() {
     StatementProgress.hideFromUser();
   }

@@ -81,7 +81,7 @@ final class RestoredAccess {
                 excess.removeAll(formerList.getPrivileges(name));
               }
               if (!excess.isEmpty()) {
-                changes.add(new Change.Grant(table, name, excess, false));
+                changes.add(new Change.Grant(table, List.of(name), excess, false));
               }
             });
     return changes;

@@ -1,5 +1,6 @@
 package io.wharf.coordinator.statement;
 
+import io.wharf.coordinator.catalog.SnapshotCatalog;
 import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.coordinator.scheduler.FileFinder;
 import io.wharf.coordinator.scheduler.PlanInputs;
@@ -11,9 +12,14 @@ import io.wharf.coordinator.workload.RoleLimits;
 import io.wharf.exec.morsel.Priority;
 import io.wharf.exec.scan.KeySet;
 import io.wharf.protocol.task.StatementContext;
+import io.wharf.schema.Field;
+import io.wharf.schema.TableKeys;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.plan.DistributedPlan;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.Variable;
 import io.wharf.storage.file.FileVersion;
 import io.wharf.table.InlineFiles;
 import io.wharf.table.commit.Transaction;
@@ -134,11 +140,45 @@ public final class StatementExecutor {
         .map(
             read ->
                 readPredicates.describe(
-                    read,
+                    removeHiddenConditions(read, scope.catalog()),
                     scope.catalog().getTable(read.scan()).getDefinition(),
                     context,
                     execution))
         .toList();
+  }
+
+  /** Conditions on the unique key remain, because an INSERT reveals which keys exist anyway. */
+  private static DistributedPlan.TableRead removeHiddenConditions(
+      DistributedPlan.TableRead read, SnapshotCatalog catalog) {
+    PlanNode.Scan scan = read.scan();
+    if (!catalog.getLookups().hidesReadConditions(scan.tableId())) {
+      return read;
+    }
+    List<Integer> keyIds =
+        Lists.mapAll(TableKeys.getUniqueKey(catalog.getTable(scan).getDefinition()), Field::id);
+    List<Variable> key =
+        scan.columns().stream()
+            .filter(column -> keyIds.contains(column.field().id()))
+            .map(PlanNode.ScanColumn::variable)
+            .toList();
+    return new DistributedPlan.TableRead(
+        new PlanNode.Scan(
+            scan.scanId(),
+            scan.tableId(),
+            scan.tableName(),
+            scan.version(),
+            scan.columns(),
+            Expressions.combineConjuncts(
+                Expressions.splitConjuncts(scan.filter()).stream()
+                    .filter(conjunct -> key.containsAll(Expressions.collectVariables(conjunct)))
+                    .toList()),
+            scan.dynamicFilters().stream()
+                .filter(filter -> key.containsAll(filter.keys()))
+                .toList(),
+            scan.replicated(),
+            scan.outputs(),
+            scan.buckets()),
+        /* coveredByDeletes= */ false);
   }
 
   private StatementContext createContext(StatementScope scope) {

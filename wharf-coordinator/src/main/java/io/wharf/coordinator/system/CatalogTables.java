@@ -107,7 +107,7 @@ final class CatalogTables {
     AccessList getGrants() {
       return relation.relation() instanceof Catalog.Table(TableDefinition table)
           ? relation.access().getList(Securable.ofColumn(table.id(), field.id()))
-          : new AccessList("", Map.of());
+          : AccessList.PRIVATE;
     }
 
     @Nullable String findComment() {

@@ -9,7 +9,8 @@ import java.util.List;
 final class FunctionsTable {
   private record Row(ViewDefinition function, String ownerName) {
     String getName() {
-      return function.name().substring(0, function.name().lastIndexOf('/'));
+      // Log format 4 let ALTER VIEW give a function any name.
+      return function.name().replaceFirst("/\\d+$", "");
     }
   }
 

@@ -41,7 +41,7 @@ public final class SessionDirectory {
     void terminate();
   }
 
-  private record Entry(SessionMessages.Key key, String userName, long startMillis, Member member) {}
+  private record Entry(SessionMessages.Key key, Role user, long startMillis, Member member) {}
 
   private final NodeAddress address;
   private final Peers peers;
@@ -78,10 +78,10 @@ public final class SessionDirectory {
    * be refused, but never exceed the limit.
    */
   public void register(SessionMessages.Key key, Role role, Member member) {
-    entries.put(key.processId(), new Entry(key, role.name(), System.currentTimeMillis(), member));
+    entries.put(key.processId(), new Entry(key, role, System.currentTimeMillis(), member));
     if (role.connectionLimit() != Role.UNLIMITED
         && !role.isAdministrator()
-        && list(new ListSessions(null, role.name())).size() > role.connectionLimit()) {
+        && list(new ListSessions(null, role.id())).size() > role.connectionLimit()) {
       unregister(key);
       throw WharfException.format(
           SqlState.TOO_MANY_CONNECTIONS,
@@ -130,7 +130,10 @@ public final class SessionDirectory {
         return false;
       }
       Role owner = user.getAccess().findRole(targets.getFirst().userName());
-      if (owner == null || owner.isAdministrator() || !user.canActAs(owner.name())) {
+      if (owner == null
+          || owner.id() != targets.getFirst().userId()
+          || owner.isAdministrator()
+          || !user.canActAs(owner.name())) {
         user.requireAdministrator("cancel or terminate the session of another user");
       }
     }
@@ -145,12 +148,13 @@ public final class SessionDirectory {
     return entries.values().stream()
         .filter(
             entry -> request.processId() == null || request.processId() == entry.key.processId())
-        .filter(entry -> request.userName() == null || request.userName().equals(entry.userName))
+        .filter(entry -> request.userId() == null || request.userId() == entry.user.id())
         .map(
             entry ->
                 new Description(
                     entry.key.processId(),
-                    entry.userName,
+                    entry.user.id(),
+                    entry.user.name(),
                     address.toString(),
                     entry.member.getApplicationName(),
                     entry.startMillis,

@@ -14,6 +14,7 @@ public final class SessionMessages {
   /** A row of {@code system.sessions}. */
   public record Description(
       int processId,
+      long userId,
       String userName,
       String coordinator,
       String applicationName,
@@ -27,6 +28,6 @@ public final class SessionMessages {
       implements Request<Boolean> {}
 
   /** Each component is null to match any session. */
-  public record ListSessions(@Nullable Integer processId, @Nullable String userName)
+  public record ListSessions(@Nullable Integer processId, @Nullable Long userId)
       implements Request<List<Description>> {}
 }

@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,7 @@ final class AccessChecker {
 
   private AccessPolicy userPolicy;
   private AccessPolicy policy;
+  private Consumer<Catalog.Relation> relationListener = _ -> {};
   private int hiddenReadCount;
   private @Nullable RowPolicies targetPolicies;
   private boolean readsTarget;
@@ -206,8 +208,23 @@ final class AccessChecker {
     return column;
   }
 
-  /** Runs {@code binder} on a policy of {@code table}, whose own columns need no privilege. */
-  <T> T bindInPolicy(TableDefinition table, Supplier<T> binder) {
+  /** Passes each table and view that is read from now on to {@code listener}. */
+  void setRelationListener(Consumer<Catalog.Relation> listener) {
+    relationListener = listener;
+  }
+
+  void recordRelation(Catalog.Relation relation) {
+    if (relation instanceof Catalog.Table || relation instanceof Catalog.View) {
+      relationListener.accept(relation);
+    }
+  }
+
+  /**
+   * Runs {@code binder} on a policy of {@code table}, whose own columns need no privilege. {@code
+   * sourceCheck} gets each table and view that it reads.
+   */
+  <T> T bindInPolicy(
+      TableDefinition table, Consumer<Catalog.Relation> sourceCheck, Supplier<T> binder) {
     PolicyUse expansion = new PolicyUse(policy, table.id());
     if (!expansions.add(expansion)) {
       throw WharfException.format(
@@ -215,9 +232,12 @@ final class AccessChecker {
           "infinite recursion detected in policy for relation \"%s\"",
           table.name());
     }
+    Consumer<Catalog.Relation> outerListener = relationListener;
+    relationListener = sourceCheck;
     try {
       return binder.get();
     } finally {
+      relationListener = outerListener;
       expansions.remove(expansion);
     }
   }

@@ -51,6 +51,14 @@ public interface AccessPolicy {
         public void recordAccessLookup(@Nullable String roleName, boolean includesPrivileges) {}
 
         @Override
+        public long getOwnerId(Catalog.Relation relation) {
+          return 0;
+        }
+
+        @Override
+        public void requireOwnerOfBoth(Catalog.Relation source, TableDefinition table) {}
+
+        @Override
         public AccessPolicy enterView(ViewDefinition view) {
           return this;
         }
@@ -97,6 +105,14 @@ public interface AccessPolicy {
    * is null.
    */
   void recordAccessLookup(@Nullable String roleName, boolean includesPrivileges);
+
+  /** Returns the id of the role that owns {@code relation}, which is a table or a view. */
+  long getOwnerId(Catalog.Relation relation);
+
+  /**
+   * Requires that the owner of {@code source}, which a policy of {@code table} reads, owns both.
+   */
+  void requireOwnerOfBoth(Catalog.Relation source, TableDefinition table);
 
   /** Requires SELECT on {@code view}, and returns the policy for its query: that of its owner. */
   AccessPolicy enterView(ViewDefinition view);

@@ -74,6 +74,12 @@ public interface BindContext {
   void hideProgress();
 
   /**
+   * Declares that the read set of the table cannot express its row policies, so that a conflict on
+   * a condition of the statement would reveal a hidden row's value.
+   */
+  default void hideReadConditions(long tableId) {}
+
+  /**
    * Lists the files of a file function with the user's privileges, and returns their source. It
    * infers the columns if {@code declaredColumns} is empty.
    */

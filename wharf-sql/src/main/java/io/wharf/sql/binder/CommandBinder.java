@@ -45,8 +45,16 @@ final class CommandBinder {
       case Command.CopyTo copy -> FilesBinder.bindCopyTo(copy, state);
       case Command.Explain explain -> {
         state.setExplained(true);
-        yield new BoundStatement.Explain(
-            Binder.bindStatement(explain.statement(), state), explain.analyze());
+        BoundStatement explained = Binder.bindStatement(explain.statement(), state);
+        BoundStatement executed =
+            explained instanceof BoundStatement.Execute execute ? execute.statement() : explained;
+        if (executed instanceof BoundStatement.SignalSessions
+            || executed instanceof BoundStatement.SetConfig) {
+          throw new WharfException(
+              SqlState.FEATURE_NOT_SUPPORTED,
+              "EXPLAIN of pg_cancel_backend, pg_terminate_backend or set_config is not supported");
+        }
+        yield new BoundStatement.Explain(explained, explain.analyze());
       }
       case Command.Prepare prepare -> bindPrepare(prepare);
       case Command.Execute execute -> bindExecute(execute);

@@ -413,6 +413,10 @@ final class DefinitionBinder {
   private BoundStatement bindRenameView(
       ViewDefinition view, List<Definition.Alteration> alterations, String commandTag) {
     RelationResolver.checkWritable(view.schemaName());
+    if (view.isFunction()) {
+      throw WharfException.format(
+          SqlState.WRONG_OBJECT_TYPE, "\"%s\" is a function, not a view", view.name());
+    }
     if (alterations.size() != 1
         || !(alterations.getFirst() instanceof Definition.RenameTable(String newName))) {
       throw WharfException.format(

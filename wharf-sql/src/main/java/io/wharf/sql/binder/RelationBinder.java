@@ -47,6 +47,7 @@ final class RelationBinder {
     if (!(match.relation() instanceof Catalog.Table)) {
       checkNoAsOf(reference);
     }
+    state.getAccess().recordRelation(match.relation());
     BoundQuery relation =
         switch (match.relation()) {
           case Catalog.Table(TableDefinition table) -> {

@@ -9,18 +9,22 @@ import io.wharf.schema.TableDefinition;
 import io.wharf.schema.ViewDefinition;
 import io.wharf.sql.collection.Lists;
 import io.wharf.sql.parser.Parser;
+import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expression.When;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.Variable;
 import io.wharf.type.Type;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,6 +76,10 @@ public final class RowPolicies {
     Expression condition =
         Expressions.combineConjuncts(
             Lists.mapAll(commands, command -> bindPolicies(command, RowPolicy::using, row)));
+    if (!Expressions.splitConjuncts(condition).stream()
+        .allMatch(conjunct -> fitsReadSet(conjunct, row))) {
+      state.getContext().hideReadConditions(table.id());
+    }
     return hideRows(PlanBuilders.createFilter(rows, condition, state));
   }
 
@@ -149,6 +157,26 @@ public final class RowPolicies {
     return Expressions.combineConjuncts(conjuncts);
   }
 
+  /** A read set holds conditions on the row, and the keys of {@code column IN (subquery)}. */
+  private static boolean fitsReadSet(Expression conjunct, List<? extends Expression> row) {
+    if (conjunct instanceof Expression.Subquery subquery
+        && subquery.test() instanceof Expression.Comparison(var operator, var column, _)) {
+      return operator == ComparisonOperator.EQUAL
+          && row.contains(column)
+          && !PlanNodes.containsMatch(
+              subquery.plan(),
+              node ->
+                  PlanNodes.getExpressions(node).stream()
+                      .anyMatch(
+                          expression ->
+                              Expressions.containsMatch(
+                                  expression,
+                                  part ->
+                                      part instanceof Expression.Subquery || row.contains(part))));
+    }
+    return !Expressions.containsMatch(conjunct, Expression.Subquery.class::isInstance);
+  }
+
   private Expression bindStoredCondition(
       RowPolicy policy, RowPolicy.Condition condition, List<? extends Expression> row) {
     ViewDefinition text = condition.text();
@@ -160,6 +188,7 @@ public final class RowPolicies {
           .getAccess()
           .bindInPolicy(
               table,
+              relation -> requireKnownSource(relation, condition),
               () ->
                   state
                       .getRelations()
@@ -174,6 +203,21 @@ public final class RowPolicies {
               : "in policy \"%s\" of table \"%s\": %s"
                   .formatted(policy.name(), table.name(), e.getMessage()),
           e);
+    }
+  }
+
+  /**
+   * A subquery finds its relations by name, so that a rebuild can replace them. Whoever owns the
+   * replacement decides which rows the policy admits, and must have been able to decide that
+   * before.
+   */
+  private void requireKnownSource(Catalog.Relation relation, RowPolicy.Condition condition) {
+    AccessPolicy access = state.getContext().getAccessPolicy();
+    if (!condition.sourceOwnerIds().isEmpty()
+        && !(relation instanceof Catalog.Table(TableDefinition source)
+            && condition.sourceIds().contains(source.id()))
+        && !condition.sourceOwnerIds().contains(access.getOwnerId(relation))) {
+      access.requireOwnerOfBoth(relation, table);
     }
   }
 
@@ -202,6 +246,8 @@ public final class RowPolicies {
     ViewDefinition written = describeText(text, table, table.fields(), null);
     ViewSources sources = new ViewSources(written);
     Set<Variable> used = new HashSet<>();
+    Set<Catalog.Relation> relations = new LinkedHashSet<>();
+    state.getAccess().setRelationListener(relations::add);
     state.getSharedOperands().collectColumns(bindText(written, sources, row, state), used);
     state.getParameters().checkUnused();
     if (state.hasInlinedFunction()) {
@@ -216,7 +262,19 @@ public final class RowPolicies {
             .mapToObj(table.fields()::get)
             .toList();
     return new RowPolicy.Condition(
-        describeText(text, table, fields, sources.getSources()), Lists.mapAll(fields, Field::id));
+        describeText(text, table, fields, sources.getSources()),
+        Lists.mapAll(fields, Field::id),
+        relations.stream()
+            .flatMap(
+                relation ->
+                    relation instanceof Catalog.Table(TableDefinition source)
+                        ? Stream.of(source.id())
+                        : Stream.empty())
+            .toList(),
+        relations.stream()
+            .map(state.getContext().getAccessPolicy()::getOwnerId)
+            .distinct()
+            .toList());
   }
 
   private static ViewDefinition describeText(

@@ -43,7 +43,7 @@ public final class AccessControl {
   private final PMap<String, Role> rolesByName;
 
   /** Only the lists that differ from {@link AccessList#getDefault}. */
-  private final PMap<Securable, AccessList> lists;
+  private final TreePMap<Securable, AccessList> lists;
 
   private final Comments comments;
 
@@ -52,7 +52,7 @@ public final class AccessControl {
 
   private AccessControl(
       PMap<String, Role> rolesByName,
-      PMap<Securable, AccessList> lists,
+      TreePMap<Securable, AccessList> lists,
       Comments comments,
       PMap<Long, RowSecurity> rowSecurity) {
     this.rowSecurity = rowSecurity;
@@ -88,11 +88,8 @@ public final class AccessControl {
     lists.forEach(
         (object, list) -> {
           changes.add(new Change.SetOwner(object, list.ownerName()));
-          AccessList.getDefault(object)
-              .grants()
-              .forEach((name, held) -> changes.add(new Change.Grant(object, name, held, false)));
-          list.grants()
-              .forEach((name, held) -> changes.add(new Change.Grant(object, name, held, true)));
+          changes.addAll(AccessList.getDefault(object).describeGrants(object, false));
+          changes.addAll(list.describeGrants(object, true));
         });
     changes.addAll(comments.describeAsChanges());
     rowSecurity.forEach(
@@ -247,14 +244,15 @@ public final class AccessControl {
       }
       case Change.Grant grant -> {
         requireObject(grant.object(), objectExists);
-        String granteeName =
-            grant.granteeName().equals(Role.PUBLIC)
-                ? Role.PUBLIC
-                : getRole(grant.granteeName()).name();
-        yield putList(
-            grant.object(),
-            getList(grant.object())
-                .withPrivileges(granteeName, grant.privileges(), grant.isGranted()));
+        AccessList list = getList(grant.object());
+        for (String name : grant.granteeNames()) {
+          list =
+              list.withPrivileges(
+                  name.equals(Role.PUBLIC) ? Role.PUBLIC : getRole(name).name(),
+                  grant.privileges(),
+                  grant.isGranted());
+        }
+        yield putList(grant.object(), list);
       }
     };
   }
@@ -269,10 +267,19 @@ public final class AccessControl {
             ? removeLists(other -> other.schemaName().equals(object.schemaName()))
             : putList(object, AccessList.getDefault(object));
     if (object.kind() == Securable.Kind.TABLE) {
+      // A column's name is a number, and ':' follows the digits.
+      Set<Securable> columns =
+          lists
+              .subMap(
+                  new Securable(Securable.Kind.COLUMN, object.tableId(), "", ""),
+                  new Securable(Securable.Kind.COLUMN, object.tableId(), "", ":"))
+              .keySet();
       withoutLists =
-          withoutLists
-              .removeLists(other -> other.tableId() == object.tableId())
-              .withRowSecurity(rowSecurity.minus(object.tableId()));
+          new AccessControl(
+              rolesByName,
+              withoutLists.lists.minusAll(columns).minus(Securable.ofDomain(object.tableId())),
+              comments,
+              rowSecurity.minus(object.tableId()));
     }
     return withoutLists.withComments(comments.removeObject(object));
   }
@@ -325,7 +332,8 @@ public final class AccessControl {
           "could not serialize access: role \"%s\" was altered or dropped concurrently",
           role.name());
     }
-    if (role.name().equals(Role.MONITOR.name())
+    if ((role.name().equals(Role.MONITOR.name())
+            && !(previous != null && role.equals(previous.withAdminNames(role.adminNames()))))
         || (role.isBuiltIn() && !(role.isAdministrator() && role.canLogin()))) {
       throw createBuiltInError(role);
     }
@@ -371,8 +379,10 @@ public final class AccessControl {
                 object.kind() == Securable.Kind.FUTURE_RELATIONS && object.name().equals(name));
   }
 
+  @SuppressWarnings("ReferenceEquality") // A comparison of the grants would visit each of them.
   private AccessControl putList(Securable object, AccessList list) {
-    if (list.equals(getList(object))) {
+    AccessList previous = getList(object);
+    if (list.grants() == previous.grants() && list.ownerName().equals(previous.ownerName())) {
       return this;
     }
     return new AccessControl(

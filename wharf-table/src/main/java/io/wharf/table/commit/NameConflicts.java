@@ -32,7 +32,7 @@ final class NameConflicts {
     return switch (change) {
       case Change.DropRole(String name) -> name.equals(roleName);
       case Change.SetOwner set -> set.ownerName().equals(roleName);
-      case Change.Grant grant -> grant.granteeName().equals(roleName);
+      case Change.Grant grant -> grant.granteeNames().contains(roleName);
       case Change.PutRole(Role role) ->
           role.groupNames().contains(roleName) || role.adminNames().contains(roleName);
       case Change.SetRowSecurity set -> set.next().namesRole(roleName);

@@ -8,6 +8,7 @@ import io.wharf.table.model.Change;
 import io.wharf.table.model.Role;
 import io.wharf.table.model.RowSecurity;
 import io.wharf.table.model.Securable;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -38,7 +39,7 @@ public final class AccessCodec {
                   .setObject(encodeObject(grant.object()))
                   .setGrant(
                       Stored.AccessChange.Grant.newBuilder()
-                          .setGranteeName(grant.granteeName())
+                          .addAllGranteeNames(grant.granteeNames())
                           .addAllPrivileges(
                               grant.privileges().stream().sorted().map(Privilege::name).toList())
                           .setGranted(grant.isGranted()));
@@ -62,7 +63,7 @@ public final class AccessCodec {
       case GRANT ->
           new Change.Grant(
               decodeObject(stored.getObject()),
-              stored.getGrant().getGranteeName(),
+              List.copyOf(stored.getGrant().getGranteeNamesList()),
               stored.getGrant().getPrivilegesList().stream()
                   .map(Privilege::valueOf)
                   .collect(Collectors.toUnmodifiableSet()),

@@ -58,11 +58,16 @@ final class RowSecurityCodec {
     return Stored.RowSecurity.Condition.newBuilder()
         .setText(DefinitionCodec.encodeView(condition.text()))
         .addAllFieldIds(condition.fieldIds())
+        .addAllSourceIds(condition.sourceIds())
+        .addAllSourceOwnerIds(condition.sourceOwnerIds())
         .build();
   }
 
   private static RowPolicy.Condition decodeCondition(Stored.RowSecurity.Condition stored) {
     return new RowPolicy.Condition(
-        DefinitionCodec.decodeView(stored.getText()), List.copyOf(stored.getFieldIdsList()));
+        DefinitionCodec.decodeView(stored.getText()),
+        List.copyOf(stored.getFieldIdsList()),
+        List.copyOf(stored.getSourceIdsList()),
+        List.copyOf(stored.getSourceOwnerIdsList()));
   }
 }

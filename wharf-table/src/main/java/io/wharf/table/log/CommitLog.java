@@ -267,6 +267,15 @@ public final class CommitLog {
     if (sequence != latest.getSequence() + 1) {
       return true;
     }
+    if (bytes.length >= LargeEntries.MIN_BYTES) {
+      largeReplayLock.lock();
+      try {
+        return sequence != latest.getSequence() + 1
+            || replayIfNext(slots.getNames().parseEntry(sequence, bytes), bytes);
+      } finally {
+        largeReplayLock.unlock();
+      }
+    }
     Stored.Entry stored = slots.getNames().parseEntry(sequence, bytes);
     boolean isLarge = needsLargeObject(stored);
     if (!isLarge && stored.getExpired()) {

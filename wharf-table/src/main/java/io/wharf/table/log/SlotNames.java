@@ -63,7 +63,10 @@ public record SlotNames(UUID warehouseId, long lastFlatSequence) {
   }
 
   private static Stored.Entry parseEntry(String name, long sequence, byte[] bytes) {
-    Stored.Entry entry = Envelope.ENTRY.unwrap(name, bytes, Stored.Entry.parser());
+    Stored.Entry entry =
+        bytes.length >= LargeEntries.MIN_BYTES
+            ? LargeEntries.parseEntry(name, bytes)
+            : Envelope.ENTRY.unwrap(name, bytes, Stored.Entry.parser());
     if (entry.getSequence() != sequence) {
       throw WharfException.format(
           SqlState.DATA_CORRUPTED, "object \"%s\" holds entry %d", name, entry.getSequence());

@@ -60,7 +60,8 @@ public sealed interface Change {
   record SetOwner(Securable object, String ownerName) implements AccessChange {}
 
   /** Grants privileges, or revokes them unless {@code isGranted}. */
-  record Grant(Securable object, String granteeName, Set<Privilege> privileges, boolean isGranted)
+  record Grant(
+      Securable object, List<String> granteeNames, Set<Privilege> privileges, boolean isGranted)
       implements AccessChange {}
 
   /**

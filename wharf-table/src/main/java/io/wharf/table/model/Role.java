@@ -2,6 +2,7 @@ package io.wharf.table.model;
 
 import io.wharf.schema.RoleAttribute;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -103,6 +104,11 @@ public record Role(
    * {@code isAdmin}.
    */
   public Role withAdmin(String adminName, boolean isAdmin) {
+    return withAdminNames(updateNames(adminNames, List.of(adminName), isAdmin));
+  }
+
+  /** Returns the next version of this role. */
+  public Role withAdminNames(Set<String> newAdminNames) {
     return new Role(
         id,
         name,
@@ -115,21 +121,19 @@ public record Role(
         groupNames,
         settings,
         attributes,
-        updateNames(adminNames, adminName, isAdmin));
+        newAdminNames);
   }
 
   /** Returns the next version of this role, which is in {@code groupName} if {@code isMember}. */
   public Role withMembership(String groupName, boolean isMember) {
-    return withGroupsAndSettings(updateNames(groupNames, groupName, isMember), settings);
+    return withGroupsAndSettings(updateNames(groupNames, List.of(groupName), isMember), settings);
   }
 
-  private static Set<String> updateNames(Set<String> names, String name, boolean isIncluded) {
+  /** Returns {@code names} with {@code changedNames} if {@code areIncluded}, else without them. */
+  public static Set<String> updateNames(
+      Set<String> names, List<String> changedNames, boolean areIncluded) {
     Set<String> updated = new TreeSet<>(names);
-    if (isIncluded) {
-      updated.add(name);
-    } else {
-      updated.remove(name);
-    }
+    changedNames.forEach(areIncluded ? updated::add : updated::remove);
     return updated;
   }
 

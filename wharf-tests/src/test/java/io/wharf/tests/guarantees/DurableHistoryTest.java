@@ -171,6 +171,7 @@ class DurableHistoryTest extends InProcessClusterTest {
         "GRANT SELECT ON ALL TABLES IN SCHEMA %s TO leaver".formatted(getSchemaName()),
         "ALTER TABLE a OWNER TO leaver",
         "REASSIGN OWNED BY leaver TO wharf",
+        "GRANT SELECT ON a TO leaver",
         "DROP OWNED BY leaver");
 
     assertThat(

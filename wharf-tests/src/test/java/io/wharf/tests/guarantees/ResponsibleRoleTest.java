@@ -3,9 +3,13 @@ package io.wharf.tests.guarantees;
 import static io.wharf.tests.guarantees.SqlClient.SUCCESS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -177,6 +181,111 @@ class ResponsibleRoleTest extends InProcessClusterTest {
         .isEqualTo("42501");
     assertThat(user.tryExecute(expand("ALTER USER new_:user CONNECTION LIMIT 1")))
         .isEqualTo(SUCCESS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"regions", "region_view"})
+  void policyReadsOnlyReplacementsOfKnownOwners(String sourceName) {
+    String creation =
+        "CREATE TABLE regions AS SELECT '%s' AS name; GRANT SELECT ON regions TO PUBLIC";
+    run("GRANT ALL ON SCHEMA :schema TO :south");
+    run("SET ROLE :south;" + creation.formatted("wharf") + "; RESET ROLE");
+    run("CREATE VIEW region_view AS TABLE regions; GRANT SELECT ON region_view TO PUBLIC");
+    createPolicy("region IN (SELECT name FROM " + sourceName + ")");
+    run("SET ROLE :south; DROP TABLE regions;" + creation.formatted(":north") + "; RESET ROLE");
+    assertThat(user.query("SELECT v FROM t")).isEqualTo("1");
+
+    run("DROP TABLE regions");
+    user.execute(expand(creation.formatted(":south")));
+
+    assertThat(user.tryExecute("SELECT v FROM t")).isEqualTo("42501");
+    run("ALTER POLICY p ON t USING (region IN (SELECT name FROM " + sourceName + "))");
+    assertThat(user.query("SELECT v FROM t")).isEqualTo("2");
+  }
+
+  @Test
+  void formerOwnerKeepsNoGrant() {
+    run(
+        "GRANT UPDATE (v) ON t TO :user; ALTER TABLE t OWNER TO :user; ALTER TABLE t OWNER TO :south");
+    assertThat(user.tryExecute("TABLE t")).isEqualTo("42501");
+    assertThat(user.tryExecute("UPDATE t SET v = 0")).isEqualTo("42501");
+  }
+
+  @Test
+  void recreatedRoleCannotSignalSessionOfDroppedNamesake() {
+    run("CREATE USER old_:user");
+    int processId = cluster.connect(1, expand("user=old_:user")).getProcessId();
+    run("DROP USER old_:user; CREATE USER old_:user CONNECTION LIMIT 1");
+    assertThat(
+            cluster
+                .connect(0, expand("user=old_:user"))
+                .tryExecute("SELECT pg_terminate_backend(%d)".formatted(processId)))
+        .isEqualTo("42501");
+  }
+
+  @Test
+  void locationGrantCoversNoHiddenFile(@TempDir Path directory) throws IOException {
+    Path root = Files.createDirectory(directory.toRealPath().resolve(".granted"));
+    Files.writeString(Files.createDirectory(root.resolve(".aws")).resolve("credentials"), "key\n");
+    run("GRANT ALL ON LOCATION '%s' TO :user".formatted(root));
+    user.execute("CREATE TABLE lines (line text)");
+    assertThat(user.tryExecute("COPY lines FROM '%s/.aws/credentials'".formatted(root)))
+        .isEqualTo("42501");
+    assertThat(user.tryExecute("COPY lines TO '%s/.profile'".formatted(root))).isEqualTo("42501");
+    Path visible = Files.writeString(root.resolve("lines.txt"), "line\n");
+    assertThat(user.execute("COPY lines FROM '%s'".formatted(visible))).isOne();
+  }
+
+  @Test
+  void adminOptionOnMonitorRoleDelegatesIt() {
+    run("GRANT pg_monitor TO :user WITH ADMIN OPTION");
+    assertThat(user.tryExecute(expand("GRANT pg_monitor TO :south"))).isEqualTo(SUCCESS);
+    assertThat(first.tryExecute("ALTER ROLE pg_monitor LOGIN")).isEqualTo("42501");
+  }
+
+  @Test
+  void misusedFunctionsCauseNoInternalError() {
+    user.execute("CREATE FUNCTION f(x int) RETURNS int RETURN x");
+    assertThat(user.tryExecute("ALTER VIEW \"f/1\" RENAME TO g")).isEqualTo("42809");
+    assertThat(first.tryExecute("TABLE system.functions")).isEqualTo(SUCCESS);
+    assertThat(first.tryExecute("EXPLAIN ANALYZE SELECT pg_cancel_backend(1)")).isEqualTo("0A000");
+    assertThat(first.tryExecute("EXPLAIN SELECT pg_cancel_backend(1)")).isEqualTo("0A000");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          pg_has_role(region, 'member') | region <> '' AND v = 7 | 40001
+          pg_has_role(region, 'member') | region <> '' AND v = 8 | 40001
+          EXISTS (SELECT FROM bounds WHERE region < name) | v = 7 | 40001
+          EXISTS (SELECT FROM bounds WHERE region < name) | v = 8 | 40001
+          region IN (SELECT name FROM bounds) | v = 7 | 00000
+          region = current_user | v = 7 | 00000
+          pg_has_role(region, 'member') | region = 'other' AND v = 7 | 00000
+          """)
+  void conflictDoesNotDependOnHiddenValue(String policy, String guess, String sqlState) {
+    run("CREATE TABLE bounds AS SELECT 'o' AS name; GRANT SELECT ON bounds TO :user");
+    run("ALTER TABLE t ADD UNIQUE (region)");
+    createPolicy(policy);
+    user.execute("BEGIN", "CREATE TABLE own (id integer)", "DELETE FROM t WHERE " + guess);
+    run("INSERT INTO t VALUES ('zone', 7)");
+    assertThat(user.tryExecute("COMMIT")).isEqualTo(sqlState.equals("00000") ? SUCCESS : sqlState);
+  }
+
+  @Test
+  void temporaryTableBelongsToRoleThatCreatedIt() {
+    run("CREATE TEMP TABLE login_rows AS SELECT 1; SET ROLE :north");
+    run("CREATE TEMP TABLE role_rows AS SELECT 1");
+    assertThat(first.tryExecute("TABLE login_rows")).isEqualTo("42501");
+    assertThat(first.tryExecute("DROP TABLE login_rows")).isEqualTo("42501");
+    assertThat(first.query("TABLE role_rows")).isEqualTo("1");
+    run("SET ROLE :south");
+    assertThat(first.tryExecute("TABLE role_rows")).isEqualTo("42501");
+    run("SET ROLE :user");
+    assertThat(first.query("TABLE role_rows")).isEqualTo("1");
   }
 
   private void createPolicy(String condition) {

@@ -271,7 +271,11 @@ class RowSecurityTest extends InProcessClusterTest {
 
     first.execute("ALTER TABLE t ENABLE ROW LEVEL SECURITY");
 
-    assertThat(analyst.collectNotices(refresh)).isEmpty();
+    assertThat(analyst.collectNotices(refresh))
+        .singleElement()
+        .asString()
+        .endsWith("query would be affected by row-level security policy for table \"t\"")
+        .doesNotContain("22P02");
     assertThat(analyst.query("TABLE totals")).isEqualTo("3");
   }
 

@@ -11,6 +11,7 @@ import io.wharf.exec.cache.StoreReader;
 import io.wharf.exec.compiler.PlanExecutor;
 import io.wharf.exec.copy.CopyOptions;
 import io.wharf.exec.copy.CopyReaders;
+import io.wharf.exec.copy.PositionedSource;
 import io.wharf.exec.copy.RejectedRow;
 import io.wharf.exec.morsel.CpuAccount;
 import io.wharf.exec.morsel.MorselScheduler;
@@ -335,14 +336,7 @@ public final class TaskService implements AutoCloseable {
                           context.getProducerLosses(),
                           fetchBudget);
                   case PlanNode.ExternalInput input ->
-                      input.distributed()
-                          ? openImport(
-                              requireNonNull(task.fileImport()),
-                              input.columnIndexes(),
-                              rejectedRows,
-                              context)
-                          : selectColumns(
-                              localInputs.open(input.sourceName(), context), input.columnIndexes());
+                      openExternalInput(task, input, localInputs, rejectedRows, context);
                   default ->
                       throw new IllegalArgumentException(
                           leaf.getClass().getSimpleName() + " is not a leaf");
@@ -555,9 +549,28 @@ public final class TaskService implements AutoCloseable {
   }
 
   /** Only Parquet can skip the fields that {@code columnIndexes} omit. */
+  private BatchSource openExternalInput(
+      RunTask task,
+      PlanNode.ExternalInput input,
+      LocalInputs localInputs,
+      List<RejectedRow> rejectedRows,
+      TaskContext context) {
+    List<Integer> columnIndexes = new ArrayList<>(input.columnIndexes());
+    boolean keepsOrder = columnIndexes.removeAll(PlanNode.ExternalInput.POSITION_INDEXES);
+    FileImport files = input.distributed() ? requireNonNull(task.fileImport()) : null;
+    BatchSource source =
+        files == null
+            ? selectColumns(localInputs.open(input.sourceName(), context), columnIndexes)
+            : openImport(files, columnIndexes, keepsOrder, rejectedRows, context);
+    return keepsOrder
+        ? new PositionedSource(source, files == null ? 0 : files.firstFileIndex())
+        : source;
+  }
+
   private BatchSource openImport(
       FileImport fileImport,
       List<Integer> columnIndexes,
+      boolean keepsOrder,
       List<RejectedRow> rejectedRows,
       TaskContext context) {
     CopyOptions options = CopyOptions.parse(fileImport.options());
@@ -572,6 +585,7 @@ public final class TaskService implements AutoCloseable {
                 ? columnIndexes.stream().map(fileImport.fields()::get).toList()
                 : fileImport.fields(),
             fileImport.isInferred(),
+            keepsOrder,
             options,
             rejectedRows,
             context);

@@ -14,7 +14,6 @@ import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.statistics.ColumnStatistics;
-import io.wharf.storage.ExternalFiles.ExternalFile;
 import io.wharf.storage.file.FileVersion;
 import io.wharf.table.format.PackedStatistics;
 import io.wharf.tuning.FastPath;
@@ -235,12 +234,9 @@ final class TaskFactory {
 
   private static FileImport selectShare(FileImport all, int index, int assignmentCount) {
     int fileCount = all.files().size();
-    List<ExternalFile> files =
-        all.files()
-            .subList(
-                (int) ((long) index * fileCount / assignmentCount),
-                (int) ((index + 1L) * fileCount / assignmentCount));
-    return all.withFiles(files);
+    return all.selectFiles(
+        (int) ((long) index * fileCount / assignmentCount),
+        (int) ((index + 1L) * fileCount / assignmentCount));
   }
 
   /** Returns null unless the stage reads external files. */

@@ -136,7 +136,13 @@ final class CopyModification implements ModificationKind {
         locations.listReadableFiles(session.user().getAuthorizer(), copy.location());
     inputFiles =
         new FileImport(
-            copy.location(), listing.files(), copy.fields(), copy.options(), listing.root(), false);
+            copy.location(),
+            listing.files(),
+            copy.fields(),
+            copy.options(),
+            listing.root(),
+            false,
+            /* firstFileIndex= */ 0);
     return PlanInputs.ofFiles(
         tableInputs.fileLister(),
         LocalInputs.NONE,

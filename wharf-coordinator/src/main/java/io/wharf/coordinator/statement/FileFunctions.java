@@ -70,7 +70,8 @@ final class FileFunctions {
                     fields,
                     schema.options(),
                     listing.root(),
-                    declaredColumns.isEmpty())),
+                    declaredColumns.isEmpty(),
+                    /* firstFileIndex= */ 0)),
         schema.columns(),
         Math.max(
             1,

@@ -25,7 +25,9 @@ import io.wharf.sql.resolution.ComparisonKeys;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSink;
 import io.wharf.vector.BatchSource;
+import io.wharf.vector.LongColumn;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -80,7 +82,7 @@ final class RecursionOperator implements Producer {
     this.runtime = runtime;
     this.node = node;
     this.lease = runtime.createMemoryBudget("recursion").createLease();
-    List<Variable> columns = node.outputs();
+    List<Variable> columns = node.listValueColumns();
     List<Expression> keys =
         node.distinct()
             ? Lists.mapAll(columns, column -> ComparisonKeys.createKey(column, false))
@@ -216,7 +218,7 @@ final class RecursionOperator implements Producer {
     TaskRuntime iteration = runtime.createNestedRuntime();
     BatchSink unfinishedOutput =
         batch -> {
-          needsOutput = output.accept(batch);
+          needsOutput = output.accept(appendIterationNumber(batch));
           return needsOutput;
         };
     return runtime
@@ -225,6 +227,12 @@ final class RecursionOperator implements Producer {
             _ ->
                 new PlanCompiler(iteration, this).compile(node.step()).produce(this::createRowSink))
         .whenComplete((_, _) -> iteration.releaseResources());
+  }
+
+  private synchronized Batch appendIterationNumber(Batch batch) {
+    long[] numbers = new long[batch.rowCount()];
+    Arrays.fill(numbers, iterationCount);
+    return Batches.appendColumns(batch, LongColumn.ofUnbounded(numbers, null));
   }
 
   /** Returns false if the last iteration added no row. */

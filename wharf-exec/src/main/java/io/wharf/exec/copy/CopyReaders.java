@@ -28,12 +28,18 @@ public final class CopyReaders {
 
   private CopyReaders() {}
 
-  /** If {@code isInferred}, a value that its field's type would change is an error. */
+  /**
+   * Returns the rows of {@code readers}.
+   *
+   * @param isInferred whether a value that its field's type would change is an error
+   * @param keepsOrder whether the morsels must be consecutive parts of the files
+   */
   public static BatchSource openFiles(
       String pattern,
       List<RangeReader> readers,
       List<Field> fields,
       boolean isInferred,
+      boolean keepsOrder,
       CopyOptions options,
       List<RejectedRow> rejectedRows,
       TaskContext context) {
@@ -53,7 +59,9 @@ public final class CopyReaders {
               file.getName(), InputStreams.open(file), fields, options, context.getMemoryPool());
       morselInputs.addAll(
           Collections.nCopies(
-              Math.clamp(file.getSize() / BYTES_PER_MORSEL, 1, MAX_MORSELS_PER_INPUT), input));
+              Math.clamp(
+                  file.getSize() / BYTES_PER_MORSEL, 1, keepsOrder ? 1 : MAX_MORSELS_PER_INPUT),
+              input));
     }
     return new RecordSource(morselInputs, fields, isInferred, options, rejectedRows, context);
   }

@@ -344,6 +344,7 @@ class CopyTest {
               files.expand(directory + "/*.csv").stream().map(files::open).toList(),
               FIELDS,
               false,
+              /* keepsOrder= */ false,
               parseOptions("format=csv"),
               new ArrayList<>(),
               new SingleTaskContext(POOL));

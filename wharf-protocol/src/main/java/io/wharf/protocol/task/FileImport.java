@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *     administrator
  * @param isInferred whether the types of {@code fields} come from a sample, so that no value may be
  *     rounded to them
+ * @param firstFileIndex the index of the first of {@code files} among all that match
  */
 public record FileImport(
     String pattern,
@@ -22,8 +23,17 @@ public record FileImport(
     List<Field> fields,
     Map<String, String> options,
     @Nullable String root,
-    boolean isInferred) {
-  public FileImport withFiles(List<ExternalFiles.ExternalFile> newFiles) {
-    return new FileImport(pattern, newFiles, fields, options, root, isInferred);
+    boolean isInferred,
+    int firstFileIndex) {
+  /** Returns the files from {@code startIndex} to before {@code endIndex}. */
+  public FileImport selectFiles(int startIndex, int endIndex) {
+    return new FileImport(
+        pattern,
+        files.subList(startIndex, endIndex),
+        fields,
+        options,
+        root,
+        isInferred,
+        firstFileIndex + startIndex);
   }
 }

@@ -134,7 +134,7 @@ public sealed interface BoundStatement {
       implements BoundStatement {
     /** Returns the name of the external input that has the RETURNING rows of a part. */
     public static String getSourceName(int partIndex) {
-      return "returning " + (partIndex + 1);
+      return PlanNode.ExternalInput.RETURNING_SOURCE_PREFIX + (partIndex + 1);
     }
 
     @Override

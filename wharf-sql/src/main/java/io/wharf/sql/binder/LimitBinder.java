@@ -43,7 +43,7 @@ final class LimitBinder {
     }
     List<SortKey> keys = input instanceof PlanNode.Sort sort ? sort.keys() : List.of();
     // Keys beyond those of ORDER BY order the rows of a set-returning function, which are ties.
-    int peerKeyCount = query.withTies() ? query.orderBy().size() : keys.size();
+    int peerKeyCount = query.withTies() ? SortExpression.countKeys(query.orderBy()) : keys.size();
     List<WindowCall> calls = new ArrayList<>();
     Variable rowNumber = addCall(WindowFunction.ROW_NUMBER, calls, state);
     Variable rank = query.withTies() ? addCall(WindowFunction.RANK, calls, state) : rowNumber;

@@ -4,7 +4,6 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.collection.Lists;
-import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.Variable;
@@ -87,14 +86,8 @@ record SeriesCall(Expression start, Expression stop, Expression step) {
     if (step.equals(PlanBuilders.createInteger(1))) {
       return List.of(new SortExpression(plan.value(), false, false));
     }
-    Expression ascends =
-        new Expression.Comparison(ComparisonOperator.LESS, plan.start(), plan.stop());
-    Expression ascendingValue =
-        PlanBuilders.createCase(
-            List.of(new Expression.When(ascends, plan.value())),
-            PlanBuilders.createNull(plan.value().type()));
     return List.of(
-        new SortExpression(ascendingValue, false, false),
+        new SortExpression(plan.createAscendingValue(), false, false),
         new SortExpression(plan.value(), true, false));
   }
 

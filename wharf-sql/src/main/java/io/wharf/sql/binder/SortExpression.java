@@ -42,6 +42,17 @@ record SortExpression(Expression expression, boolean descending, boolean nullsFi
     return keys;
   }
 
+  /** Returns the number of keys that {@link #bindAll} gives, where each field of a row is one. */
+  static int countKeys(List<OrderItem> items) {
+    return items.stream().mapToInt(item -> countFields(item.expression())).sum();
+  }
+
+  private static int countFields(Expr expression) {
+    return expression instanceof Expr.Row row
+        ? row.elements().stream().mapToInt(SortExpression::countFields).sum()
+        : 1;
+  }
+
   static List<SortExpression> mapAll(List<SortExpression> keys, UnaryOperator<Expression> mapper) {
     return Lists.mapAll(keys, key -> key.withExpression(mapper.apply(key.expression)));
   }

@@ -12,16 +12,18 @@ import io.wharf.sql.ast.DataChange;
 import io.wharf.sql.ast.DataChange.MatchKind;
 import io.wharf.sql.binder.MergeBuilder.BoundClause;
 import io.wharf.sql.collection.Lists;
+import io.wharf.sql.function.WindowFunction;
+import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expression.When;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.RowOperation;
 import io.wharf.sql.plan.ScanVersion;
 import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.Variable;
+import io.wharf.sql.plan.WindowCall;
 import io.wharf.type.Type;
 import java.util.ArrayList;
 import java.util.List;
@@ -164,7 +166,7 @@ final class UpsertBinder {
     UnaryOperator<PlanNode> joinFilter = UnaryOperator.identity();
     if (!hasDistinctKeys) {
       Variable rank = state.allocateVariable("rank", Type.BIGINT);
-      rows = rankWithinKeys(rows, rank);
+      rows = clause.updatesRow() ? countRemainingRows(rows, rank) : rankWithinKeys(rows, rank);
       Expression isRepeated = testRepetition(rank);
       if (!clause.updatesRow()) {
         rows = new PlanNode.Filter(rows, new Expression.Not(isRepeated));
@@ -266,25 +268,41 @@ final class UpsertBinder {
         rows, PlanBuilders.createCase(violations, Expression.TRUE), state);
   }
 
+  private List<Variable> getProposedKey() {
+    return Lists.mapAll(keyIndexes, index -> (Variable) proposedRow.get(index));
+  }
+
   /**
-   * Numbers the rows of each key, starting from the one that may take effect: the first for DO
-   * NOTHING, and the last for DO UPDATE. Rows from a table have an order only with ORDER BY, which
-   * a single task must follow.
+   * Counts the rows of each key from the current one to the last, which alone may take effect.
+   * Without a condition every repetition fails, so all rows count, and their order is not needed.
+   */
+  private PlanNode countRemainingRows(PlanNode rows, Variable count) {
+    WindowCall.Frame frame =
+        updateCondition.equals(Expression.TRUE)
+            ? WindowCall.Frame.DEFAULT
+            : new WindowCall.Frame(
+                WindowCall.Unit.ROWS,
+                new WindowCall.Bound(WindowCall.BoundKind.CURRENT_ROW, null),
+                new WindowCall.Bound(WindowCall.BoundKind.UNBOUNDED_FOLLOWING, null),
+                WindowCall.Exclusion.NO_OTHERS);
+    return new PlanNode.Window(
+        rows,
+        getProposedKey(),
+        List.of(),
+        /* tieBreakers= */ List.of(),
+        List.of(new WindowCall.Aggregated(AggregateCall.countRows(count, null), frame)),
+        /* rankLimit= */ 0);
+  }
+
+  /**
+   * Numbers the rows of each key for DO NOTHING. The optimizer orders a window without an ordering
+   * by the order of its input.
    */
   private PlanNode rankWithinKeys(PlanNode rows, Variable rank) {
-    List<Variable> key = Lists.mapAll(keyIndexes, index -> (Variable) proposedRow.get(index));
-    boolean dependsOnOrder = !clause.updatesRow() || !updateCondition.equals(Expression.TRUE);
     PlanNode ranked = rows;
-    List<SortKey> ordering = new ArrayList<>();
-    if (dependsOnOrder && hasOrder(rows)) {
-      Variable ordinal = state.allocateVariable("ordinal", Type.BIGINT);
-      ranked = PlanBuilders.numberRows(rows, List.of(), List.of(), ordinal);
-      ordering.add(new SortKey(ordinal, clause.updatesRow(), false));
-    }
+    List<SortKey> tieBreakers = new ArrayList<>();
     Field eraseKey = TableKeys.findEraseKey(table);
-    if (!clause.updatesRow()
-        && eraseKey != null
-        && !TableKeys.getUniqueKey(table).contains(eraseKey)) {
+    if (eraseKey != null && !TableKeys.getUniqueKey(table).contains(eraseKey)) {
       // A row that the erase guard will skip must not displace another. The guard validates its
       // key.
       for (TombstoneSet set : TableKeys.listTombstoneSets(table)) {
@@ -295,19 +313,14 @@ final class UpsertBinder {
         ranked =
             PlanBuilders.createJoin(
                 PlanNode.JoinKind.LEFT, ranked, tombstones, KeyLookups.equate(hash, tombstone));
-        ordering.addFirst(new SortKey(tombstone, false, /* nullsFirst= */ true));
+        tieBreakers.addFirst(new SortKey(tombstone, false, /* nullsFirst= */ true));
       }
     }
-    return PlanBuilders.numberRows(ranked, key, ordering, rank);
-  }
-
-  private static boolean hasOrder(PlanNode node) {
-    if (node instanceof PlanNode.CteReference reference) {
-      return hasOrder(reference.plan());
-    }
-    return node instanceof PlanNode.Sort
-        || (!(node instanceof PlanNode.Scan)
-            && PlanNodes.getChildren(node).stream().allMatch(UpsertBinder::hasOrder));
+    WindowCall call =
+        new WindowCall.Builtin(
+            rank, WindowFunction.ROW_NUMBER, List.of(), WindowCall.Frame.DEFAULT);
+    return new PlanNode.Window(
+        ranked, getProposedKey(), List.of(), tieBreakers, List.of(call), /* rankLimit= */ 0);
   }
 
   /** A key with a NULL equals no other. */

@@ -31,6 +31,7 @@ import io.wharf.sql.plan.PlanNode.Project;
 import io.wharf.sql.plan.PlanNode.Values;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.RowOperation;
+import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.Variable;
 import io.wharf.tuning.FastPath;
 import io.wharf.type.Type;
@@ -79,8 +80,11 @@ final class ModificationPlanner {
     return List.copyOf(columns);
   }
 
-  /** {@code changes} computes the rows of the statement's root. */
-  void emitFragments(Branch changes) {
+  /**
+   * @param changes computes the rows of the statement's root
+   * @param returningOrder empty if the rows of RETURNING have no order
+   */
+  void emitFragments(Branch changes, List<SortKey> returningOrder) {
     PositionDeleteColumns positionDeletes = statement.positionDeletes();
     RowColumns newRows = statement.newRows();
     Expression writesRow = selectOperations(RowOperation.INSERT, RowOperation.UPDATE);
@@ -133,20 +137,30 @@ final class ModificationPlanner {
       PlanNode input = guard.addExchange(kind, writesRow, collectColumns(newRows), keys);
       consumers.add(Map.entry(input, new ToDataFiles(statement.table(), newRows)));
     }
-    if (!statement.returning().isEmpty()) {
-      PlanNode input =
-          guard.addExchange(
-              Exchange.Kind.ARBITRARY,
-              selectOperations(RowOperation.INSERT, RowOperation.UPDATE, RowOperation.DELETE),
-              statement.returning().stream().distinct().toList(),
-              List.of());
-      consumers.add(Map.entry(selectColumns(input, statement.returning()), new ToClient()));
-    }
+    Branch returned = statement.returning().isEmpty() ? null : readReturning(guard, returningOrder);
     consumers.forEach(
         consumer ->
             graph.emit(
                 Branch.ofUnpartitioned(consumer.getKey(), Distribution.EXCHANGE),
                 consumer.getValue()));
+    if (returned != null) {
+      graph.emit(returned, new ToClient());
+    }
+  }
+
+  private Branch readReturning(EraseGuardPlanner guard, List<SortKey> order) {
+    PlanNode input =
+        guard.addExchange(
+            order.isEmpty() ? Exchange.Kind.ARBITRARY : Exchange.Kind.BROADCAST,
+            selectOperations(RowOperation.INSERT, RowOperation.UPDATE, RowOperation.DELETE),
+            concatenate(statement.returning(), mapAll(order, SortKey::variable)).stream()
+                .distinct()
+                .toList(),
+            List.of());
+    return Branch.ofUnpartitioned(
+        selectColumns(
+            order.isEmpty() ? input : new PlanNode.Sort(input, order), statement.returning()),
+        order.isEmpty() ? Distribution.EXCHANGE : Distribution.SINGLE);
   }
 
   /**

@@ -2,6 +2,7 @@ package io.wharf.sql.distribution;
 
 import io.wharf.sql.optimizer.Optimizer;
 import io.wharf.sql.optimizer.OptimizerContext;
+import io.wharf.sql.optimizer.OrderedPlan;
 import io.wharf.sql.plan.ConstantEvaluator;
 import io.wharf.sql.plan.DistributedPlan;
 import io.wharf.sql.plan.Fragment;
@@ -39,7 +40,13 @@ public final class Planner {
         statement instanceof Modification modification
             ? ModificationPlanner.collectColumns(modification)
             : statement.root().outputs();
-    PlanNode root = Optimizer.optimize(statement, outputs, context);
+    PlanNode optimized = Optimizer.optimize(statement, outputs, context);
+    // Only the rows of RETURNING are sorted, so that the writers stay distributed.
+    OrderedPlan ordered =
+        statement instanceof Modification modification && !modification.returning().isEmpty()
+            ? OrderedPlan.deferSort(optimized)
+            : new OrderedPlan(optimized, List.of());
+    PlanNode root = ordered.plan();
 
     OptionalInt targetScanId = Optimizer.findTargetScanId(statement);
     FragmentGraph graph = new FragmentGraph();
@@ -55,7 +62,8 @@ public final class Planner {
                   : graph.repartition(List.of(result), export.partitionKeys()),
               export);
       case Modification modification ->
-          new ModificationPlanner(modification, root, context, graph).emitFragments(result);
+          new ModificationPlanner(modification, root, context, graph)
+              .emitFragments(result, ordered.keys());
     }
     List<Fragment> fragments = graph.getFragments();
     return new DistributedPlan(

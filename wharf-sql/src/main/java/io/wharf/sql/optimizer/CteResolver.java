@@ -1,11 +1,15 @@
 package io.wharf.sql.optimizer;
 
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
 import io.wharf.sql.plan.PlanNode.CteReference;
 import io.wharf.sql.plan.PlanNode.Join;
 import io.wharf.sql.plan.PlanNode.Project;
 import io.wharf.sql.plan.PlanNode.Scan;
+import io.wharf.sql.plan.SortKey;
+import io.wharf.sql.plan.Variable;
+import io.wharf.type.Type;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -71,10 +75,9 @@ final class CteResolver {
 
   private PlanNode prepareForUses(PlanNode plan, int useCount) {
     if (plan instanceof PlanNode.Recursion recursion) {
-      UnaryOperator<PlanNode> sharer = root -> context.share(normalizer.apply(root));
       return isCorrelated(plan)
-          ? RecursionDecorrelator.rewrite(recursion, context, sharer)
-          : sharer.apply(plan);
+          ? RecursionDecorrelator.rewrite(recursion, context, this::shareRecursion)
+          : shareRecursion(recursion);
     }
     if (useCount == 1) {
       // A correlated subquery would evaluate an inlined volatile plan again for each outer row.
@@ -91,8 +94,25 @@ final class CteResolver {
     return isCorrelated(plan) ? Plans.addBarrier(TieBreaker.rewrite(plan)) : shareInOrder(plan);
   }
 
+  /** Returns the rows of {@code recursion} in the order of its iterations. */
+  private PlanNode shareRecursion(PlanNode.Recursion recursion) {
+    Variable iteration = context.allocate("iteration", Type.BIGINT);
+    PlanNode numbered =
+        new PlanNode.Recursion(
+            recursion.seed(),
+            recursion.step(),
+            recursion.rowsId(),
+            recursion.distinct(),
+            Lists.concatenate(recursion.outputs(), List.of(iteration)));
+    return Plans.selectColumns(
+        new PlanNode.Sort(
+            context.share(normalizer.apply(numbered)),
+            List.of(new SortKey(iteration, false, false))),
+        recursion.outputs());
+  }
+
   private PlanNode shareInOrder(PlanNode plan) {
-    OrderedPlan ordered = OrderedPlan.exposeKeys(plan);
+    OrderedPlan ordered = OrderedPlan.exposeKeys(new OrderEnforcer(context).sortSharedRows(plan));
     return Plans.selectColumns(
         ordered.restoreOrder(context.share(normalizer.apply(ordered.plan()))), plan.outputs());
   }

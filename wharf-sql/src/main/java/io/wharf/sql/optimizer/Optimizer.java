@@ -12,9 +12,11 @@ import java.util.function.UnaryOperator;
 /** Runs the logical passes, in order, over a statement and the plans that it shares. */
 public final class Optimizer {
   private final OptimizerContext context;
+  private final OrderEnforcer order;
 
   private Optimizer(OptimizerContext context) {
     this.context = context;
+    this.order = new OrderEnforcer(context);
   }
 
   /**
@@ -43,11 +45,19 @@ public final class Optimizer {
   private PlanNode runPasses(
       LogicalStatement statement, PlanNode boundRoot, List<Variable> outputs) {
     ComparisonKeyRewriter.checkGroupings(boundRoot);
-    PlanNode root = normalize(CteResolver.rewrite(boundRoot, context, this::normalize));
+    PlanNode resolved = CteResolver.rewrite(boundRoot, context, this::normalize);
+    boolean returnsChanges =
+        statement instanceof Modification modification && !modification.returning().isEmpty();
+    boolean isQuery = statement instanceof LogicalStatement.Query;
+    PlanNode root =
+        normalize(
+            returnsChanges
+                ? order.sortRows(resolved, true)
+                : isQuery ? order.sortResult(resolved) : resolved);
     List<PlanNode> sharedPlans = context.getSharedPlans();
     OptionalInt targetScanId = findTargetScanId(statement);
     sharedPlans.replaceAll(plan -> restructure(plan, false, targetScanId));
-    root = restructure(root, statement instanceof LogicalStatement.Query, targetScanId);
+    root = restructure(root, isQuery || returnsChanges, targetScanId);
 
     // Consumers come before producers, which keep only the columns that a consumer reads.
     ColumnPruner pruner = new ColumnPruner();
@@ -72,7 +82,9 @@ public final class Optimizer {
     return runPass(
         "SubqueryRemover",
         root,
-        plan -> SubqueryRemover.rewrite(context.getSimplifier().simplifyPlan(plan, true), context));
+        plan ->
+            SubqueryRemover.rewrite(
+                context.getSimplifier().simplifyPlan(order.rewrite(plan), true), context));
   }
 
   private PlanNode restructure(PlanNode normalized, boolean ordered, OptionalInt targetScanId) {

@@ -13,7 +13,7 @@ import java.util.List;
  *
  * @param keys empty if the rows have no order
  */
-record OrderedPlan(PlanNode plan, List<SortKey> keys) {
+public record OrderedPlan(PlanNode plan, List<SortKey> keys) {
   /** Returns {@code node} with the sort keys that its projections drop as further outputs. */
   static OrderedPlan exposeKeys(PlanNode node) {
     if (node instanceof PlanNode.Sort sort) {
@@ -39,6 +39,23 @@ record OrderedPlan(PlanNode plan, List<SortKey> keys) {
       return new OrderedPlan(PlanNodes.mapChildren(node, _ -> input.plan), input.keys);
     }
     return new OrderedPlan(node, List.of());
+  }
+
+  /** Like {@link #exposeKeys}, but leaves a sort that no limit needs to the consumer. */
+  public static OrderedPlan deferSort(PlanNode node) {
+    OrderedPlan ordered = exposeKeys(node);
+    return ordered.keys.isEmpty()
+        ? new OrderedPlan(node, List.of())
+        : new OrderedPlan(removeSort(ordered.plan), ordered.keys);
+  }
+
+  private static PlanNode removeSort(PlanNode node) {
+    if (node instanceof PlanNode.Sort sort) {
+      return sort.input();
+    }
+    return node instanceof PlanNode.Limit
+        ? node
+        : PlanNodes.mapChildren(node, OrderedPlan::removeSort);
   }
 
   /** Sorts {@code rows}, which has the keys. {@link LimitPushdown} removes an unobserved sort. */

@@ -85,8 +85,9 @@ final class PlanValidator {
         addAvailable(inputs.getFirst());
         checkRows(expand.projections(), outputs);
       }
-      case UnionAll _, CteReference _, PlanNode.Recursion _ ->
-          inputs.forEach(input -> checkColumns(input, outputs));
+      case UnionAll _, CteReference _ -> inputs.forEach(input -> checkColumns(input, outputs));
+      case PlanNode.Recursion recursion ->
+          inputs.forEach(input -> checkColumns(input, recursion.listValueColumns()));
       case Filter _, Limit _ -> {
         addAvailable(inputs.getFirst());
         PlanNodes.getExpressions(node).forEach(this::checkExpression);

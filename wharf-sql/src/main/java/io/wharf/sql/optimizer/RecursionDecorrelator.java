@@ -17,7 +17,7 @@ import io.wharf.sql.plan.Variable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.UnaryOperator;
+import java.util.function.Function;
 
 /**
  * Moves the correlated conditions of a recursion's seed above the recursion. It then runs once, for
@@ -37,11 +37,11 @@ final class RecursionDecorrelator {
 
   /** Returns a filter over the result of {@code sharer} for the new recursion, or throws 0A000. */
   static PlanNode rewrite(
-      Recursion recursion, OptimizerContext context, UnaryOperator<PlanNode> sharer) {
+      Recursion recursion, OptimizerContext context, Function<Recursion, PlanNode> sharer) {
     return new RecursionDecorrelator(recursion, context).rewriteRecursion(sharer);
   }
 
-  private PlanNode rewriteRecursion(UnaryOperator<PlanNode> sharer) {
+  private PlanNode rewriteRecursion(Function<Recursion, PlanNode> sharer) {
     PlanNode seedRows = removeCorrelatedConjuncts(recursion.seed());
     List<Variable> seedValues = concatenate(recursion.seed().outputs(), seedColumns);
     List<Variable> stepColumns = mapAll(seedColumns, context::duplicate);

@@ -5,6 +5,7 @@ import static io.wharf.sql.collection.Lists.mapAll;
 
 import io.wharf.schema.Bucketing;
 import io.wharf.schema.Field;
+import io.wharf.type.Value;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -170,6 +171,19 @@ public sealed interface PlanNode {
     /** The source name of COPY FROM. */
     public static final String COPY_SOURCE_NAME = "copy";
 
+    /** The start of the source names of the rows that the entries of a writing WITH return. */
+    public static final String RETURNING_SOURCE_PREFIX = "returning ";
+
+    /**
+     * The column indexes of two bigints that sort the rows as the source has them. A plan reads
+     * both or neither, after all other columns.
+     */
+    public static final List<Integer> POSITION_INDEXES = List.of(-2, -1);
+
+    public boolean isReturning() {
+      return sourceName.startsWith(RETURNING_SOURCE_PREFIX);
+    }
+
     public boolean isFileFunction() {
       return distributed && !sourceName.equals(COPY_SOURCE_NAME);
     }
@@ -206,6 +220,16 @@ public sealed interface PlanNode {
       boolean partitioned,
       boolean ordered)
       implements PlanNode {
+
+    /** Returns the value if the series ascends, and NULL otherwise. */
+    public Expression createAscendingValue() {
+      return new Expression.Case(
+          List.of(
+              new Expression.When(
+                  new Expression.Comparison(ComparisonOperator.LESS, start, stop), value)),
+          new Expression.Constant(value.type(), Value.NULL),
+          value.type());
+    }
 
     @Override
     public List<Variable> outputs() {
@@ -446,10 +470,17 @@ public sealed interface PlanNode {
    *
    * @param rowsId names the rows that the previous iteration added: see {@link WorkingTable}
    * @param distinct whether a row that occurred before is dropped
+   * @param outputs one for each column of {@code seed}. The optimizer adds a last one, which is the
+   *     number of the iteration that added the row
    */
   record Recursion(
       PlanNode seed, PlanNode step, Variable rowsId, boolean distinct, List<Variable> outputs)
-      implements PlanNode {}
+      implements PlanNode {
+    /** Returns the outputs without the iteration's number. */
+    public List<Variable> listValueColumns() {
+      return outputs.subList(0, seed.outputs().size());
+    }
+  }
 
   /**
    * The rows that the previous iteration of a {@link Recursion} added.

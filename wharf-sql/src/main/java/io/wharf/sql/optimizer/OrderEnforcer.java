@@ -1,0 +1,134 @@
+package io.wharf.sql.optimizer;
+
+import static io.wharf.sql.collection.Lists.concatenate;
+import static io.wharf.sql.collection.Lists.mapAll;
+
+import io.wharf.sql.plan.AggregateCall;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNode.Aggregate;
+import io.wharf.sql.plan.PlanNode.Limit;
+import io.wharf.sql.plan.PlanNode.Window;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.WindowCall;
+
+/**
+ * Gives {@link OrderKeys} to each consumer that observes the order of its input.
+ *
+ * <p>Invariant: after this pass, a consumer relies on the order of arrival only if one thread
+ * streams its rows from their source. Decorrelation, joins and exchanges may reorder all others.
+ */
+final class OrderEnforcer {
+  private final OptimizerContext context;
+
+  OrderEnforcer(OptimizerContext context) {
+    this.context = context;
+  }
+
+  PlanNode rewrite(PlanNode original) {
+    context.checkCancellation();
+    return switch (PlanVariables.mapSubplans(original, this::rewrite)) {
+      case Limit limit when !arrivesInOrder(limit.input(), true) ->
+          new Limit(
+              sortRows(limit.input(), isCorrelated(limit.input())), limit.count(), limit.offset());
+      case Aggregate aggregate
+          when aggregate.calls().stream().anyMatch(OrderEnforcer::observesOrder)
+              && !arrivesInOrder(aggregate.input(), aggregate.keys().isEmpty()) -> {
+        OrderedPlan input = OrderKeys.derive(aggregate.input(), true, context);
+        yield new Aggregate(
+            input.plan(),
+            aggregate.keys(),
+            mapAll(
+                aggregate.calls(),
+                call -> observesOrder(call) ? call.withoutDistinct(input.keys()) : call),
+            aggregate.step());
+      }
+      case Window window
+          when window.ordering().isEmpty()
+              && window.calls().stream().anyMatch(OrderEnforcer::observesOrder)
+              && !arrivesInOrder(
+                  window.input(),
+                  window.partitionKeys().isEmpty() && window.tieBreakers().isEmpty()) -> {
+        OrderedPlan input = OrderKeys.derive(window.input(), true, context);
+        yield Plans.selectColumns(
+            new Window(
+                input.plan(),
+                window.partitionKeys(),
+                window.ordering(),
+                concatenate(window.tieBreakers(), input.keys()),
+                window.calls(),
+                window.rankLimit()),
+            window.outputs());
+      }
+      case PlanNode node -> node;
+    };
+  }
+
+  /** Returns the result of a query in its order, unless that would sort the rows of a table. */
+  PlanNode sortResult(PlanNode root) {
+    return arrivesInOrder(root, true) ? root : sortSharedRows(root);
+  }
+
+  /** Like {@link #sortResult}, for rows that pass an exchange before they reach a consumer. */
+  PlanNode sortSharedRows(PlanNode root) {
+    return streamsTable(root) || isSorted(root) ? root : sortRows(root, false);
+  }
+
+  /** Returns {@code node} itself if it has no order. See {@link OrderKeys#derive}. */
+  PlanNode sortRows(PlanNode node, boolean readsAllRows) {
+    OrderedPlan ordered = OrderKeys.derive(node, readsAllRows, context);
+    return Plans.selectColumns(ordered.restoreOrder(ordered.plan()), node.outputs());
+  }
+
+  private static boolean observesOrder(AggregateCall call) {
+    return call.function().isOrderSensitive() && call.ordering().isEmpty() && !call.distinct();
+  }
+
+  private static boolean observesOrder(WindowCall call) {
+    return !(call instanceof WindowCall.Aggregated(var aggregate, var frame))
+        || frame.unit() == WindowCall.Unit.ROWS
+        || aggregate.function().isOrderSensitive();
+  }
+
+  /** {@code isOneStream} says whether the consumer leaves its input undivided. */
+  private static boolean arrivesInOrder(PlanNode input, boolean isOneStream) {
+    return isSorted(input) || (isOneStream && isStreamedInOrder(input) && !isCorrelated(input));
+  }
+
+  /** The later passes keep the order of a Sort, through {@link OrderedPlan#exposeKeys}. */
+  private static boolean isSorted(PlanNode node) {
+    return !OrderedPlan.exposeKeys(node).keys().isEmpty();
+  }
+
+  private static boolean isStreamedInOrder(PlanNode node) {
+    if (node instanceof PlanNode.Series series) {
+      return DependentJoin.hasExactlyOneRow(series.input());
+    }
+    boolean keepsOrder =
+        node instanceof PlanNode.Project
+            || node instanceof PlanNode.Filter
+            || node instanceof PlanNode.Barrier
+            || node instanceof Limit
+            || (node instanceof Window window
+                && window.partitionKeys().isEmpty()
+                && window.getRowOrder().isEmpty());
+    if (keepsOrder) {
+      return !Plans.hasExpression(node, ExpressionAnalysis::containsSubquery)
+          && isStreamedInOrder(PlanNodes.getChildren(node).getFirst());
+    }
+    return node instanceof PlanNode.Values;
+  }
+
+  private static boolean streamsTable(PlanNode node) {
+    if (node instanceof Aggregate || node instanceof PlanNode.Sort || node instanceof Limit) {
+      return false;
+    }
+    return node instanceof PlanNode.Scan
+        || (node instanceof PlanNode.ExternalInput input && !input.isReturning())
+        || node instanceof PlanNode.CteReference
+        || PlanNodes.getChildren(node).stream().anyMatch(OrderEnforcer::streamsTable);
+  }
+
+  private static boolean isCorrelated(PlanNode node) {
+    return !PlanVariables.collectFree(node).isEmpty();
+  }
+}

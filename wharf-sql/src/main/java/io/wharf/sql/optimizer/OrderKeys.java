@@ -1,0 +1,308 @@
+package io.wharf.sql.optimizer;
+
+import static io.wharf.sql.collection.Lists.concatenate;
+import static io.wharf.sql.collection.Lists.mapAll;
+
+import io.wharf.schema.Field;
+import io.wharf.sql.plan.Assignment;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expression.Constant;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNode.CteReference;
+import io.wharf.sql.plan.PlanNode.ExternalInput;
+import io.wharf.sql.plan.PlanNode.Join;
+import io.wharf.sql.plan.PlanNode.Project;
+import io.wharf.sql.plan.PlanNode.Scan;
+import io.wharf.sql.plan.PlanNode.ScanColumn;
+import io.wharf.sql.plan.PlanNode.Series;
+import io.wharf.sql.plan.PlanNode.Sort;
+import io.wharf.sql.plan.PlanNode.UnionAll;
+import io.wharf.sql.plan.PlanNode.Values;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.SortKey;
+import io.wharf.sql.plan.Variable;
+import io.wharf.type.Type;
+import io.wharf.type.Value;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Expresses as columns the order in which a serial engine would produce the rows of a plan: that of
+ * VALUES, series, arrays, files, RETURNING, sorts and the branches of UNION ALL.
+ */
+final class OrderKeys {
+  private final OptimizerContext context;
+  private final boolean readsAllRows;
+
+  /**
+   * @param orderCount the leading keys that state the order. Later ones only tell rows apart
+   * @param isUnique whether no two rows agree in all keys
+   */
+  private record Keyed(PlanNode plan, List<SortKey> keys, int orderCount, boolean isUnique) {
+    Keyed withPlan(PlanNode newPlan) {
+      return new Keyed(newPlan, keys, orderCount, isUnique);
+    }
+
+    /**
+     * Returns the order of {@code newPlan}, which has these keys and then those of {@code next}.
+     */
+    Keyed append(Keyed next, PlanNode newPlan) {
+      return new Keyed(
+          newPlan,
+          concatenate(keys, next.keys),
+          next.orderCount > 0 ? keys.size() + next.orderCount : orderCount,
+          isUnique && next.isUnique);
+    }
+
+    boolean hasOneRow() {
+      return isUnique && keys.isEmpty();
+    }
+  }
+
+  private OrderKeys(OptimizerContext context, boolean readsAllRows) {
+    this.context = context;
+    this.readsAllRows = readsAllRows;
+  }
+
+  /**
+   * Returns {@code node} with its keys as further outputs, or without keys if it has no order.
+   *
+   * @param readsAllRows whether the consumer reads all rows anyway. If not, files, joins and the
+   *     series of a table's rows count as unordered, since sorting would read all of them
+   */
+  static OrderedPlan derive(PlanNode node, boolean readsAllRows, OptimizerContext context) {
+    Keyed keyed = new OrderKeys(context, readsAllRows).addKeys(node, false);
+    return keyed.orderCount == 0
+        ? new OrderedPlan(node, List.of())
+        : new OrderedPlan(keyed.plan, keyed.keys.subList(0, keyed.orderCount));
+  }
+
+  /** With {@code needsUnique}, unordered rows get keys that tell them apart, where any exist. */
+  private Keyed addKeys(PlanNode node, boolean needsUnique) {
+    boolean identifiesRows = needsUnique && readsAllRows;
+    return switch (node) {
+      case Values values -> numberValues(values);
+      case Series series -> addSeriesKeys(series);
+      case UnionAll union -> addBranchKeys(union, needsUnique);
+      case Join join -> addJoinKeys(join, needsUnique);
+      case Sort sort -> {
+        Keyed input = needsUnique ? addKeys(sort.input(), true) : createUnordered(sort.input());
+        yield new Keyed(
+            new Sort(input.plan, sort.keys()),
+            concatenate(sort.keys(), input.keys),
+            sort.keys().size(),
+            input.isUnique);
+      }
+      case Project project -> {
+        Keyed input = addKeys(project.input(), needsUnique);
+        yield input.withPlan(
+            new Project(
+                input.plan,
+                concatenate(
+                    project.assignments(),
+                    Plans.passThrough(listMissingKeys(project, input.keys)))));
+      }
+      case PlanNode.Filter _, PlanNode.Barrier _, PlanNode.Limit _ -> keepKeys(node, needsUnique);
+      case PlanNode.Window window -> {
+        Keyed kept = keepKeys(window, needsUnique);
+        if (window.ordering().isEmpty()) {
+          yield kept;
+        }
+        yield identifiesRows
+            ? new Keyed(kept.plan, kept.keys, 0, kept.isUnique)
+            : createUnordered(node);
+      }
+      case PlanNode.Aggregate aggregate when aggregate.keys().isEmpty() || identifiesRows ->
+          new Keyed(node, toSortKeys(aggregate.keys()), 0, true);
+      case Scan scan when identifiesRows -> addRowAddress(scan);
+      case ExternalInput input
+          when input.isReturning() || (input.isFileFunction() && readsAllRows) ->
+          addSourcePosition(input);
+      case Scan _,
+          ExternalInput _,
+          CteReference _,
+          PlanNode.Aggregate _,
+          PlanNode.Expand _,
+          PlanNode.TopKeys _,
+          PlanNode.Recursion _,
+          PlanNode.WorkingTable _,
+          PlanNode.ExchangeInput _ ->
+          createUnordered(node);
+    };
+  }
+
+  private Keyed keepKeys(PlanNode node, boolean needsUnique) {
+    Keyed input = addKeys(PlanNodes.getChildren(node).getFirst(), needsUnique);
+    return input.withPlan(PlanNodes.mapChildren(node, _ -> input.plan));
+  }
+
+  private Keyed numberValues(Values values) {
+    if (values.rows().size() <= 1) {
+      return new Keyed(values, List.of(), 0, true);
+    }
+    List<Variable> ordinal = List.of(context.allocate("ordinal", Type.BIGINT));
+    List<List<Expression>> rows = new ArrayList<>(values.rows().size());
+    for (List<Expression> row : values.rows()) {
+      rows.add(concatenate(row, List.of(createOrdinal(rows.size()))));
+    }
+    return createOrdered(new Values(rows, concatenate(values.outputs(), ordinal)), ordinal);
+  }
+
+  /** Without unique keys of the input, sorting by the values would interleave its rows' series. */
+  private Keyed addSeriesKeys(Series series) {
+    Keyed input = keepKeys(series, true);
+    if (!input.isUnique) {
+      return input;
+    }
+    if (countsUp(series)) {
+      return input.append(createOrdered(input.plan, List.of(series.value())), input.plan);
+    }
+    Variable ascending = context.duplicate(series.value());
+    PlanNode plan =
+        Plans.appendColumns(
+            input.plan, List.of(new Assignment(ascending, series.createAscendingValue())));
+    List<SortKey> keys =
+        List.of(new SortKey(ascending, false, false), new SortKey(series.value(), true, false));
+    return input.append(new Keyed(plan, keys, keys.size(), true), plan);
+  }
+
+  private static boolean countsUp(Series series) {
+    return series.input() instanceof Project project
+        && series.step().type().isInteger()
+        && Plans.indexByVariable(project.assignments()).get(series.step())
+            instanceof Constant(var _, Value.LongValue(long step))
+        && step > 0;
+  }
+
+  /** The keys are the branch's index, and those of each branch, which are NULL in the others. */
+  private Keyed addBranchKeys(UnionAll union, boolean needsUnique) {
+    List<Keyed> branches = mapAll(union.inputs(), input -> addKeys(input, needsUnique));
+    List<SortKey> keys =
+        new ArrayList<>(toSortKeys(List.of(context.allocate("branch", Type.BIGINT))));
+    int orderCount = 1;
+    for (Keyed branch : branches) {
+      orderCount = branch.orderCount > 0 ? keys.size() + branch.orderCount : orderCount;
+      for (SortKey key : branch.keys) {
+        keys.add(
+            new SortKey(context.duplicate(key.variable()), key.descending(), key.nullsFirst()));
+      }
+    }
+    List<Variable> outputs = concatenate(union.outputs(), mapAll(keys, SortKey::variable));
+    List<PlanNode> inputs = new ArrayList<>();
+    for (Keyed branch : branches) {
+      int index = inputs.size();
+      List<Expression> row = new ArrayList<>(union.inputs().get(index).outputs());
+      row.add(createOrdinal(index));
+      for (int otherIndex = 0; otherIndex < branches.size(); otherIndex++) {
+        for (SortKey key : branches.get(otherIndex).keys) {
+          row.add(
+              otherIndex == index
+                  ? key.variable()
+                  : new Constant(key.variable().type(), Value.NULL));
+        }
+      }
+      inputs.add(
+          new Project(branch.plan, Plans.assignAll(mapAll(outputs, context::duplicate), row)));
+    }
+    return new Keyed(
+        new UnionAll(inputs, outputs),
+        keys,
+        orderCount,
+        branches.stream().allMatch(Keyed::isUnique));
+  }
+
+  /** The order is that of a nested loop, whose outer input is the preserved or the left one. */
+  private Keyed addJoinKeys(Join join, boolean needsUnique) {
+    return switch (join.kind()) {
+      case INNER, LEFT, FULL -> addLoopKeys(join, needsUnique);
+      case RIGHT -> addLoopKeys(Plans.commute(join), needsUnique);
+      case SEMI, ANTI, SINGLE, MARK -> {
+        Keyed left = addKeys(join.left(), needsUnique);
+        yield left.withPlan(replaceInputs(join, left.plan, join.right(), left.keys));
+      }
+      case RIGHT_SEMI, RIGHT_ANTI -> createUnordered(join);
+    };
+  }
+
+  private Keyed addLoopKeys(Join join, boolean needsUnique) {
+    boolean isLateral = !DependentJoin.findCorrelatedVariables(join.left(), join.right()).isEmpty();
+    Keyed right = addKeys(join.right(), needsUnique);
+    Keyed left = addKeys(join.left(), needsUnique || (isLateral && right.orderCount > 0));
+    if (!isLateral && !readsAllRows && !left.hasOneRow() && !right.hasOneRow()) {
+      return createUnordered(join);
+    }
+    if (isLateral && !left.isUnique) {
+      right = createUnordered(join.right());
+    }
+    return left.append(
+        right, replaceInputs(join, left.plan, right.plan, concatenate(left.keys, right.keys)));
+  }
+
+  private static Join replaceInputs(Join join, PlanNode left, PlanNode right, List<SortKey> keys) {
+    return join.withInputs(left, right)
+        .withOutputs(concatenate(join.outputs(), listMissingKeys(join, keys)));
+  }
+
+  private Keyed addRowAddress(Scan scan) {
+    List<ScanColumn> columns = new ArrayList<>(scan.columns());
+    List<Variable> address = new ArrayList<>();
+    for (Field field : List.of(Field.FILE_ID, Field.POSITION)) {
+      if (columns.stream().noneMatch(column -> column.field().id() == field.id())) {
+        columns.add(new ScanColumn(context.allocate(field.name(), field.type()), field));
+      }
+      columns.stream()
+          .filter(column -> column.field().id() == field.id())
+          .forEach(column -> address.add(column.variable()));
+    }
+    List<SortKey> keys = toSortKeys(address);
+    return new Keyed(
+        scan.withColumns(columns, concatenate(scan.outputs(), listMissingKeys(scan, keys))),
+        keys,
+        0,
+        true);
+  }
+
+  private Keyed addSourcePosition(ExternalInput input) {
+    List<Integer> indexes = ExternalInput.POSITION_INDEXES;
+    ExternalInput positioned =
+        input.columnIndexes().containsAll(indexes)
+            ? input
+            : new ExternalInput(
+                input.sourceName(),
+                concatenate(input.columnIndexes(), indexes),
+                input.distributed(),
+                input.estimatedRowCount(),
+                concatenate(
+                    input.outputs(),
+                    mapAll(indexes, _ -> context.allocate("position", Type.BIGINT))));
+    return createOrdered(
+        positioned,
+        mapAll(
+            indexes, index -> positioned.outputs().get(positioned.columnIndexes().indexOf(index))));
+  }
+
+  private static List<Variable> listMissingKeys(PlanNode node, List<SortKey> keys) {
+    List<Variable> outputs = node.outputs();
+    return keys.stream()
+        .map(SortKey::variable)
+        .filter(key -> !outputs.contains(key))
+        .distinct()
+        .toList();
+  }
+
+  private static Keyed createOrdered(PlanNode plan, List<Variable> columns) {
+    return new Keyed(plan, toSortKeys(columns), columns.size(), true);
+  }
+
+  private static Keyed createUnordered(PlanNode plan) {
+    return new Keyed(plan, List.of(), 0, false);
+  }
+
+  private static List<SortKey> toSortKeys(List<Variable> columns) {
+    return mapAll(columns, column -> new SortKey(column, false, false));
+  }
+
+  private static Expression createOrdinal(int index) {
+    return new Constant(Type.BIGINT, Value.of(index));
+  }
+}

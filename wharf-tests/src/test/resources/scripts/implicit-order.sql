@@ -1,0 +1,62 @@
+-- case: WITH TIES compares every field of a row
+CREATE TABLE jobs AS SELECT id, id % 2 AS priority FROM generate_series(1, 100) id;
+SELECT id FROM jobs ORDER BY (priority, id) FETCH FIRST 1 ROW WITH TIES; -- rows: 2
+SELECT id FROM jobs ORDER BY (priority, (id / 5, 0)), id / 3 DESC FETCH FIRST 1 ROW WITH TIES; -- rows: 4
+DELETE FROM jobs WHERE id IN (SELECT id FROM jobs ORDER BY (priority, id) FETCH FIRST 1 ROW WITH TIES); -- count: 1
+
+-- case: a correlated VALUES list keeps its order on a large table
+CREATE TABLE contacts AS SELECT id, 'm' || id AS mobile, 'o' || id AS office, 'h' || id AS home FROM generate_series(1, 300000) id;
+SELECT count(*) FROM contacts WHERE mobile <> (SELECT phone FROM (VALUES (mobile), (office), (home)) v(phone) WHERE phone IS NOT NULL LIMIT 1); -- rows: 0
+SELECT count(*) FROM contacts WHERE home <> (SELECT phone FROM (VALUES (mobile), (office), (home)) v(phone) OFFSET 2); -- rows: 0
+SELECT count(*) FROM contacts WHERE mobile || office || home <> (SELECT string_agg(phone, '') FROM (VALUES (mobile), (office), (home)) v(phone)); -- rows: 0
+SELECT count(*) FROM contacts, LATERAL (SELECT phone, row_number() OVER () AS n FROM (VALUES (mobile), (office), (home)) v(phone)) p WHERE (n = 2) <> (phone = office); -- rows: 0
+
+-- case: the elements of an array keep their order on a large table
+CREATE TABLE routes AS SELECT id, ARRAY[id % 7, 9, id % 3, 8, id] AS hubs FROM generate_series(1, 200000) id;
+SELECT count(*) FROM (SELECT array_agg(hub) AS hubs, id FROM routes, unnest(hubs) hub GROUP BY id) a JOIN routes USING (id) WHERE a.hubs <> routes.hubs; -- rows: 0
+SELECT count(*) FROM routes WHERE hubs <> ARRAY(SELECT hub FROM unnest(hubs) hub); -- rows: 0
+SELECT count(*) FROM routes WHERE 9 <> (SELECT hub FROM unnest(hubs) hub WHERE hub > 7 LIMIT 1); -- rows: 0
+SELECT count(*) FROM routes WHERE ARRAY[id, id - 1, id - 2] <> ARRAY(SELECT generate_series(id, id - 2, -1)); -- rows: 0
+SELECT length(replace(replace(string_agg(letter, ''), 'cab', ''), 'zy', '')) FROM routes, unnest(CASE WHEN id % 2 = 0 THEN '{c,a,b}'::text[] ELSE '{z,y}' END) letter WHERE id < 50000; -- rows: 0
+
+-- case: a lookup does not reorder an array or a list
+CREATE TABLE hubs AS SELECT id, 'n' || id AS name FROM generate_series(1, 120000) id;
+SELECT ARRAY(SELECT (SELECT max(name) FROM hubs WHERE id = hub) FROM unnest(ARRAY[90000, 5, 70000, 3]) hub); -- rows: {n90000,n5,n70000,n3}
+SELECT string_agg((SELECT max(name) FROM hubs WHERE id = hub), ',') FROM (VALUES (90000), (5), (70000), (3)) v(hub); -- rows: n90000,n5,n70000,n3
+SELECT (SELECT max(name) FROM hubs WHERE id = hub) FROM unnest(ARRAY[90000, 5, 70000, 3]) hub; -- rows: n90000 n5 n70000 n3
+SELECT name FROM unnest(ARRAY[90000, 5, 70000, 3]) hub LEFT JOIN LATERAL (SELECT max(name) AS name FROM hubs WHERE id = hub) h ON true LIMIT 2; -- rows: n90000 n5
+SELECT hub FROM generate_series(120009, 119990, -1) hub WHERE (SELECT count(*) FROM hubs WHERE id = hub) > 0 LIMIT 1; -- rows: 120000
+WITH names AS (SELECT (SELECT max(name) FROM hubs WHERE id = hub) AS name FROM unnest(ARRAY[90000, 5, 70000]) hub) SELECT (SELECT string_agg(name, ',') FROM names), (SELECT name FROM names LIMIT 1); -- rows: n90000,n5,n70000|n90000
+
+-- case: UNION ALL keeps the order of its branches
+CREATE TABLE customers AS SELECT id, id % 5 AS region FROM generate_series(1, 60) id;
+CREATE TABLE rates AS SELECT id AS customer_id, id % 6 AS region, id AS rate FROM generate_series(1, 150) id;
+SELECT count(*) FROM customers c WHERE c.id <> (SELECT rate FROM rates WHERE customer_id = c.id UNION ALL SELECT rate + 1000 FROM rates WHERE region = c.region LIMIT 1); -- rows: 0
+SELECT rate FROM rates WHERE customer_id = 7 UNION ALL SELECT -1 LIMIT 1; -- rows: 7
+SELECT ARRAY(SELECT max(rate) FROM rates UNION ALL SELECT -1 UNION ALL SELECT min(rate) FROM rates); -- rows: {150,-1,1}
+SELECT ARRAY((SELECT rate FROM rates ORDER BY rate DESC LIMIT 2) UNION ALL VALUES (7), (0) UNION ALL (SELECT id FROM customers ORDER BY id LIMIT 2)); -- rows: {150,149,7,0,1,2}
+(SELECT region, count(*) FROM customers WHERE region < 2 GROUP BY 1 ORDER BY 1 DESC) UNION ALL SELECT -1, 0; -- rows: 1|12 0|12 -1|0
+
+-- Wharf-only case: a correlated recursion and a sorted subquery keep their order
+CREATE TABLE links AS SELECT id, CASE WHEN id % 4 > 0 THEN id - 1 END AS parent FROM generate_series(0, 99999) id;
+SELECT count(*) FROM links l WHERE id % 4 = 3 AND ARRAY[id, id - 1, id - 2, id - 3] <> (WITH RECURSIVE path AS (SELECT id, parent FROM links WHERE id = l.id UNION ALL SELECT p.id, p.parent FROM links p JOIN path ON p.id = path.parent) SELECT array_agg(id) FROM path); -- rows: 0
+SELECT count(*) FROM links l WHERE id % 4 = 0 AND ARRAY[id + 3, id + 2, id + 1, id] <> (SELECT array_agg(s.id) FROM (SELECT id FROM links WHERE id / 4 = l.id / 4 ORDER BY id DESC) s, (SELECT 1) one); -- rows: 0
+
+-- case: DO NOTHING keeps the first row whatever the query joins
+CREATE TABLE scans AS SELECT id, id % 6 AS hub FROM generate_series(1, 150) id;
+CREATE TABLE parcels (id integer PRIMARY KEY, hub integer, scan_count bigint);
+INSERT INTO parcels SELECT id, hub, (SELECT count(*) FROM scans WHERE scans.hub = v.hub) FROM (VALUES (1, 3), (1, 0), (1, 2), (1, 1)) v(id, hub) ON CONFLICT DO NOTHING RETURNING hub; -- rows: 3
+INSERT INTO parcels SELECT 2, u.hub, n FROM unnest(ARRAY[4, 0, 2, 1]) u(hub) LEFT JOIN LATERAL (SELECT count(*) AS n FROM scans WHERE scans.hub = u.hub) s ON true ON CONFLICT DO NOTHING RETURNING hub; -- rows: 4
+INSERT INTO parcels SELECT 3, hub, (SELECT count(*) FROM scans WHERE scans.hub = r.hub) FROM jsonb_to_recordset('[{"hub": 5}, {"hub": 0}, {"hub": 1}]') r(hub int) ON CONFLICT DO NOTHING RETURNING hub; -- rows: 5
+INSERT INTO parcels SELECT 4, max(hub), 0 FROM scans UNION ALL SELECT 4, -1, 0 ON CONFLICT DO NOTHING RETURNING hub; -- rows: 5
+INSERT INTO parcels SELECT 5 + id % 2, id, 0 FROM scans ORDER BY id DESC ON CONFLICT DO NOTHING RETURNING hub; -- rows: 150 149
+
+-- case: RETURNING has the order of the inserted rows
+CREATE TABLE parcels (id integer PRIMARY KEY, hub integer);
+INSERT INTO parcels VALUES (4, 0), (2, 0);
+INSERT INTO parcels VALUES (9, 1), (2, 1), (7, 1), (4, 1), (1, 1) ON CONFLICT (id) DO UPDATE SET hub = excluded.hub RETURNING id; -- rows: 9 2 7 4 1
+INSERT INTO parcels VALUES (19, 2), (2, 1), (17, 2), (4, 2), (11, 2) ON CONFLICT (id) DO UPDATE SET hub = excluded.hub WHERE parcels.hub <> excluded.hub RETURNING id; -- rows: 19 17 4 11
+INSERT INTO parcels SELECT id, 3 FROM unnest(ARRAY[29, 2, 27, 21, 29]) id ON CONFLICT DO NOTHING RETURNING id; -- rows: 29 27 21
+INSERT INTO parcels SELECT id + 100, 4 FROM parcels WHERE id < 10 ORDER BY id DESC RETURNING id; -- rows: 109 107 104 102 101
+INSERT INTO parcels SELECT id + 200, 4 FROM parcels ORDER BY id * interval '1 day' DESC LIMIT 3 RETURNING id; -- rows: 309 307 304
+WITH added AS (INSERT INTO parcels SELECT id, 5 FROM generate_series(90000, 1000, -1) id RETURNING id) SELECT count(*) FROM (SELECT id, row_number() OVER () AS n FROM added) a WHERE id + n <> 90001; -- rows: 0

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.exec.copy.RejectedRow;
 import io.wharf.protocol.task.AttemptId;
 import io.wharf.protocol.task.RunTask;
 import io.wharf.protocol.task.TaskOutput;
@@ -53,6 +54,7 @@ final class QueryStateMachine {
   private int nextAttemptNumber;
   private long runningStageCount;
   private long encodedFileBytes;
+  private long rejectedRowBytes;
 
   QueryStateMachine(
       List<Stage> stages,
@@ -267,6 +269,8 @@ final class QueryStateMachine {
             : null;
     reply.output().encodedFiles().forEach(file -> encodedFileBytes += file.length);
     FileMetadataLimit.requireStatementFits(encodedFileBytes);
+    rejectedRowBytes += RejectedRow.estimateHeapBytes(reply.rejectedRows());
+    RejectedRow.requireStatementFits(rejectedRowBytes);
     if (reply.output() instanceof TaskOutput.Exchanged exchanged) {
       task.keySets = exchanged.keySets();
     }

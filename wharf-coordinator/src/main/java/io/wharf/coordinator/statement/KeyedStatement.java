@@ -66,6 +66,11 @@ record KeyedStatement(
     return switch (stored.effect()) {
       case PERMANENT -> skipWrite(stored);
       case TEMPORARY -> null;
+      case MIXED ->
+          throw transaction
+              .getFirstRun()
+              .createRetryError(
+                  "a statement that changes both temporary and permanent relations cannot run in part");
       case NONE -> hasTemporaryTargetNow(binding, base) ? null : skipWrite(stored);
       case FAILED ->
           throw WharfException.format(
@@ -125,7 +130,7 @@ record KeyedStatement(
     WriteResult result = results.getWrite();
     completeWrite(
         new Result(
-            intent.effect(),
+            intent.getStoredEffect(),
             result != null ? result.commandTag() : results.getCommandTag(),
             bound.scope().catalog().getLookups().listSettingNames(),
             bound.statement() instanceof BoundStatement.CopyFrom copy && copy.location() == null

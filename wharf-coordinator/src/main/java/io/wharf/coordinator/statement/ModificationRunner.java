@@ -11,6 +11,7 @@ import io.wharf.coordinator.view.MaterializedViews;
 import io.wharf.coordinator.view.RowCapture;
 import io.wharf.error.WharfException;
 import io.wharf.protocol.task.FileImport;
+import io.wharf.schema.TableDefinition;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.collection.Lists;
 import io.wharf.sql.plan.DistributedPlan;
@@ -20,6 +21,7 @@ import io.wharf.storage.file.DataFile;
 import io.wharf.table.TableState;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.ScanRead;
+import io.wharf.vector.Batch;
 import io.wharf.worker.LocalInputs;
 import java.util.ArrayList;
 import java.util.List;
@@ -115,6 +117,39 @@ public final class ModificationRunner {
                   .flatMap(write -> executor.describeReads(scope, write.plan(), null).stream())
                   .toList(),
               false);
+    }
+  }
+
+  /**
+   * Passes the rows of the main query of a statement that has changed {@code target} to {@code
+   * sink}, and returns their number. Its reads are validated like a write's, and a retry reserves
+   * them.
+   */
+  long runMainQuery(
+      StatementScope firstScope,
+      BoundStatement.Select select,
+      TableDefinition target,
+      Consumer<Batch> sink) {
+    DistributedPlan plan = firstScope.plan(select.query());
+    StatementScope scope =
+        firstScope.transactions().isRetryingAfterConflict()
+                && !plan.reads().isEmpty()
+                && Reservations.isPermitted(firstScope, target)
+            ? Reservations.reserveReads(
+                firstScope, target, executor.describeReads(firstScope, plan, null), false)
+            : firstScope;
+    try {
+      Execution execution = executor.executeQuery(scope, plan);
+      try (Results results = Results.ofExecution(select.resultColumns(), execution, _ -> "")) {
+        long rowCount = results.drain(sink);
+        scope
+            .transactions()
+            .recordChanges(executor.describeReads(scope, plan, execution), List.of());
+        return rowCount;
+      }
+    } catch (WharfException e) {
+      scope.recordFailedReads(() -> executor.describeReads(scope, plan, null));
+      throw e;
     }
   }
 

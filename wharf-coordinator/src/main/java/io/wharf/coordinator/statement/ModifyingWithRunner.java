@@ -4,11 +4,13 @@ import io.wharf.coordinator.client.MemoryAccount;
 import io.wharf.coordinator.transaction.WriteResult;
 import io.wharf.exec.morsel.MorselSource;
 import io.wharf.exec.pipeline.Batches;
+import io.wharf.schema.TableDefinition;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Runs the parts of a statement whose WITH clause changes rows. The coordinator buffers the rows of
@@ -18,7 +20,10 @@ final class ModifyingWithRunner {
   private ModifyingWithRunner() {}
 
   static Results run(
-      StatementScope firstScope, BoundStatement.ModifyingWith statement, StatementRunner runner) {
+      StatementScope firstScope,
+      BoundStatement.ModifyingWith statement,
+      StatementRunner runner,
+      ModificationRunner modifications) {
     MemoryAccount memory = new MemoryAccount(firstScope.session().channel());
     try {
       StatementScope scope = firstScope;
@@ -26,10 +31,18 @@ final class ModifyingWithRunner {
       String commandTag = "";
       WriteResult write = null;
       for (int index = 0; index < statement.parts().size(); index++) {
+        batches = new ArrayList<>();
+        Consumer<Batch> sink = createSink(batches, memory);
+        if (statement.parts().get(index) instanceof BoundStatement.Select select) {
+          TableDefinition target =
+              ((BoundStatement.Modify) statement.parts().get(index - 1)).modification().table();
+          commandTag = "SELECT " + modifications.runMainQuery(scope, select, target, sink);
+          break;
+        }
         try (Results results = runner.run(scope, statement.parts().get(index))) {
-          batches = readBatches(results, memory);
+          results.drain(sink);
           commandTag = results.getCommandTag();
-          write = results.getWrite() != null ? results.getWrite() : write;
+          write = results.getWrite();
         }
         scope
             .catalog()
@@ -54,14 +67,11 @@ final class ModifyingWithRunner {
     }
   }
 
-  private static List<Batch> readBatches(Results results, MemoryAccount memory) {
-    List<Batch> batches = new ArrayList<>();
-    results.drain(
-        batch -> {
-          memory.addBytes(Batches.getRetainedBytes(batch));
-          batches.add(batch);
-        });
-    return batches;
+  private static Consumer<Batch> createSink(List<Batch> batches, MemoryAccount memory) {
+    return batch -> {
+      memory.addBytes(Batches.getRetainedBytes(batch));
+      batches.add(batch);
+    };
   }
 
   private static BatchSource createSource(List<Batch> batches) {

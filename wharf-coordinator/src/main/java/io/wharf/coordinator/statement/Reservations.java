@@ -67,7 +67,13 @@ final class Reservations {
   /** Logs or extends the reservation, and then returns {@code write} on a newer snapshot. */
   static PlannedWrite reserveReads(
       PlannedWrite write, List<ScanRead> reads, boolean admitsNewRows) {
-    StatementScope scope = write.scope();
+    return write.withScope(
+        reserveReads(write.scope(), write.modification().table(), reads, admitsNewRows));
+  }
+
+  /** Logs or extends the reservation, and then returns {@code scope} on a newer snapshot. */
+  static StatementScope reserveReads(
+      StatementScope scope, TableDefinition target, List<ScanRead> reads, boolean admitsNewRows) {
     StatementProgress.runInPhase(
         WritePhase.RESERVATION,
         () ->
@@ -75,11 +81,11 @@ final class Reservations {
                 .transactions()
                 .reserveReads(
                     scope.catalog().getSnapshot().getSequence(),
-                    write.modification().table().id(),
+                    target.id(),
                     reads,
                     admitsNewRows,
                     scope.cancellation()));
-    return write.withScope(scope.refreshSnapshot());
+    return scope.refreshSnapshot();
   }
 
   /**

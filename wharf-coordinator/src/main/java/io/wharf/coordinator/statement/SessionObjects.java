@@ -29,6 +29,7 @@ public final class SessionObjects implements AutoCloseable {
   private final ClientChannel channel;
   private final Map<String, Prepared> preparedByName = new HashMap<>();
   private final MemoryAccount statementMemory;
+  private final MemoryAccount rejectedRowMemory;
   private final ViewMemory viewMemory;
   private String temporarySchemaName;
   private List<RejectedRow> rejectedRows = List.of();
@@ -36,6 +37,7 @@ public final class SessionObjects implements AutoCloseable {
   public SessionObjects(TemporarySchemas temporarySchemas, ClientChannel channel) {
     this.channel = channel;
     this.statementMemory = new MemoryAccount(channel);
+    this.rejectedRowMemory = new MemoryAccount(channel);
     this.viewMemory = new ViewMemory(channel);
     this.temporarySchemas = temporarySchemas;
     this.temporarySchemaName = temporarySchemas.allocateSchemaName();
@@ -59,7 +61,11 @@ public final class SessionObjects implements AutoCloseable {
     return rejectedRows;
   }
 
+  /** Throws 53200, and keeps no rows, if the connection cannot get the memory. */
   void setRejectedRows(List<RejectedRow> rows) {
+    rejectedRows = List.of();
+    rejectedRowMemory.close();
+    rejectedRowMemory.addBytes(RejectedRow.estimateHeapBytes(rows));
     rejectedRows = rows;
   }
 
@@ -117,7 +123,7 @@ public final class SessionObjects implements AutoCloseable {
 
   /** Drops the temporary tables and the rejected rows. */
   public void discardTemporaryData() {
-    rejectedRows = List.of();
+    setRejectedRows(List.of());
     temporarySchemas.releaseSchemaName(temporarySchemaName);
     temporarySchemaName = temporarySchemas.allocateSchemaName();
   }

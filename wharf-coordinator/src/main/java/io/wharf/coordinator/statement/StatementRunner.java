@@ -93,7 +93,8 @@ public final class StatementRunner {
           BoundStatement.CreateTableAs _,
           BoundStatement.CopyFrom _ ->
           modifications.run(scope, statement);
-      case BoundStatement.ModifyingWith with -> ModifyingWithRunner.run(scope, with, this);
+      case BoundStatement.ModifyingWith with ->
+          ModifyingWithRunner.run(scope, with, this, modifications);
       case BoundStatement.SetConfig set -> queries.runSetConfig(scope, set);
       case BoundStatement.SignalSessions signal ->
           new AccessCommandRunner(scope)

@@ -69,7 +69,11 @@ final class WriteIntents {
             .map(TableDefinition::id)
             .collect(Collectors.toUnmodifiableSet());
     return new WriteIntent(
-        getEffect(executed, !targets.isEmpty() && permanentIds.isEmpty()), permanentIds);
+        getEffect(executed, !targets.isEmpty() && permanentIds.isEmpty()),
+        permanentIds,
+        targets.stream().anyMatch(table -> !permanentIds.contains(table.id()))
+            || (executed instanceof BoundStatement.DropViews(List<ViewDefinition> views)
+                && views.stream().anyMatch(ViewDefinition::isTemporary)));
   }
 
   private static Effect getEffect(BoundStatement statement, boolean hasOnlyTemporaryTargets) {

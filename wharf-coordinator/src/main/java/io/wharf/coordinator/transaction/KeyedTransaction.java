@@ -125,7 +125,10 @@ public final class KeyedTransaction {
             && ownWrites != null
             && own.equals(committed.key())
             && ownWrites.results().stream()
-                .noneMatch(result -> result.effect() == StoredWrites.Effect.TEMPORARY);
+                .noneMatch(
+                    result ->
+                        result.effect() == StoredWrites.Effect.TEMPORARY
+                            || result.effect() == StoredWrites.Effect.MIXED);
     if (hasEqualResults) {
       firstRun = committed;
     }

@@ -19,6 +19,32 @@ public record RejectedRow(
     SqlState sqlState,
     String message,
     String fields) {
+  private static final int OVERHEAD_BYTES = 160;
+  private static final long MAX_STATEMENT_BYTES = Runtime.getRuntime().maxMemory() / 4;
+
+  /** Returns the heap size of {@code rows}, if their text takes two bytes for each character. */
+  public static long estimateHeapBytes(List<RejectedRow> rows) {
+    return rows.stream()
+        .mapToLong(
+            row ->
+                OVERHEAD_BYTES
+                    + (long) Character.BYTES
+                        * (row.inputName.length() + row.message.length() + row.fields.length()))
+        .sum();
+  }
+
+  /**
+   * Throws 53200 if the rows of one statement take {@code byteCount} bytes, and that is too much of
+   * this heap. Each of its tasks may reach REJECT_LIMIT before their sum is checked.
+   */
+  public static void requireStatementFits(long byteCount) {
+    if (byteCount > MAX_STATEMENT_BYTES) {
+      throw WharfException.format(
+          SqlState.OUT_OF_MEMORY,
+          "out of memory: the invalid rows of this COPY take over %d bytes, which the coordinator's heap allows: correct the input, or load it in parts",
+          MAX_STATEMENT_BYTES);
+    }
+  }
 
   public boolean isInvalid() {
     return sqlState != SqlState.WARNING;

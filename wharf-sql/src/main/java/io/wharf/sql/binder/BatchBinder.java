@@ -22,9 +22,7 @@ import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.RowOperation;
 import io.wharf.sql.plan.Variable;
 import io.wharf.sql.resolution.ComparisonKeys;
-import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
-import io.wharf.type.TypeKind;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -293,8 +291,11 @@ public final class BatchBinder {
       if (row.get(index).equals(oldRow.get(index))) {
         continue;
       }
-      if (!field.nullable()) {
-        precedenceConditions.add(new Expression.Not(new Expression.IsNull(row.get(index))));
+      for (Expression.When violation : RowChecks.listViolations(table, field, row.get(index))) {
+        precedenceConditions.add(new Expression.Not(violation.condition()));
+      }
+      if (RowChecks.isCheckedOnlyByWriter(field.type())) {
+        precedenceConditions.add(new Expression.IsNull(row.get(index)));
       }
       if (field.equals(eraseKey)) {
         comparedValues.add(row.get(index));
@@ -313,8 +314,7 @@ public final class BatchBinder {
     Type type = value.type();
     return usesOnlyParameters(value)
         && !ExpressionAnalysis.isVolatile(value)
-        && type.getPhysicalType() != PhysicalType.DOUBLE
-        && type.kind() != TypeKind.INTERVAL
+        && !type.hasUnequalEquivalents()
         && !type.isDecimalFloat()
         && !ComparisonKeys.isHeldAsText(type);
   }

@@ -22,7 +22,8 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** Answers {@link RowCheck}s with one evaluator call for each distinct read, in parallel. */
 final class RowChecker {
-  private record ReadKey(long tableId, int schemaVersion, ByteBuffer predicate) {}
+  private record ReadKey(
+      long tableId, int schemaVersion, ByteBuffer predicate, boolean checksUniqueness) {}
 
   private final PredicateEvaluator evaluator;
   private final PositionLoader loader;
@@ -60,9 +61,14 @@ final class RowChecker {
     return result;
   }
 
-  /** Returns a check that matches, of the first read that has one, or null if none does. */
+  /**
+   * Returns a check that matches, of the first read that has one, or null if none does. Uniqueness
+   * checks come last, because the retry after a conflict may have no duplicate.
+   */
   @Nullable RowCheck findFirstMatch(List<RowCheck> checks) {
-    List<List<RowCheck>> groups = groupByRead(checks);
+    List<List<RowCheck>> groups =
+        groupByRead(
+            checks.stream().sorted(Comparator.comparing(RowChecker::checksUniqueness)).toList());
     List<CompletableFuture<Boolean>> matches = groups.stream().map(this::startEvaluation).toList();
     for (int index = 0; index < groups.size(); index++) {
       if (Completions.await(matches.get(index), cancellationCheck)) {
@@ -91,6 +97,10 @@ final class RowChecker {
     return candidates.getFirst();
   }
 
+  private static boolean checksUniqueness(RowCheck check) {
+    return check.read().uniqueViolation() != null;
+  }
+
   private static boolean readsAllRows(RowCheck check) {
     return check.read().predicate().length == 0;
   }
@@ -101,7 +111,11 @@ final class RowChecker {
       ScanRead read = check.read();
       checksByRead
           .computeIfAbsent(
-              new ReadKey(read.tableId(), read.schemaVersion(), ByteBuffer.wrap(read.predicate())),
+              new ReadKey(
+                  read.tableId(),
+                  read.schemaVersion(),
+                  ByteBuffer.wrap(read.predicate()),
+                  checksUniqueness(check)),
               _ -> new ArrayList<>())
           .add(check);
     }

@@ -29,7 +29,9 @@ public record StoredWrites(
     TEMPORARY,
     /** It is DDL that found nothing to do. */
     NONE,
-    FAILED
+    FAILED,
+    /** Permanent and temporary relations at once. Format 4 stored this as {@link #PERMANENT}. */
+    MIXED
   }
 
   /**

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -190,13 +192,34 @@ class SecondRunTest extends WireProtocolTest {
     assertDurableResult(CONTENT, "1 9");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void batchReportsInvalidArrayElement(int secondId) throws IOException {
+    first.execute("ALTER TABLE t ADD weights numeric[]");
+    runQuery("BEGIN");
+    writeMessage(
+        'P',
+        "",
+        "INSERT INTO t VALUES ($1, 0, $2) ON CONFLICT (id) DO UPDATE SET weights = excluded.weights",
+        ZERO);
+    executeStatement("", 1, "{0.1234567891}");
+    executeStatement("", secondId, "{1.5000000000}");
+
+    assertThat(sendSync()).isEqualTo("22003");
+  }
+
   private void parseStatement(String name, String sql, int parameterOid) throws IOException {
     writeMessage('P', name, sql, ONE, parameterOid);
   }
 
-  private void executeStatement(String name, int parameter) throws IOException {
-    byte[] text = Integer.toString(parameter).getBytes(UTF_8);
-    writeMessage('B', "", name, ZERO, ONE, text.length, text, ZERO);
+  private void executeStatement(String name, Object... parameters) throws IOException {
+    List<Object> fields = new ArrayList<>(List.of("", name, ZERO, (short) parameters.length));
+    for (Object parameter : parameters) {
+      byte[] text = parameter.toString().getBytes(UTF_8);
+      fields.addAll(List.of(text.length, text));
+    }
+    fields.add(ZERO);
+    writeMessage('B', fields.toArray());
     writeMessage('E', "", 0);
   }
 }

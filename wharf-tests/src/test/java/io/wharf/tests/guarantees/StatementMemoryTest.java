@@ -9,12 +9,14 @@ import java.io.OutputStream;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -65,6 +67,34 @@ final class StatementMemoryTest {
           .map(client::tryExecute)
           .containsOnly("53200");
       assertThat(client.execute("INSERT INTO defaults VALUES (DEFAULT), (DEFAULT)")).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void countsRejectedRowsOfSessionsAndOfOneStatement(@TempDir Path files) throws IOException {
+    String content = ("x".repeat(950) + ",n/a\n").repeat(9000);
+    for (int index = 0; index < 6; index++) {
+      Files.writeString(files.resolve(index + ".csv"), content);
+    }
+    String copy =
+        "COPY rejects FROM '"
+            + files
+            + "/%s.csv' (FORMAT csv, ON_ERROR ignore, REJECT_LIMIT 100000)";
+    List<SqlClient> clients = Stream.generate(() -> connect()).limit(8).toList();
+    try {
+      clients.getFirst().execute("CREATE TABLE rejects (payload text, amount integer)");
+      assertThat(clients.getFirst().tryExecute(copy.formatted("*"))).isEqualTo("53200");
+
+      assertThat(clients)
+          .map(client -> client.tryExecute(copy.formatted("0")))
+          .startsWith(SqlClient.SUCCESS)
+          .endsWith("53200");
+      clients.forEach(client -> client.execute("DISCARD ALL"));
+      clients.getLast().execute(copy.formatted("0"));
+      assertThat(clients.getLast().queryLong("SELECT count(*) FROM system.rejected_rows"))
+          .isEqualTo(9000);
+    } finally {
+      clients.forEach(SqlClient::close);
     }
   }
 

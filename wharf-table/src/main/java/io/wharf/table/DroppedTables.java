@@ -1,8 +1,10 @@
 package io.wharf.table;
 
 import io.wharf.schema.TableDefinition;
+import io.wharf.table.model.Change;
 import io.wharf.table.model.ResidualCopy;
 import java.util.Collection;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PMap;
@@ -20,12 +22,29 @@ import org.pcollections.TreePSet;
 public record DroppedTables(PMap<Long, Entry> entriesById, PSet<Long> idsAfterErasures) {
   static final DroppedTables EMPTY = new DroppedTables(TreePMap.empty(), TreePSet.empty());
 
+  static final int FIRST_VERSION_WITH_DEADLINES = 5;
+
   /** The id of the entry that stands for all tables that log formats 1 and 2 did not record. */
   public static final long UNRECORDED_ID = -1;
 
-  /** A table that the log entry {@code dropSequence} dropped, with its last name and owner. */
+  /**
+   * A table that the log entry {@code dropSequence} dropped, with its last name and owner.
+   *
+   * @param purgeDeadlineDays 0 if it had no erasure batch, or before log format 5
+   */
   public record Entry(
-      long tableId, String schemaName, String name, String ownerName, long dropSequence) {
+      long tableId,
+      String schemaName,
+      String name,
+      String ownerName,
+      long dropSequence,
+      int purgeDeadlineDays) {
+    /** Returns the change after which the purges from {@code sequence} on wait for this table. */
+    public Change.AddResidualCopies describeAsCopy(long sequence) {
+      return new Change.AddResidualCopies(
+          ResidualCopies.DROPPED_TABLES_ID, sequence, List.of(toResidualCopy()));
+    }
+
     public ResidualCopy toResidualCopy() {
       return ResidualCopy.ofDroppedTable(
           tableId,

@@ -22,7 +22,8 @@ final class DroppedTablesCodec {
           .setSchemaName(entry.schemaName())
           .setName(entry.name())
           .setOwnerName(entry.ownerName())
-          .setEndSequence(entry.dropSequence());
+          .setEndSequence(entry.dropSequence())
+          .setPurgeDeadlineDays(entry.purgeDeadlineDays());
     }
     return stored.build();
   }
@@ -58,7 +59,7 @@ final class DroppedTablesCodec {
       tables =
           tables.recordDrop(
               new DroppedTables.Entry(
-                  DroppedTables.UNRECORDED_ID, "", "", "", checkpoint.getSequence()));
+                  DroppedTables.UNRECORDED_ID, "", "", "", checkpoint.getSequence(), 0));
     }
     Set<Long> tableIds = new TreeSet<>(tables.entriesById().keySet());
     editor.tables.values().stream()
@@ -78,6 +79,7 @@ final class DroppedTablesCodec {
         stored.getSchemaName(),
         stored.getName(),
         stored.getOwnerName(),
-        stored.getEndSequence());
+        stored.getEndSequence(),
+        stored.getPurgeDeadlineDays());
   }
 }

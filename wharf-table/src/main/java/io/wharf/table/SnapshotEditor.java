@@ -12,6 +12,7 @@ import io.wharf.schema.StoredViews;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
 import io.wharf.schema.TableKind;
+import io.wharf.schema.TableProperty;
 import io.wharf.schema.TombstoneSet;
 import io.wharf.schema.ViewDefinition;
 import io.wharf.storage.file.DataFile;
@@ -423,14 +424,19 @@ public final class SnapshotEditor {
     TableState table = getTable(tableId);
     TableDefinition definition = table.definition;
     namespace = namespace.removeTable(definition);
-    droppedTables =
-        droppedTables.recordDrop(
-            new DroppedTables.Entry(
-                tableId,
-                definition.schemaName(),
-                definition.name(),
-                getOwnerName(tableId),
-                sequence));
+    // The replay of an older entry must reach the state of the checkpoints that followed it.
+    boolean tracksPurges = format.version() >= DroppedTables.FIRST_VERSION_WITH_DEADLINES;
+    DroppedTables.Entry entry =
+        new DroppedTables.Entry(
+            tableId,
+            definition.schemaName(),
+            definition.name(),
+            getOwnerName(tableId),
+            sequence,
+            tracksPurges && erasures.containsKey(tableId)
+                ? definition.getProperty(TableProperty.PURGE_DEADLINE_DAYS)
+                : 0);
+    droppedTables = droppedTables.recordDrop(entry);
     tables = tables.minus(tableId);
     residualCopies =
         residualCopies.addDroppedOriginals(table, tables.values(), fileLedger, sequence);
@@ -444,6 +450,12 @@ public final class SnapshotEditor {
       advancePurge(new Change.AdvancePurge(tableId, ErasureBatch.State.REWRITTEN, sequence, 0, 0));
     } else {
       residualCopies = residualCopies.removeTable(tableId);
+      if (tracksPurges) {
+        DroppedCopies.findMissedPurge(definition, tables, erasures)
+            .ifPresent(
+                purgeSequence ->
+                    residualCopies = residualCopies.addCopies(entry.describeAsCopy(purgeSequence)));
+      }
     }
   }
 

@@ -4,6 +4,7 @@ import io.wharf.coordinator.commit.CommitService;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.cache.DiskCache;
+import io.wharf.protocol.cache.GetOldestWrite;
 import io.wharf.protocol.cache.HasMissedPurge;
 import io.wharf.protocol.cache.LocalDirectoryId;
 import io.wharf.protocol.cache.RetainCachedFiles;
@@ -66,13 +67,11 @@ final class CacheEvictor {
     Map<Long, Long> allSequences = getPurgeSequences(snapshot);
     purgeSequences.forEach((id, sequence) -> allSequences.merge(id, sequence, Math::max));
     RetainCachedFiles request = createRequest(snapshot, allSequences, purgeSequences.keySet());
-    List<NodeAddress> coordinators =
-        snapshot.getCoordinators().active().stream().map(NodeAddress::parse).toList();
     Set<NodeAddress> registeredAddresses =
         registered.stream().map(LocalDirectoryId::address).collect(Collectors.toSet());
     return awaitReplies(
         Stream.concat(
-                coordinators.stream(),
+                streamCoordinators(snapshot),
                 membership.getStatuses().stream()
                     .filter(
                         status ->
@@ -101,8 +100,22 @@ final class CacheEvictor {
     return awaitReplies(presentNodes.stream().map(node -> callWithRetries(node, request)).toList());
   }
 
-  /** Evicts on the workers that were unknown at a purge, or have restarted since. */
-  void evictOnReturnedWorkers() {
+  /** Returns the lowest answer of the coordinators to {@link GetOldestWrite}, or throws 58030. */
+  long findOldestWrite() {
+    return awaitReplies(
+            streamCoordinators(commits.getLastKnownSnapshot())
+                .map(node -> callWithRetries(node, new GetOldestWrite()))
+                .toList())
+        .stream()
+        .reduce(Long.MAX_VALUE, Math::min);
+  }
+
+  private static Stream<NodeAddress> streamCoordinators(Snapshot snapshot) {
+    return snapshot.getCoordinators().active().stream().map(NodeAddress::parse);
+  }
+
+  /** Evicts on the nodes that were unknown at a purge, or have restarted since. */
+  void evictOnReturnedNodes() {
     Snapshot snapshot = commits.getLastKnownSnapshot();
     Map<Long, Long> purgeSequences = getPurgeSequences(snapshot);
     if (purgeSequences.isEmpty()) {
@@ -110,10 +123,12 @@ final class CacheEvictor {
     }
     HasMissedPurge question = new HasMissedPurge(purgeSequences);
     Map<NodeAddress, CompletableFuture<Boolean>> answers =
-        membership.getReachableMembers().stream()
-            .map(Membership.Member::address)
-            .collect(
-                Collectors.toMap(worker -> worker, worker -> callWithRetries(worker, question)));
+        Stream.concat(
+                streamCoordinators(snapshot),
+                membership.getReachableMembers().stream().map(Membership.Member::address))
+            .distinct()
+            // Without retries, so that a node that is down does not delay the others.
+            .collect(Collectors.toMap(node -> node, node -> callOnce(node, question)));
     answers
         .values()
         .removeIf(
@@ -121,16 +136,14 @@ final class CacheEvictor {
                 !answer
                     .exceptionally(
                         failure -> {
-                          LOGGER.debug(
-                              "a worker did not report its purges: {}", failure.toString());
+                          LOGGER.debug("a node did not report its purges: {}", failure.toString());
                           return false;
                         })
                     .join());
     if (!answers.isEmpty()) {
       RetainCachedFiles request =
           createRequest(commits.getFreshSnapshot(), purgeSequences, purgeSequences.keySet());
-      awaitReplies(
-          answers.keySet().stream().map(worker -> callWithRetries(worker, request)).toList());
+      awaitReplies(answers.keySet().stream().map(node -> callWithRetries(node, request)).toList());
     }
   }
 
@@ -173,6 +186,10 @@ final class CacheEvictor {
         purgeSequences);
   }
 
+  private <R> CompletableFuture<R> callOnce(NodeAddress node, Request<R> request) {
+    return rpc.call(node, request).orTimeout(REPLY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
   /** The requests are idempotent, so a node that is paused or restarting can be asked again. */
   private <R> CompletableFuture<R> callWithRetries(NodeAddress node, Request<R> request) {
     return callWithRetries(
@@ -182,8 +199,7 @@ final class CacheEvictor {
   /** Until {@code deadlineNanos}, an attempt on a restarting node does not count. */
   private <R> CompletableFuture<R> callWithRetries(
       NodeAddress node, Request<R> request, int attemptCount, long deadlineNanos) {
-    return rpc.call(node, request)
-        .orTimeout(REPLY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+    return callOnce(node, request)
         .exceptionallyComposeAsync(
             failure -> {
               boolean isRestarting = mayBeRestarting(node, WharfException.from(failure));

@@ -4,8 +4,6 @@ import io.wharf.coordinator.commit.CommitService;
 import io.wharf.coordinator.view.SegmentStore;
 import io.wharf.error.DeferredFailure;
 import io.wharf.error.WharfException;
-import io.wharf.storage.ObjectNames;
-import io.wharf.storage.ObjectNames.ParsedName;
 import io.wharf.storage.ObjectStore;
 import io.wharf.table.Snapshot;
 import io.wharf.table.gc.GarbageCollector;
@@ -27,7 +25,7 @@ final class PurgeAuditor {
   static final Duration MIN_INTERVAL = Duration.ofMillis(500);
 
   /** Until the purge leaves the history, a collector may write a checkpoint from before it. */
-  private static final Duration AUDIT_PERIOD = GarbageCollector.DEFAULT_RETENTION.plusDays(2);
+  static final Duration AUDIT_PERIOD = GarbageCollector.DEFAULT_RETENTION.plusDays(2);
 
   /** The interval between two audits is the age of the purge divided by this. */
   private static final int AGE_PER_INTERVAL = 10;
@@ -46,30 +44,10 @@ final class PurgeAuditor {
     sweeper = commits.getMaintenance().createSweeper();
   }
 
-  /** Returns by name the key sets of all statements that began before {@code sequence}. */
-  Map<String, ParsedName> listKeySets(long sequence) {
-    Map<String, ParsedName> keySets = new HashMap<>();
-    try {
-      for (ObjectStore.ObjectInfo object : store.list(ObjectNames.DATA_PREFIX)) {
-        ParsedName name = ObjectNames.parse(object.name());
-        if (name != null
-            && name.kind() == ObjectNames.Kind.KEYS
-            && name.startSequence() < sequence) {
-          keySets.put(object.name(), name);
-        }
-      }
-    } catch (IOException e) {
-      throw WharfException.from(e);
-    }
-    return keySets;
-  }
-
-  /** Checks the tables' objects and deletes {@code keySets}, as the last step of a purge. */
-  void auditTables(Snapshot snapshot, Set<Long> tableIds, Map<String, ParsedName> keySets) {
-    Set<Long> sweptIds = new HashSet<>(tableIds);
-    keySets.values().forEach(name -> sweptIds.add(name.tableId()));
+  /** Checks the tables' objects, as the last step of a purge. */
+  void auditTables(Snapshot snapshot, Set<Long> tableIds) {
     DeferredFailure failure = new DeferredFailure();
-    failure.runStep(() -> sweepTables(sweptIds, false));
+    failure.runStep(() -> sweepTables(tableIds, false));
     failure.runStep(() -> deleteViewChains(snapshot, tableIds));
     failure.runStep(() -> UntrackedCopies.deleteAll(store, snapshot, tableIds));
     failure.throwIfFailed();

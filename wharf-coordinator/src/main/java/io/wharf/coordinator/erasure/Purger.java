@@ -13,11 +13,11 @@ import io.wharf.coordinator.scheduler.Cancellation;
 import io.wharf.error.DeferredFailure;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.protocol.cache.GetOldestWrite;
 import io.wharf.rpc.Membership;
 import io.wharf.rpc.PeriodicTask;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKind;
-import io.wharf.storage.ObjectNames.ParsedName;
 import io.wharf.storage.file.DeletionVector;
 import io.wharf.storage.file.FileVersion;
 import io.wharf.table.DroppedTables;
@@ -30,7 +30,6 @@ import io.wharf.table.gc.PurgedHistory;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.ErasureBatch;
 import io.wharf.table.model.ErasureBatch.State;
-import io.wharf.table.model.GcWatermark;
 import io.wharf.table.model.LogTime;
 import io.wharf.table.model.ResidualCopy;
 import io.wharf.worker.Node;
@@ -43,6 +42,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -75,6 +75,7 @@ public final class Purger {
   private final Indexer indexer;
   private final PurgeAuditor auditor;
   private final CacheEvictor evictor;
+  private final OrphanCollector orphans;
   private final ResidualCopyTracker residualCopies;
   private final TableJobs recheckJobs = new TableJobs("residual copy check");
   private final TableJobs rewriteJobs = new TableJobs("purge");
@@ -94,6 +95,8 @@ public final class Purger {
     this.indexer = indexer;
     auditor = new PurgeAuditor(commits, node.store());
     evictor = new CacheEvictor(commits, node.rpc(), membership);
+    orphans = new OrphanCollector(commits, node.store(), evictor, this::commit);
+    node.rpc().register(GetOldestWrite.class, _ -> commits.getOpenWrites().findOldestSequence());
     residualCopies = new ResidualCopyTracker(node.store(), node.externalFiles(), evictor);
     monitoring
         .metrics()
@@ -106,11 +109,13 @@ public final class Purger {
   /** Starts the automatic purges and evictions, which run while this node is the committer. */
   public List<PeriodicTask> startTasks() {
     return List.of(
-        startTask("cache eviction", EVICTION_INTERVAL, evictor::evictOnReturnedWorkers),
+        startTask("cache eviction", EVICTION_INTERVAL, evictor::evictOnReturnedNodes),
         startTask(
             "purge audit",
             PurgeAuditor.MIN_INTERVAL,
             () -> auditor.auditIfDue(System.currentTimeMillis())),
+        startTask(
+            "orphan audit", PURGE_INTERVAL, () -> orphans.auditIfDue(System.currentTimeMillis())),
         // A round does not wait for the last one, whose tables it skips while they are running.
         startTask("purge", PURGE_INTERVAL, () -> startRound(System.currentTimeMillis())));
   }
@@ -168,22 +173,21 @@ public final class Purger {
     long batchCount = 0;
     for (long tableId : snapshot.getErasures().keySet()) {
       TableState table = snapshot.findTable(tableId);
-      // Other dropped tables expire by the deadline of this one's successor.
-      long firstCopySequence =
+      long firstCopySequence = snapshot.getResidualCopies().computeFirstSequence(tableId);
+      // Other dropped tables may stay until the deadline, even if this one is dropped too.
+      long firstFileSequence =
           snapshot.getResidualCopies().collectAwaitedCopies(tableId).entrySet().stream()
-              .filter(
-                  copy -> table != null || copy.getKey().kind() != ResidualCopy.Kind.DROPPED_TABLE)
+              .filter(copy -> copy.getKey().kind() != ResidualCopy.Kind.DROPPED_TABLE)
               .mapToLong(Map.Entry::getValue)
               .reduce(Long.MAX_VALUE, Math::min);
-      batchCount +=
-          snapshot.getErasures(tableId).stream()
-              .filter(
-                  batch ->
-                      batch.isOverdue(
-                          table == null ? null : table.getDefinition(),
-                          firstCopySequence,
-                          snapshot.getPurgeMillis(tableId, batch, nowMillis)))
-              .count();
+      for (ErasureBatch batch : snapshot.getErasures(tableId)) {
+        long purgeMillis = snapshot.getPurgeMillis(tableId, batch, nowMillis);
+        if ((table == null && batch.isOverdue(null, firstFileSequence, purgeMillis))
+            || (!batch.isComplete(firstCopySequence)
+                && purgeMillis > PurgedHistory.findDeadlineMillis(snapshot, tableId, batch))) {
+          batchCount++;
+        }
+      }
     }
     return batchCount;
   }
@@ -231,6 +235,7 @@ public final class Purger {
         () -> reports.add(commits.getMaintenance().collectGarbage(tableId, retention, false)));
     List<Change> steps = new ArrayList<>();
     List<PurgeRange> ranges = new ArrayList<>();
+    long dueSequence = 0;
     for (long id : watermarked.getErasures().keySet()) {
       if (tableId.orElse(id) != id) {
         continue;
@@ -252,10 +257,18 @@ public final class Purger {
         ranges.add(
             new PurgeRange(
                 id, batches.getFirst().purgeSequence(), batches.getLast().purgeSequence()));
+        dueSequence =
+            batches.stream()
+                .filter(batch -> PurgedHistory.isAtDeadline(watermarked, id, batch, nowMillis))
+                .mapToLong(ErasureBatch::purgeSequence)
+                .reduce(dueSequence, Math::max);
       }
     }
     if (!steps.isEmpty()) {
       failure.runStep(commits.getMaintenance()::resumeCollection);
+      OrphanCollector.Scope scope = describeOrphans(watermarked, ranges, dueSequence);
+      AtomicLong orphanSequence = new AtomicLong();
+      failure.runStep(() -> orphanSequence.set(orphans.deleteOrphans(scope)));
       failure.runStep(commits.getMaintenance()::redactLog);
       failure.runStep(
           () -> steps.addAll(0, redactLocations(residualCopies.evictRows(watermarked, ranges))));
@@ -271,10 +284,16 @@ public final class Purger {
                                       PurgedHistory.listCollectedTables(
                                           watermarked, range.tableId())
                                           .stream()))
-                      .collect(Collectors.toSet()),
-                  expireKeySets(
-                      ranges.stream().mapToLong(PurgeRange::lastSequence).max().orElseThrow())));
+                      .collect(Collectors.toSet())));
       failure.throwIfFailed();
+      Set<Long> waitingIds =
+          ranges.stream()
+              .filter(range -> range.lastSequence() > orphanSequence.get())
+              .map(PurgeRange::tableId)
+              .collect(Collectors.toSet());
+      steps.removeIf(
+          step ->
+              step instanceof Change.AdvancePurge purge && waitingIds.contains(purge.tableId()));
       commit(steps.stream().distinct().toArray(Change[]::new));
       ranges.forEach(range -> deleteExpiredRowTombstones(range.tableId()));
     } else {
@@ -353,7 +372,7 @@ public final class Purger {
                     .map(id -> ResidualCopyTracker.findIncompleteRange(snapshot, id))
                     .filter(Objects::nonNull)
                     .toList()));
-    auditor.auditTables(snapshot, tableIds, Map.of());
+    auditor.auditTables(snapshot, tableIds);
     changes.add(
         new Change.RemoveResidualCopies(ResidualCopies.DROPPED_TABLES_ID, Long.MAX_VALUE, copies));
     commitCopyChanges(snapshot, changes);
@@ -373,31 +392,16 @@ public final class Purger {
                 + COLLECTION_DELAY.toMillis();
   }
 
-  /**
-   * A join stores one table's keys under the other's prefix. Refuses the commits that could still
-   * name a key set from before {@code sequence}, and returns those sets. No history expires.
-   */
-  private Map<String, ParsedName> expireKeySets(long sequence) {
-    Map<String, ParsedName> keySets = auditor.listKeySets(sequence);
-    Snapshot snapshot = commits.getLastKnownSnapshot();
-    Change[] changes =
-        keySets.values().stream()
-            .filter(
-                name ->
-                    name.startSequence()
-                        >= snapshot.getWatermark(name.tableId()).statementSequence())
-            .collect(Collectors.toMap(ParsedName::tableId, ParsedName::startSequence, Math::max))
-            .entrySet()
-            .stream()
-            .map(
-                table ->
-                    new Change.RaiseWatermark(
-                        table.getKey(), new GcWatermark(table.getValue() + 1, 0)))
-            .toArray(Change[]::new);
-    if (changes.length > 0) {
-      commit(changes);
-    }
-    return keySets;
+  /** The purge of a temporary table concerns no file of another table. */
+  private static OrphanCollector.Scope describeOrphans(
+      Snapshot snapshot, List<PurgeRange> ranges, long dueSequence) {
+    return new OrphanCollector.Scope(
+        ranges.stream()
+            .filter(range -> !snapshot.isTemporaryTable(range.tableId()))
+            .mapToLong(PurgeRange::lastSequence)
+            .reduce(0, Math::max),
+        ranges.stream().mapToLong(PurgeRange::lastSequence).reduce(0, Math::max),
+        dueSequence);
   }
 
   private void recheckCopies(long tableId) {
@@ -422,8 +426,7 @@ public final class Purger {
   private void commitCopyChanges(Snapshot snapshot, List<Change> changes) {
     if (!changes.isEmpty()) {
       List<Change> redacted = redactLocations(changes);
-      auditor.auditTables(
-          snapshot, streamTablesWithRemovals(changes).collect(Collectors.toSet()), Map.of());
+      auditor.auditTables(snapshot, streamTablesWithRemovals(changes).collect(Collectors.toSet()));
       commit(redacted.toArray(Change[]::new));
     }
   }
@@ -552,7 +555,7 @@ public final class Purger {
     if (oldestBatch.isPresent() && oldestBatch.equals(findOldestRewrittenBatch(tableId))) {
       throw new WharfException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "the purge waits for a transaction with an older reservation");
+          "the purge waits for an older transaction with a reservation or uncommitted files");
     }
   }
 

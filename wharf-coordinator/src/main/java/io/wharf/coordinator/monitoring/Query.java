@@ -5,6 +5,8 @@ import io.wharf.protocol.admin.CommandKind;
 import io.wharf.protocol.admin.StageStatus;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A statement that has started on this coordinator. Its session writes it, and any thread reads.
@@ -29,6 +31,9 @@ public final class Query {
   final StatementProgress progress = new StatementProgress();
 
   volatile boolean committing;
+
+  /** Accepts the tables that no purge since the start concerns. Null if there was no purge. */
+  volatile @Nullable LongPredicate isUnaffectedTable;
 
   /** The stages when they were last shown, which count the rows of unfinished tasks. */
   volatile List<StageStatus> shownStages = List.of();

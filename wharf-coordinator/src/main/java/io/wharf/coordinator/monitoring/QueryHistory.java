@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.protocol.admin.CommandKind;
 import io.wharf.protocol.admin.QueryStatus;
+import io.wharf.sql.parser.LiteralRemover;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
@@ -32,6 +33,7 @@ final class QueryHistory {
     final List<Long> tableIds;
     final boolean isFreeOfValues;
     QueryStatus status;
+    boolean hasRemovedLiterals;
 
     Entry(QueryStatus status, List<Long> tableIds, boolean isFreeOfValues) {
       this.status = status;
@@ -39,11 +41,21 @@ final class QueryHistory {
       this.isFreeOfValues = isFreeOfValues;
     }
 
-    /** The literals of a statement without a known table may belong to any table. */
-    boolean survivesPurge(LongPredicate isUnaffectedTable) {
-      return tableIds.isEmpty()
-          ? isFreeOfValues && (status.failure() == null || status.command() != CommandKind.COMMIT)
-          : tableIds.stream().allMatch(isUnaffectedTable::test);
+    /** Removes what may quote an erased value, which a statement on any table can do. */
+    void redact(LongPredicate isUnaffectedTable) {
+      if (tableIds.isEmpty()) {
+        if (!isFreeOfValues
+            || (status.failure() != null && status.command() == CommandKind.COMMIT)) {
+          status = status.withoutValues(REDACTED_TEXT);
+        }
+      } else if (!tableIds.stream().allMatch(isUnaffectedTable::test)) {
+        status = status.withoutValues(REDACTED_TEXT);
+      } else if (!hasRemovedLiterals) {
+        status =
+            status.withoutLiterals(
+                LiteralRemover.removeLiterals(status.text(), _ -> true, status.text().length()));
+        hasRemovedLiterals = true;
+      }
     }
   }
 
@@ -71,10 +83,27 @@ final class QueryHistory {
   @GuardedBy("this")
   private long totalFullTextLength;
 
-  /** {@code tableIds} is empty if the statement names no table, or could not be bound. */
-  synchronized void addStatement(
-      QueryStatus status, String fullText, List<Long> tableIds, boolean isFreeOfValues) {
-    Entry entry = new Entry(status, tableIds, isFreeOfValues);
+  /**
+   * Returns the {@code status} of the running {@code query} as the purges since its start leave it.
+   */
+  static QueryStatus redactRunning(Query query, QueryStatus status) {
+    return createEntry(query, status).status;
+  }
+
+  /** The table ids are empty if the statement names no table, or could not be bound. */
+  private static Entry createEntry(Query query, QueryStatus status) {
+    Entry entry = new Entry(status, query.progress.listTableIds(), query.isFreeOfValues);
+    LongPredicate isUnaffectedTable = query.isUnaffectedTable;
+    if (isUnaffectedTable != null) {
+      entry.redact(isUnaffectedTable);
+    }
+    return entry;
+  }
+
+  /** A concurrent purge has either marked {@code query} by now, or will find its entry. */
+  synchronized void addStatement(Query query, QueryStatus status) {
+    Entry entry = createEntry(query, status);
+    String fullText = query.text;
     appendBounded(recentHistory, entry, RECENT_HISTORY_LENGTH);
     if (status.isSlow()) {
       appendBounded(slowHistory, entry, NOTABLE_HISTORY_LENGTH);
@@ -86,7 +115,7 @@ final class QueryHistory {
       appendBounded(writeHistory, entry, RECENT_HISTORY_LENGTH);
       lastWritesByProcessId.put(status.processId(), entry);
     }
-    if (fullText.length() > status.text().length()) {
+    if (query.isUnaffectedTable == null && fullText.length() > status.text().length()) {
       fullTextsById.put(status.id(), fullText);
       totalFullTextLength += fullText.length();
       while (totalFullTextLength > MAX_TOTAL_FULL_TEXT_LENGTH) {
@@ -142,17 +171,10 @@ final class QueryHistory {
     lastWritesByProcessId.remove(processId);
   }
 
-  /**
-   * Removes the text, plans and conflict message of each statement that may quote an erased value.
-   */
   synchronized void redactStatements(LongPredicate isUnaffectedTable) {
-    for (Entry entry : streamEntries().toList()) {
-      if (!entry.survivesPurge(isUnaffectedTable)) {
-        entry.status = entry.status.withoutValues(REDACTED_TEXT);
-        String fullText = fullTextsById.remove(entry.status.id());
-        totalFullTextLength -= fullText == null ? 0 : fullText.length();
-      }
-    }
+    streamEntries().forEach(entry -> entry.redact(isUnaffectedTable));
+    fullTextsById.clear();
+    totalFullTextLength = 0;
   }
 
   private static void appendBounded(Deque<Entry> history, Entry entry, int maxLength) {

@@ -186,7 +186,7 @@ public final class QueryMonitor {
             status ->
                 status.withContent(
                     status.stages(),
-                    running.isEmpty()
+                    running.isEmpty() || running.getFirst().isUnaffectedTable != null
                         ? registry.getHistory().getFullText(status)
                         : running.getFirst().text))
         .toList();

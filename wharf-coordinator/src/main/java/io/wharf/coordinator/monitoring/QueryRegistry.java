@@ -25,6 +25,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,7 @@ public final class QueryRegistry implements ManagedCache {
   private static final Logger LOGGER = LoggerFactory.getLogger(QueryRegistry.class);
   private static final int MAX_FULL_TEXT_LENGTH = 1 << 20;
   private static final int MAX_TEXT_LENGTH = 4096;
+  private static final String REDACTION_MARK = "<redacted>";
   private static final Pattern PARAMETER = Pattern.compile("\\$\\d");
   private static final long MIN_LOGGED_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long MIN_DEBUG_LOGGED_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -96,10 +98,18 @@ public final class QueryRegistry implements ManagedCache {
   @Override
   public void invalidate(Invalidation invalidation) {
     switch (invalidation) {
-      // The texts of ended statements may hold erased values.
-      case Purge purge -> history.redactStatements(purge.isUnaffectedTable());
+      case Purge purge -> redactStatements(purge.isUnaffectedTable());
       case Drop _ -> {}
     }
+  }
+
+  /** A running statement may quote an erased value too, and keeps the mark until it has ended. */
+  private synchronized void redactStatements(LongPredicate isUnaffectedTable) {
+    for (Query query : runningQueries.values()) {
+      // After several purges the text goes as a whole, so that no chain of predicates grows.
+      query.isUnaffectedTable = query.isUnaffectedTable == null ? isUnaffectedTable : _ -> false;
+    }
+    history.redactStatements(isUnaffectedTable);
   }
 
   /** Records that the changes of the ended {@code queries} were undone. */
@@ -123,7 +133,8 @@ public final class QueryRegistry implements ManagedCache {
             statementId,
             CommandKind.classify(statement),
             truncate(redactedText, MAX_FULL_TEXT_LENGTH),
-            redactedText.equals(text),
+            // The caller may have redacted the text already.
+            !redactedText.contains(REDACTION_MARK),
             statement instanceof AccessCommand.RoleDefinition
                 || statement instanceof SessionCommand.Begin
                 || statement instanceof SessionCommand.Commit
@@ -157,7 +168,7 @@ public final class QueryRegistry implements ManagedCache {
             < query.shownStages.stream().mapToLong(StageStatus::scannedRowCount).sum()) {
       status = status.withContent(query.shownStages, status.text());
     }
-    history.addStatement(status, query.text, query.progress.listTableIds(), query.isFreeOfValues);
+    history.addStatement(query, status);
     observer.accept(status);
     runningQueries.remove(query.id);
     endListener.accept(status);
@@ -196,7 +207,7 @@ public final class QueryRegistry implements ManagedCache {
     if (!scans.isEmpty() && status.countScannedRows() > 0) {
       query.shownStages = status.stages();
     }
-    return status;
+    return QueryHistory.redactRunning(query, status);
   }
 
   private QueryStatus describe(

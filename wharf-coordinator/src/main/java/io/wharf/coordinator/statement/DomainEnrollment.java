@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -127,7 +128,7 @@ final class DomainEnrollment {
       long keyCount =
           new DomainIndex(current.keepSnapshot().catalog().getSnapshot())
               .countTombstones(enrollment.listAddedSets());
-      EraseRunner.recordChange(scope, Change.Erase.of(member.id(), keyCount));
+      EraseRunner.recordChange(scope, describeBatch(current.keepSnapshot(), member.id(), keyCount));
     }
     String domainName = EraseDomains.getDomainName(member);
     scope
@@ -143,6 +144,30 @@ final class DomainEnrollment {
                         rowCount)
                 : "table \"%s\" got more erasures, which removed %d rows"
                     .formatted(member.name(), rowCount));
+  }
+
+  /** The batch continues those of the tables whose erasures the transaction has repeated. */
+  private Change.Erase describeBatch(StatementScope current, long memberId, long keyCount) {
+    List<Change.Erase> repetitions = new ArrayList<>();
+    for (Change change : transaction.listChanges()) {
+      if (change instanceof Change.Erase erase
+          && erase.tableId() == memberId
+          && erase.sourceId() != 0) {
+        repetitions.add(
+            EraseRunner.describeCopiedErasures(current, memberId, erase.sourceId(), keyCount, 0));
+      }
+    }
+    return new Change.Erase(
+        memberId,
+        keyCount,
+        findEarliest(repetitions, Change.Erase::originSequence),
+        findEarliest(repetitions, Change.Erase::originMillis),
+        0);
+  }
+
+  /** Ignores the values that are 0, and returns 0 if all are. */
+  private static long findEarliest(List<Change.Erase> changes, ToLongFunction<Change.Erase> field) {
+    return changes.stream().mapToLong(field).filter(value -> value > 0).min().orElse(0);
   }
 
   /** Makes the domain's erasures wait for this commit, which any of them would otherwise abort. */

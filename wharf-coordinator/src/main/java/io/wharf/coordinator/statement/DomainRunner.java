@@ -175,6 +175,9 @@ final class DomainRunner {
     }
     EraseRunner.recordChange(
         scope, new Change.Erase(member.id(), 0, 0, 0, copy.createsTable() ? 0 : source.id()));
+    if (!copy.createsTable()) {
+      EraseRunner.inheritDeadline(scope.keepSnapshot(), member.id(), source);
+    }
   }
 
   /** Deletes the keys of {@code sets} from {@code member}, and returns the row count. */

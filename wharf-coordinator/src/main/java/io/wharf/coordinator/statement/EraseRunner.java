@@ -9,6 +9,7 @@ import io.wharf.error.WharfException;
 import io.wharf.schema.EraseDomains;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
+import io.wharf.schema.TableProperty;
 import io.wharf.schema.TombstoneSet;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.binder.EraseSteps;
@@ -25,7 +26,9 @@ import io.wharf.table.model.ScanRead;
 import io.wharf.type.Value;
 import io.wharf.vector.Batch;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Consumer;
 
@@ -198,8 +201,10 @@ public final class EraseRunner {
           runPart(
               scope.refreshSnapshot(), EraseSteps.bindRepeatedTombstones(copy, scope.binding()));
     }
-    recordChange(scope, describeCopiedErasures(deleted, copy, keyCount, originSequence));
-
+    recordChange(
+        scope,
+        describeCopiedErasures(deleted, table.id(), copy.source().id(), keyCount, originSequence));
+    inheritDeadline(scope.keepSnapshot(), table.id(), copy.source());
     return rowCount;
   }
 
@@ -223,15 +228,25 @@ public final class EraseRunner {
     return firstSequence.get();
   }
 
-  /** The table's batch takes over the versions and the running deadline of the source's batches. */
-  private static Change.Erase describeCopiedErasures(
-      StatementScope scope, BoundStatement.CopyErasures copy, long keyCount, long firstSequence) {
+  /**
+   * The table's batch takes over the versions and the running deadline of the source's batches that
+   * end at {@code firstSequence} or later. A purged one stays out, unless the table may hold its
+   * rows.
+   *
+   * @param scope sees the deletion of the erased keys from the table
+   */
+  static Change.Erase describeCopiedErasures(
+      StatementScope scope, long tableId, long sourceId, long keyCount, long firstSequence) {
+    Snapshot snapshot = scope.catalog().getSnapshot();
+    TableState table = requireNonNull(snapshot.findTable(tableId));
+    boolean hasRemovedRows = table.getLiveRowCount() < table.getNextRowId();
     List<ErasureBatch> batches =
-        scope.catalog().getSnapshot().getErasures(copy.source().id()).stream()
+        snapshot.getErasures(sourceId).stream()
             .filter(batch -> batch.lastSequence() >= firstSequence)
+            .filter(batch -> hasRemovedRows || batch.state() != ErasureBatch.State.PURGED)
             .toList();
     return new Change.Erase(
-        copy.table().id(),
+        tableId,
         keyCount,
         batches.stream().mapToLong(ErasureBatch::originSequence).min().orElse(0),
         batches.stream()
@@ -239,7 +254,25 @@ public final class EraseRunner {
             .mapToLong(ErasureBatch::firstMillis)
             .min()
             .orElse(0),
-        copy.source().id());
+        sourceId);
+  }
+
+  /**
+   * Gives the table the source's {@code purge_deadline_days} if that is shorter. A longer deadline
+   * that the table declares stays, unless it would apply to a pending batch of the source.
+   */
+  static void inheritDeadline(StatementScope scope, long tableId, TableDefinition source) {
+    TableProperty<Integer> option = TableProperty.PURGE_DEADLINE_DAYS;
+    TableDefinition table = requireNonNull(scope.catalog().findDefinition(tableId));
+    boolean hasPendingBatch =
+        scope.catalog().getSnapshot().getErasures(source.id()).stream()
+            .anyMatch(batch -> batch.state() != ErasureBatch.State.PURGED);
+    if (source.getProperty(option) < table.getProperty(option)
+        && (hasPendingBatch || !table.properties().containsKey(option.name()))) {
+      Map<String, String> properties = new HashMap<>(table.properties());
+      properties.put(option.name(), source.getProperty(option).toString());
+      recordChange(scope, new Change.AlterTable(table.withProperties(properties)));
+    }
   }
 
   /** Copies the rows and the key tombstones of a dropped table. */

@@ -4,11 +4,13 @@ import io.wharf.coordinator.access.Authorizer;
 import io.wharf.coordinator.adopt.LinkHistory;
 import io.wharf.coordinator.system.SystemTable.Column;
 import io.wharf.protocol.cache.LocalDirectoryId;
+import io.wharf.rpc.NodeAddress;
 import io.wharf.schema.TableDefinition;
 import io.wharf.sql.binder.ErasureRequestsView;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.model.ErasureBatch;
+import io.wharf.table.model.Reservation;
 import io.wharf.table.model.ResidualCopy;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -17,6 +19,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +33,7 @@ public final class ErasuresTable {
    *
    * @param schemaName null if the table was dropped, like {@code deadlineMillis}
    * @param purgeMillis null until nothing holds the rows
+   * @param awaitedStep what the next state needs; empty if nothing holds the rows
    */
   public record Summary(
       @Nullable String schemaName,
@@ -38,7 +42,8 @@ public final class ErasuresTable {
       String state,
       long firstMillis,
       @Nullable Long deadlineMillis,
-      @Nullable Long purgeMillis) {}
+      @Nullable Long purgeMillis,
+      String awaitedStep) {}
 
   /** {@code table} is null if it was dropped. */
   private record Row(
@@ -87,8 +92,11 @@ public final class ErasuresTable {
   /**
    * Returns the batches that {@code user} may see: the incomplete ones by age, then the latest
    * purges.
+   *
+   * @param silentNodes the nodes that a purge must ask, and that do not answer
    */
-  public static List<Summary> listSummaries(Snapshot snapshot, Authorizer user) {
+  public static List<Summary> listSummaries(
+      Snapshot snapshot, Authorizer user, List<NodeAddress> silentNodes) {
     return listRows(snapshot, user).stream()
         .sorted(
             Comparator.comparing(Row::isComplete)
@@ -104,8 +112,36 @@ public final class ErasuresTable {
                     row.formatState(),
                     row.batch().firstMillis(),
                     row.findDeadlineMillis(),
-                    row.findPurgeMillis()))
+                    row.findPurgeMillis(),
+                    describeAwaitedStep(snapshot, row, silentNodes)))
         .toList();
+  }
+
+  private static String describeAwaitedStep(
+      Snapshot snapshot, Row row, List<NodeAddress> silentNodes) {
+    return switch (row.batch().state()) {
+      case OPEN -> "The rewrite of its files, before the deadline or by OPTIMIZE ... PURGE";
+      case CLOSED -> "The end of the rewrite of its files";
+      case REWRITTEN -> describeCompletion(snapshot, row, silentNodes);
+      case PURGED -> row.isComplete() ? "" : "The removal of the copies in system.residual_copies";
+    };
+  }
+
+  private static String describeCompletion(
+      Snapshot snapshot, Row row, List<NodeAddress> silentNodes) {
+    for (Reservation reservation : snapshot.getReservations()) {
+      if (reservation.startSequence() < row.batch().purgeSequence()) {
+        return "The end of transaction %s, which holds an older reservation"
+            .formatted(reservation.ownerId());
+      }
+    }
+    if (!row.batch().isRemovable(snapshot.getWatermark(row.tableId()).snapshotSequence())) {
+      return "The expiry of the table's history, or a VACUUM with a shorter RETAIN";
+    }
+    return silentNodes.isEmpty()
+        ? "The deletion of its objects, or the end of an older transaction with uncommitted files"
+        : "An answer from "
+            + silentNodes.stream().map(NodeAddress::toString).collect(Collectors.joining(", "));
   }
 
   static SystemTable<?> create() {

@@ -406,6 +406,9 @@ public final class TransactionController {
 
   /** Called before {@code write} runs. Throws 55000 if it could not be applied exactly once. */
   public void beginWrite(WriteIntent write) {
+    commits
+        .getOpenWrites()
+        .addTransaction(getTransaction().getId(), getTransaction().getSnapshotSequence());
     recordWriteEffect(write.effect());
     if (write.effect() != Effect.PERMANENT) {
       return;
@@ -659,6 +662,9 @@ public final class TransactionController {
       lease.close();
     }
     lease = null;
+    if (transaction != null) {
+      commits.getOpenWrites().removeTransaction(transaction.getId());
+    }
     transaction = null;
   }
 

@@ -183,6 +183,15 @@ public record QueryStatus(
         placeholder);
   }
 
+  /** Returns this status with {@code newText}, and without the plans and the error's message. */
+  public QueryStatus withoutLiterals(String newText) {
+    return copy(
+        failure == null ? null : new Failure(failure.sqlState(), failure.conflictMessage(), null),
+        isRolledBack,
+        List.of(),
+        newText);
+  }
+
   private QueryStatus copy(
       @Nullable Failure newFailure,
       boolean newIsRolledBack,

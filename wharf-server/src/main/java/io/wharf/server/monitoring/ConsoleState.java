@@ -201,7 +201,15 @@ record ConsoleState(
                         .reversed())
                 .toList(),
             pageIndexes.applyAsLong("tables")),
-        Page.of(ErasuresTable.listSummaries(snapshot, user), pageIndexes.applyAsLong("erasures")),
+        Page.of(
+            ErasuresTable.listSummaries(
+                snapshot,
+                user,
+                nodes.join().stream()
+                    .filter(node -> !node.reachable())
+                    .map(NodeStatus::address)
+                    .toList()),
+            pageIndexes.applyAsLong("erasures")),
         Page.of(
             nodes.join().stream().sorted(Comparator.comparing(NodeStatus::reachable)).toList(),
             pageIndexes.applyAsLong("nodes")),

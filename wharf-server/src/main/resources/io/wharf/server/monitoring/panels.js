@@ -94,14 +94,6 @@ function formatTableName({ schemaName, tableName }) {
   return schemaName === 'public' ? tableName : `${schemaName}.${tableName}`;
 }
 
-const AWAITED_STEPS = {
-  open: 'The rewrite of its files, before the deadline or by OPTIMIZE ... PURGE',
-  closed: 'The end of the rewrite of its files',
-  rewritten: 'The expiry of the table\'s history, or a VACUUM with a shorter RETAIN',
-  residual: 'The removal of the copies in system.residual_copies',
-  purged: '',
-};
-
 function describeDeadline({ deadlineMillis, purgeMillis }) {
   if (deadlineMillis === null) {
     return '';
@@ -114,7 +106,7 @@ export const createErasurePanel = batches => createTable(batches, 'No erasures.'
   ['Table', '', formatTableName],
   ['Keys', 'number', batch => formatCount(batch.keyCount)],
   ['State', '', batch => createElement('span', batch.purgeMillis === null ? 'amber' : 'green', batch.state)],
-  ['Waits for', 'wide', batch => AWAITED_STEPS[batch.state]],
+  ['Waits for', 'wide', batch => batch.awaitedStep],
   ['First erased', 'muted', batch => formatDateTime(batch.firstMillis)],
   ['Deadline', '', describeDeadline],
   ['Purged', 'muted', batch => batch.purgeMillis === null ? '' : formatDateTime(batch.purgeMillis)],

@@ -36,14 +36,19 @@ final class Candidates {
     ObjectNames.ParsedName name = ObjectNames.parse(object.name());
     if (name != null
         && name.startSequence() < watermarked.getWatermark(name.tableId()).statementSequence()) {
-      byName.put(
-          object.name(),
-          new Candidate(
-              object,
-              name.tableId(),
-              name.startSequence(),
-              RetainedObjects.getHorizon(watermarked, name)));
+      addUnchecked(object, name);
     }
+  }
+
+  /** Adds {@code object} although a commit may still name it, so it must not be deleted. */
+  void addUnchecked(ObjectInfo object, ObjectNames.ParsedName name) {
+    byName.put(
+        object.name(),
+        new Candidate(
+            object,
+            name.tableId(),
+            name.startSequence(),
+            RetainedObjects.getHorizon(watermarked, name)));
   }
 
   /**

@@ -1,5 +1,7 @@
 package io.wharf.table.gc;
 
+import static java.util.Objects.requireNonNull;
+
 import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
 import io.wharf.storage.ObjectStore.ObjectInfo;
@@ -82,6 +84,22 @@ public final class LateObjectSweeper {
         !redactedNames.isEmpty() && LogRedactor.redactAgain(log, summaries, redactedNames);
     checkedObjectsByPrefix.putAll(listings);
     return !deleted.isEmpty() || hasRedacted;
+  }
+
+  /** Returns by name the table objects among {@code objects} that no retained version names yet. */
+  public Map<String, ObjectNames.ParsedName> findUnreferenced(List<ObjectInfo> objects)
+      throws IOException {
+    Snapshot snapshot = log.readToTail();
+    Candidates candidates = new Candidates(snapshot);
+    objects.forEach(object -> candidates.addUnchecked(object, parseName(object)));
+    return candidates
+        .listUnreachable(summaries, log::loadSnapshot, snapshot.getSequence(), false)
+        .stream()
+        .collect(Collectors.toMap(ObjectInfo::name, LateObjectSweeper::parseName));
+  }
+
+  private static ObjectNames.ParsedName parseName(ObjectInfo object) {
+    return requireNonNull(ObjectNames.parse(object.name()));
   }
 
   /** Frees the memory of the checks of all tables but {@code tableIds}. */

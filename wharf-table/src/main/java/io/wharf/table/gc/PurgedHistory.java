@@ -1,5 +1,7 @@
 package io.wharf.table.gc;
 
+import static java.util.Objects.requireNonNull;
+
 import io.wharf.schema.TableDefinition;
 import io.wharf.table.DroppedTables;
 import io.wharf.table.ResidualCopies;
@@ -9,6 +11,7 @@ import io.wharf.table.model.Change;
 import io.wharf.table.model.ErasureBatch;
 import io.wharf.table.model.GcWatermark;
 import io.wharf.table.model.ResidualCopy;
+import io.wharf.table.model.Role;
 import io.wharf.table.model.Securable;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,12 +51,7 @@ public final class PurgedHistory {
             entry ->
                 !snapshot.isExpiredTable(entry.tableId())
                     && !listed.containsKey(entry.toResidualCopy()))
-        .<Change>map(
-            entry ->
-                new Change.AddResidualCopies(
-                    ResidualCopies.DROPPED_TABLES_ID,
-                    entry.dropSequence(),
-                    List.of(entry.toResidualCopy())))
+        .<Change>map(entry -> entry.describeAsCopy(entry.dropSequence()))
         .toList();
   }
 
@@ -92,10 +90,16 @@ public final class PurgedHistory {
    */
   private static Stream<DroppedTables.Entry> streamAwaitedTables(
       Snapshot snapshot, long tableId, long purgeSequence) {
+    Map<ResidualCopy, Long> listed =
+        snapshot.getResidualCopies().getSequences(ResidualCopies.DROPPED_TABLES_ID);
     return snapshot.isTemporaryTable(tableId)
         ? Stream.empty()
         : snapshot.getDroppedTables().listEntries().stream()
-            .filter(entry -> entry.dropSequence() <= purgeSequence)
+            .filter(
+                entry ->
+                    entry.dropSequence() <= purgeSequence
+                        || listed.getOrDefault(entry.toResidualCopy(), Long.MAX_VALUE)
+                            <= purgeSequence)
             .filter(
                 entry ->
                     ErasureBatch.getLastPurgeSequence(snapshot.getErasures(entry.tableId()))
@@ -116,18 +120,18 @@ public final class PurgedHistory {
       long firstCopySequence = snapshot.getResidualCopies().computeFirstSequence(id);
       for (ErasureBatch batch : snapshot.getErasures(id)) {
         long purgeMillis = snapshot.getPurgeMillis(id, batch, nowMillis);
-        boolean isAtDeadline = batch.getLatestExpiryMillis(table) <= purgeMillis;
+        boolean expiresDroppedTables =
+            findDeadlineMillis(snapshot, id, batch) - ErasureBatch.EXPIRY_LEAD.toMillis()
+                <= purgeMillis;
         if (tableId.orElse(id) == id && !batch.isInLiveFiles()) {
           Map<Long, Long> required = new TreeMap<>();
           if (batch.state() == ErasureBatch.State.REWRITTEN
               && batch.getExpiryMillis(table) <= purgeMillis) {
             required.put(id, batch.purgeSequence());
           }
-          // The batch of a dropped table has no deadline: that of its successor has.
-          if (table != null && isAtDeadline && !batch.isComplete(firstCopySequence)) {
-            String ownerName = snapshot.getAccess().getList(Securable.of(table)).ownerName();
+          if (expiresDroppedTables && !batch.isComplete(firstCopySequence)) {
             streamAwaitedTables(snapshot, id, batch.purgeSequence())
-                .filter(entry -> entry.ownerName().equals(ownerName))
+                .filter(entry -> mayExpire(snapshot, id, entry))
                 .forEach(entry -> required.put(entry.tableId(), entry.dropSequence()));
           }
           required
@@ -137,7 +141,7 @@ public final class PurgedHistory {
                       entry.getValue() <= snapshot.getWatermark(entry.getKey()).snapshotSequence());
           required.forEach(
               (requiredId, sequence) -> watermarks.merge(requiredId, sequence, Math::max));
-          if (isAtDeadline) {
+          if (expiresDroppedTables || isAtDeadline(snapshot, id, batch, nowMillis)) {
             releaseSequence = required.values().stream().reduce(releaseSequence, Math::max);
           }
         }
@@ -150,8 +154,45 @@ public final class PurgedHistory {
     return changes;
   }
 
+  /**
+   * Returns the deadline of a batch, which a drop of its table does not end, or {@link
+   * Long#MAX_VALUE} if it is not recorded.
+   */
+  public static long findDeadlineMillis(Snapshot snapshot, long tableId, ErasureBatch batch) {
+    TableState table = snapshot.findTable(tableId);
+    if (table != null) {
+      return batch.getDeadlineMillis(table.getDefinition());
+    }
+    DroppedTables.Entry dropped = snapshot.getDroppedTables().findEntry(tableId);
+    return dropped == null || dropped.purgeDeadlineDays() == 0
+        ? Long.MAX_VALUE
+        : batch.getDeadlineMillis(dropped.purgeDeadlineDays());
+  }
+
+  /** A deadline expires the dropped tables of its table's owner, or all if that is a superuser. */
+  private static boolean mayExpire(Snapshot snapshot, long tableId, DroppedTables.Entry entry) {
+    TableState table = snapshot.findTable(tableId);
+    String ownerName =
+        table != null
+            ? snapshot.getAccess().getList(Securable.of(table.getDefinition())).ownerName()
+            : requireNonNull(snapshot.getDroppedTables().findEntry(tableId)).ownerName();
+    Role owner = snapshot.getAccess().findRole(ownerName);
+    return entry.ownerName().equals(ownerName)
+        || (owner != null
+            && owner.isAdministrator()
+            && entry.tableId() != DroppedTables.UNRECORDED_ID);
+  }
+
+  /** Returns whether history and older transactions must give way to the table's {@code batch}. */
+  public static boolean isAtDeadline(
+      Snapshot snapshot, long tableId, ErasureBatch batch, long nowMillis) {
+    TableState table = snapshot.findTable(tableId);
+    return batch.getLatestExpiryMillis(table == null ? null : table.getDefinition())
+        <= snapshot.getPurgeMillis(tableId, batch, nowMillis);
+  }
+
   /** A reservation limits every watermark, but must not make a purge miss its deadline. */
-  private static Stream<Change> planReleases(Snapshot snapshot, long sequence) {
+  public static Stream<Change> planReleases(Snapshot snapshot, long sequence) {
     return snapshot.getReservations().stream()
         .filter(reservation -> reservation.startSequence() < sequence)
         .map(reservation -> new Change.Release(reservation.ownerId()));

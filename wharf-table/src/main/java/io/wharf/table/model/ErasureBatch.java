@@ -34,7 +34,7 @@ public record ErasureBatch(
     long firstRunningMillis,
     long stateRunningMillis) {
   /** This long before the deadline, history and older reservations give way. */
-  private static final Duration EXPIRY_LEAD = Duration.ofHours(4);
+  public static final Duration EXPIRY_LEAD = Duration.ofHours(4);
 
   /** The stages of a purge, in order. In all of them, queries do not return the erased rows. */
   public enum State {
@@ -202,7 +202,10 @@ public record ErasureBatch(
   }
 
   public long getDeadlineMillis(TableDefinition table) {
-    return firstMillis
-        + Duration.ofDays(table.getProperty(TableProperty.PURGE_DEADLINE_DAYS)).toMillis();
+    return getDeadlineMillis(table.getProperty(TableProperty.PURGE_DEADLINE_DAYS));
+  }
+
+  public long getDeadlineMillis(int deadlineDays) {
+    return firstMillis + Duration.ofDays(deadlineDays).toMillis();
   }
 }

@@ -105,7 +105,7 @@ class PurgeDerivedDataTest {
         "CREATE TEMP TABLE staging (name text)",
         "INSERT INTO staging VALUES ('secret')",
         "DROP TABLE staging",
-        "INSERT INTO other VALUES ('kept')",
+        "INSERT INTO other VALUES ('secret')",
         "SELECT 'secret'",
         "SET application_name = 'secret'",
         "SELECT * FROM other JOIN v USING (name) WHERE name = 'secret'",
@@ -116,7 +116,7 @@ class PurgeDerivedDataTest {
     client.execute("ERASE FROM t WHERE name = 'secret'", "OPTIMIZE t PURGE", "VACUUM t");
 
     assertThat(client.query("SELECT query FROM system.queries"))
-        .contains("INSERT INTO other VALUES ('kept')", "<redacted by a purge>")
+        .contains("INSERT INTO other VALUES (?)", "<redacted by a purge>")
         .doesNotContain("secret", "WHERE name");
   }
 

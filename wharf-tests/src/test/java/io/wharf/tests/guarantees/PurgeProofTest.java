@@ -1,0 +1,297 @@
+package io.wharf.tests.guarantees;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.coordinator.system.ErasuresTable;
+import io.wharf.protocol.admin.QueryStatus;
+import io.wharf.protocol.cache.HasMissedPurge;
+import io.wharf.rpc.NodeAddress;
+import io.wharf.rpc.RpcNode;
+import io.wharf.storage.ObjectNames;
+import io.wharf.storage.ObjectStore;
+import io.wharf.table.Snapshot;
+import io.wharf.tests.guarantees.InProcessCluster.Pause;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The state {@code purged} covers uncommitted copies, and a rebuild does not falsify it. */
+class PurgeProofTest {
+  private static final String ROWS =
+      "SELECT n::bigint AS id, md5(n::text) AS name FROM generate_series(1, 20000) n";
+  private static final String ERASE = "ERASE FROM t WHERE id = 42";
+  private static final String[] PURGE = {"OPTIMIZE t PURGE", "VACUUM DROPPED", "VACUUM t"};
+  private static final String[] SWAP = {
+    "BEGIN", "ALTER TABLE t RENAME TO old", "ALTER TABLE s RENAME TO t", "COMMIT", "DROP TABLE old"
+  };
+
+  private InProcessCluster cluster;
+  private SqlClient client;
+
+  @BeforeEach
+  void createTables(@TempDir Path directory) throws IOException {
+    cluster = new InProcessCluster(directory);
+    client = cluster.connect(0);
+    client.execute(
+        "CREATE TABLE t WITH (erase_key = 'id', purge_deadline_days = 3) AS " + ROWS,
+        "CREATE TABLE other (id bigint, name text) WITH (auto_compaction = false)");
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE s AS TABLE t",
+        "CREATE TEMP TABLE s AS TABLE t",
+        "INSERT INTO other TABLE t"
+      })
+  void purgeDeletesFilesOfRolledBackCopy(String copy) throws IOException {
+    SqlClient writer = cluster.connect(1);
+    writer.execute("BEGIN");
+    List<String> fileNames = listCreatedFiles(writer, copy);
+    writer.execute("ROLLBACK");
+
+    client.execute(ERASE);
+    client.execute(PURGE);
+
+    assertThat(getStates()).isEqualTo("purged");
+    assertThat(listFiles()).doesNotContainAnyElementsOf(fileNames);
+  }
+
+  @Test
+  void purgeWaitsForOpenWriterOfAnotherTable() throws IOException {
+    SqlClient writer = cluster.connect(1);
+    writer.execute("BEGIN");
+    List<String> fileNames = listCreatedFiles(writer, "INSERT INTO other " + ROWS);
+
+    client.execute(ERASE);
+    client.execute(PURGE);
+    assertThat(getStates()).isEqualTo("rewritten");
+
+    writer.execute("COMMIT");
+    client.execute("VACUUM t");
+    assertThat(getStates()).isEqualTo("purged");
+    assertThat(listFiles()).containsAll(fileNames);
+    assertThat(client.queryLong("SELECT count(DISTINCT name) FROM other")).isEqualTo(20000);
+  }
+
+  @Test
+  void openWriterFailsAtDeadline() throws IOException {
+    SqlClient writer = cluster.connect(1);
+    writer.execute("BEGIN");
+    List<String> fileNames = listCreatedFiles(writer, "CREATE TABLE s AS " + ROWS);
+    client.execute(ERASE, "OPTIMIZE t PURGE");
+
+    purgeAt(Duration.ofHours(70), "purged");
+
+    assertThat(listFiles()).doesNotContainAnyElementsOf(fileNames);
+    assertThat(writer.tryExecute("COMMIT")).isEqualTo("72000");
+  }
+
+  @Test
+  void restartedCoordinatorAppliesEarlierPurge() throws IOException {
+    client.execute(ERASE);
+    client.execute(PURGE);
+    cluster.restartCoordinators();
+
+    Snapshot snapshot = cluster.getCommits().getFreshSnapshot();
+    long tableId = snapshot.getErasures().keySet().iterator().next();
+    HasMissedPurge question =
+        new HasMissedPurge(
+            Map.of(tableId, snapshot.getErasures(tableId).getFirst().purgeSequence()));
+    try (RpcNode rpc =
+        new RpcNode(NodeAddress.parse("127.0.0.1:1"), snapshot.getWarehouseId(), "", null)) {
+      for (String nodeName : List.of("coordinator-0", "coordinator-1")) {
+        Concurrency.waitUntil(
+            nodeName + " has applied the purge",
+            () -> !rpc.call(cluster.getAddress(nodeName), question).join());
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "WITH (erase_key = 'id', erase_domain = 'customer')"})
+  void successorKeepsVersionAndDeadlineOfPendingBatch(String options) {
+    client.execute(
+        "CREATE ERASE DOMAIN customer AS bigint",
+        "CREATE TABLE s " + options + " AS " + ROWS,
+        ERASE);
+    String query =
+        "SELECT first_sequence, first_erased_at, purge_deadline FROM system.erasures WHERE schema_name = 'public'";
+    String expected = client.query(query);
+
+    client.execute(SWAP);
+
+    assertThat(client.query(query)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"<> 42, purged", "> 0, open purged"})
+  void rebuildReopensPurgedRequestOnlyIfItLoadsErasedRows(String condition, String expectedStates) {
+    client.execute(ERASE);
+    long version = client.queryLong("SELECT first_sequence FROM system.erasures");
+    client.execute(PURGE);
+
+    client.execute("CREATE TABLE s AS " + ROWS + " WHERE n " + condition);
+    client.execute(SWAP);
+
+    assertThat(
+            client.query(
+                "SELECT string_agg(state, ' ' ORDER BY state) FROM system.erasures WHERE %d BETWEEN first_sequence AND last_sequence"
+                    .formatted(version)))
+        .isEqualTo(expectedStates);
+  }
+
+  @Test
+  void droppedCopyExpiresAtDeadlineOfRebuiltTable() {
+    client.execute(
+        "CREATE TABLE scratch AS TABLE t",
+        "DROP TABLE scratch",
+        ERASE,
+        "CREATE TABLE s (LIKE t INCLUDING ALL)",
+        "INSERT INTO s TABLE t");
+    client.execute(SWAP);
+    purgeAt(Duration.ofDays(2), "residual");
+    long lateMillis = System.currentTimeMillis() + Duration.ofHours(73).toMillis();
+    assertThat(cluster.getPurger().countOverdueBatches(lateMillis)).isOne();
+
+    purgeAt(Duration.ofHours(70), "purged");
+  }
+
+  @Test
+  void deadlineOfSuperuserExpiresDroppedTableOfAnotherOwner() {
+    client.execute(
+        "CREATE USER analyst",
+        "CREATE TABLE scratch AS TABLE t",
+        "ALTER TABLE scratch OWNER TO analyst",
+        "DROP TABLE scratch",
+        ERASE,
+        "OPTIMIZE t PURGE",
+        "VACUUM t");
+    assertThat(getStates()).isEqualTo("residual");
+
+    purgeAt(Duration.ofHours(70), "purged");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, residual", "false, purged"})
+  void droppedCopyReopensOnlyBatchThatItMissed(boolean precedesErasure, String expectedStates) {
+    String[] copy = {"CREATE TABLE s (LIKE t INCLUDING ALL)", "INSERT INTO s TABLE t"};
+    client.execute(precedesErasure ? copy : new String[] {ERASE});
+    client.execute(precedesErasure ? new String[] {ERASE} : copy);
+    client.execute(PURGE);
+
+    client.execute("DROP TABLE s");
+
+    assertThat(getStates()).isEqualTo(expectedStates);
+    client.execute("VACUUM DROPPED");
+    assertThat(getStates()).isEqualTo("purged");
+  }
+
+  @Test
+  void purgeRedactsStatementThatRanAcrossIt() {
+    client.execute("CREATE TABLE names WITH (erase_key = 'name') AS SELECT 'secret' AS name");
+    Pause pause =
+        cluster.pauseNextCall(
+            call -> call.methodName().equals("put") && call.objectName().endsWith(".parquet"));
+    CompletableFuture<String> copy =
+        cluster
+            .connect(0)
+            .startExecution("INSERT INTO other SELECT 1, name FROM names WHERE name = 'secret'");
+    pause.awaitCall();
+
+    client.execute(
+        "ERASE FROM names WHERE name = 'secret'", "OPTIMIZE names PURGE", "VACUUM names");
+
+    assertThat(client.query("SELECT query FROM system.queries")).doesNotContain("secret");
+    pause.resume();
+    assertThat(copy.join()).isNotEqualTo(SqlClient.SUCCESS);
+    assertThat(client.query("SELECT query FROM system.queries")).doesNotContain("secret");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ERASE FROM t WHERE id = \"secret\"", "ALTER USER secret PASSWORD 'x'"})
+  void failedStatementWithRedactedTextKeepsNoMessage(String sql) {
+    assertThat(
+            cluster
+                .connect(
+                    0,
+                    "user=%s&preferQueryMode=simple".formatted(client.query("SELECT current_user")))
+                .tryExecute(sql))
+        .startsWith("42");
+
+    assertThat(
+            cluster.getMonitoring(0).queries().listQueries(10).queries().stream()
+                .map(QueryStatus::failure)
+                .filter(Objects::nonNull)
+                .distinct())
+        .singleElement()
+        .extracting(QueryStatus.Failure::privateMessage)
+        .isNull();
+  }
+
+  @Test
+  void summaryNamesNodeThatPurgeWaitsFor() {
+    client.execute(ERASE, "OPTIMIZE t PURGE");
+    assertThat(describeAwaitedStep()).contains("history");
+    cluster.killNode("worker-0");
+
+    assertThat(client.tryExecute("VACUUM t")).isEqualTo("58030");
+
+    assertThat(describeAwaitedStep()).isEqualTo("An answer from " + cluster.getAddress("worker-0"));
+  }
+
+  private String describeAwaitedStep() {
+    return ErasuresTable.listSummaries(
+            cluster.getCommits().getFreshSnapshot(),
+            cluster.getCoordinator(0).getAuthorizer(client.query("SELECT current_user")),
+            List.of(cluster.getAddress("worker-0")))
+        .getFirst()
+        .awaitedStep();
+  }
+
+  private void purgeAt(Duration delay, String expectedStates) {
+    Concurrency.waitUntil(
+        "the batches are " + expectedStates,
+        () -> {
+          cluster.getPurger().purgeIfDue(System.currentTimeMillis() + delay.toMillis());
+          return getStates().equals(expectedStates);
+        });
+  }
+
+  private String getStates() {
+    return client.query("SELECT string_agg(DISTINCT state, ' ') FROM system.erasures");
+  }
+
+  private List<String> listCreatedFiles(SqlClient writer, String sql) throws IOException {
+    List<String> earlierNames = listFiles();
+    writer.execute(sql);
+    List<String> names = new ArrayList<>(listFiles());
+    names.removeAll(earlierNames);
+    assertThat(names).isNotEmpty();
+    return names;
+  }
+
+  private List<String> listFiles() throws IOException {
+    return cluster.store.list(ObjectNames.DATA_PREFIX).stream()
+        .map(ObjectStore.ObjectInfo::name)
+        .filter(name -> name.endsWith(".parquet"))
+        .toList();
+  }
+}

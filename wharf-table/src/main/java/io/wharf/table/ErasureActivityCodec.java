@@ -2,11 +2,15 @@ package io.wharf.table;
 
 import static io.wharf.table.ErasureActivity.DROPPED_TABLES_ID;
 
+import io.wharf.schema.EraseDomains;
+import io.wharf.schema.TableDefinition;
 import io.wharf.table.ErasureActivity.LastEvents;
 import io.wharf.table.format.Stored;
 import io.wharf.table.model.ErasureBatch;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** The form of {@link ErasureActivity} in a checkpoint. */
 final class ErasureActivityCodec {
@@ -51,12 +55,19 @@ final class ErasureActivityCodec {
             new LastEvents(
                 ErasureRetention.mayOmitDroppedTables(snapshot) ? snapshot.sequence : 0,
                 snapshot.sequence));
+    // The batches under a member's name are those of its earlier builds, and the domain has them.
+    Set<String> memberNames =
+        snapshot.getTables().stream()
+            .map(TableState::getDefinition)
+            .filter(EraseDomains::isMember)
+            .map(TableDefinition::name)
+            .collect(Collectors.toSet());
     for (Map.Entry<Long, List<ErasureBatch>> entry : snapshot.getErasures().entrySet()) {
       TableState table = snapshot.findTable(entry.getKey());
       for (ErasureBatch batch : entry.getValue()) {
         if (table != null) {
           activity = activity.recordErasure(table.definition, batch.lastSequence());
-        } else if (!isRepetition(batch)) {
+        } else if (!isRepetition(batch) && !memberNames.contains(batch.tableName())) {
           activity = activity.addEvents(DROPPED_TABLES_ID, new LastEvents(batch.lastSequence(), 0));
         }
       }

@@ -13,6 +13,7 @@ import io.wharf.storage.LocalFiles;
 import io.wharf.storage.ObjectStore;
 import io.wharf.storage.ObjectStores;
 import io.wharf.table.Environment;
+import io.wharf.table.backup.FormerNodes;
 import io.wharf.table.log.LogPositionFile;
 import io.wharf.table.log.WarehouseIds;
 import io.wharf.thread.BackgroundThreads;
@@ -53,6 +54,9 @@ public record Node(
     UUID warehouseId = storedId == null ? UUID.randomUUID() : storedId;
     LocalDirectoryId directoryId =
         LocalDirectoryId.of(configuration.address(), configuration.localDirectory());
+    if (storedId != null) {
+      FormerNodes.registerClusterOf(directStore, directoryId.getObjectName());
+    }
     // The check lets a registered node restart on a full store.
     if (storedId != null && directStore.get(directoryId.getObjectName()) == null) {
       directStore.put(directoryId.getObjectName(), List.of());

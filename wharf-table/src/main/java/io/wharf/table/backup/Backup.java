@@ -147,6 +147,7 @@ public final class Backup {
       ObjectStore source, ObjectStore target, Snapshot snapshot, Set<String> obsoleteNames)
       throws IOException {
     String snapshotName = StoreContent.getSnapshotName(snapshot.getSequence());
+    FormerNodes.copyNodes(source, target);
     CheckpointParts parts = new CheckpointParts(StoreContent.createEnvironment(target));
     Stored.Checkpoint checkpoint =
         parts

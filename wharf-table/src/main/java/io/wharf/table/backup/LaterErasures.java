@@ -6,10 +6,12 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.EraseDomains;
 import io.wharf.schema.Field;
+import io.wharf.schema.ReplacedFields;
 import io.wharf.schema.StoredViews;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
 import io.wharf.schema.TableKind;
+import io.wharf.schema.TableProperty;
 import io.wharf.schema.TombstoneSet;
 import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
@@ -233,9 +235,14 @@ final class LaterErasures {
     if (present != null) {
       owners.addFirst(present.getDefinition());
     }
-    owners.forEach(owner -> addTombstones(definition, sets, owner));
+    for (TableDefinition owner : owners) {
+      addTombstones(definition, sets, owner);
+    }
     long addedKeyCount =
         sets.stream().mapToLong(set -> set.countKeysOutside(table.getDefinition())).sum();
+    if (addedKeyCount > 0) {
+      definition = adoptEarliestDeadline(definition, owners);
+    }
     if (!definition.equals(table.getDefinition()) && (isMember || addedKeyCount > 0)) {
       changes.add(new Change.AlterTable(definition));
     }
@@ -349,8 +356,13 @@ final class LaterErasures {
   private void checkKeyColumn(TableDefinition table) {
     TableState present = newer.findTable(table.id());
     Field key = present == null ? null : TableKeys.findEraseKey(present.getDefinition());
-    Field predecessor = key == null ? null : table.findField(key.name());
-    if (key != null && predecessor != null && predecessor.id() != key.id()) {
+    if (present == null || key == null) {
+      return;
+    }
+    // Log formats 1 to 4 recorded no replacement, so a column of the key's name counts too.
+    Field namesake = table.findField(key.name());
+    if ((namesake != null && namesake.id() != key.id())
+        || ReplacedFields.findPredecessor(present.getDefinition(), key, table) != null) {
       addUnprovenCause(table, "had the column of its erase key replaced");
     }
   }
@@ -398,6 +410,22 @@ final class LaterErasures {
       EraseDomains.putMembership(
           properties, domainName, sets, EraseDomains.isCopy(present.getDefinition()));
     }
+    return table.withProperties(properties);
+  }
+
+  /** The repeated erasures must not be purged later than in any of their {@code owners}. */
+  private static TableDefinition adoptEarliestDeadline(
+      TableDefinition table, List<TableDefinition> owners) {
+    int savedDays = table.getProperty(TableProperty.PURGE_DEADLINE_DAYS);
+    int days =
+        owners.stream()
+            .map(owner -> owner.getProperty(TableProperty.PURGE_DEADLINE_DAYS))
+            .reduce(savedDays, Math::min);
+    if (days == savedDays) {
+      return table;
+    }
+    Map<String, String> properties = new HashMap<>(table.properties());
+    properties.put(TableProperty.PURGE_DEADLINE_DAYS.name(), Integer.toString(days));
     return table.withProperties(properties);
   }
 

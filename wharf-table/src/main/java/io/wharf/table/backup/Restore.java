@@ -79,6 +79,7 @@ public final class Restore {
     storedNames.removeAll(ReachableObjects.of(restored).getNames());
     environment.runInParallel(List.copyOf(storedNames), target::delete);
     registerResidualDirectories(target, restored);
+    FormerNodes.copyNodes(erasureSource == null ? backup : erasureSource, target);
     LogStore.createLog(environment, restored);
     if (Envelope.getVersion(savedBytes) < LaterErasures.FORMAT_WITH_ORIGINALS) {
       warnings.addAll(describeUnknownOriginals(restored));

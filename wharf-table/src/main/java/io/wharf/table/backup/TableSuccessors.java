@@ -9,7 +9,6 @@ import io.wharf.schema.TableKeys;
 import io.wharf.schema.TableKind;
 import io.wharf.table.DomainIndex;
 import io.wharf.table.ErasureActivity.LastEvents;
-import io.wharf.table.ErasureRetention;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.model.ErasureBatch;
@@ -22,8 +21,8 @@ import java.util.stream.Stream;
  * The tables that may have replaced {@code table} between the snapshots {@code saved} and {@code
  * newer}. A rebuilt table has a new id and nothing records its origin, so this is a superset.
  *
- * <p>A table that has the name of one in {@code saved} continues that one. Any other new table may
- * continue each table that has lost its name.
+ * <p>A later ERASE on a new or a dropped table may concern every table that has lost its name. One
+ * on a table that the backup has too concerns another only if that may have been copied into it.
  */
 record TableSuccessors(TableDefinition table, Snapshot saved, Snapshot newer) {
   /** Returns the live successors that have an erase key. */
@@ -31,27 +30,17 @@ record TableSuccessors(TableDefinition table, Snapshot saved, Snapshot newer) {
     return newer.getTables().stream()
         .map(TableState::getDefinition)
         .filter(other -> TableKind.of(other) == TableKind.USER)
-        .filter(other -> TableKeys.findEraseKey(other) != null && isCandidate(other.id()))
-        .filter(
-            other ->
-                hasSameName(other, table)
-                    || (other.schemaName().equals(table.schemaName())
-                        && hasErasedUnderName(other.id()))
-                    || (!hasName(saved, other) && mayHaveRowsOfTable(other)))
+        .filter(other -> TableKeys.findEraseKey(other) != null && other.id() != table.id())
+        .filter(this::mayBeSuccessor)
         .toList();
   }
 
   /** Returns whether a successor has been dropped with the tombstones of later erasures. */
   boolean hasDroppedErasures() {
-    if (getEvents(DROPPED_TABLES_ID).erasureSequence() <= saved.getSequence()) {
-      return false;
-    }
-    // A table under the same name has taken over the erasures, unless their owner discarded them.
-    return (!hasKeptName(table.id())
-            && (!hasName(newer, table) || ErasureRetention.mayOmitDroppedTables(newer)))
-        || newer.getErasures().keySet().stream()
-            .anyMatch(
-                id -> newer.findTable(id) == null && isCandidate(id) && hasErasedUnderName(id));
+    return hasLaterEraseStatement(DROPPED_TABLES_ID)
+        && (!hasKeptName(table.id())
+            || newer.getErasures().keySet().stream()
+                .anyMatch(id -> newer.findTable(id) == null && hasErasedUnderName(id)));
   }
 
   /**
@@ -59,9 +48,17 @@ record TableSuccessors(TableDefinition table, Snapshot saved, Snapshot newer) {
    * unknown: in a successor, or in the table itself if that has been dropped.
    */
   boolean hasUntrackedReassignments() {
+    Stream<Long> newMemberIds =
+        newer.getTables().stream()
+            .map(TableState::getDefinition)
+            .filter(other -> EraseDomains.isMember(other) && saved.findTable(other.id()) == null)
+            .map(TableDefinition::id);
     return !hasKeptName(table.id())
-        && Stream.concat(
-                Stream.of(DROPPED_TABLES_ID), listLiveTables().stream().map(TableDefinition::id))
+        && Stream.of(
+                Stream.of(DROPPED_TABLES_ID),
+                newMemberIds,
+                listLiveTables().stream().map(TableDefinition::id))
+            .flatMap(ids -> ids)
             .anyMatch(id -> getEvents(id).reassignmentSequence() > saved.getSequence());
   }
 
@@ -71,14 +68,15 @@ record TableSuccessors(TableDefinition table, Snapshot saved, Snapshot newer) {
    */
   boolean mayHaveJoinedDomain() {
     DomainIndex later = new DomainIndex(newer);
-    return !hasName(newer, table)
-        && later.listDomains().stream()
-            .filter(domain -> later.countTombstones(TableKeys.listTombstoneSets(domain)) > 0)
-            .anyMatch(
-                domain ->
-                    new DomainIndex(saved).countTombstones(List.of(TableKeys.getOwnSet(domain)))
-                            == 0
-                        || hasDroppedNewMember(domain.id()));
+    return later.listDomains().stream()
+        .filter(domain -> later.countTombstones(TableKeys.listTombstoneSets(domain)) > 0)
+        .anyMatch(
+            domain ->
+                hasDroppedNewMember(domain.id())
+                    || (!isNameInUse()
+                        && new DomainIndex(saved)
+                                .countTombstones(List.of(TableKeys.getOwnSet(domain)))
+                            == 0));
   }
 
   boolean hasLaterErasures(long tableId) {
@@ -95,32 +93,67 @@ record TableSuccessors(TableDefinition table, Snapshot saved, Snapshot newer) {
     return !savedNames.containsAll(newer.getErasureGuard(domainId).reservedNames());
   }
 
-  /** {@code other} has an erase key, and a name that no table of the backup has. */
-  private boolean mayHaveRowsOfTable(TableDefinition other) {
-    boolean hasOwnErasures = getEvents(other.id()).erasureSequence() > saved.getSequence();
+  /** {@code other} is a live table with an erase key. */
+  private boolean mayBeSuccessor(TableDefinition other) {
+    boolean isRenamedOrNew = !hasKeptName(other.id());
+    if (isRenamedOrNew
+        && (hasSameName(other, table)
+            || (other.schemaName().equals(table.schemaName()) && hasErasedUnderName(other.id())))) {
+      return true;
+    }
+    boolean hasOwnErasures = hasLaterEraseStatement(other.id());
     if (hasKeptName(table.id())) {
-      return hasOwnErasures && hasSameSecret(other, table);
+      return isRenamedOrNew && hasOwnErasures && hasSameSecret(other);
     }
-    if (hasName(newer, table)) {
-      return hasOwnErasures
-          && (hasSameSecret(other, table)
-              || table.findField(requireNonNull(TableKeys.findEraseKey(other)).name()) != null);
+    if (hasSameSecret(other) && (hasOwnErasures || hasLaterEraseStatement(DROPPED_TABLES_ID))) {
+      return true;
     }
-    return hasOwnErasures || (EraseDomains.isMember(other) && saved.findTable(other.id()) == null);
+    TableState earlier = saved.findTable(other.schemaName(), other.name());
+    if (earlier == null) {
+      return hasOwnErasures || (EraseDomains.isMember(other) && mayBeNewMember(other));
+    }
+    return !isNameInUse()
+        && (hasOwnErasures
+            || (EraseDomains.isMember(other)
+                && hasLaterEraseStatement(EraseDomains.getDomainId(other))))
+        && mayBeTargetOfRebuild(earlier);
+  }
+
+  /** A job that adds a model and rebuilds {@code table} creates a copy of another member. */
+  private boolean mayBeNewMember(TableDefinition member) {
+    return saved.findTable(member.id()) == null
+        && (!isNameInUse()
+            || (!EraseDomains.isCopy(member)
+                && !EraseDomains.isMember(table)
+                && (TableKeys.findEraseKey(table) != null
+                    || table.findField(requireNonNull(TableKeys.findEraseKey(member)).name())
+                        != null)));
+  }
+
+  /** Returns whether the backup may have caught a rebuild of {@code table} into {@code target}. */
+  private boolean mayBeTargetOfRebuild(TableState target) {
+    TableDefinition definition = target.getDefinition();
+    return target.getLiveRowCount() == 0
+        || TableKeys.findEraseKey(definition) == null
+        || (TableKeys.findEraseKey(table) != null
+            && table.fields().stream()
+                .allMatch(field -> definition.findField(field.name()) != null));
+  }
+
+  private boolean hasLaterEraseStatement(long tableId) {
+    return getEvents(tableId).erasureSequence() > saved.getSequence();
   }
 
   private LastEvents getEvents(long tableId) {
     return newer.getErasureActivity().getEvents(tableId);
   }
 
-  private static boolean hasSameSecret(TableDefinition left, TableDefinition right) {
-    return Objects.equals(
-        left.properties().get(TableKeys.ERASE_SECRET),
-        right.properties().get(TableKeys.ERASE_SECRET));
-  }
-
-  private boolean isCandidate(long tableId) {
-    return tableId != table.id() && !hasKeptName(tableId);
+  /** The members of a domain share its secret without being each other's successors. */
+  private boolean hasSameSecret(TableDefinition other) {
+    return !EraseDomains.isMember(table)
+        && Objects.equals(
+            table.properties().get(TableKeys.ERASE_SECRET),
+            other.properties().get(TableKeys.ERASE_SECRET));
   }
 
   private boolean hasKeptName(long tableId) {
@@ -137,8 +170,8 @@ record TableSuccessors(TableDefinition table, Snapshot saved, Snapshot newer) {
             .anyMatch(batch -> batch.tableName().equals(table.name()));
   }
 
-  private static boolean hasName(Snapshot snapshot, TableDefinition named) {
-    return snapshot.findTable(named.schemaName(), named.name()) != null;
+  private boolean isNameInUse() {
+    return newer.findTable(table.schemaName(), table.name()) != null;
   }
 
   private static boolean hasSameName(TableDefinition left, TableDefinition right) {

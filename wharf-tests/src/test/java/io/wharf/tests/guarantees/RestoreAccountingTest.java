@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wharf.error.SqlState;
+import io.wharf.protocol.cache.LocalDirectoryId;
+import io.wharf.rpc.NodeAddress;
 import io.wharf.storage.MemoryObjectStore;
 import io.wharf.storage.ObjectStore;
 import io.wharf.table.backup.Backup;
@@ -12,6 +14,7 @@ import io.wharf.table.format.Envelope;
 import io.wharf.table.format.Stored;
 import io.wharf.table.log.CommitLog;
 import io.wharf.table.log.LogStore;
+import io.wharf.tests.TestCluster;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -33,6 +36,8 @@ class RestoreAccountingTest {
       "CREATE TABLE rebuilt AS TABLE member; BEGIN; DROP TABLE member; ALTER TABLE rebuilt RENAME TO member; COMMIT;";
   private static final String MOVE =
       "CREATE SCHEMA app; CREATE TABLE app.moved WITH (erase_key = 'customer') AS TABLE raw; DROP TABLE raw;";
+  private static final String ROTATE =
+      "SELECT 1|ALTER TABLE raw RENAME TO old; CREATE TABLE raw (id integer, customer bigint);";
   private static final String ERASE_MOVED = "ERASE FROM app.moved WHERE customer = 42;";
 
   @TempDir Path directory;
@@ -132,6 +137,57 @@ class RestoreAccountingTest {
     assertRefusal("public.raw");
   }
 
+  /** The backup is made at the bar. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE v2 (LIKE raw INCLUDING ALL)|INSERT INTO v2 TABLE raw; DROP TABLE raw; ERASE FROM v2 WHERE customer = 42",
+        "CREATE TABLE v2 (buyer bigint) WITH (erase_key = 'buyer')|INSERT INTO v2 SELECT customer FROM raw; DROP TABLE raw; ERASE FROM v2 WHERE buyer = 42",
+        "CREATE TABLE v2 WITH (erase_key = 'customer') AS SELECT * FROM raw WHERE id = 3|INSERT INTO v2 TABLE raw; DROP TABLE raw; ERASE FROM v2 WHERE customer = 42",
+        ROTATE
+            + "CREATE TABLE v2 (LIKE old INCLUDING ALL); INSERT INTO v2 TABLE old; DROP TABLE old; ERASE FROM v2 WHERE customer = 42;"
+            + "BEGIN; CREATE TABLE v3 (LIKE v2 INCLUDING ALL); ERASE FROM v3 LIKE v2; DROP TABLE v2; COMMIT",
+        ROTATE
+            + "CREATE TABLE v2 WITH (erase_key = 'buyer') AS SELECT customer AS buyer FROM old; DROP TABLE old; ERASE FROM v2 WHERE buyer = 42",
+        ROTATE
+            + "CREATE ERASE DOMAIN d AS bigint; CREATE TABLE v2 WITH (erase_key = 'buyer', erase_domain = 'd') AS SELECT customer AS buyer FROM old; DROP TABLE old;"
+            + ERASE_DOMAIN,
+        ROTATE
+            + "CREATE ERASE DOMAIN d AS bigint; ALTER TABLE old SET (erase_domain = 'd'); DROP TABLE old;"
+            + ERASE_DOMAIN
+      })
+  void refusesTableWhoseRowsMovedToAnotherTable(String script) throws IOException {
+    String[] parts = script.split("\\|", -1);
+    execute("ALTER TABLE raw SET (erase_key = 'customer');" + parts[0]);
+    Backup.run(cluster.store, backup, false);
+    execute(parts[1]);
+
+    assertRefusal("public.raw");
+  }
+
+  @Test
+  void refusesKeyColumnThatReplacedAnotherAndWasRenamed() throws IOException {
+    execute("ALTER TABLE raw ADD number bigint");
+    Backup.run(cluster.store, backup, false);
+    execute(
+        "DELETE FROM raw; ALTER TABLE raw DROP customer; ALTER TABLE raw RENAME number TO customer; ALTER TABLE raw RENAME customer TO buyer;"
+            + "ALTER TABLE raw SET (erase_key = 'buyer'); ERASE FROM raw WHERE buyer = 42");
+
+    assertRefusal("public.raw");
+  }
+
+  @Test
+  void acceptsDroppedTableBesideErasuresOfAnother() throws IOException {
+    execute(
+        "ALTER TABLE raw SET (erase_key = 'customer'); CREATE TABLE other WITH (erase_key = 'customer') AS SELECT customer FROM raw");
+    Backup.run(cluster.store, backup, false);
+    execute("DROP TABLE raw; ERASE FROM other WHERE customer = 42");
+
+    Restore.run(backup, restored, cluster.store, false);
+
+    assertThat(queryRestored("raw")).containsExactly("1, 2, 3");
+  }
+
   @Test
   void acceptsDbtRunsBesideErasures() throws IOException {
     execute(CREATE_MEMBER);
@@ -191,6 +247,49 @@ class RestoreAccountingTest {
 
     assertThat(queryRestored("raw", "kept")).containsExactly("2, 3", "5");
     assertThat(StoreAudit.openLog(restored).getLatest().findTable("public", "report")).isNull();
+  }
+
+  @Test
+  void keepsDeadlineThatWasLoweredAfterTheBackup() throws IOException {
+    Backup.run(cluster.store, backup, false);
+    execute(
+        "ALTER TABLE raw SET (erase_key = 'customer', purge_deadline_days = 3); ERASE FROM raw WHERE customer = 42");
+
+    Restore.run(backup, restored, cluster.store, false);
+
+    try (InProcessCluster copy = new InProcessCluster(directory.resolve("copy"), restored)) {
+      assertThat(
+              copy.connect(0)
+                  .query("SELECT purge_deadline <= now() + interval '3 days' FROM system.erasures"))
+          .isEqualTo("t");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void purgeWaitsForAbsentNodeOnlyIfItsClusterServesTheRestoredStore(boolean isSameCluster)
+      throws IOException {
+    execute("ALTER TABLE raw SET (erase_key = 'customer'); ERASE FROM raw WHERE customer = 42");
+    LocalDirectoryId absent =
+        LocalDirectoryId.of(
+            new NodeAddress("127.0.0.1", TestCluster.findFreePorts(1)),
+            directory.resolve("absent"));
+    cluster.store.put(absent.getObjectName(), List.of());
+    Backup.run(cluster.store, backup, false);
+    Restore.run(backup, restored, null, true);
+    cluster.close();
+    if (isSameCluster) {
+      cluster.store = restored;
+      cluster.restartNodes();
+    } else {
+      cluster = new InProcessCluster(directory.resolve("copy"), restored);
+    }
+
+    client = cluster.connect(0);
+    execute("OPTIMIZE raw PURGE; VACUUM raw");
+
+    assertThat(client.query("SELECT state FROM system.erasures"))
+        .isEqualTo(isSameCluster ? "residual" : "purged");
   }
 
   private void execute(String script) {

@@ -40,6 +40,7 @@ import io.wharf.coordinator.statement.StatementRunner;
 import io.wharf.coordinator.system.SystemTables;
 import io.wharf.coordinator.validation.ReadPredicates;
 import io.wharf.coordinator.view.MaterializedViews;
+import io.wharf.coordinator.view.SegmentStore;
 import io.wharf.coordinator.workload.AdmissionLimits;
 import io.wharf.coordinator.workload.AdmissionQueue;
 import io.wharf.coordinator.workload.SessionDirectory;
@@ -118,7 +119,8 @@ public final class Coordinator implements SessionService, AutoCloseable {
             configuration.coordinators(),
             joinOptions,
             readPredicates,
-            node.storeCheck()::requireNoOtherStore);
+            node.storeCheck()::requireNoOtherStore,
+            SegmentStore::listLastSequences);
     scheduler.setLogPositionSource(commits::getLogPosition);
     recordLogPositions(commits, new LogPositionFile(configuration.localDirectory()));
     this.compactor = new Compactor(commits, scheduler);

@@ -23,8 +23,11 @@ import org.jspecify.annotations.Nullable;
  * frame is decoded before the peer's hash is verified and its warehouse accepted.
  */
 final class Handshake extends ByteToMessageDecoder {
-  /** Covers the handshake and the frames. Each message type has its own {@link MessageSchema}. */
-  private static final int PROTOCOL_VERSION = 3;
+  /**
+   * Covers the handshake and the frames, and rises with the log format, which {@link ReleaseProbe}
+   * relies on. Each message type has its own {@link MessageSchema}.
+   */
+  static final int PROTOCOL_VERSION = 4;
 
   static final String OTHER_WAREHOUSE_PREFIX = "the peer serves warehouse";
 

@@ -1,5 +1,7 @@
 package io.wharf.coordinator.commit;
 
+import static java.util.Objects.requireNonNull;
+
 import io.wharf.coordinator.commit.PhaseTimers.Phase;
 import io.wharf.coordinator.progress.StatementProgress;
 import io.wharf.coordinator.progress.WritePhase;
@@ -23,6 +25,7 @@ import io.wharf.table.log.CommitLog;
 import io.wharf.table.log.LogPosition;
 import io.wharf.table.log.LogSummaries;
 import io.wharf.table.log.MaintenanceObjects;
+import io.wharf.table.log.TailMarker;
 import io.wharf.table.model.CommitOutcome;
 import io.wharf.table.model.CommitRecord;
 import io.wharf.table.model.Reservation;
@@ -32,6 +35,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -47,6 +51,7 @@ public final class CommitService implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(CommitService.class);
 
   private static final Duration HOUSEKEEPING_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration STOP_MARKER_TIMEOUT = Duration.ofSeconds(1);
   private final CommitLog log;
   private final CommitRuntime runtime;
   private final LogFollower follower;
@@ -65,6 +70,9 @@ public final class CommitService implements AutoCloseable {
 
   /** Null unless a listed coordinator has another store, when neither knows which one is right. */
   private volatile @Nullable String storeConflict;
+
+  /** Null in a simulation. */
+  private volatile @Nullable TailMarker tailMarker;
 
   private CommitService(
       CommitLog log,
@@ -103,6 +111,7 @@ public final class CommitService implements AutoCloseable {
    *
    * @param coordinators all coordinators, including this node
    * @param storeCheck throws if one of the given coordinators has another store
+   * @param derivedObjects those that must not outlive their log entries
    */
   public static CommitService start(
       ObjectStore store,
@@ -111,13 +120,15 @@ public final class CommitService implements AutoCloseable {
       List<NodeAddress> coordinators,
       JoinOptions options,
       PredicateEvaluator evaluator,
-      Consumer<List<NodeAddress>> storeCheck) {
+      Consumer<List<NodeAddress>> storeCheck,
+      MaintenanceObjects.DerivedObjects derivedObjects) {
     Environment environment = Environment.createSystem(store, Thread::startVirtualThread);
     CommitLog log = openLog(environment);
+    UpgradeCheck.requireEarlierReleaseStopped(log);
     // A copy of a store lists the coordinators of the original, which must get no commit from here.
     storeCheck.accept(
         parseCoordinators(log).stream().filter(peer -> !coordinators.contains(peer)).toList());
-    StoreCalls.run(() -> MaintenanceObjects.deleteBeyondTail(log));
+    StoreCalls.run(() -> MaintenanceObjects.deleteBeyondTail(log, derivedObjects));
     CommitService service =
         start(
             log,
@@ -126,6 +137,8 @@ public final class CommitService implements AutoCloseable {
             options,
             evaluator);
     service.startTask("store check", HOUSEKEEPING_INTERVAL, () -> service.checkPeers(storeCheck));
+    service.tailMarker = new TailMarker(log);
+    service.startTask("tail marker", HOUSEKEEPING_INTERVAL, service::markTailIfLeader);
     return service;
   }
 
@@ -352,6 +365,13 @@ public final class CommitService implements AutoCloseable {
   /** Logs that this incarnation has stopped, so that a successor on any host is admitted. */
   public void logStop() {
     membership.logStop();
+    if (tailMarker != null) {
+      runtime
+          .clock()
+          .awaitCompletion(
+              CompletableFuture.runAsync(this::markTail, runtime.executor()),
+              STOP_MARKER_TIMEOUT.toNanos());
+    }
   }
 
   @Override
@@ -415,6 +435,16 @@ public final class CommitService implements AutoCloseable {
   private void probeLog() {
     StoreCalls.run(() -> log.verifyTail());
     runtime.clock().join(readBarrier.probeStore());
+  }
+
+  private void markTailIfLeader() {
+    if (log.getLatest().getCommitter().equals(follower.getAddress())) {
+      markTail();
+    }
+  }
+
+  private void markTail() {
+    StoreCalls.run(requireNonNull(tailMarker)::advanceToLatest);
   }
 
   private void maintainKeyArchive() {

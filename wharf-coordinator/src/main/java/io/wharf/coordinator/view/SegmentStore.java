@@ -5,6 +5,7 @@ import io.wharf.protocol.view.ViewShape;
 import io.wharf.rpc.MessageCodec;
 import io.wharf.rpc.MessageSchema;
 import io.wharf.storage.ObjectStore;
+import io.wharf.table.Environment;
 import io.wharf.table.Snapshot;
 import io.wharf.table.model.DigestBuilder;
 import io.wharf.table.model.ErasureBatch;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -101,6 +103,35 @@ public final class SegmentStore {
             chain.isObsolete(snapshot)
                 || (chain.origin == Origin.LITERAL
                     && !Collections.disjoint(chain.tableIds, purgedTableIds)));
+  }
+
+  /**
+   * Returns by object name the newest snapshot that the object's chain describes. A chain names its
+   * snapshots only by sequence, so it must not outlive their log entries.
+   */
+  public static Map<String, Long> listLastSequences(ObjectStore store) throws IOException {
+    Map<String, Long> sequences = new ConcurrentHashMap<>();
+    Environment.createSystem(store, Thread::startVirtualThread)
+        .runInParallel(
+            List.copyOf(listChains(store).entrySet()),
+            chain -> {
+              long sequence = readLastSequence(store, chain.getKey(), chain.getValue());
+              chain
+                  .getValue()
+                  .forEach(index -> sequences.put(chain.getKey().getObjectName(index), sequence));
+            });
+    return sequences;
+  }
+
+  private static long readLastSequence(ObjectStore store, Chain chain, List<Integer> indexes)
+      throws IOException {
+    for (int index = Collections.max(indexes); index > 0; index--) {
+      ViewMessages.StoredSegment delta = readObject(store, chain, index);
+      if (delta != null) {
+        return delta.sequence();
+      }
+    }
+    return chain.baseSequence;
   }
 
   /** Another warehouse, or a build that may compute other states, gets another digest. */

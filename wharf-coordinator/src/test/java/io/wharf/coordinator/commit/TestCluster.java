@@ -98,7 +98,8 @@ final class TestCluster implements AutoCloseable {
                 evaluationAction.run();
                 return matchesAnyRow(read, files);
               },
-              _ -> {});
+              _ -> {},
+              _ -> Map.of());
     }
 
     /** Freezes the calls to this node, their replies, and its own calls to the store. */

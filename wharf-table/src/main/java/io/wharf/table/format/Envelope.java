@@ -47,6 +47,18 @@ public enum Envelope {
   }
 
   public byte[] wrap(MessageLite message) {
+    return wrapInVersion(message, formatVersion);
+  }
+
+  /**
+   * Returns the replacement of the object {@code original}. A checkpoint keeps its version, which
+   * tells what its writer did not record.
+   */
+  public byte[] wrapReplacement(byte[] original, MessageLite message) {
+    return wrapInVersion(message, this == CHECKPOINT ? getVersion(original) : formatVersion);
+  }
+
+  private byte[] wrapInVersion(MessageLite message, int version) {
     int bodyLength = message.getSerializedSize();
     byte[] bytes = new byte[HEADER_BYTES + bodyLength + CHECKSUM_BYTES];
     try {
@@ -54,7 +66,7 @@ public enum Envelope {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    ByteBuffer buffer = ByteBuffer.wrap(bytes).putInt(magic).putInt(formatVersion);
+    ByteBuffer buffer = ByteBuffer.wrap(bytes).putInt(magic).putInt(version);
     buffer.putInt(HEADER_BYTES + bodyLength, computeChecksum(bytes));
     return bytes;
   }

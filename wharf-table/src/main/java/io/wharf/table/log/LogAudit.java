@@ -11,7 +11,9 @@ import io.wharf.table.format.Stored;
 import io.wharf.table.format.ValueCodec;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -125,19 +127,25 @@ public final class LogAudit {
    */
   public static @Nullable Corruption findLostTail(
       ObjectStore store, SlotNames names, long tailSequence) throws IOException {
-    long summarizedSequence =
-        LogSummaries.listLastSequences(store).values().stream().reduce(tailSequence, Math::max);
-    long sequence =
+    Map<String, Long> sequencesByEvidence = new LinkedHashMap<>();
+    sequencesByEvidence.put(
+        "the object " + TailMarker.NAME,
+        Objects.requireNonNullElse(TailMarker.findSequence(store, names.warehouseId()), 0L));
+    sequencesByEvidence.put(
+        "a summary", LogSummaries.listLastSequences(store).values().stream().reduce(0L, Math::max));
+    sequencesByEvidence.put(
+        "a table object",
         store.list(ObjectNames.DATA_PREFIX).stream()
             .map(object -> ObjectNames.parse(object.name()))
             .filter(Objects::nonNull)
             .mapToLong(ObjectNames.ParsedName::startSequence)
-            .reduce(summarizedSequence, Math::max);
-    return sequence > tailSequence && store.get(names.getName(sequence)) == null
+            .reduce(0, Math::max));
+    Map.Entry<String, Long> last =
+        Collections.max(sequencesByEvidence.entrySet(), Map.Entry.comparingByValue());
+    String name = names.getName(last.getValue());
+    return last.getValue() > tailSequence && store.get(name) == null
         ? new Corruption(
-            names.getName(sequence),
-            "missing, although %s was written at that version"
-                .formatted(sequence > summarizedSequence ? "a table object" : "a summary"))
+            name, "missing, although %s was written at that version".formatted(last.getKey()))
         : null;
   }
 

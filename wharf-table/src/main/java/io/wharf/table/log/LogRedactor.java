@@ -565,7 +565,7 @@ public final class LogRedactor {
         return;
       }
       hasReplacedObject = true;
-      if (store.replaceIfEqual(name, bytes, envelope.wrap(redacted))) {
+      if (store.replaceIfEqual(name, bytes, envelope.wrapReplacement(bytes, redacted))) {
         return;
       }
     }

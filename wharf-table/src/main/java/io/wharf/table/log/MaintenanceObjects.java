@@ -3,11 +3,14 @@ package io.wharf.table.log;
 import com.google.protobuf.Parser;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
 import io.wharf.table.format.Envelope;
 import io.wharf.table.format.StoredMaintenance.RedactionProgress;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,21 +19,60 @@ import org.jspecify.annotations.Nullable;
 public final class MaintenanceObjects {
   private MaintenanceObjects() {}
 
+  /** Lists objects that a layer above the log derives from it. */
+  public interface DerivedObjects {
+    /** Returns by name the last entry that each object describes. */
+    Map<String, Long> listLastSequences(ObjectStore store) throws IOException;
+  }
+
   /**
-   * Deletes the objects that describe entries which the store has lost. A node calls this before
-   * its first commit, because they would pass for descriptions of the new entries in those slots.
+   * Deletes the objects of entries that the store has lost. A node calls this before its first
+   * commit, because they would pass for those of the new entries in those slots.
    */
-  public static void deleteBeyondTail(CommitLog log) throws IOException {
+  public static void deleteBeyondTail(CommitLog log, DerivedObjects derived) throws IOException {
     ObjectStore store = log.getEnvironment().store();
     Map<String, Long> lastSequences = listLastSequences(store);
-    // The log is read last, so the objects of a concurrent committer stay.
-    long tailSequence =
-        log.readUpTo(lastSequences.values().stream().reduce(0L, Math::max)).getSequence();
-    for (Map.Entry<String, Long> object : lastSequences.entrySet()) {
-      if (object.getValue() > tailSequence) {
-        store.delete(object.getKey());
+    lastSequences.putAll(derived.listLastSequences(store));
+    boolean hasEvidence = deleteLaterObjects(log, lastSequences);
+    Long markedSequence = TailMarker.findSequence(store, log.getLatest().getWarehouseId());
+    boolean hasLostMarkedEntry =
+        markedSequence != null && log.readUpTo(markedSequence).getSequence() < markedSequence;
+    // Listing all table objects takes too long for every start.
+    if (hasEvidence || hasLostMarkedEntry || markedSequence == null) {
+      deleteLostWrites(log, store.list(ObjectNames.DATA_PREFIX));
+    }
+    if (hasLostMarkedEntry) {
+      store.delete(TailMarker.NAME);
+    }
+  }
+
+  /** Deletes those of the listed {@code objects} whose statements started at a lost entry. */
+  public static void deleteLostWrites(CommitLog log, Collection<ObjectStore.ObjectInfo> objects)
+      throws IOException {
+    long knownSequence = log.getLatest().getSequence();
+    Map<String, Long> startSequences = new HashMap<>();
+    for (ObjectStore.ObjectInfo object : objects) {
+      ObjectNames.ParsedName name = ObjectNames.parse(object.name());
+      if (name != null && name.startSequence() > knownSequence) {
+        startSequences.put(object.name(), name.startSequence());
       }
     }
+    boolean _ = deleteLaterObjects(log, startSequences);
+  }
+
+  /** Deletes the objects whose sequence the log has not reached, and returns whether it had any. */
+  private static boolean deleteLaterObjects(CommitLog log, Map<String, Long> sequencesByName)
+      throws IOException {
+    // The log is read after the listing, so the objects of a concurrent committer stay.
+    long tailSequence =
+        log.readUpTo(sequencesByName.values().stream().reduce(0L, Math::max)).getSequence();
+    List<String> names =
+        sequencesByName.entrySet().stream()
+            .filter(object -> object.getValue() > tailSequence)
+            .map(Map.Entry::getKey)
+            .toList();
+    log.getEnvironment().runInParallel(names, log.getEnvironment().store()::delete);
+    return !names.isEmpty();
   }
 
   /** Returns the last entry that each summary, and the redaction's progress, describes. */

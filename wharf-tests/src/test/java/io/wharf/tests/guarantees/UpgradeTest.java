@@ -1,0 +1,82 @@
+package io.wharf.tests.guarantees;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.wharf.error.SqlState;
+import io.wharf.storage.MemoryObjectStore;
+import io.wharf.storage.ObjectStore;
+import io.wharf.table.DroppedTables;
+import io.wharf.table.format.Envelope;
+import io.wharf.table.format.Stored;
+import io.wharf.table.format.ValueCodec;
+import io.wharf.table.log.LogStore;
+import io.wharf.table.log.SlotNames;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The conversion of an earlier release's store. */
+class UpgradeTest {
+  private static final int EARLIER_PROTOCOL_VERSION = 3;
+
+  @TempDir Path directory;
+
+  @Test
+  void redactedCheckpointOfThirdReleaseStillKnowsItsDroppedTables() throws Exception {
+    try (ObjectStore store = ReleasedFormatThreeTest.unpackStoreAndLake(directory)) {
+      String name = store.list(LogStore.CHECKPOINT_PREFIX).getFirst().name();
+      byte[] original = store.getExisting(name);
+      try (InProcessCluster cluster = new InProcessCluster(directory, store)) {
+        cluster.connect(0).execute("OPTIMIZE contacts PURGE", "VACUUM contacts");
+      }
+
+      assertThat(store.getExisting(name)).isNotEqualTo(original);
+      DroppedTables dropped = StoreAudit.openLog(store).getLatest().getDroppedTables();
+      assertThat(dropped.findEntry(DroppedTables.UNRECORDED_ID)).isNull();
+    }
+  }
+
+  @Test
+  void refusesStoreWhoseCommitterStillRunsEarlierRelease() throws IOException {
+    ObjectStore store = new MemoryObjectStore();
+    UUID warehouseId = UUID.randomUUID();
+    try (ServerSocket committer = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
+      Thread _ = Thread.startVirtualThread(() -> sendEarlierGreeting(committer, warehouseId));
+      store.putIfAbsent(
+          SlotNames.FIRST_NAME,
+          Envelope.ENTRY.wrap(
+              Stored.Entry.newBuilder()
+                  .setWarehouseId(ValueCodec.encodeUuid(warehouseId))
+                  .setCommitter("127.0.0.1:" + committer.getLocalPort())
+                  .build()));
+
+      assertThatThrownBy(() -> new InProcessCluster(directory, store).close())
+          .hasFieldOrPropertyWithValue("sqlState", SqlState.CONFIG_FILE_ERROR)
+          .hasMessageContaining("an earlier release still runs");
+    }
+    assertThat(store.list(SlotNames.PREFIX)).hasSize(1);
+  }
+
+  private static void sendEarlierGreeting(ServerSocket server, UUID warehouseId) {
+    while (!server.isClosed()) {
+      try (Socket socket = server.accept();
+          DataOutputStream greeting = new DataOutputStream(socket.getOutputStream())) {
+        greeting.writeInt(EARLIER_PROTOCOL_VERSION);
+        greeting.writeLong(warehouseId.getMostSignificantBits());
+        greeting.writeLong(warehouseId.getLeastSignificantBits());
+      } catch (IOException e) {
+        if (!server.isClosed()) {
+          throw new UncheckedIOException(e);
+        }
+      }
+    }
+  }
+}

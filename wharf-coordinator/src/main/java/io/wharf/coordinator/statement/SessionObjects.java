@@ -31,7 +31,7 @@ public final class SessionObjects implements AutoCloseable {
   private final MemoryAccount statementMemory;
   private final MemoryAccount rejectedRowMemory;
   private final ViewMemory viewMemory;
-  private String temporarySchemaName;
+  private TemporaryRelations temporaryRelations;
   private List<RejectedRow> rejectedRows = List.of();
 
   public SessionObjects(TemporarySchemas temporarySchemas, ClientChannel channel) {
@@ -40,7 +40,7 @@ public final class SessionObjects implements AutoCloseable {
     this.rejectedRowMemory = new MemoryAccount(channel);
     this.viewMemory = new ViewMemory(channel);
     this.temporarySchemas = temporarySchemas;
-    this.temporarySchemaName = temporarySchemas.allocateSchemaName();
+    this.temporaryRelations = new TemporaryRelations(temporarySchemas.allocateSchemaName());
   }
 
   /** Returns the memory that is released when the current statement has its first rows. */
@@ -53,7 +53,11 @@ public final class SessionObjects implements AutoCloseable {
   }
 
   String getTemporarySchemaName() {
-    return temporarySchemaName;
+    return temporaryRelations.getSchemaName();
+  }
+
+  TemporaryRelations getTemporaryRelations() {
+    return temporaryRelations;
   }
 
   /** Returns the rows that the last COPY FROM skipped. */
@@ -124,12 +128,12 @@ public final class SessionObjects implements AutoCloseable {
   /** Drops the temporary tables and the rejected rows. */
   public void discardTemporaryData() {
     setRejectedRows(List.of());
-    temporarySchemas.releaseSchemaName(temporarySchemaName);
-    temporarySchemaName = temporarySchemas.allocateSchemaName();
+    temporarySchemas.releaseSchemaName(getTemporarySchemaName());
+    temporaryRelations = new TemporaryRelations(temporarySchemas.allocateSchemaName());
   }
 
   @Override
   public void close() {
-    temporarySchemas.releaseSchemaName(temporarySchemaName);
+    temporarySchemas.releaseSchemaName(getTemporarySchemaName());
   }
 }

@@ -65,6 +65,10 @@ public final class StatementLifecycle {
     this.admission = admission;
     this.runner = runner;
     session.transactions().setCommitPreparation(this::prepareCommit);
+    session
+        .transactions()
+        .setCommitListener(
+            transaction -> session.objects().getTemporaryRelations().recordCommit(transaction));
   }
 
   /** Adds the changes that depend on which relations have which names at the transaction's end. */
@@ -561,6 +565,7 @@ public final class StatementLifecycle {
     StatementBinder.Bound bound =
         binder.bindStatement(
             source, Expressions.getTypes(parameters), startMicroseconds, cancellation);
+    requireTemporaryRelations(bound.scope());
     BoundStatement statement = bound.statement();
     if (statement.parameterTypes().size() > parameters.size()) {
       throw WharfException.format(
@@ -575,6 +580,24 @@ public final class StatementLifecycle {
     cancellation.limitRunTime(getMaxRunTime());
     StatementPrivileges.check(statement, session.user().getAuthorizer());
     return bound;
+  }
+
+  /** Ends a session whose names may now refer to permanent relations instead of temporary ones. */
+  private void requireTemporaryRelations(BindScope scope) {
+    String lostName =
+        session
+            .objects()
+            .getTemporaryRelations()
+            .findLostName(session.transactions().getTransaction().getBase(), scope.getSearchPath());
+    if (lostName != null) {
+      WharfException cause =
+          WharfException.format(
+              SqlState.ADMIN_SHUTDOWN,
+              "terminating connection, because its temporary relation \"%s\" was dropped outside this session, as when its coordinator leaves the cluster",
+              lostName);
+      session.channel().terminate(cause);
+      throw cause;
+    }
   }
 
   /** As in PostgreSQL, a statement outside BEGIN starts when its transaction does. */

@@ -20,6 +20,7 @@ import io.wharf.error.WharfException;
 import io.wharf.sql.collection.Lists;
 import io.wharf.sql.plan.EvaluationContext;
 import io.wharf.table.Snapshot;
+import io.wharf.table.commit.CatalogRead;
 import io.wharf.table.commit.CommitRequest;
 import io.wharf.table.commit.Transaction;
 import io.wharf.table.model.Change;
@@ -98,6 +99,7 @@ public final class TransactionController {
   private @Nullable WharfException lostWriteFailure;
 
   private Consumer<Cancellation> commitPreparation = _ -> {};
+  private Consumer<Transaction> commitListener = _ -> {};
   private int maxSavepointCount;
   private long startMicroseconds;
   private boolean isRetryingAfterConflict;
@@ -149,6 +151,11 @@ public final class TransactionController {
   /** Sets the last step of a transaction that has written. It may add changes, or throw. */
   public void setCommitPreparation(Consumer<Cancellation> preparation) {
     commitPreparation = preparation;
+  }
+
+  /** Sets the listener that gets each committed transaction with changes. */
+  public void setCommitListener(Consumer<Transaction> listener) {
+    commitListener = listener;
   }
 
   /** After the first write, the transaction keeps its key even if the setting is reset. */
@@ -206,8 +213,14 @@ public final class TransactionController {
    * plus the number of runs that had a further conflict.
    */
   private int redoWrites(WharfException conflict, int earlierCount, Cancellation cancellation) {
+    // Under other definitions, the same text could put its values into other columns.
+    List<CatalogRead> definitions =
+        getTransaction().listCatalogReads().stream()
+            .filter(CatalogRead.Relation.class::isInstance)
+            .toList();
     for (int redoCount = earlierCount; ; redoCount++) {
       discardTransaction();
+      getTransaction().recordCatalogReads(definitions);
       isRetryingAfterConflict = true;
       try {
         if (redoLog.redoWrites(user.getRole().name(), cancellation::throwIfRequested)) {
@@ -487,6 +500,9 @@ public final class TransactionController {
       } else if (hasChanges()) {
         throw new IllegalStateException(
             "a statement recorded changes, but returned no WriteResult");
+      }
+      if (hasChanges()) {
+        commitListener.accept(getTransaction());
       }
       if (keyed != null && keyed.isRetry() && hasWritten() && !isExplicit()) {
         keyScope.beginRepeatedBatch();

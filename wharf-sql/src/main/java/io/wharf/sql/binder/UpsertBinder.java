@@ -253,16 +253,8 @@ final class UpsertBinder {
   private PlanNode checkNotNull(PlanNode rows) {
     List<When> violations = new ArrayList<>();
     for (int index = 0; index < proposedRow.size(); index++) {
-      Field field = table.fields().get(index);
-      if (!field.nullable()) {
-        String message =
-            "null value in column \"%s\" of relation \"%s\" violates not-null constraint"
-                .formatted(field.name(), table.name());
-        violations.add(
-            new When(
-                new Expression.IsNull(proposedRow.get(index)),
-                new Expression.Fail(SqlState.NOT_NULL_VIOLATION, message, Type.BOOLEAN)));
-      }
+      violations.addAll(
+          RowChecks.listViolations(table, table.fields().get(index), proposedRow.get(index)));
     }
     return PlanBuilders.createFilter(
         rows, PlanBuilders.createCase(violations, Expression.TRUE), state);

@@ -138,6 +138,10 @@ public final class Transaction {
     return List.copyOf(changes);
   }
 
+  public List<CatalogRead> listCatalogReads() {
+    return List.copyOf(catalogReads);
+  }
+
   public int getChangeCount() {
     return changes.size();
   }

@@ -142,6 +142,43 @@ class SecondRunTest extends WireProtocolTest {
     assertDurableResult(CONTENT, "1 9");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void upsertDoesNotRunAgainOnOtherColumns(boolean isDeferred) throws IOException {
+    first.execute("ALTER TABLE t ADD w integer", "ALTER TABLE t ADD x integer");
+    runQuery("BEGIN");
+    parseStatement(
+        "",
+        "INSERT INTO t VALUES ($1, 5, 6) ON CONFLICT (id) DO UPDATE SET w = excluded.w",
+        INTEGER_OID);
+    executeStatement("", 1);
+    if (isDeferred) {
+      executeStatement("", 2);
+    }
+    sendSync();
+    second.execute("ALTER TABLE t DROP v");
+
+    assertThat(runQuery("COMMIT")).isEqualTo("40001");
+  }
+
+  @Test
+  void upsertDoesNotRunAgainOnReplacedView() {
+    first.execute("CREATE VIEW source AS SELECT 1 AS id, 5 AS v", "BEGIN");
+    first.execute("INSERT INTO t TABLE source ON CONFLICT (id) DO UPDATE SET v = excluded.v");
+    second.execute("CREATE OR REPLACE VIEW source AS SELECT 2 AS id, 6 AS v");
+
+    assertThat(first.tryExecute("COMMIT")).isEqualTo("40001");
+  }
+
+  @Test
+  void upsertRunsAgainAfterErasureOfOtherKey() {
+    first.execute("ALTER TABLE t SET (erase_key = 'id')", "BEGIN", OVERWRITE.formatted("1, 0"));
+    second.execute("ERASE FROM t WHERE id = 2", "INSERT INTO t VALUES (1, 9)");
+    first.execute("COMMIT");
+
+    assertDurableResult(CONTENT, "1 0");
+  }
+
   @Test
   void upsertOfRandomValueRunsAgain() {
     first.execute("BEGIN", OVERWRITE.formatted("1, floor(random())"));

@@ -192,9 +192,7 @@ class UpsertTest extends InProcessClusterTest {
       overwriteRows(1, change.startsWith("ERASE") ? 2 : 3);
       second.execute(change);
 
-      assertThat(first.tryExecute("COMMIT"))
-          .as(change)
-          .isEqualTo(change.startsWith("ERASE") ? "40001" : "42703");
+      assertThat(first.tryExecute("COMMIT")).as(change).isEqualTo("40001");
       assertThat(first.query(CONTENT)).isEmpty();
     }
   }

@@ -6,6 +6,6 @@
 
 **Cause.** Each grantee was a change of its own, which copied the object's whole list. `GRANT role` stored a role once for each pair. `DefinitionLimit` counted neither grants nor names.
 
-**Fix.** One change names all grantees, lists are persistent maps, and duplicates are removed. The limit counts privileges, memberships and names, and a table's or schema's name has at most 1,024 characters, because it outlives a DROP. `LargeEntries` merges the grants of earlier formats while it parses them. Cost: privileges now count toward the limit on definitions. A warehouse whose stored names exceed the heap opens only with a larger one.
+**Fix.** One change names all grantees, lists are persistent maps, and duplicates are removed. The limit counts privileges, memberships and names, and a table's or schema's name has at most 1,024 characters, because it outlives a DROP. `LargeEntries` merges the grants of earlier formats while it parses them: an entry of 51 MB with a million grants opened on a heap of 512 MiB. Cost: privileges now count toward the limit on definitions. A warehouse whose stored names exceed the heap opens only with a larger one.
 
 **Test:** `LargeEntryTest` and `LargeEntriesTest`.

@@ -3,6 +3,7 @@ package io.wharf.table;
 import io.wharf.schema.TableDefinition;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.ResidualCopy;
+import io.wharf.table.model.Role;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Predicate;
@@ -78,6 +79,25 @@ public record DroppedTables(PMap<Long, Entry> entriesById, PSet<Long> idsAfterEr
     return new DroppedTables(
         entriesById,
         idsAfterErasures.contains(table.id()) ? TreePSet.singleton(table.id()) : TreePSet.empty());
+  }
+
+  /** Passes the entries of a dropped role to the built-in one, so that no namesake gets them. */
+  DroppedTables removeOwner(String roleName) {
+    DroppedTables next = this;
+    for (Entry entry : listEntries()) {
+      if (entry.ownerName().equals(roleName)) {
+        next =
+            next.recordDrop(
+                new Entry(
+                    entry.tableId(),
+                    entry.schemaName(),
+                    entry.name(),
+                    Role.BUILT_IN.name(),
+                    entry.dropSequence(),
+                    entry.purgeDeadlineDays()));
+      }
+    }
+    return next;
   }
 
   DroppedTables removeEntries(Predicate<Entry> filter) {

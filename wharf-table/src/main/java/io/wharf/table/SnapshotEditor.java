@@ -249,7 +249,13 @@ public final class SnapshotEditor {
         access =
             access.renameObject(Securable.ofView(view.schemaName(), name), Securable.ofView(view));
       }
-      case Change.AccessChange step -> access = access.apply(step, this::hasObject);
+      case Change.AccessChange step -> {
+        access = access.apply(step, this::hasObject);
+        // The replay of an earlier format must lead to the state in its checkpoints.
+        if (step instanceof Change.DropRole(String name) && format.version() >= 5) {
+          droppedTables = droppedTables.removeOwner(name);
+        }
+      }
       case Change.ArchiveKeys archive -> idempotencyKeys = idempotencyKeys.addRun(archive);
       case Change.CreateTable(TableDefinition definition) -> {
         checkStoredViews(definition);

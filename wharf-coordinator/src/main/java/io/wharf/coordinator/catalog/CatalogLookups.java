@@ -39,6 +39,7 @@ public final class CatalogLookups {
   private final Set<CatalogRead> otherReads = ConcurrentHashMap.newKeySet();
   private final Set<Long> historyTableIds = ConcurrentHashMap.newKeySet();
   private final Set<Long> hiddenConditionTableIds = ConcurrentHashMap.newKeySet();
+  private final Set<Long> hiddenBoundTableIds = ConcurrentHashMap.newKeySet();
   private final Set<String> settingNames = ConcurrentHashMap.newKeySet();
   private final Map<String, FileImport> fileImports = new ConcurrentHashMap<>();
   private final Map<String, BatchSource> localInputs = new ConcurrentHashMap<>();
@@ -135,6 +136,18 @@ public final class CatalogLookups {
 
   public boolean hidesReadConditions(long tableId) {
     return hiddenConditionTableIds.contains(tableId);
+  }
+
+  /**
+   * Makes the plan independent of how the statement's conditions compare with the table's bounds.
+   * The plan decides which expressions are evaluated, so their errors would reveal that.
+   */
+  public void hideBounds(long tableId) {
+    hiddenBoundTableIds.add(tableId);
+  }
+
+  boolean hidesBounds(long tableId) {
+    return hiddenBoundTableIds.contains(tableId);
   }
 
   public void addSetting(String name) {

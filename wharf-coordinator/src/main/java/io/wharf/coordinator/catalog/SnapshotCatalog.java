@@ -15,6 +15,7 @@ import io.wharf.schema.TombstoneSet;
 import io.wharf.schema.ViewDefinition;
 import io.wharf.sql.binder.Catalog;
 import io.wharf.sql.optimizer.DomainExtractor;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.ScanVersion;
 import io.wharf.sql.plan.Statistics;
@@ -332,16 +333,32 @@ public final class SnapshotCatalog implements Catalog, Statistics {
 
   @Override
   public long estimateRowCount(PlanNode.Scan scan, Map<Integer, Domain> domains) {
-    return getTable(scan).countLiveRows(domains);
+    return getTable(scan).countLiveRows(selectEstimatedDomains(scan, domains));
   }
 
   @Override
   public @Nullable ColumnStatistics findColumnStatistics(PlanNode.Scan scan, int fieldId) {
+    if (lookups.hidesBounds(scan.tableId())
+        && scan.columns().stream()
+            .anyMatch(
+                column ->
+                    column.field().id() == fieldId
+                        && Expressions.collectVariables(scan.filter())
+                            .contains(column.variable()))) {
+      return null;
+    }
     return getTable(scan).findColumnStatistics(fieldId);
   }
 
+  private Map<Integer, Domain> selectEstimatedDomains(
+      PlanNode.Scan scan, Map<Integer, Domain> domains) {
+    return lookups.hidesBounds(scan.tableId()) ? Map.of() : domains;
+  }
+
   @Override
-  public @Nullable BucketLayout findBucketLayout(PlanNode.Scan scan, Map<Integer, Domain> domains) {
+  public @Nullable BucketLayout findBucketLayout(
+      PlanNode.Scan scan, Map<Integer, Domain> scanDomains) {
+    Map<Integer, Domain> domains = selectEstimatedDomains(scan, scanDomains);
     TableState table = getTable(scan);
     Bucketing bucketing = services.scheduler().findPlacement(table.getDefinition());
     if (bucketing == null) {

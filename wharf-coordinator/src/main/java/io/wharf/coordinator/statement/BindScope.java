@@ -207,6 +207,11 @@ record BindScope(
   }
 
   @Override
+  public void hideBounds(long tableId) {
+    catalog.getLookups().hideBounds(tableId);
+  }
+
+  @Override
   public void hideProgress() {
     StatementProgress.hideFromUser();
   }

@@ -73,6 +73,9 @@ public interface BindContext {
   /** Hides the statement's stages from its user, because they count rows that a view omits. */
   void hideProgress();
 
+  /** Declares that the table's statistics count rows which a policy hides from the user. */
+  default void hideBounds(long tableId) {}
+
   /**
    * Declares that the read set of the table cannot express its row policies, so that a conflict on
    * a condition of the statement would reveal a hidden row's value.

@@ -46,6 +46,7 @@ public final class RowPolicies {
     state.markSessionDependent();
     // Even an INSERT scans hidden rows, to check its unique key.
     state.getContext().hideProgress();
+    state.getContext().hideBounds(table.id());
     if ("off".equals(state.getContext().findSetting("row_security"))) {
       throw WharfException.format(
           SqlState.INSUFFICIENT_PRIVILEGE,

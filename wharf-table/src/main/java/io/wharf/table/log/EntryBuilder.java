@@ -21,8 +21,11 @@ import java.util.function.Function;
 
 /** Collects the statements of the next log entry, and the state that they lead to. */
 public final class EntryBuilder {
-  /** An entry exceeds this size by at most one statement. */
-  private static final int MAX_SHARED_BYTES = 4 << 20;
+  /**
+   * An entry exceeds this size by at most one statement. So one of small statements stays below the
+   * 4 MiB that coordinators send each other.
+   */
+  private static final int MAX_SHARED_BYTES = 3 << 20;
 
   private final Stored.Entry.Builder entry;
   private final List<CommitRecord> commits = new ArrayList<>();

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -224,6 +225,17 @@ class ResponsibleRoleTest extends InProcessClusterTest {
   }
 
   @Test
+  void recreatedRoleCannotVacuumDroppedTablesOfNamesake() {
+    run("CREATE USER old_:user; ALTER TABLE t OWNER TO old_:user");
+    long version = first.queryLong("SELECT max(sequence) FROM system.commits");
+    run("DROP TABLE t; DROP USER old_:user; CREATE USER old_:user");
+
+    cluster.connect(0, expand("user=old_:user")).execute("VACUUM DROPPED");
+
+    assertThat(first.query("SELECT count(*) FROM t FOR VERSION AS OF " + version)).isEqualTo("4");
+  }
+
+  @Test
   void locationGrantCoversNoHiddenFile(@TempDir Path directory) throws IOException {
     Path root = Files.createDirectory(directory.toRealPath().resolve(".granted"));
     Files.writeString(Files.createDirectory(root.resolve(".aws")).resolve("credentials"), "key\n");
@@ -286,6 +298,19 @@ class ResponsibleRoleTest extends InProcessClusterTest {
     assertThat(first.tryExecute("TABLE role_rows")).isEqualTo("42501");
     run("SET ROLE :user");
     assertThat(first.query("TABLE role_rows")).isEqualTo("1");
+  }
+
+  @Test
+  void errorDoesNotDependOnBoundsOfHiddenRows() {
+    run("CREATE TABLE u AS SELECT k FROM generate_series(0, 10) k; GRANT SELECT ON u TO :user");
+    run("ALTER TABLE t ADD s text");
+    run("INSERT INTO t SELECT ':user', v, 'a' FROM generate_series(1, 100000) v");
+    run("INSERT INTO t SELECT 'hidden', v, 'm' FROM generate_series(1, 100000) v");
+    createPolicy("region = current_user");
+    String query = "SELECT count(*) FROM u JOIN t ON v = 1 / k WHERE s = '%s'";
+
+    assertThat(Stream.of("z", "m").map(guess -> user.tryExecute(query.formatted(guess))))
+        .containsExactly("22012", "22012");
   }
 
   private void createPolicy(String condition) {

@@ -77,7 +77,9 @@ public record FileGroup(
       byte[] identity =
           kind == Kind.DESCRIPTORS
               ? encodeIdentity(version.file())
-              : FileCodec.encodePositions(version.file().id(), version.deleted()).toByteArray();
+              : RestoredFiles.encodePositions(table, version, Stored.Checkpoint.File.newBuilder())
+                  .build()
+                  .toByteArray();
       digest.addTextPart(
           ByteBuffer.allocate(2 * Long.BYTES + Integer.BYTES)
               .putLong(version.firstRowId())

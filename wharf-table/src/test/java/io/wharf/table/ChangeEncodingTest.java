@@ -117,11 +117,11 @@ class ChangeEncodingTest {
             "a:1",
             Incarnation.State.ADMITTED,
             true,
-            new ProcessIdentity("l", "n", 4));
+            new ProcessIdentity("l", "n", 4, "time 5"));
     assertEncoding(
         new Change.SetCoordinators(
             new Coordinators(3, List.of("a:1"), List.of(incarnation), List.of())),
-        "d2053608031203613a311a2d0a120901000000000000001102000000000000001203613a311a0841444d495454454420012a016c32016e3804");
+        "d2053e08031203613a311a350a120901000000000000001102000000000000001203613a311a0841444d495454454420012a016c32016e3804420674696d652035");
     assertEncoding(
         new Change.SetRowSecurity(
             7,

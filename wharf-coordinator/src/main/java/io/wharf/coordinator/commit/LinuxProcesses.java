@@ -18,6 +18,9 @@ import java.util.List;
 final class LinuxProcesses {
   private static final int ESRCH = 3;
 
+  /** Counted from 1, as in proc_pid_stat(5). */
+  private static final int START_TIME_FIELD = 22;
+
   private LinuxProcesses() {}
 
   /** Returns an identifier of this kernel boot and PID namespace. */
@@ -27,9 +30,45 @@ final class LinuxProcesses {
         + Files.readSymbolicLink(Path.of("/proc/self/ns/pid"));
   }
 
-  /** Returns false for a reused {@code pid}. */
-  static boolean hasExited(long pid) {
-    return isAbsent(pid) || isZombie(pid);
+  /** {@code startTime} is what {@link #findStartTime} returned in that process. */
+  static boolean hasExited(long pid, String startTime) {
+    return isAbsent(pid) || isZombie(pid) || isReused(pid, startTime);
+  }
+
+  /**
+   * Returns this process's time namespace, a space, and the clock tick at which the process or
+   * thread {@code pid} started in that namespace. Returns an empty string if /proc does not tell.
+   */
+  static String findStartTime(long pid) {
+    try {
+      if (!showsOwnNamespace()) {
+        return "";
+      }
+      String stat = Files.readString(Path.of("/proc", Long.toString(pid), "stat"), ISO_8859_1);
+      // The second field is the command's name in parentheses, and may hold any character.
+      String[] laterFields = stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
+      return readTimeNamespace() + " " + laterFields[START_TIME_FIELD - 3];
+    } catch (IOException _) {
+      return "";
+    }
+  }
+
+  private static boolean isReused(long pid, String startTime) {
+    String present = findStartTime(pid);
+    return !present.isEmpty()
+        && startTime.startsWith(present.substring(0, present.indexOf(' ') + 1))
+        && !startTime.equals(present);
+  }
+
+  /** A kernel without time namespaces has no such link. */
+  private static String readTimeNamespace() throws IOException {
+    Path link = Path.of("/proc/self/ns/time");
+    return Files.isSymbolicLink(link) ? Files.readSymbolicLink(link).toString() : "time";
+  }
+
+  /** NSpid has one column only if /proc was mounted for this PID namespace. */
+  private static boolean showsOwnNamespace() throws IOException {
+    return readStatus("self").contains("NSpid:\t" + ProcessHandle.current().pid());
   }
 
   /** Uses kill(2) with signal 0, because a mount option can hide a process from /proc. */
@@ -55,8 +94,7 @@ final class LinuxProcesses {
   /** In a container without an init process, nothing reaps a node that has exited. */
   private static boolean isZombie(long pid) {
     try {
-      // NSpid has one column only if /proc was mounted for this PID namespace.
-      return readStatus("self").contains("NSpid:\t" + ProcessHandle.current().pid())
+      return showsOwnNamespace()
           && readStatus(Long.toString(pid))
               .containsAll(List.of("State:\tZ (zombie)", "Threads:\t1"));
     } catch (IOException _) {

@@ -9,8 +9,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Proves the exit of a process that held the directory lock that this one now holds, or whose PID
- * is unused in the same kernel boot and PID namespace. A free port proves nothing, because an
- * address can move to another host.
+ * is unused or reused in the same kernel boot and PID namespace. A free port proves nothing,
+ * because an address can move to another host.
  */
 final class LocalExitDetector implements ExitDetector {
   private static final Logger LOGGER = LoggerFactory.getLogger(LocalExitDetector.class);
@@ -32,7 +32,8 @@ final class LocalExitDetector implements ExitDetector {
         new ProcessIdentity(
             lock == null ? "" : lock.getId(),
             findPidNamespace(host),
-            ProcessHandle.current().pid());
+            ProcessHandle.current().pid(),
+            LinuxProcesses.findStartTime(ProcessHandle.current().pid()));
   }
 
   @Override
@@ -44,7 +45,7 @@ final class LocalExitDetector implements ExitDetector {
   public boolean hasExited(ProcessIdentity other) {
     return isKnownAndEqual(identity.lockFileId(), other.lockFileId())
         || (isKnownAndEqual(identity.pidNamespace(), other.pidNamespace())
-            && LinuxProcesses.hasExited(other.pid()));
+            && LinuxProcesses.hasExited(other.pid(), other.startTime()));
   }
 
   @Override

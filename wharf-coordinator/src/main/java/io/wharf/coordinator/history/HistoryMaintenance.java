@@ -14,9 +14,7 @@ import io.wharf.storage.file.DeletionVector;
 import io.wharf.storage.file.FileVersion;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
-import io.wharf.table.gc.GarbageCollector;
 import io.wharf.table.model.Change;
-import io.wharf.table.model.LogTime;
 import io.wharf.type.Value;
 import java.time.Duration;
 import java.util.HashMap;
@@ -64,7 +62,7 @@ public final class HistoryMaintenance implements AutoCloseable {
             FLUSH_INTERVAL,
             () -> {
               if (commits.isCommitter()) {
-                maintainTables(getTrustedMillis(commits.getLastKnownSnapshot().getTime()));
+                maintainTables(commits.getLastKnownSnapshot().getTime().getTrustedMillis());
               }
             }));
   }
@@ -133,18 +131,6 @@ public final class HistoryMaintenance implements AutoCloseable {
             new Cancellation(Duration.ZERO));
       }
     }
-  }
-
-  /**
-   * A long gap may be a wrong clock, so nothing expires by it until operators could have noticed.
-   */
-  static long getTrustedMillis(LogTime time) {
-    LogTime.Gap gap = time.lastGap();
-    return gap.isLong()
-            && time.timestampMillis() - gap.endMillis()
-                < GarbageCollector.DEFAULT_RETENTION.toMillis()
-        ? gap.startMillis()
-        : time.timestampMillis();
   }
 
   private void flushWhenDue() {

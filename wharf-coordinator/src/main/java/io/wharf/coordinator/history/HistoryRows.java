@@ -5,6 +5,7 @@ import io.wharf.error.SqlState;
 import io.wharf.protocol.admin.QueryStatus;
 import io.wharf.protocol.admin.StageStatus;
 import io.wharf.rpc.NodeAddress;
+import io.wharf.table.model.LogTime;
 import io.wharf.table.model.Role;
 import io.wharf.type.Value;
 import java.util.ArrayList;
@@ -25,13 +26,18 @@ import org.jspecify.annotations.Nullable;
 final class HistoryRows {
   private static final int MAX_APPLICATION_NAME_LENGTH = 256;
   private static final int MAX_PLAN_LENGTH = 32_768;
+  private static final long MAX_LAG_MILLIS = TimeUnit.DAYS.toMillis(1);
 
   private final String coordinator;
+
+  /** The log's time, by which rows expire. */
+  private final long trustedMillis;
 
   /** Dashboards repeat a few texts. */
   private final Map<String, Value> textsByBoundText = new HashMap<>();
 
-  HistoryRows(NodeAddress coordinator) {
+  HistoryRows(NodeAddress coordinator, LogTime logTime) {
+    trustedMillis = logTime.getTrustedMillis();
     this.coordinator = coordinator.toString();
   }
 
@@ -87,7 +93,8 @@ final class HistoryRows {
     return new ArrayList<>(
         List.of(
             login == null ? Value.NULL : Value.of(login.id()),
-            toTimestamp(timeMillis),
+            // Under a clock that is far behind, the row would expire early.
+            toTimestamp(trustedMillis - timeMillis > MAX_LAG_MILLIS ? trustedMillis : timeMillis),
             toText(login == null ? null : login.name()),
             toText(actor.roleName()),
             toText(actor.clientAddress()),

@@ -152,7 +152,7 @@ public final class HistoryWriter {
    */
   public Change createAuditChange(List<AuditEvent> auditEvents, long snapshotSequence) {
     TableDefinition table = HistoryTables.AUDIT_LOG;
-    HistoryRows rows = new HistoryRows(address);
+    HistoryRows rows = new HistoryRows(address, commits.getLastKnownSnapshot().getTime());
     return new Change.WriteRows(
         table.id(),
         table.schemaVersion(),
@@ -209,7 +209,7 @@ public final class HistoryWriter {
       }
     }
 
-    HistoryRows rows = new HistoryRows(address);
+    HistoryRows rows = new HistoryRows(address, commits.getLastKnownSnapshot().getTime());
     if (!ended.isEmpty()
         && HistoryMaintenance.getRetentionDays(
                 commits.getLastKnownSnapshot(), HistoryTables.QUERY_HISTORY)

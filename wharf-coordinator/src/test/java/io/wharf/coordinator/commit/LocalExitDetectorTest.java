@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -66,6 +67,20 @@ class LocalExitDetectorTest {
   }
 
   @Test
+  void reusedPidProvesExitOnlyInItsTimeNamespace() {
+    try (ExitDetector detector = new LocalExitDetector(directory, HOST)) {
+      ProcessIdentity own = detector.getOwnIdentity();
+      Predicate<String> hasExited =
+          startTime ->
+              detector.hasExited(new ProcessIdentity("", own.pidNamespace(), own.pid(), startTime));
+
+      assertThat(hasExited)
+          .accepts(own.startTime().replaceFirst(" \\d+$", " 0"))
+          .rejects(own.startTime(), "", "time:[1] 0");
+    }
+  }
+
+  @Test
   void zombieHasExited() throws IOException, InterruptedException {
     Process parent = new ProcessBuilder("sh", "-c", "sleep 600 & echo $!; exec cat").start();
     try (ExitDetector detector = new LocalExitDetector(directory, HOST)) {
@@ -86,6 +101,6 @@ class LocalExitDetectorTest {
   }
 
   private static ProcessIdentity createIdentity(ExitDetector detector, long pid) {
-    return new ProcessIdentity("", detector.getOwnIdentity().pidNamespace(), pid);
+    return new ProcessIdentity("", detector.getOwnIdentity().pidNamespace(), pid, "");
   }
 }

@@ -7,7 +7,7 @@ import java.util.function.IntPredicate;
 record SimulatedExitDetector(int pid, IntPredicate provesExit) implements ExitDetector {
   @Override
   public ProcessIdentity getOwnIdentity() {
-    return new ProcessIdentity("", "simulation", pid);
+    return new ProcessIdentity("", "simulation", pid, "");
   }
 
   @Override

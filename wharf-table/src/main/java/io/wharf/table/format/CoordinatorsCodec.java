@@ -37,6 +37,7 @@ public final class CoordinatorsCodec {
         .setLockFileId(incarnation.process().lockFileId())
         .setPidNamespace(incarnation.process().pidNamespace())
         .setPid(incarnation.process().pid())
+        .setStartTime(incarnation.process().startTime())
         .build();
   }
 
@@ -46,6 +47,10 @@ public final class CoordinatorsCodec {
         stored.getAddress(),
         Incarnation.State.valueOf(stored.getState()),
         stored.getProbeOnly(),
-        new ProcessIdentity(stored.getLockFileId(), stored.getPidNamespace(), stored.getPid()));
+        new ProcessIdentity(
+            stored.getLockFileId(),
+            stored.getPidNamespace(),
+            stored.getPid(),
+            stored.getStartTime()));
   }
 }

@@ -46,6 +46,7 @@ public final class LogTimeCodec {
         .setTimestampFloorMillis(time.floor().timestampMillis())
         .setGapStartMillis(time.lastGap().startMillis())
         .setGapEndMillis(time.lastGap().endMillis())
+        .setEarlierGapMillis(time.earlierGapMillis())
         .setClockResetPending(time.isResetPending());
   }
 
@@ -70,6 +71,7 @@ public final class LogTimeCodec {
         checkpoint.getRunningMillis(),
         floor,
         lastGap,
+        checkpoint.getEarlierGapMillis(),
         checkpoint.getClockResetPending());
   }
 }

@@ -14,17 +14,26 @@ import java.time.Instant;
  *
  * @param runningMillis the time that the warehouse has run, by its committers' monotonic clocks
  * @param lastGap the last time that a stop or a wrong clock has skipped
+ * @param earlierGapMillis the part of the gaps before {@code lastGap} that may still be an error
  * @param isResetPending whether the next entry takes its writer's clock, even if that is behind
  */
 public record LogTime(
-    long timestampMillis, long runningMillis, Floor floor, Gap lastGap, boolean isResetPending) {
-  public static final LogTime INITIAL = new LogTime(0, 0, Floor.NONE, Gap.NONE, false);
+    long timestampMillis,
+    long runningMillis,
+    Floor floor,
+    Gap lastGap,
+    long earlierGapMillis,
+    boolean isResetPending) {
+  public static final LogTime INITIAL = new LogTime(0, 0, Floor.NONE, Gap.NONE, 0, false);
 
   /** Clocks that differ by no more than this count as equal. */
   public static final Duration MAX_SKEW = Duration.ofMinutes(15);
 
   /** A warehouse that is started once a day makes no longer gap. */
   private static final Duration MAX_ORDINARY_GAP = Duration.ofHours(27);
+
+  /** Operators have noticed a wrong clock by then. */
+  private static final Duration GAP_CONFIRMATION_DELAY = Duration.ofDays(7);
 
   /** How the clock of an entry's writer relates to the previous entry. */
   public enum ClockState {
@@ -68,6 +77,14 @@ public record LogTime(
         isAheadOf(nowMillis) ? ClockState.BEHIND : ClockState.STEADY);
   }
 
+  /** Returns the timestamp without the recent long gaps, each of which may be a wrong clock. */
+  public long getTrustedMillis() {
+    return lastGap.isLong()
+            && timestampMillis - lastGap.endMillis < GAP_CONFIRMATION_DELAY.toMillis()
+        ? lastGap.startMillis - earlierGapMillis
+        : timestampMillis;
+  }
+
   public boolean isAheadOf(long nowMillis) {
     return timestampMillis - nowMillis > MAX_SKEW.toMillis();
   }
@@ -90,16 +107,27 @@ public record LogTime(
           }
         };
     Gap gap = new Gap(timestampMillis, nextMillis);
+    long earlierMillis = hasDecreased ? 0 : earlierGapMillis;
     if (sequence == 0 || !gap.isLong()) {
       gap = hasDecreased ? Gap.NONE : lastGap;
+    } else {
+      // The time between two gaps confirms as much of the first, so weekly stops do not add up.
+      earlierMillis =
+          Math.max(
+              0, timestampMillis - getTrustedMillis() - 2 * (timestampMillis - lastGap.endMillis));
     }
-    return new LogTime(nextMillis, reading.runningMillis, nextFloor, gap, false);
+    return new LogTime(nextMillis, reading.runningMillis, nextFloor, gap, earlierMillis, false);
   }
 
   /** Returns the state after ALTER SYSTEM RESET CLOCK in the entry {@code sequence}. */
   public LogTime requestReset(long sequence) {
     return new LogTime(
-        timestampMillis, runningMillis, new Floor(sequence + 1, timestampMillis), lastGap, true);
+        timestampMillis,
+        runningMillis,
+        new Floor(sequence + 1, timestampMillis),
+        lastGap,
+        earlierGapMillis,
+        true);
   }
 
   /**

@@ -6,5 +6,6 @@ package io.wharf.table.model;
  *
  * @param lockFileId identifies the file that the process keeps locked until it exits
  * @param pidNamespace identifies the host, kernel boot and PID namespace of {@code pid}
+ * @param startTime distinguishes the process from a later one with its {@code pid}
  */
-public record ProcessIdentity(String lockFileId, String pidNamespace, long pid) {}
+public record ProcessIdentity(String lockFileId, String pidNamespace, long pid, String startTime) {}

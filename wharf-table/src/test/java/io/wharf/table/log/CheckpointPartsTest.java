@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wharf.error.SqlState;
 import io.wharf.storage.ObjectStore;
+import io.wharf.table.CheckpointCodec;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.format.Envelope;
 import io.wharf.table.format.Stored;
+import io.wharf.table.model.Change;
 import io.wharf.table.testing.Filter;
 import io.wharf.table.testing.InterceptingStore.Operation;
 import io.wharf.table.testing.Row;
@@ -76,6 +78,23 @@ class CheckpointPartsTest {
     node.commitOrThrow(node.prepareInsert(TestNode.createRows(1001, 1002)));
     node = node.startPeer();
     assertThat(writeCheckpoint()).singleElement().asString().contains("/descriptors-");
+  }
+
+  @Test
+  void storesDeleteTimesThatAClockResetHasLowered() throws IOException {
+    node.clockMillis.addAndGet(Duration.ofDays(500).toMillis());
+    node.commitOrThrow(node.prepareDelete(Filter.ofId(101)));
+    writeCheckpoint();
+    node.clockMillis.addAndGet(-Duration.ofDays(500).toMillis());
+    node.commitOrThrow(node.prepareChanges(new Change.ResetClock()));
+    node.commitOrThrow(node.prepareChanges(new Change.CreateSchema("after_reset")));
+
+    writeCheckpoint();
+
+    assertThat(
+            CheckpointCodec.encodeMessage(node.startPeer().log.getLatest(), Set.of())
+                .getTablesList())
+        .isEqualTo(CheckpointCodec.encodeMessage(node.log.getLatest(), Set.of()).getTablesList());
   }
 
   @Test

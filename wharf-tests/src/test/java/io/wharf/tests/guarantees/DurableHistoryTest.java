@@ -3,6 +3,9 @@ package io.wharf.tests.guarantees;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.wharf.coordinator.Coordinator;
+import io.wharf.coordinator.history.Actor;
+import io.wharf.coordinator.history.AuditEvent;
 import io.wharf.coordinator.history.HistoryMaintenance;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -402,6 +405,34 @@ class DurableHistoryTest extends InProcessClusterTest {
     assertThat(first.query("TABLE system.query_history")).isEmpty();
     assertThat(queryAudit("action", "action LIKE 'SET %'"))
         .isEqualTo("SET query_history_days = 2, SET audit_log_days = 10");
+  }
+
+  @Test
+  void recordOfClockThatIsFarBehindDoesNotExpire() {
+    Coordinator coordinator = cluster.getCoordinator(0);
+    long nowMillis = System.currentTimeMillis();
+    coordinator
+        .getHistory()
+        .recordEvent(
+            new AuditEvent(
+                nowMillis - TimeUnit.DAYS.toMillis(500),
+                new Actor(
+                    coordinator.getCommits().getLastKnownSnapshot().getAccess().findRole("wharf"),
+                    null,
+                    null,
+                    null,
+                    first.getProcessId()),
+                AuditEvent.Category.EXPORT,
+                "BEHIND",
+                AuditEvent.Outcome.SUCCEEDED,
+                null,
+                null,
+                null));
+    cluster.flushHistory();
+
+    coordinator.getHistoryMaintenance().maintainTables(nowMillis);
+
+    assertThat(queryAudit("action", "action = 'BEHIND'")).isEqualTo("BEHIND");
   }
 
   private SqlClient connectAs(String login) {

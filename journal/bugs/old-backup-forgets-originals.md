@@ -10,7 +10,7 @@
 
 **Repair.** The first version took residual copies only if a file of the backup had left the table, and then all. An independent model-run test of that fix found that it missed a file which the first release had compacted before the backup. It also listed files whose rows the backup never had.
 
-**Open.** No fix is possible without a source that still knows the location, because the backup has only digests. `restore` then prints a warning. A refusal would block the recovery of a lost store,
-and a residual copy without a location could never be cleared. The warning compares counts, so originals of other files can hide a missing one, and nothing warns of a file that the first release compacted before the backup.
+**Unknown locations.** Without a source that still knows a location, `restore` first only printed a warning, from counts that could hide a missing original. It now compares the backup's path digests with the known originals.
+A table that lacks one gets a residual copy under `/.wharf-unknown/`, which only `FORGET FILES` removes. An original that was deleted long ago needs that too.
 
-**Test.** `LaterErasuresTest.takesOriginalsOfEarlierReleasesBackupFromSource`, which also asserts the warning, and `takesOnlyOriginalsThatWereAdoptedBeforeBackup`.
+**Test.** `LaterErasuresTest.takesOriginalsOfEarlierReleasesBackupFromSource`, which also asserts the warning, `takesOnlyOriginalsThatWereAdoptedBeforeBackup` and `purgeWaitsForUnknownOriginalsUntilTheyAreForgotten`.

@@ -30,6 +30,9 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Finds and reads files outside the warehouse. One instance serves a node. Thread-safe. */
 public final class ExternalFiles implements AutoCloseable {
+  /** Stands for files whose locations are lost, so that they are never known to be absent. */
+  public static final String UNKNOWN_LOCATION_PREFIX = "/.wharf-unknown/";
+
   static final Pattern S3_LOCATION = Pattern.compile("s3://([^/]+)/(.*)", Pattern.DOTALL);
   private static final Pattern GLOB_CHARACTER = Pattern.compile("[*?\\[{\\\\]");
   private static final String FILE_SCHEME = "file://";
@@ -211,6 +214,7 @@ public final class ExternalFiles implements AutoCloseable {
     List<String> absent = new ArrayList<>();
     for (Map.Entry<String, List<String>> directory :
         locations.stream()
+            .filter(location -> !location.startsWith(UNKNOWN_LOCATION_PREFIX))
             .collect(
                 Collectors.groupingBy(
                     location -> location.substring(0, location.lastIndexOf('/') + 1)))

@@ -122,7 +122,10 @@ final class OrphanCollector {
       throws IOException {
     Map<String, ParsedName> orphans = new HashMap<>();
     List<ObjectStore.ObjectInfo> files = new ArrayList<>();
-    for (ObjectStore.ObjectInfo object : store.list(ObjectNames.DATA_PREFIX)) {
+    List<ObjectStore.ObjectInfo> objects = store.list(ObjectNames.DATA_PREFIX);
+    // A start does not notice the loss of the last second's entries.
+    sweeper.deleteLostWrites(objects);
+    for (ObjectStore.ObjectInfo object : objects) {
       ParsedName name = ObjectNames.parse(object.name());
       if (name == null || name.kind() == Kind.IDEMPOTENCY) {
         continue;

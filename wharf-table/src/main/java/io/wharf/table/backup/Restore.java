@@ -71,6 +71,9 @@ public final class Restore {
                 storedNames,
                 allowsUnprovenErasures,
                 warnings);
+    if (Envelope.getVersion(savedBytes) < LaterErasures.FORMAT_WITH_ORIGINALS) {
+      erased = UnknownOriginals.addPlaceholders(saved, erased, warnings);
+    }
     Environment environment = StoreContent.createEnvironment(target);
     Snapshot restored =
         PortableSnapshots.rebase(erased, environment.createId(), erased.getSequence());
@@ -81,24 +84,7 @@ public final class Restore {
     registerResidualDirectories(target, restored);
     FormerNodes.copyNodes(erasureSource == null ? backup : erasureSource, target);
     LogStore.createLog(environment, restored);
-    if (Envelope.getVersion(savedBytes) < LaterErasures.FORMAT_WITH_ORIGINALS) {
-      warnings.addAll(describeUnknownOriginals(restored));
-    }
     return new CopyReport(restored, objects.getNames().size(), pass.getByteCount(), warnings);
-  }
-
-  private static List<String> describeUnknownOriginals(Snapshot restored) {
-    List<String> warnings = new ArrayList<>();
-    for (TableState table : restored.getTables()) {
-      TableDefinition definition = table.getDefinition();
-      if (table.getFiles().stream().filter(version -> version.file().adoption() != null).count()
-          > restored.getResidualCopies().getSequences(definition.id()).size()) {
-        warnings.add(
-            "an earlier release's backup lacks the locations of the files that table \"%s.%s\" adopted: delete those originals yourself, because no purge waits for them"
-                .formatted(definition.schemaName(), definition.name()));
-      }
-    }
-    return warnings;
   }
 
   /** Without its registration, a purge would take a node's directory for wiped. */

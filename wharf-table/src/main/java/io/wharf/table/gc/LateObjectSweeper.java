@@ -11,6 +11,7 @@ import io.wharf.table.log.CommitLog;
 import io.wharf.table.log.LogRedactor;
 import io.wharf.table.log.LogStore;
 import io.wharf.table.log.LogSummaries;
+import io.wharf.table.log.MaintenanceObjects;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -100,6 +101,11 @@ public final class LateObjectSweeper {
 
   private static ObjectNames.ParsedName parseName(ObjectInfo object) {
     return requireNonNull(ObjectNames.parse(object.name()));
+  }
+
+  /** See {@link MaintenanceObjects#deleteLostWrites}. */
+  public void deleteLostWrites(List<ObjectInfo> objects) throws IOException {
+    MaintenanceObjects.deleteLostWrites(log, objects);
   }
 
   /** Frees the memory of the checks of all tables but {@code tableIds}. */

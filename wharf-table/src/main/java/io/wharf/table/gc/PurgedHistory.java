@@ -50,8 +50,9 @@ public final class PurgedHistory {
         .filter(
             entry ->
                 !snapshot.isExpiredTable(entry.tableId())
-                    && !listed.containsKey(entry.toResidualCopy()))
-        .<Change>map(entry -> entry.describeAsCopy(entry.dropSequence()))
+                    && listed.getOrDefault(entry.toResidualCopy(), Long.MAX_VALUE)
+                        > Math.min(entry.dropSequence(), purgeSequence))
+        .<Change>map(entry -> entry.describeAsCopy(Math.min(entry.dropSequence(), purgeSequence)))
         .toList();
   }
 
@@ -98,6 +99,8 @@ public final class PurgedHistory {
             .filter(
                 entry ->
                     entry.dropSequence() <= purgeSequence
+                        // Its sequence is only an upper bound of the drops.
+                        || entry.tableId() == DroppedTables.UNRECORDED_ID
                         || listed.getOrDefault(entry.toResidualCopy(), Long.MAX_VALUE)
                             <= purgeSequence)
             .filter(

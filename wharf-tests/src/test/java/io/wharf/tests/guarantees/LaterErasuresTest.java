@@ -13,6 +13,8 @@ import io.wharf.table.backup.Backup;
 import io.wharf.table.backup.Restore;
 import io.wharf.table.format.Envelope;
 import io.wharf.table.format.Stored;
+import io.wharf.table.format.ValueCodec;
+import io.wharf.table.model.LocationAliases;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -210,6 +212,44 @@ class LaterErasuresTest {
     client.execute("OPTIMIZE adopted");
 
     assertRestoredOriginal(original);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT 1", "OPTIMIZE adopted"})
+  void purgeWaitsForUnknownOriginalsUntilTheyAreForgotten(String statement) throws IOException {
+    client.execute(CREATE_ADOPTED);
+    Path original = adoptFile("a.parquet");
+    client.execute(statement);
+    backUpWithoutOriginals();
+    String name = backup.list("backup/").getLast().name();
+    Stored.Checkpoint.Builder checkpoint =
+        Envelope.CHECKPOINT
+            .unwrap(name, backup.getExisting(name), Stored.Checkpoint.parser())
+            .toBuilder()
+            .clearFileLedger();
+    checkpoint.getTablesBuilderList().stream()
+        .filter(table -> table.getDefinition().getName().equals("adopted"))
+        .forEach(
+            table ->
+                table.addAdoptedLocations(
+                    ValueCodec.encodeUuid(LocationAliases.computeDigest(original.toString()))));
+    backup.put(name, List.of(ByteBuffer.wrap(Envelope.CHECKPOINT.wrap(checkpoint.build()))));
+    setFormatVersion(backup, name, 2);
+    assertThat(Restore.run(backup, new MemoryObjectStore(), cluster.store, false).warnings())
+        .isEmpty();
+
+    assertThat(Restore.run(backup, restored, null, true).warnings()).hasSize(1);
+
+    try (InProcessCluster copy = new InProcessCluster(directory.resolve("copy"), restored)) {
+      SqlClient session = copy.connect(0);
+      session.execute(
+          "ERASE FROM adopted WHERE id = 1", "OPTIMIZE adopted PURGE", "VACUUM adopted");
+      assertThat(session.query("SELECT state FROM system.erasures")).isEqualTo("residual");
+      session.execute(
+          "FORGET FILES '%s'"
+              .formatted(session.query("SELECT location FROM system.residual_copies")));
+      assertThat(session.query("SELECT state FROM system.erasures")).isEqualTo("purged");
+    }
   }
 
   private Path adoptFile(String name) throws IOException {

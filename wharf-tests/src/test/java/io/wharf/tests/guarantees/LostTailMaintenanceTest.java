@@ -126,6 +126,24 @@ class LostTailMaintenanceTest {
   }
 
   @Test
+  void purgeDeletesFileOfLossThatNoStartHasNoticed() throws IOException {
+    try (InProcessCluster cluster = new InProcessCluster(directory, store)) {
+      cluster.connect(0).execute(CREATE, "INSERT INTO t VALUES ('a')");
+      Snapshot snapshot = cluster.getCommits().getFreshSnapshot();
+      String name =
+          ObjectNames.create(
+              snapshot.findTable("public", "t").getDefinition().id(),
+              snapshot.getSequence() + 1000,
+              ObjectNames.Kind.PARQUET);
+      store.putIfAbsent(name, new byte[1]);
+
+      cluster.connect(0).execute("ERASE FROM t WHERE k = 'a'", "OPTIMIZE t PURGE", "VACUUM t");
+
+      assertThat(store.get(name)).isNull();
+    }
+  }
+
+  @Test
   void viewForgetsLostWrite() throws IOException {
     long keptSequence;
     try (InProcessCluster cluster = new InProcessCluster(directory.resolve("before"), store)) {

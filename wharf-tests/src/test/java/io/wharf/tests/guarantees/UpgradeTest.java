@@ -18,7 +18,9 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,6 +43,39 @@ class UpgradeTest {
       assertThat(store.getExisting(name)).isNotEqualTo(original);
       DroppedTables dropped = StoreAudit.openLog(store).getLatest().getDroppedTables();
       assertThat(dropped.findEntry(DroppedTables.UNRECORDED_ID)).isNull();
+    }
+  }
+
+  @Test
+  void batchThatWasRewrittenBeforeOldCheckpointWaitsForUnrecordedTables() throws IOException {
+    try (InProcessCluster cluster = new InProcessCluster(directory)) {
+      cluster
+          .connect(0)
+          .execute(
+              "CREATE TABLE t WITH (erase_key = 'id') AS SELECT generate_series(1, 2) AS id",
+              "CREATE TABLE scratch AS TABLE t",
+              "DROP TABLE scratch",
+              "ERASE FROM t WHERE id = 2",
+              "OPTIMIZE t PURGE",
+              "CREATE SCHEMA later");
+      cluster.writeCheckpoint();
+      cluster.close();
+      // The first two releases recorded no dropped tables.
+      String name = cluster.store.list(LogStore.CHECKPOINT_PREFIX).getLast().name();
+      Stored.Checkpoint checkpoint =
+          Envelope.CHECKPOINT.unwrap(
+              name, cluster.store.getExisting(name), Stored.Checkpoint.parser());
+      byte[] earlier =
+          Envelope.CHECKPOINT.wrap(checkpoint.toBuilder().clearDroppedTables().build());
+      cluster.store.put(name, List.of(ByteBuffer.wrap(earlier)));
+      cluster.restartNodes();
+      SqlClient client = cluster.connect(0);
+
+      client.execute("VACUUM DROPPED", "VACUUM t");
+      assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("residual");
+
+      client.execute("VACUUM RETAIN '0 seconds'");
+      assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("purged");
     }
   }
 

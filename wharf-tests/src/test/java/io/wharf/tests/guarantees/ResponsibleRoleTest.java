@@ -307,9 +307,9 @@ class ResponsibleRoleTest extends InProcessClusterTest {
     run("INSERT INTO t SELECT ':user', v, 'a' FROM generate_series(1, 100000) v");
     run("INSERT INTO t SELECT 'hidden', v, 'm' FROM generate_series(1, 100000) v");
     createPolicy("region = current_user");
-    String query = "SELECT count(*) FROM u JOIN t ON v = 1 / k WHERE s = '%s'";
+    String query = "SELECT count(*) FROM u JOIN t ON v = 1 / k WHERE s = ";
 
-    assertThat(Stream.of("z", "m").map(guess -> user.tryExecute(query.formatted(guess))))
+    assertThat(Stream.of("'z'", "'m'").map(guess -> user.tryExecute(query + guess)))
         .containsExactly("22012", "22012");
   }
 

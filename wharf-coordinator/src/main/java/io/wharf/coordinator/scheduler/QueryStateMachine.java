@@ -12,6 +12,7 @@ import io.wharf.protocol.task.TaskReply;
 import io.wharf.rpc.Clock;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.NodeUnreachableException;
+import io.wharf.rpc.WorkerState;
 import io.wharf.table.commit.FileMetadataLimit;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -147,6 +149,11 @@ final class QueryStateMachine {
     if (!visited.add(stage)) {
       return false;
     }
+    // A rerun could restart the task, which has probably read its other inputs.
+    if (stage.readsClientStream() && stage.isRunning()) {
+      return false;
+    }
+    discardLostInputs(stage);
     boolean ready = true;
     for (Stage producer : stage.producers) {
       ready &= advanceStage(producer, visited);
@@ -177,11 +184,25 @@ final class QueryStateMachine {
         stage.consumers.forEach(this::resetStage);
       }
       List<Task> placed = retries.placeTask(task);
-      stage.replaceTask(task, placed);
-      placed.stream().filter(retries::mayStart).forEach(started::add);
+      if (!placed.isEmpty()) {
+        stage.replaceTask(task, placed);
+        placed.stream().filter(retries::mayStart).forEach(started::add);
+      }
     }
     startAttempts(started);
     return false;
+  }
+
+  /** A reader names one lost producer, so the others that failed with it get no grace period. */
+  private void discardLostInputs(Stage stage) {
+    boolean hasLostProducer = false;
+    for (Task task : stage.tasks) {
+      hasLostProducer |= task.state instanceof Task.Pending && retries.decideInputLosses(task);
+    }
+    if (hasLostProducer) {
+      stage.producers.forEach(
+          producer -> discardOutput(producer, node -> !nodes.isReachable(node)));
+    }
   }
 
   private void resetStage(Stage stage) {
@@ -246,10 +267,7 @@ final class QueryStateMachine {
                   attempt.node,
                   producer));
       case TaskReply.InputLost(NodeAddress producer) -> {
-        // A reader that loses input again may be the node that is cut off.
-        if (++attempt.task.inputLossCount > 1) {
-          attempt.task.failedNodes.add(attempt.node);
-        }
+        retries.recordInputLoss(attempt.task, producer);
         abandonAttempt(attempt);
         attempt.task.stage.producers.forEach(stage -> discardOutput(stage, producer::equals));
       }
@@ -262,6 +280,7 @@ final class QueryStateMachine {
     cancelHedges(task);
     task.state =
         new Task.Result(attempt.node, attempt.getId(), reply, endNanos - attempt.startNanos);
+    task.resultProcess = nodes.findWorker(attempt.node);
     task.rejectedRows = reply.rejectedRows();
     task.lastAttempt =
         reply.output() instanceof TaskOutput.Results results && !results.finished()
@@ -352,14 +371,14 @@ final class QueryStateMachine {
   }
 
   /**
-   * Forgets the output that {@code stage} keeps on lost nodes. A running consumer that has already
-   * read its part may still be accepted, like one that had finished.
+   * Forgets the output that {@code stage} keeps on lost or restarted nodes. A running consumer that
+   * has already read its part may still be accepted, like one that had finished.
    */
   private void discardOutput(Stage stage, Predicate<NodeAddress> isLost) {
     Set<NodeAddress> lostNodes = new LinkedHashSet<>();
     for (Task task : stage.tasks) {
       if (task.state instanceof Task.Result result
-          && isLost.test(result.node())
+          && (isLost.test(result.node()) || hasRestarted(result.node(), task.resultProcess))
           && result.reply().output().isRetained()) {
         releaseTasks(List.of(task));
         task.state = new Task.Pending(true);
@@ -372,6 +391,11 @@ final class QueryStateMachine {
         consumer.listRunningAttempts().forEach(reader -> commands.abandonProducer(reader, node));
       }
     }
+  }
+
+  private boolean hasRestarted(NodeAddress node, @Nullable WorkerState process) {
+    WorkerState current = nodes.findWorker(node);
+    return process != null && current != null && !current.getProcess().equals(process.getProcess());
   }
 
   /** Cancels what still runs, and frees the output that nodes hold. */

@@ -6,12 +6,14 @@ import io.wharf.rpc.Clock;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.NodeUnreachableException;
 import io.wharf.rpc.WorkerState;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
+import java.util.Collection;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,8 +27,9 @@ import java.util.concurrent.TimeUnit;
  * once. So a further exit is attributed to a task only if that worker had outlived the first one by
  * {@link #CORRELATION_NANOS}. After two exits, the task waits for a worker that has.
  *
- * <p>Invariant: a task is retried after at most two exits, and a statement under which two workers
- * have exited is never moved to the coordinator.
+ * <p>Invariants: a task is retried after at most two exits, and a statement under which two workers
+ * have exited is never moved to the coordinator. No {@link SuspectedExit} fails a statement or
+ * counts against a healthy worker before a probe could decide it.
  */
 final class RetryPolicy {
   private static final int MAX_ATTEMPTS_PER_TASK = 12;
@@ -41,6 +44,9 @@ final class RetryPolicy {
 
   private static final long CORRELATION_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /** A worker that stays silent for this long after it closed its connection has exited. */
+  private static final long EXIT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   /** A suspected node's work is kept for this fraction of the statement's age. */
   private static final int GRACE_PERIOD_RATIO = 6;
 
@@ -54,21 +60,32 @@ final class RetryPolicy {
           SqlState.DISK_FULL,
           SqlState.QUERY_CANCELED);
 
-  /** The workers that have exited while they ran one task, and when the first did. */
-  record Exits(int count, long firstNanos) {
-    static final Exits NONE = new Exits(0, 0);
+  /**
+   * The workers that seem to have exited while they ran one task, oldest first.
+   *
+   * @param maxCount the task may be the cause of more exits than this
+   */
+  record Exits(List<SuspectedExit> suspects, int maxCount) {
+    static final Exits NONE = new Exits(List.of(), MAX_EXIT_COUNT);
+
+    int count() {
+      return suspects.size();
+    }
   }
 
   private final NodeSelector nodes;
   private final Clock clock;
   private final long startNanos;
   private final Map<NodeAddress, Long> suspicionStartNanos = new HashMap<>();
-  private final Set<NodeAddress> exitedNodes = new LinkedHashSet<>();
+  private final Map<NodeAddress, SuspectedExit> exitsByNode = new LinkedHashMap<>();
 
   /** The nodes that were already down when a task was sent to them. */
   private final Set<NodeAddress> unconnectedNodes = new HashSet<>();
 
   private Exits requestExits = Exits.NONE;
+
+  /** Whether a task has found no worker, and waits until the statement's exits are decided. */
+  private boolean awaitsExits;
 
   RetryPolicy(NodeSelector nodes, Clock clock) {
     this.nodes = nodes;
@@ -113,10 +130,39 @@ final class RetryPolicy {
 
   /** Like {@link #mayStart}, for the only request of this policy's owner. */
   boolean maySendRequest(NodeAddress node) {
-    if (isCoordinator(node)) {
-      requireFewExits(exitedNodes.size(), MAX_EXIT_COUNT);
+    requestExits = removeDisproved(requestExits);
+    awaitsExits |= isCoordinator(node);
+    return hasFewStatementExits()
+        && hasFewExits(requestExits.count(), requestExits.maxCount(), requestExits.suspects())
+        && mayRetry(requestExits, node);
+  }
+
+  /** Records that the attempt of {@code reader} could not fetch from {@code producer}. */
+  void recordInputLoss(Task reader, NodeAddress producer) {
+    reader.undecidedInputLosses.add(suspectExit(producer));
+  }
+
+  /**
+   * Decides the fetches that {@code reader} has lost, as far as the probes allow. Returns whether a
+   * producer is gone, which costs the reader no attempt: the producers' own attempts are limited.
+   */
+  boolean decideInputLosses(Task reader) {
+    boolean hasLostProducer = false;
+    for (SuspectedExit loss : List.copyOf(reader.undecidedInputLosses)) {
+      if (loss.isDisproved(nodes)) {
+        // A reader that loses the input of healthy producers again may be the node that is cut off.
+        if (++reader.inputLossCount > 1) {
+          reader.failedNodes.add(reader.getAssignment().node());
+        }
+      } else if (loss.isReplaced(nodes) || !nodes.isReachable(loss.node())) {
+        reader.attemptCount--;
+        hasLostProducer = true;
+      } else {
+        continue;
+      }
+      reader.undecidedInputLosses.remove(loss);
     }
-    return mayRetry(requestExits, node);
+    return hasLostProducer;
   }
 
   private boolean mayRetry(Exits exits, NodeAddress node) {
@@ -125,14 +171,27 @@ final class RetryPolicy {
 
   private boolean hasOutlived(NodeAddress node, Exits exits) {
     WorkerState worker = nodes.findWorker(node);
-    return worker != null && worker.wasAliveAfter(exits.firstNanos() + CORRELATION_NANOS);
+    return worker != null
+        && worker.wasAliveAfter(exits.suspects().getFirst().nanos() + CORRELATION_NANOS);
   }
 
-  /** Throws if the task may be the cause of {@code exits} and that of {@code node}. */
-  private Exits addExit(Exits exits, NodeAddress node) {
+  private Exits removeDisproved(Exits exits) {
+    return new Exits(
+        exits.suspects().stream().filter(exit -> !exit.isDisproved(nodes)).toList(),
+        exits.maxCount());
+  }
+
+  private SuspectedExit suspectExit(NodeAddress node) {
+    return new SuspectedExit(node, nodes.findWorker(node), clock.getNanos());
+  }
+
+  private Exits addExit(Exits previous, NodeAddress node) {
+    Exits exits = removeDisproved(previous);
+    List<SuspectedExit> suspects = Lists.concatenate(exits.suspects(), List.of(suspectExit(node)));
     if (exits.count() == 0) {
-      return new Exits(1, clock.getNanos());
+      return new Exits(suspects, MAX_EXIT_COUNT);
     }
+    Set<NodeAddress> exitedNodes = listExitedNodes();
     long remainingCount =
         nodes.listReachableWorkers().stream()
             .filter(worker -> !exitedNodes.contains(worker.address()))
@@ -141,13 +200,18 @@ final class RetryPolicy {
     boolean mayBeCorrelated =
         remainingCount + exitedNodes.size() >= LARGE_CLUSTER_WORKER_COUNT
             || (remainingCount > 1 && !hasOutlived(node, exits));
-    requireFewExits(
-        exits.count() + 1, mayBeCorrelated ? MAX_CORRELATED_EXIT_COUNT : MAX_EXIT_COUNT);
-    return new Exits(exits.count() + 1, exits.firstNanos());
+    return new Exits(suspects, mayBeCorrelated ? MAX_CORRELATED_EXIT_COUNT : MAX_EXIT_COUNT);
   }
 
-  /** Returns the tasks that run the share of the pending {@code task}: itself, if its node can. */
+  /**
+   * Returns the tasks that run the share of the pending {@code task}: itself, if its node can, and
+   * none while it waits for a probe or for the coordinator.
+   */
   List<Task> placeTask(Task task) {
+    int undecidedCount = task.undecidedInputLosses.size();
+    if (undecidedCount > 0 && undecidedCount + task.inputLossCount > 1) {
+      return List.of();
+    }
     if (task.attemptCount >= MAX_ATTEMPTS_PER_TASK) {
       throw WharfException.format(
           SqlState.INSUFFICIENT_RESOURCES,
@@ -156,9 +220,14 @@ final class RetryPolicy {
           MAX_ATTEMPTS_PER_TASK,
           task.failedNodes);
     }
-    if (task.exits.count() > 0) {
-      // An attempt that was abandoned as slow or unreachable reports no exit.
-      requireFewExits(countLostNodes(task), MAX_CORRELATED_EXIT_COUNT);
+    Exits exits = removeDisproved(task.exits);
+    task.exits = exits;
+    // An attempt that was abandoned as slow or unreachable reports no exit.
+    int lostCount = exits.count() > 0 ? countLostNodes(task) : 0;
+    if (!hasFewStatementExits()
+        || !hasFewExits(exits.count(), exits.maxCount(), exits.suspects())
+        || !hasFewExits(lostCount, MAX_CORRELATED_EXIT_COUNT, exits.suspects())) {
+      return List.of();
     }
     NodeAddress node = task.getAssignment().node();
     if ((nodes.isAvailable(node) && !task.failedNodes.contains(node)) || readsLocalInput(task)) {
@@ -167,7 +236,10 @@ final class RetryPolicy {
     List<SplitAssignment> assignments =
         nodes.moveAssignment(task.stage, task.getAssignment(), task.failedNodes);
     if (assignments.isEmpty()) {
-      requireFewExits(exitedNodes.size(), MAX_EXIT_COUNT);
+      awaitsExits = true;
+      if (!hasFewStatementExits() || occupiesCoordinator(task.stage, task)) {
+        return List.of();
+      }
       assignments = List.of(task.getAssignment().withNode(nodes.getCoordinator()));
     }
     List<Task> subtasks = assignments.stream().map(task::createSubtask).toList();
@@ -188,6 +260,20 @@ final class RetryPolicy {
     long suspicionNanos = suspicionStartNanos.computeIfAbsent(node, _ -> nowNanos);
     return nowNanos - suspicionNanos
         >= Math.min(MAX_GRACE_PERIOD_NANOS, (suspicionNanos - startNanos) / GRACE_PERIOD_RATIO);
+  }
+
+  /**
+   * A stage's tasks are sized for all workers, so the coordinator runs one at a time. The others
+   * stay pending, and return to the workers that answer again.
+   */
+  private boolean occupiesCoordinator(Stage stage, Task exceptedTask) {
+    return stage.tasks.stream()
+        .anyMatch(
+            task ->
+                !task.equals(exceptedTask)
+                    && !task.isFinished()
+                    && isCoordinator(task.getAssignment().node())
+                    && !task.failedNodes.contains(nodes.getCoordinator()));
   }
 
   private int countLostNodes(Task task) {
@@ -217,17 +303,36 @@ final class RetryPolicy {
     boolean hasExited =
         failure instanceof NodeUnreachableException unreachable && unreachable.isDisconnection();
     if (hasExited) {
-      exitedNodes.add(node);
+      exitsByNode.put(node, suspectExit(node));
     }
     return hasExited;
   }
 
-  private void requireFewExits(int exitCount, int maxExitCount) {
-    if (exitCount > maxExitCount) {
-      throw WharfException.format(
-          SqlState.IO_ERROR,
-          "workers %s exited while they ran this statement; it is not retried, because it may be the cause",
-          exitedNodes);
+  private Set<NodeAddress> listExitedNodes() {
+    exitsByNode.values().removeIf(exit -> exit.isDisproved(nodes));
+    return exitsByNode.keySet();
+  }
+
+  private boolean hasFewStatementExits() {
+    awaitsExits =
+        awaitsExits && !hasFewExits(listExitedNodes().size(), MAX_EXIT_COUNT, exitsByNode.values());
+    return !awaitsExits;
+  }
+
+  /** Above the limit, returns false while one of {@code suspects} may still answer, or throws. */
+  private boolean hasFewExits(int exitCount, int maxExitCount, Collection<SuspectedExit> suspects) {
+    if (exitCount <= maxExitCount) {
+      return true;
     }
+    long nowNanos = clock.getNanos();
+    if (suspects.stream()
+        .anyMatch(
+            exit -> !exit.isReplaced(nodes) && nowNanos - exit.nanos() < EXIT_TIMEOUT_NANOS)) {
+      return false;
+    }
+    throw WharfException.format(
+        SqlState.IO_ERROR,
+        "workers %s exited while they ran this statement; it is not retried, because it may be the cause",
+        listExitedNodes());
   }
 }

@@ -66,7 +66,7 @@ final class SpoolingCursor implements ResultCursor {
 
   private long partRowCount = Long.MAX_VALUE;
 
-  /** {@code stages} are complete, and the last is the only final one. */
+  /** The last of {@code stages} is the only final one, and is complete. Others may lack output. */
   SpoolingCursor(
       Execution execution,
       QueryStateMachine stateMachine,
@@ -93,7 +93,9 @@ final class SpoolingCursor implements ResultCursor {
     this.partBytes =
         Math.max(
             options.partBytes(),
-            stage.partitionedScan == null ? 0 : PART_SIZE_FACTOR * stage.sumInputBytes(0, 1));
+            stage.partitionedScan == null || !stage.hasCompleteInput()
+                ? 0
+                : PART_SIZE_FACTOR * stage.sumInputBytes(0, 1));
     stage.isDelivering = !awaitsAllTasks;
     List.copyOf(stage.tasks).forEach(this::divideIfLarge);
   }

@@ -179,9 +179,19 @@ final class Stage {
     return tasks.stream().anyMatch(task -> task.state instanceof Task.Running);
   }
 
-  /** Returns whether a node holds output of this complete stage. */
+  /** Returns whether a node holds output of this stage, or has lost some. */
   boolean hasRetainedOutput() {
-    return tasks.stream().anyMatch(task -> task.getResult().reply().output().isRetained());
+    return tasks.stream()
+        .anyMatch(task -> !task.isFinished() || task.getResult().reply().output().isRetained());
+  }
+
+  boolean readsClientStream() {
+    return fragment.distribution() == Fragment.Distribution.SINGLE
+        && PlanNodes.containsMatch(
+            fragment.root(),
+            node ->
+                node instanceof PlanNode.ExternalInput input
+                    && input.sourceName().equals(PlanNode.ExternalInput.COPY_SOURCE_NAME));
   }
 
   boolean hasCompleteInput() {

@@ -8,7 +8,9 @@ import io.wharf.protocol.task.ExchangeOutput;
 import io.wharf.protocol.task.TaskOutput;
 import io.wharf.protocol.task.TaskReply;
 import io.wharf.rpc.NodeAddress;
+import io.wharf.rpc.WorkerState;
 import io.wharf.sql.plan.PlanNode;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -72,7 +74,15 @@ final class Task {
 
   int attemptCount;
   int hedgeCount;
+
+  /** The attempts that could not fetch from a producer which was alive. */
   int inputLossCount;
+
+  /** The failed fetches whose producers have neither answered nor missed a probe since. */
+  final List<SuspectedExit> undecidedInputLosses = new ArrayList<>();
+
+  /** The process that ran the accepted attempt; null for the coordinator. */
+  @Nullable WorkerState resultProcess;
 
   /** The workers that have exited while they ran this share. */
   RetryPolicy.Exits exits = RetryPolicy.Exits.NONE;
@@ -110,6 +120,7 @@ final class Task {
     subtask.readerRow = readerRow;
     subtask.attemptCount = attemptCount;
     subtask.inputLossCount = inputLossCount;
+    subtask.undecidedInputLosses.addAll(undecidedInputLosses);
     subtask.exits = exits;
     return subtask;
   }

@@ -120,11 +120,12 @@ final class CopyModification implements ModificationKind {
                       .channel()
                       .beginCopyIn(
                           copy.fields().size(), options.format() == CopyOptions.Format.PARQUET));
+      SingleReaderInput clientInput = new SingleReaderInput(input);
       return PlanInputs.ofFiles(
           tableInputs.fileLister(),
           (_, task) ->
               CopyReaders.openStream(
-                  input,
+                  clientInput.openStream(),
                   copy.fields(),
                   options,
                   rejectedRows,

@@ -140,6 +140,8 @@ final class SimulatedCluster {
     final Scheduler scheduler;
     final SimulatedTaskService tasks;
     int runningQueryCount;
+    int maxLocalTaskCount;
+    private int localTaskCount;
 
     Coordinator(SimulatedProcess process) {
       this.process = process;
@@ -222,7 +224,9 @@ final class SimulatedCluster {
 
     private TaskReply runLocalTask(RunTask task) {
       CompletableFuture<TaskReply> reply = tasks.runTask(task);
+      maxLocalTaskCount = Math.max(maxLocalTaskCount, ++localTaskCount);
       process.waitUntil(reply::isDone, Long.MAX_VALUE);
+      localTaskCount--;
       return reply.join();
     }
   }

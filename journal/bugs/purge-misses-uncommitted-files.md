@@ -14,6 +14,7 @@ repeats the search for late files. One case stays unproven: if the store refuses
 older than that table's history, it counts as expired history, which a purge does not cover.
 
 **Cost.** Each completion and about 25 audits check all table objects against the history. Speed was not measured. A manual purge
-can stay `rewritten` beside an older open writer.
+can stay `rewritten` beside an older open writer. A background compaction that
+spans a purge starts again.
 
-**Test.** `PurgeProofTest`. The audit has no test.
+**Test.** `PurgeProofTest`.

@@ -175,6 +175,7 @@ public final class Coordinator implements SessionService, AutoCloseable {
         new AdoptionService(
             scheduler,
             node.externalFiles(),
+            node.store(),
             ObjectStores.getLocation(configuration.storeUri()),
             importer);
     StatementRunner runner =

@@ -18,6 +18,7 @@ import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.ExternalFiles.ExternalFile;
 import io.wharf.storage.HiveLayout;
 import io.wharf.storage.ObjectNames;
+import io.wharf.storage.ObjectStore;
 import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.DeletionVector;
 import io.wharf.storage.file.FileVersion;
@@ -54,6 +55,7 @@ public final class AdoptionService {
 
   private final Scheduler scheduler;
   private final ExternalFiles externalFiles;
+  private final OriginalDirectories directories;
   private final String storeLocation;
   private final TableImporter importer;
 
@@ -61,8 +63,10 @@ public final class AdoptionService {
   public AdoptionService(
       Scheduler scheduler,
       ExternalFiles externalFiles,
+      ObjectStore store,
       String storeLocation,
       TableImporter importer) {
+    directories = new OriginalDirectories(store);
     this.scheduler = scheduler;
     this.externalFiles = externalFiles;
     this.storeLocation = storeLocation;
@@ -265,14 +269,16 @@ public final class AdoptionService {
       List<SourceFile> sources,
       long startSequence,
       Cancellation cancellation) {
+    List<SourceFile> realSources = sources.stream().map(SourceFile::withRealPath).toList();
+    directories.recordDirectories(
+        realSources.stream().map(source -> source.file().location()).toList());
     List<DataFile> files = new ArrayList<>();
     Map<Long, DeletionVector> sourceDeletes = new HashMap<>();
     Map<String, Integer> addedNames = new HashMap<>();
     AtomicLong encodedFileBytes = new AtomicLong();
     new FileBatches(scheduler, startSequence, cancellation)
         .<SourceFile, AdoptionResult>callWorkers(
-            sources.stream().map(SourceFile::withRealPath).toList(),
-            (context, batch) -> new AdoptFiles(context, 0, table, batch))
+            realSources, (context, batch) -> new AdoptFiles(context, 0, table, batch))
         .forEachOrdered(
             result -> {
               FileMetadataLimit.requireStatementFits(

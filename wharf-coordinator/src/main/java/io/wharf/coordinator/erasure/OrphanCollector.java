@@ -25,7 +25,7 @@ import java.util.stream.Collectors;
 /**
  * Deletes the objects from before a purge that no retained version names, under any table's prefix:
  * the files of transactions that never committed, and the key sets of joins. Nothing records where
- * their rows came from. One thread may call {@link #auditIfDue}.
+ * their rows came from. Thread-safe.
  *
  * <p>Invariant: it finds them in the store's listing, since the log may not know their table.
  */
@@ -97,7 +97,7 @@ final class OrphanCollector {
    * A statement that ran across a purge can store a file afterward, and then fail. Each audit lists
    * all tables, so the interval is half of the last purge's age.
    */
-  void auditIfDue(long nowMillis) {
+  synchronized void auditIfDue(long nowMillis) {
     Snapshot snapshot = commits.getLastKnownSnapshot();
     List<ErasureBatch> batches =
         snapshot.getErasures().entrySet().stream()

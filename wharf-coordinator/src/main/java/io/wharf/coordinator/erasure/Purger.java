@@ -24,6 +24,7 @@ import io.wharf.table.DroppedTables;
 import io.wharf.table.ResidualCopies;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
+import io.wharf.table.commit.CopyRemovals;
 import io.wharf.table.gc.CollectionReport;
 import io.wharf.table.gc.GarbageCollector;
 import io.wharf.table.gc.PurgedHistory;
@@ -114,10 +115,14 @@ public final class Purger {
             "purge audit",
             PurgeAuditor.MIN_INTERVAL,
             () -> auditor.auditIfDue(System.currentTimeMillis())),
-        startTask(
-            "orphan audit", PURGE_INTERVAL, () -> orphans.auditIfDue(System.currentTimeMillis())),
+        startTask("orphan audit", PURGE_INTERVAL, () -> auditOrphans(System.currentTimeMillis())),
         // A round does not wait for the last one, whose tables it skips while they are running.
         startTask("purge", PURGE_INTERVAL, () -> startRound(System.currentTimeMillis())));
+  }
+
+  /** Deletes the uncommitted files that have arrived since the last purge, if an audit is due. */
+  public void auditOrphans(long nowMillis) {
+    orphans.auditIfDue(nowMillis);
   }
 
   /** Logs a long step of the clock first, so that its delay survives restarts. */
@@ -427,7 +432,7 @@ public final class Purger {
     if (!changes.isEmpty()) {
       List<Change> redacted = redactLocations(changes);
       auditor.auditTables(snapshot, streamTablesWithRemovals(changes).collect(Collectors.toSet()));
-      commit(redacted.toArray(Change[]::new));
+      CopyRemovals.splitIntoCommits(redacted).forEach(part -> commit(part.toArray(Change[]::new)));
     }
   }
 

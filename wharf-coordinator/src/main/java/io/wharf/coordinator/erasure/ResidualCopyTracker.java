@@ -1,6 +1,7 @@
 package io.wharf.coordinator.erasure;
 
 import io.wharf.coordinator.adopt.LinkHistory;
+import io.wharf.coordinator.adopt.OriginalDirectories;
 import io.wharf.error.WharfException;
 import io.wharf.protocol.cache.LocalDirectoryId;
 import io.wharf.storage.ExternalFiles;
@@ -159,7 +160,10 @@ final class ResidualCopyTracker {
     try {
       List<String> locations =
           resolveAliases(snapshot, listLocations(snapshot, range, ResidualCopy.Kind.ADOPTED_FILE));
-      Set<String> obsolete = new TreeSet<>(externalFiles.listAbsentLocations(locations));
+      OriginalDirectories directories = new OriginalDirectories(store);
+      directories.recordDirectories(locations);
+      Set<String> obsolete =
+          new TreeSet<>(directories.selectDeleted(externalFiles.listAbsentLocations(locations)));
       obsolete.addAll(LinkHistory.findLinksToLiveFiles(snapshot, range.tableId(), locations));
       for (String location : obsolete) {
         deleted.add(new ResidualCopy(ResidualCopy.Kind.ADOPTED_FILE, location));

@@ -20,6 +20,7 @@ import io.wharf.storage.file.FileVersion;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.commit.CommitRequest;
+import io.wharf.table.commit.Transaction;
 import io.wharf.table.gc.CollectionReport;
 import io.wharf.table.gc.GarbageCollector;
 import io.wharf.table.model.Change;
@@ -51,7 +52,12 @@ public final class MaintenanceRunner {
     if (optimize.purge()) {
       commitIntent(scope, Category.ERASURE, "OPTIMIZE PURGE");
       purger.purgeTable(optimize.table().id(), scope.cancellation());
-    } else if (optimize.reclusteredRows() != null) {
+      return Results.ofTag("OPTIMIZE");
+    }
+    // The purge of another table would otherwise delete the uncommitted outputs.
+    Transaction transaction = scope.transactions().getTransaction();
+    commits.getOpenWrites().addTransaction(transaction.getId(), transaction.getSnapshotSequence());
+    if (optimize.reclusteredRows() != null) {
       reclusterer.reclusterTable(
           optimize.table().id(),
           createFileLister(scope, optimize.reclusteredRows()),

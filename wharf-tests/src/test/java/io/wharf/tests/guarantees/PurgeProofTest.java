@@ -12,6 +12,7 @@ import io.wharf.storage.ObjectStore;
 import io.wharf.table.Snapshot;
 import io.wharf.tests.guarantees.InProcessCluster.Pause;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -204,6 +205,35 @@ class PurgeProofTest {
     assertThat(getStates()).isEqualTo("purged");
   }
 
+  @ParameterizedTest
+  @CsvSource({"file, purged", "directory, purged", "volume, residual"})
+  void absentOriginalCountsAsDeletedOnlyInItsOwnDirectory(
+      String removedPart, String expectedStates, @TempDir Path lake) throws IOException {
+    Path volume = Files.createDirectory(lake.resolve("volume"));
+    Path original = Files.createDirectory(volume.resolve("day")).resolve("a.parquet");
+    try (SqlClient duckDb = new SqlClient("jdbc:duckdb:")) {
+      duckDb.execute("COPY (SELECT * FROM range(100) r(id)) TO '%s'".formatted(original));
+    }
+    client.execute(
+        "CREATE TABLE s (id bigint, name text) WITH (erase_key = 'id')",
+        "ALTER TABLE s ADD FILES '%s'".formatted(original),
+        "ERASE FROM s WHERE id = 42",
+        "OPTIMIZE s PURGE");
+
+    if (removedPart.equals("volume")) {
+      Files.move(volume, lake.resolve("unmounted"));
+      Files.createDirectory(volume);
+    } else {
+      Files.delete(original);
+      if (removedPart.equals("directory")) {
+        Files.delete(volume.resolve("day"));
+      }
+    }
+    client.execute("VACUUM s");
+
+    assertThat(getStates()).isEqualTo(expectedStates);
+  }
+
   @Test
   void purgeRedactsStatementThatRanAcrossIt() {
     client.execute("CREATE TABLE names WITH (erase_key = 'name') AS SELECT 'secret' AS name");
@@ -244,6 +274,19 @@ class PurgeProofTest {
         .singleElement()
         .extracting(QueryStatus.Failure::privateMessage)
         .isNull();
+  }
+
+  @Test
+  void auditDeletesFileThatFailedStatementStoredAfterPurge() throws IOException {
+    long startSequence = cluster.getCommits().getFreshSnapshot().getSequence();
+    client.execute(ERASE);
+    client.execute(PURGE);
+    String lateName = ObjectNames.create(7, startSequence, ObjectNames.Kind.PARQUET);
+    cluster.store.put(lateName, List.of());
+
+    cluster.getPurger().auditOrphans(System.currentTimeMillis() + Duration.ofHours(1).toMillis());
+
+    assertThat(listFiles()).doesNotContain(lateName);
   }
 
   @Test

@@ -1,0 +1,107 @@
+package io.wharf.coordinator.adopt;
+
+import io.wharf.storage.ObjectStore;
+import io.wharf.table.model.LocationAliases;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Gatherers;
+
+/**
+ * Tells a deleted original from one whose volume is unmounted, or whose directory was replaced. The
+ * store has an empty object for each path and inode of a directory that has held an original.
+ *
+ * <p>Invariant: a local original counts as deleted only if the nearest directory of its path that
+ * still exists is such a directory.
+ */
+public record OriginalDirectories(ObjectStore store) {
+  private static final String PREFIX = "gc/directories/";
+  private static final int MAX_PARALLEL_WRITE_COUNT = 16;
+
+  /**
+   * Records the directories above the existing local {@code locations}, up to their mount point.
+   */
+  public void recordDirectories(List<String> locations) {
+    Set<Path> directories = new HashSet<>();
+    try {
+      for (String location : locations) {
+        if (!isLocal(location) || !Files.exists(Path.of(location))) {
+          continue;
+        }
+        Path directory = Path.of(location).getParent();
+        while (directory != null && directories.add(directory) && !isMountPoint(directory)) {
+          directory = directory.getParent();
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    long _ =
+        directories.stream()
+            .gather(Gatherers.mapConcurrent(MAX_PARALLEL_WRITE_COUNT, this::recordDirectory))
+            .count();
+  }
+
+  /** Returns those of {@code absentLocations} that are not local, or are known to be deleted. */
+  public List<String> selectDeleted(List<String> absentLocations) {
+    Map<Path, Boolean> recordsByDirectory = new HashMap<>();
+    return absentLocations.stream()
+        .filter(
+            location ->
+                !isLocal(location)
+                    || recordsByDirectory.computeIfAbsent(
+                        findExistingAncestor(Path.of(location)), this::provesDeletion))
+        .toList();
+  }
+
+  /** The former target of a link is a residual copy of its own, so the link needs no proof. */
+  private boolean provesDeletion(Path directory) {
+    return LinkHistory.isLink(directory.toString()) || isRecorded(directory);
+  }
+
+  private static boolean isLocal(String location) {
+    return location.startsWith("/") && !LocationAliases.isAlias(location);
+  }
+
+  private static Path findExistingAncestor(Path path) {
+    Path parent = path.getParent();
+    return parent != null && Files.notExists(path) ? findExistingAncestor(parent) : path;
+  }
+
+  private static boolean isMountPoint(Path directory) throws IOException {
+    Path parent = directory.getParent();
+    return parent == null
+        || !Files.getAttribute(directory, "unix:dev")
+            .equals(Files.getAttribute(parent, "unix:dev"));
+  }
+
+  private boolean recordDirectory(Path directory) {
+    try {
+      return isRecorded(directory) || store.putIfAbsent(getObjectName(directory), new byte[0]);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private boolean isRecorded(Path directory) {
+    try {
+      return store.get(getObjectName(directory)) != null;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** A path can hold an erased key. The device number is omitted, since each host has its own. */
+  private static String getObjectName(Path directory) throws IOException {
+    return PREFIX
+        + LocationAliases.computeDigest(directory.toString())
+        + "-"
+        + Files.getAttribute(directory, "unix:ino");
+  }
+}

@@ -12,6 +12,8 @@ column brought an erased row back. (3) So did an earlier column that printed the
 
 **Rejected.** Trusting the conversion for every row: nothing records that the column was filled by a cast, and `'C' || id` would reveal the row. Former names as the link: they miss a rename of the old column.
 
+**First attempt.** It read only the latest predecessor. Seeds 10 and 49 of `SequenceTest` found versions within the first of two replacements, where that one is still empty.
+
 **Cost.** After an ERASE, a version from before the key's column was filled is refused if it has a row that was deleted or renumbered by then. Such a read also scans the table's present row ids.
 
 **Test.** `ReplacedColumnTest`.

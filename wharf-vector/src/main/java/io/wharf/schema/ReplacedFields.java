@@ -30,28 +30,40 @@ public final class ReplacedFields {
     }
   }
 
-  /** Records in {@code properties} that the field {@code fieldId} gets {@code name}. */
-  public static void takeName(Map<String, String> properties, int fieldId, String name) {
+  /**
+   * Records in {@code properties} that the field {@code fieldId} gets {@code name}, beside {@code
+   * fields}.
+   */
+  public static void takeName(
+      Map<String, String> properties, int fieldId, String name, List<Field> fields) {
     String holderIds = properties.remove(VACATED_NAME_PREFIX + name);
-    if (holderIds != null) {
-      properties.merge(
-          PREDECESSORS_PREFIX + fieldId,
-          holderIds,
-          (known, added) -> formatIds(Stream.concat(parseIds(added), parseIds(known))));
+    if (holderIds == null) {
+      return;
     }
+    String key = PREDECESSORS_PREFIX + fieldId;
+    // A live column whose name the field had only for a while, such as "new", was not replaced.
+    Stream<Integer> knownIds =
+        parseIds(properties.get(key))
+            .takeWhile(id -> fields.stream().noneMatch(field -> field.id() == id));
+    properties.put(key, formatIds(Stream.concat(parseIds(holderIds), knownIds)));
   }
 
   /**
-   * Returns the column of {@code past} that {@code field} of the later definition {@code table} has
-   * replaced, or null if none is recorded.
+   * Returns the columns of {@code past} that {@code field} of the later definition {@code table} is
+   * recorded to have replaced, the latest first.
    */
-  public static @Nullable Field findPredecessor(
+  public static List<Field> listPredecessors(
       TableDefinition table, Field field, TableDefinition past) {
     return listPredecessorIds(table, field).stream()
         .filter(id -> id != field.id() && past.hasField(id))
         .map(past::getField)
-        .findFirst()
-        .orElse(null);
+        .toList();
+  }
+
+  /** Returns the first of {@link #listPredecessors}, or null. */
+  public static @Nullable Field findPredecessor(
+      TableDefinition table, Field field, TableDefinition past) {
+    return listPredecessors(table, field, past).stream().findFirst().orElse(null);
   }
 
   public static List<Integer> listPredecessorIds(TableDefinition table, Field field) {

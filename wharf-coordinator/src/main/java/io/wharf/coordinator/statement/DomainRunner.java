@@ -182,11 +182,59 @@ final class DomainRunner {
 
   /** Deletes the keys of {@code sets} from {@code member}, and returns the row count. */
   long deleteKeys(StatementScope scope, TableDefinition member, List<TombstoneSet> sets) {
+    return deleteKeys(scope, member, sets, PlanNode.Scan.CURRENT_VERSION);
+  }
+
+  /**
+   * Removes the erased rows from the tables that {@code statement} has given tombstones, for the
+   * later statements of its transaction block. The reads are not validated, so they conflict with
+   * no request, and {@link DomainEnrollment} repeats them.
+   *
+   * @param scope the one from before the statement
+   */
+  void applyAddedSets(StatementScope scope, BoundStatement statement) {
+    List<TableDefinition> tables = List.of();
+    if (statement instanceof BoundStatement.AlterTable alter) {
+      tables = List.of(alter.table());
+    } else if (statement instanceof BoundStatement.CreateTableAs create) {
+      tables = List.of(create.modification().table());
+    } else if (statement instanceof BoundStatement.RestoreDropped restore) {
+      tables = List.of(restore.getTable());
+    } else if (statement instanceof BoundStatement.ExtendDomain extend) {
+      tables = extend.members();
+    }
+    for (TableDefinition table : tables) {
+      if (!EraseDomains.isMember(table) || !scope.transactions().isExplicit()) {
+        continue;
+      }
+      TableDefinition previous = scope.catalog().findDefinition(table.id());
+      TableDefinition member =
+          requireNonNull(scope.keepSnapshot().catalog().findDefinition(table.id()));
+      long rowCount =
+          deleteKeys(
+              scope,
+              member,
+              previous == null
+                  ? TableKeys.listTombstoneSets(member)
+                  : EraseDomains.listMissingSets(previous, member),
+              new ScanVersion.Unvalidated());
+      if (rowCount > 0) {
+        scope
+            .binding()
+            .sendNotice(
+                "removed %d rows with erased keys from table \"%s\""
+                    .formatted(rowCount, member.name()));
+      }
+    }
+  }
+
+  private long deleteKeys(
+      StatementScope scope, TableDefinition member, List<TombstoneSet> sets, ScanVersion version) {
     long rowCount = 0;
     for (TombstoneSet set : sets) {
       StatementScope current = scope.keepSnapshot();
       if (new DomainIndex(current.catalog().getSnapshot()).countTombstones(List.of(set)) > 0) {
-        rowCount += erasures.deleteKeys(current, member, set);
+        rowCount += erasures.deleteKeys(current, member, set, version);
       }
     }
     return rowCount;

@@ -15,6 +15,7 @@ import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.binder.EraseSteps;
 import io.wharf.sql.plan.DistributedPlan;
 import io.wharf.sql.plan.LogicalStatement;
+import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.ScanVersion;
 import io.wharf.table.AdoptionTransfers;
 import io.wharf.table.Snapshot;
@@ -112,13 +113,14 @@ public final class EraseRunner {
     return EraseSteps.bindDeletion(table, keys, needsRowTombstones(scope, table), scope.binding());
   }
 
-  /** Deletes the rows whose keys are in {@code set}, and returns their count. */
-  long deleteKeys(StatementScope scope, TableDefinition table, TombstoneSet set) {
+  /** Deletes the rows whose keys are in {@code set} in {@code version}, and returns their count. */
+  long deleteKeys(
+      StatementScope scope, TableDefinition table, TombstoneSet set, ScanVersion version) {
     return deleteRows(
         scope,
         table,
         EraseSteps.bindCopiedDeletion(
-            table, set, needsRowTombstones(scope, table), scope.binding()));
+            table, set, version, needsRowTombstones(scope, table), scope.binding()));
   }
 
   /**
@@ -191,7 +193,8 @@ public final class EraseRunner {
     TableDefinition table = copy.table();
     replaceSecret(initialScope, copy);
     StatementScope scope = initialScope.refreshSnapshot();
-    long rowCount = deleteKeys(scope, table, TableKeys.getOwnSet(copy.source()));
+    long rowCount =
+        deleteKeys(scope, table, TableKeys.getOwnSet(copy.source()), PlanNode.Scan.CURRENT_VERSION);
     StatementScope deleted = scope.refreshSnapshot();
     long originSequence = findFirstCopiedSequence(deleted, copy);
     long keyCount = copyTombstones(deleted, copy);

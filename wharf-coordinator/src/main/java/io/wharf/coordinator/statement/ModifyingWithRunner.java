@@ -22,7 +22,6 @@ final class ModifyingWithRunner {
   static Results run(
       StatementScope firstScope,
       BoundStatement.ModifyingWith statement,
-      StatementRunner runner,
       ModificationRunner modifications) {
     MemoryAccount memory = new MemoryAccount(firstScope.session().channel());
     try {
@@ -39,7 +38,7 @@ final class ModifyingWithRunner {
           commandTag = "SELECT " + modifications.runMainQuery(scope, select, target, sink);
           break;
         }
-        try (Results results = runner.run(scope, statement.parts().get(index))) {
+        try (Results results = modifications.run(scope, statement.parts().get(index))) {
           results.drain(sink);
           commandTag = results.getCommandTag();
           write = results.getWrite();

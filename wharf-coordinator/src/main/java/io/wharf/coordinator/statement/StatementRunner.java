@@ -54,6 +54,7 @@ public final class StatementRunner {
   Results run(StatementScope scope, BoundStatement statement) {
     try {
       Results results = dispatch(scope, statement);
+      domains.applyAddedSets(scope, statement);
       // A query's rows may be read after its transaction has ended.
       boolean hasChanges = scope.transactions().hasChanges();
       return statement instanceof BoundStatement.Select
@@ -77,7 +78,10 @@ public final class StatementRunner {
     transaction.record(
         List.of(),
         AdoptionTransfers.planRebuilds(transaction.getBase(), transaction.listChanges()));
+    KeyCopies.joinDomains(transaction, scopeFactory);
     ErasureTransfer.prepareCommit(transaction, erasures, scopeFactory);
+    // A table that takes the name of a member has now joined.
+    KeyCopies.requireDecided(transaction);
     DomainEnrollment.prepareCommit(transaction, domains, scopeFactory);
   }
 
@@ -88,13 +92,13 @@ public final class StatementRunner {
   private Results dispatch(StatementScope scope, BoundStatement statement) {
     return switch (statement) {
       case BoundStatement.Select select -> queries.runSelect(scope, select);
-      case BoundStatement.Modify _,
-          BoundStatement.Undo _,
-          BoundStatement.CreateTableAs _,
-          BoundStatement.CopyFrom _ ->
+      case BoundStatement.Modify _ ->
+          KeyCopies.runWrite(scope, statement, () -> modifications.run(scope, statement));
+      case BoundStatement.Undo _, BoundStatement.CreateTableAs _, BoundStatement.CopyFrom _ ->
           modifications.run(scope, statement);
       case BoundStatement.ModifyingWith with ->
-          ModifyingWithRunner.run(scope, with, this, modifications);
+          KeyCopies.runWrite(
+              scope, with, () -> ModifyingWithRunner.run(scope, with, modifications));
       case BoundStatement.SetConfig set -> queries.runSetConfig(scope, set);
       case BoundStatement.SignalSessions signal ->
           new AccessCommandRunner(scope)
@@ -243,10 +247,15 @@ public final class StatementRunner {
       }
     } else {
       try (Results results =
-          modifications.run(
+          KeyCopies.runWrite(
               scope,
               statement,
-              (plan, execution) -> lines.addAll(PlanPrinter.print(plan, execution::describeRun)))) {
+              () ->
+                  modifications.run(
+                      scope,
+                      statement,
+                      (plan, execution) ->
+                          lines.addAll(PlanPrinter.print(plan, execution::describeRun))))) {
         write = results.getWrite();
       }
     }

@@ -36,6 +36,7 @@ public final class EraseSteps {
       TableDefinition table, List<Value> keys, boolean returnsRowIds, BindContext context) {
     return bindDeletion(
         table,
+        PlanNode.Scan.CURRENT_VERSION,
         returnsRowIds,
         createState(context),
         (scan, key) -> {
@@ -72,13 +73,21 @@ public final class EraseSteps {
         altered.properties().equals(table.properties()) ? table : altered, source, false);
   }
 
-  /** Like {@link #bindDeletion}, for the keys of {@code set}. */
+  /**
+   * Like {@link #bindDeletion}, for the keys of {@code set}. Both tables are read in {@code
+   * version}.
+   */
   public static BoundStatement bindCopiedDeletion(
-      TableDefinition table, TombstoneSet set, boolean returnsRowIds, BindContext context) {
+      TableDefinition table,
+      TombstoneSet set,
+      ScanVersion version,
+      boolean returnsRowIds,
+      BindContext context) {
     BindState state = createState(context);
-    PlanNode hashes = KeyLookups.scanTombstones(set, PlanNode.Scan.CURRENT_VERSION, state);
+    PlanNode hashes = KeyLookups.scanTombstones(set, version, state);
     return bindDeletion(
         table,
+        version,
         returnsRowIds,
         state,
         (scan, key) ->
@@ -217,12 +226,12 @@ public final class EraseSteps {
   /** {@code selectRows} gets the table's scan and its erase key. */
   private static BoundStatement bindDeletion(
       TableDefinition table,
+      ScanVersion version,
       boolean returnsRowIds,
       BindState state,
       BiFunction<PlanNode, Variable, PlanNode> selectRows) {
     PlanNode.Scan scan =
-        RelationBinder.createScan(
-            table, PlanNode.Scan.CURRENT_VERSION, VersionComparison.LINEAGE_FIELDS, state);
+        RelationBinder.createScan(table, version, VersionComparison.LINEAGE_FIELDS, state);
     TargetScan target =
         new TargetScan(
             scan,

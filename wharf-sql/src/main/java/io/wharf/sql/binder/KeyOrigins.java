@@ -1,11 +1,14 @@
 package io.wharf.sql.binder;
 
+import io.wharf.schema.CopiedKeys;
 import io.wharf.schema.EraseDomains;
+import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
 import io.wharf.sql.collection.Lists;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.LogicalStatement.Modification;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.ScanVersion;
@@ -23,16 +26,52 @@ final class KeyOrigins {
   /** The origin of a value that is not such a key. No domain has this name. */
   static final String OTHER = "";
 
+  /** The changes of the WITH clause, whose RETURNING rows are external inputs. */
+  private final Map<String, Modification> partsBySourceName;
+
   private final Catalog catalog;
   private final boolean followsEqualities;
   private final Map<Variable, Set<String>> originsByVariable = new HashMap<>();
   private final Set<Integer> visitedCteIds = new HashSet<>();
 
   /**
+   * Returns the origins of those {@code fields} whose {@code values} may hold a member's keys. If
+   * there are none and {@code mayFollowEqualities}, a value that is equated with a key counts.
+   */
+  static Map<Integer, Set<String>> findKeyFields(
+      PlanNode plan,
+      List<Field> fields,
+      List<? extends Expression> values,
+      boolean mayFollowEqualities,
+      Map<String, Modification> partsBySourceName,
+      Catalog catalog) {
+    Map<Integer, Set<String>> copies =
+        new KeyOrigins(plan, partsBySourceName, catalog, false).collectKeyFields(fields, values);
+    return copies.isEmpty() && mayFollowEqualities
+        ? new KeyOrigins(plan, partsBySourceName, catalog, true).collectKeyFields(fields, values)
+        : copies;
+  }
+
+  private Map<Integer, Set<String>> collectKeyFields(
+      List<Field> fields, List<? extends Expression> values) {
+    Map<Integer, Set<String>> origins = new HashMap<>();
+    for (int index = 0; index < fields.size(); index++) {
+      origins.put(fields.get(index).id(), collectOrigins(values.get(index)));
+    }
+    origins.values().removeIf(names -> names.stream().allMatch(OTHER::equals));
+    return origins;
+  }
+
+  /**
    * If {@code followsEqualities}, a column that an inner join or a filter equates with a key is one
    * too.
    */
-  KeyOrigins(PlanNode plan, Catalog catalog, boolean followsEqualities) {
+  private KeyOrigins(
+      PlanNode plan,
+      Map<String, Modification> partsBySourceName,
+      Catalog catalog,
+      boolean followsEqualities) {
+    this.partsBySourceName = partsBySourceName;
     this.followsEqualities = followsEqualities;
     this.catalog = catalog;
     visitPlan(plan);
@@ -42,7 +81,7 @@ final class KeyOrigins {
    * Returns the names of the domains that the values of {@code expression} come from, and {@link
    * #OTHER}.
    */
-  Set<String> collectOrigins(Expression expression) {
+  private Set<String> collectOrigins(Expression expression) {
     if (expression instanceof Variable variable) {
       return originsByVariable.getOrDefault(variable, Set.of(OTHER));
     }
@@ -69,10 +108,10 @@ final class KeyOrigins {
         : Set.of(OTHER);
   }
 
-  /** A cast to {@code varchar(n)} truncates. */
+  /** An explicit cast to {@code varchar(n)} truncates. */
   private static boolean keepsValues(Expression.Cast cast) {
     return EraseDomains.areCompatible(cast.operand().type(), cast.type())
-        && !(cast.type().isString() && cast.type().precision() > 0);
+        && !(cast.explicit() && cast.type().isString() && cast.type().precision() > 0);
   }
 
   private Set<String> mergeOrigins(Stream<Expression> expressions) {
@@ -92,6 +131,13 @@ final class KeyOrigins {
     PlanNodes.getChildren(node).forEach(this::visitPlan);
     if (node instanceof PlanNode.Scan scan) {
       visitScan(scan);
+    } else if (node instanceof PlanNode.ExternalInput input) {
+      Modification part = partsBySourceName.get(input.sourceName());
+      if (part != null) {
+        visitPlan(part.root());
+        addRows(
+            List.of(Lists.mapAll(input.columnIndexes(), part.returning()::get)), node.outputs());
+      }
     } else if (node instanceof PlanNode.Filter filter) {
       addEqualities(filter.predicate());
     } else if (node instanceof PlanNode.Join join && join.kind() == PlanNode.JoinKind.INNER) {
@@ -144,13 +190,21 @@ final class KeyOrigins {
     if (table == null && scan.version() instanceof ScanVersion.Past(long sequence)) {
       table = catalog.getVersion(sequence).findDefinition(scan.tableId());
     }
-    if (table == null || DomainBinder.findDomainOf(table, catalog) == null) {
+    if (table == null) {
       return;
     }
+    Map<Integer, Set<String>> origins =
+        DomainBinder.findDomainOf(table, catalog) == null
+            ? CopiedKeys.getOrigins(table)
+            : Map.of(
+                EraseBinder.requireEraseKey(table).id(), Set.of(EraseDomains.getDomainName(table)));
     for (PlanNode.ScanColumn column : scan.columns()) {
-      if (column.field().id() == EraseBinder.requireEraseKey(table).id()) {
-        originsByVariable.put(column.variable(), Set.of(EraseDomains.getDomainName(table)));
-      }
+      // A temporary table can outlive the domain of its keys.
+      originsByVariable.put(
+          column.variable(),
+          origins.getOrDefault(column.field().id(), Set.of(OTHER)).stream()
+              .map(name -> name.equals(OTHER) || catalog.findDomain(name) == null ? OTHER : name)
+              .collect(Collectors.toSet()));
     }
   }
 

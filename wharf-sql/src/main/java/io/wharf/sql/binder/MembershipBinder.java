@@ -2,6 +2,7 @@ package io.wharf.sql.binder;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.schema.CopiedKeys;
 import io.wharf.schema.EraseDomains;
 import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
@@ -11,12 +12,10 @@ import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.parser.Parser;
 import io.wharf.type.Type;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -46,6 +45,8 @@ final class MembershipBinder {
       joinDomain(builder, DomainBinder.resolveDomain(parseDomainName(domainName), catalog), false);
     } else if (EraseDomains.isMember(builder.build())) {
       throw createChangeError(builder.build());
+    } else {
+      builder.putProperties(CopiedKeys.DECLINED);
     }
   }
 
@@ -78,7 +79,7 @@ final class MembershipBinder {
         DomainBinder.findDomainOf(source, catalog) == null
             ? Map.of()
             : Map.of(
-                EraseBinder.requireEraseKey(source).name(),
+                builder.resolveField(EraseBinder.requireEraseKey(source).name()).id(),
                 Set.of(EraseDomains.getDomainName(source))));
     TableDefinition table = builder.build();
     if (copiesKeys && EraseDomains.isMember(table) && EraseDomains.isMember(source)) {
@@ -89,49 +90,53 @@ final class MembershipBinder {
   /** Sets the options of the table that stores {@code query}. */
   void setQueryOptions(
       TableDefinitionBuilder builder, Map<String, String> options, BoundQuery query) {
-    Map<String, Set<String>> copies = findKeyColumns(query, false);
-    setCopyOptions(builder, options, copies.isEmpty() ? findKeyColumns(query, true) : copies);
-  }
-
-  private Map<String, Set<String>> findKeyColumns(BoundQuery query, boolean followsEqualities) {
-    KeyOrigins origins = new KeyOrigins(query.plan(), catalog, followsEqualities);
-    Map<String, Set<String>> originsByColumn = new LinkedHashMap<>();
-    query
-        .columns()
-        .forEach(
-            column -> originsByColumn.put(column.name(), origins.collectOrigins(column.value())));
-    originsByColumn.values().removeIf(names -> names.stream().allMatch(KeyOrigins.OTHER::equals));
-    return originsByColumn;
+    setCopyOptions(
+        builder,
+        options,
+        KeyOrigins.findKeyFields(
+            query.plan(),
+            builder.build().fields(),
+            NamedValue.getValues(query.columns()),
+            true,
+            Map.of(),
+            catalog));
   }
 
   /**
-   * {@code originsByColumn} has the columns that may hold a member's keys: see {@link KeyOrigins}.
+   * {@code originsByFieldId} has the columns that may hold a member's keys: see {@link KeyOrigins}.
+   * An ambiguous table stays undecided, so that a later statement of its transaction can set the
+   * options.
    */
   private void setCopyOptions(
       TableDefinitionBuilder builder,
       Map<String, String> options,
-      Map<String, Set<String>> originsByColumn) {
+      Map<Integer, Set<String>> originsByFieldId) {
     setOptions(builder, options);
-    TableDefinition table = builder.build();
-    if (originsByColumn.isEmpty()
-        || options.containsKey(EraseDomains.OPTION)
-        || TableDefinition.isTemporarySchema(table.schemaName())) {
+    if (originsByFieldId.isEmpty() || options.containsKey(EraseDomains.OPTION)) {
       return;
     }
-    Field key = TableKeys.findEraseKey(table);
-    String columnName = key == null ? originsByColumn.keySet().iterator().next() : key.name();
-    Set<String> domainNames = originsByColumn.getOrDefault(columnName, Set.of());
-    if (domainNames.size() != 1 || (key == null && originsByColumn.size() > 1)) {
-      throw WharfException.format(
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "table \"%s\" would get the keys of an erase domain in %s, so its membership is ambiguous: set the options erase_key and erase_domain, or erase_domain = '' for a copy that no erasure reaches",
-          table.name(),
-          originsByColumn.keySet().stream()
-              .map(name -> "column \"" + name + "\"")
-              .collect(Collectors.joining(" and ")));
+    builder.putProperties(CopiedKeys.describeOrigins(originsByFieldId));
+    if (!TableDefinition.isTemporarySchema(builder.build().schemaName())) {
+      joinIfUnambiguous(builder);
     }
-    builder.setEraseKey(List.of(builder.resolveField(columnName).id()));
-    joinDomain(builder, DomainBinder.resolveDomain(domainNames.iterator().next(), catalog), true);
+  }
+
+  /** Makes the table a member if its {@link CopiedKeys} name one column with one origin. */
+  void joinIfUnambiguous(TableDefinitionBuilder builder) {
+    TableDefinition table = builder.build();
+    Map<Integer, Set<String>> origins = CopiedKeys.getOrigins(table);
+    Field key = TableKeys.findEraseKey(table);
+    int fieldId = key == null ? origins.keySet().iterator().next() : key.id();
+    Set<String> domainNames = origins.getOrDefault(fieldId, Set.of());
+    if (domainNames.size() != 1 || (key == null && origins.size() > 1)) {
+      return;
+    }
+    builder.setEraseKey(List.of(fieldId));
+    // The name of a table with erasures of its own stays protected.
+    joinDomain(
+        builder,
+        DomainBinder.resolveDomain(domainNames.iterator().next(), catalog),
+        key == null || !catalog.hasTombstones(TableKeys.getOwnSet(table)));
   }
 
   /** Adds the domain and the sets of {@code source}, which is a domain or a member. */

@@ -63,7 +63,7 @@ final class RevertBinder {
         requireNonNullElse(
             state.getContext().getCatalog().getVersion(sequence - 1).findDefinition(table.id()),
             table);
-    pastColumns = PastColumn.listAll(table, pastTable);
+    pastColumns = Lists.mapAll(PastColumn.listAll(table, pastTable), PastColumn::withoutConversion);
   }
 
   static BoundStatement bind(Command.Revert revert, BindState state) {
@@ -288,7 +288,7 @@ final class RevertBinder {
         column ->
             oldValues.set(
                 table.fields().indexOf(column.field()),
-                column.requireFilled(old, previousVersion.sequence())));
+                column.requireFilled(old, previousVersion.sequence(), state)));
     ModificationBuilder builder =
         new ModificationBuilder(
             table,
@@ -319,7 +319,7 @@ final class RevertBinder {
   private PlanNode.Scan scanRemovedRows() {
     return PastColumn.addMissingFields(
         scanRows(new ScanVersion.Difference(before, after)),
-        Lists.mapAll(pastColumns, PastColumn::predecessor),
+        pastColumns.stream().flatMap(column -> column.predecessors().stream()).toList(),
         state);
   }
 

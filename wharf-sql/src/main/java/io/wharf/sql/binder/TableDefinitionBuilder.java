@@ -119,7 +119,7 @@ final class TableDefinitionBuilder {
 
   void addColumn(String columnName, Type type, boolean nullable) {
     checkNameAvailable(columnName);
-    ReplacedFields.takeName(properties, lastFieldId + 1, columnName);
+    ReplacedFields.takeName(properties, lastFieldId + 1, columnName, fields);
     fields.add(Field.create(lastFieldId + 1, columnName, type, nullable));
     lastFieldId += 1 + type.countDescendants();
     SelectBinder.checkColumnCount(fields.size());
@@ -169,7 +169,7 @@ final class TableDefinitionBuilder {
     checkNameAvailable(newName);
     addFormerName(columnName, field.id());
     ReplacedFields.vacateName(properties, field, false);
-    ReplacedFields.takeName(properties, field.id(), newName);
+    ReplacedFields.takeName(properties, field.id(), newName, fields);
     replaceField(field, newName, field.nullable(), field.defaultExpression());
   }
 

@@ -38,7 +38,10 @@ final class UnkeyedRows {
   /** Null unless the key's column is recorded to have replaced one of the past version. */
   private final @Nullable Field predecessor;
 
-  /** The columns that may have identified the customer, if the version has the key's column. */
+  /**
+   * The columns that may have identified the customer. If the version lacks the key's column and a
+   * predecessor, it is empty, and any may have.
+   */
   private final List<Field> candidates;
 
   private final PlanNode.Scan scan;
@@ -58,18 +61,19 @@ final class UnkeyedRows {
     key = EraseBinder.requireEraseKey(table);
     precedesKey = !past.hasField(key.id());
     boolean precedesOption = TableKeys.findEraseKey(past) == null;
-    Field replaced = ReplacedFields.findPredecessor(table, key, past);
     // A predecessor that remains beside the declared key is an ordinary column.
-    predecessor =
-        replaced != null
-                && (precedesOption
-                    || !table.hasField(replaced.id())
-                    || !ReplacedFields.listPredecessorIds(past, key).contains(replaced.id()))
-            ? replaced
-            : null;
+    List<Field> predecessors =
+        ReplacedFields.listPredecessors(table, key, past).stream()
+            .filter(
+                field ->
+                    precedesOption
+                        || !table.hasField(field.id())
+                        || !ReplacedFields.listPredecessorIds(past, key).contains(field.id()))
+            .toList();
+    predecessor = predecessors.isEmpty() ? null : predecessors.getFirst();
     candidates =
         predecessor != null
-            ? List.of(predecessor)
+            ? predecessors
             : past.fields().stream()
                 .filter(field -> precedesOption && !precedesKey)
                 .filter(field -> field.id() < key.id() && !table.hasField(field.id()))

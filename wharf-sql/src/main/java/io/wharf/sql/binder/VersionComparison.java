@@ -13,9 +13,7 @@ import io.wharf.sql.resolution.CastContext;
 import io.wharf.sql.resolution.Coercions;
 import io.wharf.type.Type;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Compares two versions of a table by row id. It reads only the rows whose positions differ, unless
@@ -42,9 +40,6 @@ final class VersionComparison {
 
   private final List<PastColumn> pastColumns;
 
-  /** For a column that was added since {@link #earlier}, the dropped one that it replaced. */
-  private final Map<Field, Field> replacedFields = new LinkedHashMap<>();
-
   /**
    * {@code table} is the definition in {@code later}, which is a past or an unvalidated version.
    */
@@ -57,14 +52,14 @@ final class VersionComparison {
     TableDefinition previous =
         state.getContext().getCatalog().getVersion(earlier.sequence()).findDefinition(table.id());
     pastColumns = PastColumn.listAll(table, previous);
-    pastColumns.stream()
-        .filter(PastColumn::isConvertible)
-        .forEach(column -> replacedFields.put(column.field(), column.predecessor()));
   }
 
   /** Returns the names of the columns whose earlier values are those of a dropped column. */
   List<String> listReplacedColumnNames() {
-    return replacedFields.keySet().stream().map(Field::name).toList();
+    return pastColumns.stream()
+        .filter(PastColumn::needsConversion)
+        .map(column -> column.field().name())
+        .toList();
   }
 
   Side selectRemovedRows() {
@@ -87,7 +82,7 @@ final class VersionComparison {
             KeyLookups.equate(KeyLookups.getColumn(own.scan(), Field.ROW_ID), otherRowId));
     Expression isUnpaired = new Expression.IsNull(otherRowId);
     List<Expression> differences = new ArrayList<>(List.of(isUnpaired));
-    if (later instanceof ScanVersion.Past || !replacedFields.isEmpty()) {
+    if (later instanceof ScanVersion.Past || !listReplacedColumnNames().isEmpty()) {
       for (int index = 0; index < table.fields().size(); index++) {
         differences.add(
             testDistinct(own.rows().outputs().get(index), other.rows().outputs().get(index)));
@@ -108,23 +103,17 @@ final class VersionComparison {
 
   private Input scanRows(ScanVersion version, ScanVersion otherVersion) {
     boolean isEarlier = version.equals(earlier);
-    // Only RESTORE writes the earlier values.
-    List<PastColumn> sources =
-        pastColumns.stream()
-            .filter(
-                column ->
-                    isEarlier && (column.isConvertible() || !(later instanceof ScanVersion.Past)))
-            .toList();
+    List<PastColumn> sources = isEarlier ? pastColumns : List.of();
     PlanNode.Scan scan =
         PastColumn.addMissingFields(
             RelationBinder.createScan(
                 isEarlier ? table.withNullableFields() : table,
-                replacedFields.isEmpty()
+                listReplacedColumnNames().isEmpty()
                     ? new ScanVersion.Difference(version, otherVersion)
                     : version,
                 LINEAGE_FIELDS,
                 state),
-            Lists.mapAll(sources, PastColumn::predecessor),
+            sources.stream().flatMap(column -> column.listFields().stream()).toList(),
             state);
     Projection projection = new Projection(hideErasures(scan, version), state);
     for (Field field : Lists.concatenate(table.fields(), LINEAGE_FIELDS)) {
@@ -135,10 +124,10 @@ final class VersionComparison {
               .findFirst()
               .map(
                   column ->
-                      column.isConvertible()
-                          ? TargetColumns.convertValue(
-                              KeyLookups.getColumn(scan, column.predecessor()), field, state)
-                          : column.requireFilled(scan, earlier.sequence()))
+                      // Only RESTORE writes the earlier values.
+                      later instanceof ScanVersion.Past
+                          ? column.convertValue(scan, state)
+                          : column.requireFilled(scan, earlier.sequence(), state))
               .orElseGet(() -> KeyLookups.getColumn(scan, field)));
     }
     return new Input(projection.build(), scan);

@@ -13,14 +13,15 @@ public record SequenceRanges(List<Long> bounds) {
   public static final SequenceRanges EMPTY = new SequenceRanges(List.of());
   static final int MAX_RANGE_COUNT = 4096;
 
-  /** Adds a range that starts no earlier than the last one. */
+  /** Adds a range that ends no earlier than the last one. */
   public SequenceRanges addRange(long firstSequence, long lastSequence) {
     List<Long> next = new ArrayList<>(bounds);
-    if (!next.isEmpty() && firstSequence <= next.getLast() + 1) {
+    long mergedFirst = firstSequence;
+    while (!next.isEmpty() && firstSequence <= next.getLast() + 1) {
       next.removeLast();
-    } else {
-      next.add(firstSequence);
+      mergedFirst = Math.min(mergedFirst, next.removeLast());
     }
+    next.add(mergedFirst);
     next.add(lastSequence);
     if (next.size() > 2 * MAX_RANGE_COUNT) {
       int nearest = 1;

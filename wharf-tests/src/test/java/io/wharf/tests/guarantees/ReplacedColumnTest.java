@@ -88,7 +88,9 @@ class ReplacedColumnTest extends InProcessClusterTest {
 
   @Test
   void restoreConvertsColumnThatWasReplacedAndRenamed() {
-    long start = createTableWithCustomers();
+    createTableWithCustomers();
+    first.execute("UPDATE t SET price = NULL WHERE id = 2");
+    long start = getVersion();
     first.execute("DELETE FROM t WHERE id = 1");
     replaceColumn("customer", "bigint", "customer");
     replaceColumn("price", "bigint", "price");
@@ -97,7 +99,7 @@ class ReplacedColumnTest extends InProcessClusterTest {
 
     first.execute("RESTORE TABLE t TO VERSION AS OF " + start);
 
-    assertDurableResult("SELECT id, customer, amount FROM t ORDER BY id", "1 42 10, 2 43 20");
+    assertDurableResult("SELECT id, customer, amount FROM t ORDER BY id", "1 42 10, 2 43 null");
   }
 
   @ParameterizedTest
@@ -151,6 +153,33 @@ class ReplacedColumnTest extends InProcessClusterTest {
     execute("DELETE FROM t WHERE id = 1; ERASE FROM t WHERE customer = 42");
 
     assertThat(second.query(selectIds(mistake))).isEqualTo("2");
+  }
+
+  @Test
+  void restoreBeforeEraseKeyKeepsEarlierChangesOfKeyKnown() {
+    long start = createTableWithCustomers();
+    execute("UPDATE t SET customer = 7 WHERE id = 1; RESTORE TABLE t TO VERSION AS OF " + start);
+
+    execute(
+        "DELETE FROM t WHERE id = 1; ALTER TABLE t SET (erase_key = 'customer'); ERASE FROM t WHERE customer = 7");
+
+    assertThat(second.query(selectIds(start))).isEqualTo("2");
+  }
+
+  @Test
+  void refusesRowOfVersionWithinFirstOfTwoReplacements() {
+    createTableWithCustomers();
+    execute("ALTER TABLE t ADD wide bigint; DELETE FROM t WHERE id = 1");
+    long deleted = getVersion();
+    execute(
+        "UPDATE t SET wide = customer; ALTER TABLE t DROP customer; ALTER TABLE t RENAME wide TO customer");
+    replaceColumn("customer", "text", "customer");
+
+    assertThat(first.tryExecute(formatReinsertion(deleted))).isEqualTo("55000");
+    assertThat(first.tryExecute("RESTORE TABLE t TO VERSION AS OF " + (deleted - 1)))
+        .isEqualTo("55000");
+    execute("ALTER TABLE t SET (erase_key = 'customer'); ERASE FROM t WHERE customer = '42'");
+    assertThat(second.tryExecute(selectIds(deleted - 1))).isEqualTo("72000");
   }
 
   @Test

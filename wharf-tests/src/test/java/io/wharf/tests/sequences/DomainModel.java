@@ -3,6 +3,7 @@ package io.wharf.tests.sequences;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -20,6 +21,7 @@ final class DomainModel {
   private final Set<String> formerNames = new HashSet<>();
 
   private final Map<String, TableModel> uncommittedDeclarations = new HashMap<>();
+  private final Set<TableModel> uncommittedCopies = new HashSet<>();
 
   void declareMember(String name, TableModel table) {
     table.hasEraseKey = true;
@@ -37,6 +39,15 @@ final class DomainModel {
     if (table.mayBeMember) {
       table.erasableKeys.addAll(keys.erasableKeys);
     }
+  }
+
+  /** A table that is given a member's keys is committed only as a member. */
+  void recordInsertion(TableModel table, TableModel source) {
+    if (source.isMember) {
+      uncommittedCopies.add(table);
+    }
+    table.mayBeMember |= source.mayBeMember;
+    allowOmissions(List.of(table));
   }
 
   void eraseKey(long key, Collection<TableModel> tables) {
@@ -82,6 +93,10 @@ final class DomainModel {
           }
         });
     uncommittedDeclarations.clear();
+    uncommittedCopies.stream()
+        .filter(tables::containsValue)
+        .forEach(table -> table.isMember = true);
+    uncommittedCopies.clear();
     tables.forEach(
         (name, table) -> {
           table.isMember |= declaredNames.contains(name);

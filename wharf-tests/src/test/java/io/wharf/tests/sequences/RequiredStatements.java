@@ -23,7 +23,9 @@ record RequiredStatements(WarehouseModel model) {
     return switch (statement.kind()) {
       case INSERT, DELETE, TRUNCATE, COPY_TO, JOIN_DOMAIN -> true;
       case OPTIMIZE -> table.hasEraseKey || !statement.getText().endsWith("PURGE");
-      case INSERT_SELECT -> model.tables.containsKey(statement.getSource());
+      case INSERT_SELECT ->
+          model.tables.containsKey(statement.getSource())
+              && (table.isMember || !model.getTable(statement.getSource()).mayBeMember);
       case COPY_FROM -> !model.listFiles(statement.getPath()).isEmpty();
       case ADD_FILES -> areUnambiguous(table, model.listFiles(statement.getPath()));
       case ERASE -> !table.mayBeMember && (table.hasEraseKey || !table.erasedKeys.isEmpty());

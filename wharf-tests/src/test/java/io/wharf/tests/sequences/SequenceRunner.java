@@ -1,6 +1,7 @@
 package io.wharf.tests.sequences;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -43,13 +44,31 @@ final class SequenceRunner implements AutoCloseable {
     return runOperations(_ -> List.of(lines).iterator(), _ -> {});
   }
 
-  private Optional<Failure> runOperations(
-      Function<WarehouseModel, Iterator<List<String>>> source, Consumer<String> outcomeCounter)
+  Optional<Failure> runUndoSeed(long seed, Consumer<String> outcomeCounter)
       throws IOException, SQLException {
+    prepareStore();
+    Files.delete(warehouse.startSequence());
+    UndoSequence sequence = new UndoSequence(warehouse, seed, outcomeCounter);
+    try {
+      sequence.runOperations();
+      return Optional.empty();
+    } catch (Violation violation) {
+      remainingSequenceCount = 0;
+      return Optional.of(new Failure(violation, sequence.transcript));
+    }
+  }
+
+  private void prepareStore() throws IOException, SQLException {
     if (remainingSequenceCount-- == 0) {
       warehouse.replaceStore();
       remainingSequenceCount = SEQUENCES_PER_STORE - 1;
     }
+  }
+
+  private Optional<Failure> runOperations(
+      Function<WarehouseModel, Iterator<List<String>>> source, Consumer<String> outcomeCounter)
+      throws IOException, SQLException {
+    prepareStore();
     SequenceRun run = new SequenceRun(warehouse, outcomeCounter);
     try (run) {
       for (Iterator<List<String>> operations = source.apply(run.model); operations.hasNext(); ) {

@@ -36,6 +36,10 @@ class SequenceTest {
       Path.of(System.getProperty("wharf.sequences.scripts", "src/test/resources/sequences"));
   private static final Path OUTPUT_DIRECTORY = Path.of("target", "sequences");
 
+  private interface SeedAction {
+    void runSeed(SequenceRunner runner, long seed) throws IOException, SQLException;
+  }
+
   @TempDir private Path directory;
 
   private final AtomicLong nextSeed = new AtomicLong(FIRST_SEED);
@@ -44,17 +48,8 @@ class SequenceTest {
 
   @Test
   void generatedSequencesDoubleNoFileAndReviveNoKey() throws Exception {
-    int sequenceCount = 0;
-    try (ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT)) {
-      for (Future<Integer> result :
-          executor.invokeAll(
-              Collections.<Callable<Integer>>nCopies(THREAD_COUNT, this::runSeeds))) {
-        sequenceCount += result.get();
-      }
-    }
-    System.out.println("Outcomes of " + sequenceCount + " sequences: " + outcomeCounts);
+    runAllSeeds(this::runLoadSeed);
 
-    assertThat(failedScripts).isEmpty();
     // Fewer seeds serve to repeat a failure, and cannot reach everything.
     if (SEED_COUNT >= DEFAULT_SEED_COUNT) {
       assertThat(Command.Kind.values())
@@ -64,6 +59,24 @@ class SequenceTest {
                   outcomeCounts.getOrDefault(kind + " " + SequenceRun.SUCCESS, 0L)
                       < SEED_COUNT / 100)
           .isEmpty();
+    }
+  }
+
+  @Test
+  void undoAcrossColumnChangesLosesNoRowAndRevivesNoKey() throws Exception {
+    runAllSeeds(
+        (runner, seed) ->
+            runner
+                .runUndoSeed(seed, this::countOutcome)
+                .ifPresent(
+                    failure -> failedScripts.add("seed " + seed + ":\n" + failure.formatScript())));
+
+    if (SEED_COUNT >= DEFAULT_SEED_COUNT) {
+      assertThat(outcomeCounts)
+          .containsKeys(
+              "SELECT before a replacement succeeded",
+              "RESTORE before a replacement succeeded",
+              "REVERT before a replacement succeeded");
     }
   }
 
@@ -82,23 +95,43 @@ class SequenceTest {
     assertThat(failedScripts).isEmpty();
   }
 
+  private void runAllSeeds(SeedAction action) throws Exception {
+    int sequenceCount = 0;
+    try (ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT)) {
+      for (Future<Integer> result :
+          executor.invokeAll(
+              Collections.<Callable<Integer>>nCopies(THREAD_COUNT, () -> runSeeds(action)))) {
+        sequenceCount += result.get();
+      }
+    }
+    System.out.println("Outcomes of " + sequenceCount + " sequences: " + outcomeCounts);
+    assertThat(failedScripts).isEmpty();
+  }
+
+  private void runLoadSeed(SequenceRunner runner, long seed) throws IOException, SQLException {
+    Optional<Failure> failure = runner.runSeed(seed, this::countOutcome);
+    if (failure.isPresent()) {
+      Path file = Files.createDirectories(OUTPUT_DIRECTORY).resolve("seed-" + seed + ".txt");
+      // The long script remains if shrinking is interrupted.
+      Files.writeString(file, failure.get().formatScript());
+      String script = runner.shrinkFailure(failure.get()).formatScript();
+      failedScripts.add(Files.writeString(file, script) + ":\n" + script);
+    }
+  }
+
+  private void countOutcome(String outcome) {
+    outcomeCounts.merge(outcome, 1L, Long::sum);
+  }
+
   /** Returns the number of sequences that this thread ran. */
-  private int runSeeds() throws IOException, SQLException {
+  private int runSeeds(SeedAction action) throws IOException, SQLException {
     int sequenceCount = 0;
     try (SequenceRunner runner = new SequenceRunner(directory)) {
       for (long seed = nextSeed.getAndIncrement();
           seed < FIRST_SEED + SEED_COUNT && failedScripts.size() < MAX_FAILURE_COUNT;
           seed = nextSeed.getAndIncrement()) {
-        Optional<Failure> failure =
-            runner.runSeed(seed, outcome -> outcomeCounts.merge(outcome, 1L, Long::sum));
+        action.runSeed(runner, seed);
         sequenceCount++;
-        if (failure.isPresent()) {
-          Path file = Files.createDirectories(OUTPUT_DIRECTORY).resolve("seed-" + seed + ".txt");
-          // The long script remains if shrinking is interrupted.
-          Files.writeString(file, failure.get().formatScript());
-          String script = runner.shrinkFailure(failure.get()).formatScript();
-          failedScripts.add(Files.writeString(file, script) + ":\n" + script);
-        }
         if (seed % 1000 == 0) {
           System.out.println("Finished seed " + seed);
         }

@@ -57,6 +57,19 @@ final class Warehouse implements AutoCloseable {
     return cluster.getCommits().getFreshSnapshot().getSequence();
   }
 
+  /** Returns the version of the last statement. Those of background work may follow it. */
+  long getClientSequence() {
+    try {
+      return executeSql(
+              0,
+              "SELECT max(sequence), 0 FROM system.commits WHERE command ~ '^(CREATE|ALTER|INSERT|UPDATE|DELETE|ERASE|RESTORE|REVERT)'")
+          .getFirst()
+          .id();
+    } catch (SQLException e) {
+      throw new Violation(Violation.Kind.UNEXPECTED_ERROR, e.toString());
+    }
+  }
+
   void restartNodes(boolean writesCheckpoint) throws IOException, SQLException {
     if (writesCheckpoint) {
       cluster.writeCheckpoint();

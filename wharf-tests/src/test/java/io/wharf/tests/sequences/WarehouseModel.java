@@ -126,8 +126,10 @@ final class WarehouseModel {
       case DROP -> tables.remove(name, getTable(name));
       case SET_ERASE_KEY -> getTable(name).hasEraseKey = true;
       case INSERT -> getTable(name).appendRows(statement.getRows(), Set.of());
-      case INSERT_SELECT ->
-          getTable(name).copyRows(getTable(statement.getSource()), statement::selectsRow);
+      case INSERT_SELECT -> {
+        getTable(name).copyRows(getTable(statement.getSource()), statement::selectsRow);
+        domain.recordInsertion(getTable(name), getTable(statement.getSource()));
+      }
       case DELETE -> getTable(name).contents.rows.removeIf(statement::selectsRow);
       case TRUNCATE -> getTable(name).contents = new TableModel.Contents();
       case ADD_FILES, COPY_FROM ->

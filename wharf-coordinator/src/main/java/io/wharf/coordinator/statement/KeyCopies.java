@@ -1,0 +1,110 @@
+package io.wharf.coordinator.statement;
+
+import io.wharf.coordinator.access.StatementPrivileges;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.schema.CopiedKeys;
+import io.wharf.schema.TableDefinition;
+import io.wharf.sql.binder.BoundStatement;
+import io.wharf.sql.binder.KeyCopyBinder;
+import io.wharf.table.Snapshot;
+import io.wharf.table.TableState;
+import io.wharf.table.commit.Transaction;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.Securable;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/**
+ * Follows the keys of the erase domains' members into other tables.
+ *
+ * <p>Invariant: a permanent table that a statement gives such keys unchanged is committed only as a
+ * member, or with {@code erase_domain = ''}.
+ */
+final class KeyCopies {
+  private KeyCopies() {}
+
+  /**
+   * Returns the results of {@code action}, which runs {@code statement}, and records its copies.
+   */
+  static Results runWrite(
+      StatementScope scope, BoundStatement statement, Supplier<Results> action) {
+    List<Change> changes =
+        KeyCopyBinder.recordCopiedKeys(statement, table -> mayJoin(scope, table), scope.catalog())
+            .stream()
+            .<Change>map(Change.AlterTable::new)
+            .toList();
+    // All writes of the statement have the definitions that it was bound with.
+    Results results = action.get();
+    changes.forEach(change -> EraseRunner.recordChange(scope, change));
+    return results;
+  }
+
+  /**
+   * Joining is final and deletes rows, so it needs the table's owner, and a table without committed
+   * rows.
+   */
+  private static boolean mayJoin(StatementScope scope, TableDefinition table) {
+    Snapshot base = scope.transactions().getTransaction().getBase();
+    TableState committed = base.findTable(table.id());
+    return committed == null
+        || TableDefinition.isTemporarySchema(table.schemaName())
+        || (committed.getNextRowId() == 0
+            && base.getAccess()
+                .isOwner(scope.binding().getAccessPolicy().role(), Securable.ofTable(table.id())));
+  }
+
+  /**
+   * Makes the undecided tables join whose domain is unambiguous, or throws 42501. Calls {@code
+   * scopeFactory}, which moves to the newest snapshot, only for an undecided table.
+   */
+  static void joinDomains(Transaction transaction, Supplier<StatementScope> scopeFactory) {
+    for (TableDefinition table : listUndecidedTables(transaction)) {
+      StatementScope scope = scopeFactory.get();
+      BoundStatement.AlterTable join = KeyCopyBinder.bindJoin(table, scope.catalog());
+      if (join != null) {
+        StatementPrivileges.check(join, scope.session().user().getAuthorizer());
+        transaction.recordCatalogReads(scope.catalog().getLookups().listCatalogReads());
+        EraseRunner.recordChange(scope, new Change.AlterTable(join.table()));
+      }
+    }
+  }
+
+  /** Throws 55000 if {@code transaction} leaves a table undecided. */
+  static void requireDecided(Transaction transaction) {
+    List<TableDefinition> tables = listUndecidedTables(transaction);
+    if (tables.isEmpty()) {
+      return;
+    }
+    TableDefinition table = tables.getFirst();
+    throw WharfException.format(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+        "table \"%s\" would get the keys of an erase domain in %s, but its membership is ambiguous: its owner must set the options erase_key and erase_domain, or erase_domain = '' for a copy that no erasure reaches",
+        table.name(),
+        CopiedKeys.getOrigins(table).keySet().stream()
+            .map(fieldId -> "column \"" + table.getField(fieldId).name() + "\"")
+            .collect(Collectors.joining(" and ")));
+  }
+
+  private static List<TableDefinition> listUndecidedTables(Transaction transaction) {
+    Map<Long, TableDefinition> definitions = new LinkedHashMap<>();
+    for (Change change : transaction.listChanges()) {
+      if (change instanceof Change.CreateTable(TableDefinition table)) {
+        definitions.put(table.id(), table);
+      } else if (change instanceof Change.AlterTable(TableDefinition table)) {
+        definitions.put(table.id(), table);
+      } else if (change instanceof Change.DropTable(long tableId)) {
+        definitions.remove(tableId);
+      }
+    }
+    return definitions.values().stream()
+        .filter(
+            table ->
+                !TableDefinition.isTemporarySchema(table.schemaName())
+                    && !CopiedKeys.getOrigins(table).isEmpty())
+        .toList();
+  }
+}

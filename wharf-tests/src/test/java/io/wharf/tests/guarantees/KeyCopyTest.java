@@ -1,0 +1,164 @@
+package io.wharf.tests.guarantees;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A table that gets a member's keys joins its domain, or its transaction is refused. */
+class KeyCopyTest extends InProcessClusterTest {
+  private static final String CREATE_TARGET = "CREATE TABLE t (id bigint, customer bigint)";
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "BEGIN; CREATE TABLE staged (id bigint, customer bigint); INSERT INTO staged (id, customer) (SELECT id, customer FROM (TABLE member) model); ALTER TABLE staged RENAME TO t; COMMIT",
+        CREATE_TARGET + "; INSERT INTO t TABLE member",
+        CREATE_TARGET + "; EXPLAIN ANALYZE INSERT INTO t TABLE member",
+        CREATE_TARGET + "; WITH added AS (INSERT INTO t TABLE member) SELECT 1",
+        CREATE_TARGET
+            + "; WITH moved AS (DELETE FROM member RETURNING *) INSERT INTO t TABLE moved",
+        CREATE_TARGET
+            + "; WITH added AS (INSERT INTO t SELECT * FROM member WHERE id = 1) INSERT INTO t SELECT * FROM member WHERE id = 2",
+        "CREATE TEMP TABLE staged AS TABLE member; CREATE TABLE t AS TABLE staged",
+        "CREATE TEMP TABLE staged (id bigint, customer bigint); INSERT INTO staged TABLE member; "
+            + CREATE_TARGET
+            + "; INSERT INTO t TABLE staged"
+      })
+  void newTableJoinsAsCopy(String statements) {
+    createMember();
+    execute(statements);
+
+    second.execute(formatErasure(42));
+
+    assertDurableResult("SELECT * FROM t", "2 43");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO t TABLE member",
+        "INSERT INTO t TABLE staged",
+        "INSERT INTO t VALUES (1, (SELECT customer FROM member WHERE id = 1))",
+        "UPDATE t SET customer = member.customer FROM member WHERE member.id = 1",
+        "MERGE INTO t USING member ON t.id = member.id WHEN NOT MATCHED THEN INSERT VALUES (member.id, member.customer)"
+      })
+  void tableWithRowsNeedsDecision(String statement) {
+    createMember();
+    first.execute(CREATE_TARGET, "INSERT INTO t VALUES (9, 9)");
+    first.execute("CREATE TEMP TABLE staged AS TABLE member");
+
+    assertThat(first.tryExecute(statement)).isEqualTo("55000");
+    assertThat(first.query("SELECT * FROM t")).isEqualTo("9 9");
+
+    first.execute("ALTER TABLE t SET (erase_domain = '')", statement, formatErasure(42));
+    assertDurableResult("SELECT count(*) FROM t WHERE customer = 42", "1");
+  }
+
+  @Test
+  void writesThatCopyNoKeyNeedNoDecision() {
+    createMember();
+    first.execute(
+        CREATE_TARGET,
+        "INSERT INTO t VALUES (9, 42)",
+        "UPDATE t SET id = member.id FROM member WHERE t.customer = member.customer",
+        "INSERT INTO t SELECT count(*), NULL FROM member");
+    execute("BEGIN; SAVEPOINT p; INSERT INTO t TABLE member; ROLLBACK TO p; COMMIT");
+
+    assertDurableResult("SELECT * FROM t ORDER BY id", "1 42, 2 null");
+  }
+
+  @Test
+  void joiningNeedsOwnershipAndUsage() {
+    createMember();
+    String role = getSchemaName() + "_writer";
+    first.execute(
+        CREATE_TARGET,
+        "CREATE ROLE " + role,
+        "GRANT ALL ON SCHEMA %s TO %s".formatted(getSchemaName(), role),
+        "GRANT ALL ON t, member TO " + role);
+    second.execute("SET ROLE " + role, CREATE_TARGET.replace(" t ", " own "));
+
+    assertThat(second.tryExecute("INSERT INTO t TABLE member")).isEqualTo("55000");
+    assertThat(second.tryExecute("INSERT INTO own TABLE member")).isEqualTo("42501");
+
+    first.execute("GRANT USAGE ON ERASE DOMAIN %s TO %s".formatted(getSchemaName(), role));
+    second.execute("INSERT INTO own TABLE member");
+    first.execute(formatErasure(42));
+    assertThat(second.query("SELECT id FROM own")).isEqualTo("2");
+  }
+
+  @Test
+  void joinedTableKeepsProtectionOfItsOwnErasures() {
+    createMember();
+    first.execute(
+        CREATE_TARGET + " WITH (erase_key = 'customer')",
+        "ERASE FROM t WHERE customer = 43",
+        "INSERT INTO t TABLE member");
+
+    assertThat(first.tryExecute("DROP TABLE t")).isEqualTo("55000");
+    first.execute(formatErasure(42));
+    assertDurableResult("SELECT count(*) FROM t", "0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT coalesce(customer, -1) AS customer FROM member",
+        "SELECT a.customer, b.customer AS other FROM member a JOIN member b USING (id)"
+      })
+  void laterStatementResolvesAmbiguousCopy(String query) {
+    createMember();
+    first.execute("BEGIN", "CREATE TABLE t AS " + query);
+    assertThat(first.tryExecute("COMMIT")).isEqualTo("55000");
+
+    first.execute("BEGIN", "CREATE TABLE t AS " + query, formatJoin("t"), "COMMIT");
+
+    second.execute(formatErasure(42));
+    assertDurableResult("SELECT customer FROM t", "43");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void joiningTransactionSeesNoErasedKeyAndBlocksNoRequest(boolean createsTable) {
+    createMember();
+    String rows = "SELECT generate_series(42, 45) AS customer";
+    first.execute(formatErasure(42), "CREATE TABLE raw AS " + rows);
+    if (createsTable) {
+      first.execute(
+          "BEGIN",
+          "CREATE TABLE t WITH (erase_key = 'customer', erase_domain = '%s') AS TABLE raw"
+              .formatted(getSchemaName()));
+    } else {
+      first.execute("CREATE TABLE t AS " + rows, "BEGIN", formatJoin("t"));
+    }
+
+    assertThat(first.query("SELECT * FROM t ORDER BY 1")).isEqualTo("43, 44, 45");
+    second.execute(formatErasure(43));
+    first.execute("COMMIT");
+
+    assertDurableResult("SELECT * FROM t ORDER BY 1", "44, 45");
+  }
+
+  private void createMember() {
+    first.execute(
+        "CREATE ERASE DOMAIN %s AS bigint".formatted(getSchemaName()),
+        "CREATE TABLE member (id bigint, customer bigint)",
+        formatJoin("member"),
+        "INSERT INTO member VALUES (1, 42), (2, 43)");
+  }
+
+  private String formatJoin(String table) {
+    return "ALTER TABLE %s SET (erase_key = 'customer', erase_domain = '%s')"
+        .formatted(table, getSchemaName());
+  }
+
+  private String formatErasure(int key) {
+    return "ERASE FROM DOMAIN %s WHERE VALUE = %d".formatted(getSchemaName(), key);
+  }
+
+  private void execute(String statements) {
+    first.execute(statements.split("; "));
+  }
+}

@@ -53,7 +53,7 @@ entries are trusted because the search found no such report against their footer
 | Difference | Why |
 |---|---|
 | Other wrong statistics, such as a maximum that is too low (Polars #7842), still prune rows of adopted files | Only reading every row finds them, which is what COPY does |
-| Files with the LZO codec or the ALP encoding are adopted, and fail when they are read | It is an error, not a wrong answer. Neither was run |
+| Files with the LZO codec or the ALP encoding cannot be read | ADD FILES decodes every adopted column, so it refuses them. `UnusualParquetTest` checks LZO; ALP was not run |
 | Spark's hybrid calendar for dates before 1582 is not converted | It is outside the format |
 | Stored row ids of an imported v3 file can collide with Wharf's for other engines | Documented in [iceberg.md](../docs/iceberg.md); compaction ends it |
 | The name mapping still wins over a partition value if the import does not keep that partition field | The table cannot hold a constant then, and the two agree in a well-formed table |

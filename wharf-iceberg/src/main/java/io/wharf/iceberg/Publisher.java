@@ -58,8 +58,13 @@ final class Publisher {
    * A table metadata file.
    *
    * @param pyIcebergRefusal null unless PyIceberg would misread the table
+   * @param otherReaderRefusal likewise, for every other reader
    */
-  record Publication(String location, String json, @Nullable String pyIcebergRefusal) {}
+  record Publication(
+      String location,
+      String json,
+      @Nullable String pyIcebergRefusal,
+      @Nullable String otherReaderRefusal) {}
 
   private record ReplacedObjects(long deletionMillis, List<String> names) {}
 
@@ -70,6 +75,7 @@ final class Publisher {
   private final ManifestSet deleteManifests = new ManifestSet(ManifestContent.DELETES);
   private final Deque<ReplacedObjects> replacedObjects = new ArrayDeque<>();
   private final InlineFileCopies inlineCopies = new InlineFileCopies();
+  private final UuidBoundCheck uuidBounds = new UuidBoundCheck();
   private List<String> rootNames = List.of();
   private long leaseExpiryMillis;
 
@@ -155,6 +161,7 @@ final class Publisher {
         new ManifestEncoder(directory, publishedSchema, snapshot.getSequence(), erasedFileIds);
     List<FileVersion> files = table.getFiles();
     ReaderLimits.requireDistinctPaths(publishedSchema, files);
+    String uuidRefusal = uuidBounds.findRefusal(publishedSchema, files, directory.store());
     List<String> replacedNames = new ArrayList<>(rootNames);
     replacedNames.addAll(inlineCopies.update(files, directory));
     replacedNames.addAll(dataManifests.update(files, encoder, executor));
@@ -178,7 +185,8 @@ final class Publisher {
         new Publication(
             directory.getUri(metadataName),
             json,
-            ReaderLimits.findPyIcebergRefusal(encoder.schema(), files));
+            ReaderLimits.findPyIcebergRefusal(encoder.schema(), files),
+            uuidRefusal);
     return publication;
   }
 

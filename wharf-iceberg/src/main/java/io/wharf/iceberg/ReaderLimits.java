@@ -117,7 +117,8 @@ final class ReaderLimits {
       Adoption adoption = file.adoption();
       for (Field field : schema.listConstantFields(file)) {
         if ((adoption != null && adoption.constants().containsKey(field.id()))
-            || MISCOMPARED_DEFAULT_KINDS.contains(field.type().kind())) {
+            || MISCOMPARED_DEFAULT_KINDS.contains(field.type().kind())
+            || exceedsSinglePrecision(file.getConstant(field))) {
           return formatRefusal(
               schema,
               file,
@@ -129,13 +130,19 @@ final class ReaderLimits {
     return null;
   }
 
-  private static String formatRemedy(DataFile file, Field field) {
+  /** PyIceberg's Avro decoder narrows a double to a float, so also a published default. */
+  private static boolean exceedsSinglePrecision(Value constant) {
+    return constant instanceof Value.DoubleValue(double value)
+        && Double.compare((float) value, value) != 0;
+  }
+
+  static String formatRemedy(DataFile file, Field field) {
     return file.adoption() != null
         ? "run OPTIMIZE"
         : "rewrite the rows with UPDATE ... SET \"%1$s\" = \"%1$s\"".formatted(field.name());
   }
 
-  private static String formatRefusal(PublishedSchema schema, DataFile file, String defect) {
+  static String formatRefusal(PublishedSchema schema, DataFile file, String defect) {
     return "cannot publish table \"%s\", because file \"%s\" %s"
         .formatted(schema.table.name(), file.objectName(), defect);
   }

@@ -154,8 +154,13 @@ public final class RestCatalog {
     }
     Publisher.Publication publication =
         table == null ? null : publications.publishTable(table.getDefinition().id());
-    String refusal = publication == null ? null : publication.pyIcebergRefusal();
-    if (refusal != null && userAgent.startsWith("PyIceberg")) {
+    String refusal =
+        publication == null
+            ? null
+            : userAgent.startsWith("PyIceberg")
+                ? publication.pyIcebergRefusal()
+                : publication.otherReaderRefusal();
+    if (refusal != null) {
       throw new WharfException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, refusal);
     }
     return publication == null

@@ -122,8 +122,8 @@ public final class LocationGuard {
     }
   }
 
-  public RangeReader openFirstFile(Listing listing) {
-    return externalFiles.open(listing.files().getFirst(), listing.root());
+  public List<RangeReader> openFiles(Listing listing) {
+    return listing.files().stream().map(file -> externalFiles.open(file, listing.root())).toList();
   }
 
   private static String requireNormalized(String text) {

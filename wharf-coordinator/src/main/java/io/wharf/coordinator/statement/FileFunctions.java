@@ -1,6 +1,8 @@
 package io.wharf.coordinator.statement;
 
 import io.wharf.coordinator.access.LocationGuard;
+import io.wharf.coordinator.client.MemoryAccount;
+import io.wharf.error.CancellationScope;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.copy.CopyOptions;
@@ -9,12 +11,12 @@ import io.wharf.protocol.task.FileImport;
 import io.wharf.schema.Field;
 import io.wharf.sql.binder.Catalog;
 import io.wharf.sql.binder.ResultColumn;
-import io.wharf.sql.collection.Lists;
 import io.wharf.storage.ExternalFiles;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Lists the files of {@code read_parquet} and {@code read_csv}, and infers their columns. */
 final class FileFunctions {
@@ -39,17 +41,20 @@ final class FileFunctions {
     LocationGuard.Listing listing = locations.listReadableFiles(scope.getAccessPolicy(), pattern);
     FileSchema schema;
     if (declaredColumns.isEmpty()) {
-      schema =
-          FileSchema.infer(
-              locations.openFirstFile(listing),
-              Lists.mapAll(listing.files(), ExternalFiles.ExternalFile::location),
-              options);
+      try (MemoryAccount memory = new MemoryAccount(scope.session().channel())) {
+        schema =
+            FileSchema.infer(
+                locations.openFiles(listing),
+                options,
+                byteCount -> memory.awaitBytes(byteCount, CancellationScope::throwIfCanceled));
+      }
+      Optional.ofNullable(schema.notice()).ifPresent(scope::sendNotice);
     } else {
       Map<String, String> resolved = new HashMap<>(options);
       if (parsed.format() == CopyOptions.Format.CSV) {
         resolved.putIfAbsent("header", "match");
       }
-      schema = new FileSchema(declaredColumns, resolved, 1.0 / ESTIMATED_ROW_BYTES);
+      schema = new FileSchema(declaredColumns, resolved, 1.0 / ESTIMATED_ROW_BYTES, null);
     }
     List<Field> fields = new ArrayList<>();
     int nextFieldId = 1;

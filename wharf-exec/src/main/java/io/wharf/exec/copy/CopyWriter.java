@@ -23,6 +23,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /** Writes the output of COPY TO. */
 public final class CopyWriter {
@@ -43,6 +45,21 @@ public final class CopyWriter {
       ZoneId timeZone,
       UUID warehouseId,
       MemoryReservation memory) {
+    return open(output, columns, _ -> true, options, timeZone, warehouseId, memory);
+  }
+
+  /**
+   * Like the other {@code open}, for batches of the columns whose indexes satisfy {@code isStored}.
+   * The others still take field ids, so that a table with all {@code columns} can adopt the file.
+   */
+  static BatchSink open(
+      OutputStream output,
+      List<ResultColumn> columns,
+      IntPredicate isStored,
+      CopyOptions options,
+      ZoneId timeZone,
+      UUID warehouseId,
+      MemoryReservation memory) {
     if (options.header() == CopyOptions.Header.MATCH
         || options.rejectLimit() > 0
         || !options.forceNull().isEmpty()
@@ -52,16 +69,25 @@ public final class CopyWriter {
           "HEADER match, ON_ERROR, FORCE_NULL and FORCE_NOT_NULL cannot be used with COPY TO");
     }
     return options.format() == CopyOptions.Format.PARQUET
-        ? openParquet(output, columns, warehouseId, memory)
-        : new RecordWriter(output, columns, options, timeZone);
+        ? openParquet(output, columns, isStored, warehouseId, memory)
+        : new RecordWriter(
+            output,
+            IntStream.range(0, columns.size()).filter(isStored).mapToObj(columns::get).toList(),
+            options,
+            timeZone);
   }
 
   private static BatchSink openParquet(
-      OutputStream output, List<ResultColumn> columns, UUID warehouseId, MemoryReservation memory) {
+      OutputStream output,
+      List<ResultColumn> columns,
+      IntPredicate isStored,
+      UUID warehouseId,
+      MemoryReservation memory) {
     Set<String> names = new HashSet<>();
     List<Field> fields = new ArrayList<>();
     int lastFieldId = 0;
-    for (ResultColumn column : columns) {
+    for (int index = 0; index < columns.size(); index++) {
+      ResultColumn column = columns.get(index);
       if (!names.add(column.name())) {
         throw WharfException.format(
             SqlState.DUPLICATE_COLUMN,
@@ -69,7 +95,9 @@ public final class CopyWriter {
             column.name());
       }
       Type type = column.type().isArray() ? Decimals.toColumnType(column.type()) : column.type();
-      fields.add(Field.create(lastFieldId + 1, column.name(), type, true));
+      if (isStored.test(index)) {
+        fields.add(Field.create(lastFieldId + 1, column.name(), type, true));
+      }
       lastFieldId += 1 + type.countDescendants();
     }
     ParquetWriter writer = ParquetWriter.createForExport(fields, warehouseId);

@@ -1,7 +1,5 @@
 package io.wharf.exec.copy;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.binder.ResultColumn;
@@ -16,8 +14,12 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The first records of a CSV file, split at one delimiter.
@@ -27,22 +29,69 @@ import java.util.stream.IntStream;
 record CsvSample(char delimiter, List<List<String>> records) {
   private static final int MAX_SAMPLE_BYTES = 1 << 20;
 
+  /** An upper estimate of the heap for each byte of the samples of all candidate delimiters. */
+  private static final int HEAP_BYTES_PER_BYTE = 24;
+
   /**
-   * Finds the delimiter, the header and the types, or throws an error that names the option to set.
+   * Finds the delimiter, the header and the types in the first of {@code files} that has a row, or
+   * throws an error that names the option to set.
    */
-  static FileSchema inferSchema(RangeReader file, Map<String, String> optionTexts) {
+  static FileSchema inferSchema(
+      List<RangeReader> files, Map<String, String> optionTexts, LongConsumer memoryReserver) {
+    AtomicLong reservedLength = new AtomicLong();
+    LongConsumer sampleReserver =
+        length -> {
+          long addedLength = length - reservedLength.getAndAccumulate(length, Math::max);
+          memoryReserver.accept(HEAP_BYTES_PER_BYTE * Math.max(0, addedLength));
+        };
+    FileSchema rowless = null;
+    for (RangeReader file : files) {
+      FileSchema schema = tryInferSchema(file, optionTexts, sampleReserver);
+      if (schema != null && schema.rowsPerByte() > 0) {
+        return schema;
+      }
+      rowless = rowless == null ? schema : rowless;
+    }
+    if (rowless == null) {
+      throw createError(
+          files.getFirst().getName()
+              + ": the file is empty: list the columns with their types, as in AS s (id bigint, ...)");
+    }
+    return rowless;
+  }
+
+  /** Returns null if {@code file} has no value. */
+  private static @Nullable FileSchema tryInferSchema(
+      RangeReader file, Map<String, String> optionTexts, LongConsumer sampleReserver) {
     CopyOptions options = CopyOptions.parse(optionTexts);
+    sampleReserver.accept(Math.min(file.getSize(), MAX_SAMPLE_BYTES));
     try {
       byte[] prefix =
           InputStreams.convertToUtf8(
                   InputStreams.decompressIfGzip(InputStreams.open(file)), options.getCharset())
               .readNBytes(MAX_SAMPLE_BYTES);
+      // A compressed file is shorter than its sample.
+      sampleReserver.accept(prefix.length);
       CsvSample sample = selectDelimiter(prefix, options);
+      int first = sample.findValues(0);
+      if (first < 0) {
+        return null;
+      }
+      boolean hasHeader = options.header() != CopyOptions.Header.ABSENT;
+      int header = hasHeader ? Math.max(first, sample.findHeader()) : first;
+      int firstRow = hasHeader ? header + 1 : header;
+      List<ResultColumn> columns = sample.inferColumns(header, firstRow, options);
+      if (hasHeader) {
+        sample.requireCertainHeader(first, header, options);
+      }
       Map<String, String> resolved = new HashMap<>(optionTexts);
       resolved.put("delimiter", String.valueOf(sample.delimiter));
-      resolved.put("header", options.header() == CopyOptions.Header.ABSENT ? "false" : "match");
+      resolved.put("header", hasHeader ? "match" : "false");
       return new FileSchema(
-          sample.inferColumns(options), resolved, (double) sample.records.size() / prefix.length);
+          columns,
+          resolved,
+          sample.findValues(firstRow) < 0 ? 0 : (double) sample.records.size() / prefix.length,
+          header > first ? file.getName() + ": skipped the title above the header" : null);
     } catch (IOException | WharfException e) {
       WharfException error = WharfException.from(e);
       boolean isEncodingError =
@@ -92,21 +141,9 @@ record CsvSample(char delimiter, List<List<String>> records) {
     RecordReader reader =
         new CsvRecordReader(
             new CsvCharacters(new ByteArrayInputStream(prefix), _ -> {}), delimiter, options, true);
-    byte[] nullMarker = options.nullText().getBytes(UTF_8);
-    List<List<String>> records = new ArrayList<>();
-    RecordChunk chunk = new RecordChunk();
+    SampledRecords records = new SampledRecords(options.nullText());
     try {
-      for (; reader.readRecord(chunk); chunk.reset()) {
-        List<String> fields = chunk.decodeFields(0);
-        records.add(
-            IntStream.range(0, fields.size())
-                .mapToObj(
-                    field ->
-                        chunk.fieldEquals(0, field, nullMarker) && !chunk.isLiteral(0, field)
-                            ? ""
-                            : fields.get(field).isEmpty() ? " " : fields.get(field))
-                .toList());
-      }
+      records.readRecords(reader);
     } catch (IOException | WharfException e) {
       // The sample may end within a quoted field or a character. The load reports any other error.
       if (!isTruncated || records.size() < 2) {
@@ -118,8 +155,17 @@ record CsvSample(char delimiter, List<List<String>> records) {
         isTruncated && records.size() > 1 ? records.subList(0, records.size() - 1) : records);
   }
 
+  /** Returns the index of the first record from {@code startIndex} that has a value, or -1. */
+  private int findValues(int startIndex) {
+    return IntStream.range(startIndex, records.size())
+        .filter(index -> RecordLayout.countValues(records.get(index)) > 0)
+        .findFirst()
+        .orElse(-1);
+  }
+
   /**
-   * Returns the index of the first record with several values and the commonest field count, or -1.
+   * Returns the index of the first record with several columns and the commonest field count, or
+   * -1.
    */
   private int findHeader() {
     Map<Integer, Long> recordCounts =
@@ -130,58 +176,122 @@ record CsvSample(char delimiter, List<List<String>> records) {
     return IntStream.range(0, Math.min(records.size(), RecordLayout.MAX_TITLE_RECORD_COUNT))
         .filter(
             index ->
-                RecordLayout.countValues(records.get(index)) > 1
-                    && recordCounts.getOrDefault(records.get(index).size(), 0L) == maxCount)
+                recordCounts.getOrDefault(records.get(index).size(), 0L) == maxCount
+                    && (RecordLayout.countValues(records.get(index)) > 1 || hasIndexHeader(index)))
         .findFirst()
         .orElse(-1);
   }
 
-  private List<ResultColumn> inferColumns(CopyOptions options) {
-    int first =
-        IntStream.range(0, records.size())
-            .filter(index -> RecordLayout.countValues(records.get(index)) > 0)
-            .findFirst()
-            .orElseThrow(
-                () ->
-                    createError(
-                        "the file is empty: list the columns with their types, as in AS s (id bigint, ...)"));
-    boolean hasHeader = options.header() != CopyOptions.Header.ABSENT;
-    int header = hasHeader ? Math.max(first, findHeader()) : first;
+  /** pandas and R leave the first column unnamed, so a header of two columns has one name. */
+  private boolean hasIndexHeader(int index) {
+    List<String> names = records.get(index);
+    return RecordLayout.countValues(names) == 1
+        && names.size() > 1
+        && !names.get(1).isBlank()
+        && IntStream.range(0, names.size())
+            .allMatch(
+                field -> field == 1 || hasValues(field, names.size(), index + 1) == (field == 0));
+  }
+
+  private boolean hasValues(int field, int fieldCount, int firstRow) {
+    return streamValues(field, fieldCount, firstRow).findAny().isPresent();
+  }
+
+  /** Omits NULLs, and the records that do not have {@code fieldCount} fields. */
+  private Stream<String> streamValues(int field, int fieldCount, int firstRow) {
+    return records.subList(firstRow, records.size()).stream()
+        .filter(row -> row.size() == fieldCount)
+        .map(row -> row.get(field))
+        .filter(value -> !value.isEmpty());
+  }
+
+  private Type inferType(int field, int fieldCount, int firstRow) {
+    return InferredTypes.inferType(() -> streamValues(field, fieldCount, firstRow));
+  }
+
+  /** {@code header} equals {@code firstRow} if the file has no header. */
+  private List<ResultColumn> inferColumns(int header, int firstRow, CopyOptions options) {
     List<String> names = records.get(header);
-    List<List<String>> rows = records.subList(hasHeader ? header + 1 : header, records.size());
     List<ResultColumn> columns = new ArrayList<>();
-    for (int index = 0; index < names.size(); index++) {
-      int field = index;
-      String name = names.get(field).strip();
-      Type type =
-          InferredTypes.inferType(
-              rows.stream()
-                  .filter(row -> row.size() == names.size() && !row.get(field).isEmpty())
-                  .map(row -> row.get(field))
-                  .toList());
-      if (!hasHeader) {
-        columns.add(new ResultColumn("column" + (field + 1), type));
-      } else if (!name.isEmpty()) {
-        if (options.header() == CopyOptions.Header.UNSPECIFIED
-            && !InferredTypes.inferType(List.of(name)).equals(Type.TEXT)
-            && name.matches(".*\\d.*")) {
-          throw createError(
-              "the header would name a column \"%s\": add header => false if the file has none, or else header => true"
-                  .formatted(name));
-        }
+    for (int field = 0; field < names.size(); field++) {
+      String name = header == firstRow ? "" : names.get(field).strip();
+      if (options.header() == CopyOptions.Header.UNSPECIFIED
+          && !InferredTypes.inferType(name).equals(Type.TEXT)
+          && name.matches(".*\\d.*")) {
+        throw createError(
+            "the header would name a column \"%s\": add header => false if the file has none, or else header => true"
+                .formatted(name));
+      }
+      if (header == firstRow || !name.isEmpty() || hasValues(field, names.size(), firstRow)) {
         columns.add(
             new ResultColumn(
-                RecordLayout.WORD_SEPARATORS.matcher(name).replaceAll("_").toLowerCase(Locale.ROOT),
-                type));
+                name.isEmpty()
+                    ? RecordLayout.formatDefaultName(field)
+                    : RecordLayout.WORD_SEPARATORS
+                        .matcher(name)
+                        .replaceAll("_")
+                        .toLowerCase(Locale.ROOT),
+                inferType(field, names.size(), firstRow)));
       }
     }
-    if (header > first
-        && options.hasDefaultDelimiter()
-        && columns.stream().allMatch(column -> column.type().equals(Type.TEXT))) {
-      throw createError(
-          "the first line could be a title, or the header of a single column: set the option delimiter");
-    }
     return columns;
+  }
+
+  /**
+   * Fails if another record than {@code header} could be the header, since the wrong one would drop
+   * a row or add one. {@code first} is the first record with a value.
+   */
+  private void requireCertainHeader(int first, int header, CopyOptions options) {
+    int fieldCount = records.get(header).size();
+    if (header > first && !hasNameAboveTypedValues(header)) {
+      if (records.get(first).size() == fieldCount) {
+        if (options.header() != CopyOptions.Header.MATCH) {
+          throw createError(
+              "the first line could be a title, or a header with unnamed columns: name each column, or add header => 'match' to skip the title");
+        }
+      } else if (options.hasDefaultDelimiter()
+          && IntStream.range(0, fieldCount)
+              .allMatch(field -> inferType(field, fieldCount, header + 1).equals(Type.TEXT))) {
+        throw createError(
+            "the first line could be a title, or the header of a single column: set the option delimiter");
+      }
+    }
+    if (options.header() == CopyOptions.Header.UNSPECIFIED
+        && RecordLayout.countValues(records.get(header)) == 1
+        && precedesOtherHeader(header)) {
+      throw createError(
+          "the first line could be the header, or a title above it: add header => true if it is the header, or else list the columns with their types, as in AS s (id bigint, ...)");
+    }
+  }
+
+  /** Returns whether record {@code index} has a word that the type of the values below it lacks. */
+  private boolean hasNameAboveTypedValues(int index) {
+    List<String> names = records.get(index);
+    return IntStream.range(0, names.size())
+        .anyMatch(
+            field ->
+                names.get(field).strip().codePoints().limit(1).anyMatch(Character::isLetter)
+                    && !InferredTypes.isExact(
+                        inferType(field, names.size(), index + 1), names.get(field)));
+  }
+
+  /**
+   * Returns whether an empty line follows {@code header}, or only words and then a typed column.
+   */
+  private boolean precedesOtherHeader(int header) {
+    int end = Math.min(records.size(), RecordLayout.MAX_TITLE_RECORD_COUNT);
+    for (int index = header + 1; index < end; index++) {
+      List<String> values = records.get(index).stream().filter(text -> !text.isBlank()).toList();
+      if (values.stream().anyMatch(text -> !InferredTypes.inferType(text).equals(Type.TEXT))) {
+        return false;
+      }
+      if (!values.isEmpty()
+          && ((index > header + 1 && index == findValues(header + 1))
+              || hasNameAboveTypedValues(index))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static WharfException createError(String message) {

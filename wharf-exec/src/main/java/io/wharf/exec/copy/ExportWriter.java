@@ -49,6 +49,10 @@ public final class ExportWriter implements AutoCloseable {
   private static final int MAX_FILE_BYTES = 32 << 20;
   private static final long MAX_IDLE_BYTES = 256L << 20;
   private static final int FILE_OVERHEAD_BYTES = 16 << 10;
+
+  /** The objects of a column's encoder, without the buffers that its writer reserves. */
+  private static final int COLUMN_OVERHEAD_BYTES = 2 << 10;
+
   private static final int MAX_FILE_COUNT = 100_000;
   private static final int MAX_PARALLEL_WRITE_COUNT = 8;
 
@@ -59,6 +63,7 @@ public final class ExportWriter implements AutoCloseable {
   private final ExportDirectory directory;
   private final List<ResultColumn> columns = new ArrayList<>();
   private final int[] columnIndexes;
+  private final long fileOverheadBytes;
   private final Queue<StagedFile> stagedFiles = new ConcurrentLinkedQueue<>();
   private final AtomicInteger fileCount = new AtomicInteger();
   private final Set<OpenFile> openFiles = ConcurrentHashMap.newKeySet();
@@ -80,16 +85,18 @@ public final class ExportWriter implements AutoCloseable {
     this.context = context;
     options = CopyOptions.parse(export.options());
     directory = new ExportDirectory(externalFiles, export.location(), export.exportId());
-    columnIndexes =
-        IntStream.range(0, inputs.size())
-            .filter(
-                index ->
-                    options.format() != CopyOptions.Format.PARQUET
-                        || !export.partitionKeys().contains(inputs.get(index)))
-            .toArray();
-    for (int index : columnIndexes) {
+    columnIndexes = IntStream.range(0, inputs.size()).filter(this::isStored).toArray();
+    long leafCount = 0;
+    for (int index = 0; index < inputs.size(); index++) {
       columns.add(new ResultColumn(export.columnNames().get(index), inputs.get(index).type()));
+      leafCount += 1 + inputs.get(index).type().countDescendants();
     }
+    fileOverheadBytes = FILE_OVERHEAD_BYTES + COLUMN_OVERHEAD_BYTES * leafCount;
+  }
+
+  private boolean isStored(int columnIndex) {
+    return options.format() != CopyOptions.Format.PARQUET
+        || !export.partitionKeys().contains(inputs.get(columnIndex));
   }
 
   public BatchSink createSink() {
@@ -137,10 +144,12 @@ public final class ExportWriter implements AutoCloseable {
   }
 
   private void writeRows(List<Value> partition, Batch rows) {
+    // One batch can open a file for each of its rows.
+    context.checkCanceled();
     OpenFile file = borrowFile(partition);
     boolean _ = file.writer.accept(rows);
     // A buffer doubles as it grows, and is copied once more when it is staged.
-    boolean hasMemory = file.bufferMemory.tryResize(3L * file.content.size() + FILE_OVERHEAD_BYTES);
+    boolean hasMemory = file.bufferMemory.tryResize(3L * file.content.size() + fileOverheadBytes);
     OpenFile full = !hasMemory || file.content.size() >= MAX_FILE_BYTES ? file : returnFile(file);
     if (full != null) {
       stagedFiles.add(MorselScheduler.callBlocking(full::stage));
@@ -195,6 +204,7 @@ public final class ExportWriter implements AutoCloseable {
           CopyWriter.open(
               content,
               columns,
+              ExportWriter.this::isStored,
               options,
               context.getEvaluationContext().timeZone(),
               export.warehouseId(),

@@ -11,7 +11,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -141,15 +143,19 @@ record RecordLayout(int firstRecord, int[] columnIndexes) {
     return isQuoted;
   }
 
-  /** Ignores blank names, which spreadsheets save for empty columns. */
+  /** Ignores unmatched blank names, which spreadsheets save for empty columns. */
   private static boolean namesColumns(List<String> fields, List<String> columnNames) {
-    List<String> names = fields.stream().filter(name -> !name.isBlank()).toList();
-    return names.size() == columnNames.size()
-        && Arrays.stream(matchNames(names, columnNames))
-                .filter(index -> index >= 0)
-                .distinct()
-                .count()
+    int[] matches = matchNames(fields, columnNames);
+    return IntStream.range(0, matches.length)
+            .allMatch(field -> matches[field] >= 0 || fields.get(field).isBlank())
+        && Arrays.stream(matches).filter(index -> index >= 0).count() == columnNames.size()
+        && Arrays.stream(matches).filter(index -> index >= 0).distinct().count()
             == columnNames.size();
+  }
+
+  /** Returns the name of the column for field {@code fieldIndex}, if the header has none. */
+  static String formatDefaultName(int fieldIndex) {
+    return "column" + (fieldIndex + 1);
   }
 
   /** Fails if a space follows each delimiter of the header, and one in the next record. */
@@ -249,14 +255,24 @@ record RecordLayout(int firstRecord, int[] columnIndexes) {
       exactIndexes.put(columnNames.get(i), i);
       normalizedIndexes.merge(normalizeName(columnNames.get(i)), i, (_, _) -> -1);
     }
-    return names.stream()
-        .mapToInt(
-            name ->
-                name.isBlank()
-                    ? -1
-                    : exactIndexes.getOrDefault(
-                        name, normalizedIndexes.getOrDefault(normalizeName(name), -1)))
-        .toArray();
+    int[] matches =
+        names.stream()
+            .mapToInt(
+                name ->
+                    name.isBlank()
+                        ? -1
+                        : exactIndexes.getOrDefault(
+                            name, normalizedIndexes.getOrDefault(normalizeName(name), -1)))
+            .toArray();
+    Set<Integer> namedIndexes =
+        Arrays.stream(matches).filter(index -> index >= 0).boxed().collect(Collectors.toSet());
+    for (int field = 0; field < matches.length && !namedIndexes.isEmpty(); field++) {
+      if (names.get(field).isBlank()) {
+        int index = exactIndexes.getOrDefault(formatDefaultName(field), -1);
+        matches[field] = namedIndexes.contains(index) ? -1 : index;
+      }
+    }
+    return matches;
   }
 
   private static String normalizeName(String name) {

@@ -60,7 +60,7 @@ final class ColumnImport {
       return createConstantSource(file, directoryValue == null ? Value.NULL : directoryValue);
     }
     try {
-      Function<Batch, ColumnVector> converter = createConverter(file, column);
+      Function<Batch, ColumnVector> converter = createConverter(footer, column);
       return new Source(
           file,
           column,
@@ -128,13 +128,14 @@ final class ColumnImport {
     return ImportedTypes.selectDecodedType(column, field.type(), context.timeZone());
   }
 
-  private Function<Batch, ColumnVector> createConverter(RangeReader file, ParquetColumn column) {
-    if (field.type().equals(Type.INTERVAL) && column.getType().equals(Type.BIGINT)) {
-      TimeUnit unit = ArrowDurations.findUnit(file, column);
+  private Function<Batch, ColumnVector> createConverter(
+      ParquetFooter footer, ParquetColumn column) {
+    if (field.type().equals(Type.INTERVAL)) {
+      TimeUnit unit = footer.findDurationUnit(column);
       if (unit != null) {
         return batch ->
             ArrowDurations.convertToIntervals(
-                (LongColumn) batch.getColumn(0), batch.rowCount(), unit);
+                (LongColumn) batch.getColumn(0), batch.rowCount(), unit, footer.isExact());
       }
     }
     Type decoded = getDecodedType(column);

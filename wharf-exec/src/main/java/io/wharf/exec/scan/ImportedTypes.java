@@ -5,6 +5,7 @@ import io.wharf.error.WharfException;
 import io.wharf.sql.resolution.CastContext;
 import io.wharf.sql.resolution.Coercions;
 import io.wharf.storage.parquet.ParquetColumn;
+import io.wharf.storage.parquet.ParquetFooter;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import java.time.ZoneId;
@@ -18,8 +19,38 @@ import java.util.List;
  * <p>Invariant: a scalar within a nested column converts as in a top-level column, or is refused.
  * The cast of a row, map or list parses the text of each scalar, and so would accept other pairs.
  */
-final class ImportedTypes {
+public final class ImportedTypes {
   private ImportedTypes() {}
+
+  /** Returns the type of {@code column} in {@code read_parquet}, which keeps what it means. */
+  public static Type inferType(ParquetFooter footer, ParquetColumn column) {
+    if (column.hasNullType()) {
+      return Type.TEXT;
+    }
+    if (footer.findDurationUnit(column) != null) {
+      return Type.INTERVAL;
+    }
+    return hasInt96(column) ? inferInstants(column) : column.getType();
+  }
+
+  private static boolean hasInt96(ParquetColumn column) {
+    return column.getType().isNested()
+        ? column.getChildren().stream().anyMatch(ImportedTypes::hasInt96)
+        : column.getType().kind() == TypeKind.TIMESTAMP && column.isReadableAs(Type.TIMESTAMPTZ);
+  }
+
+  /** INT96 is an instant in UTC, which a type without a zone would move to the session's zone. */
+  private static Type inferInstants(ParquetColumn column) {
+    Type stored = column.getType();
+    if (!stored.isNested()) {
+      return selectScalarType(column, Type.TIMESTAMPTZ);
+    }
+    return createNestedType(
+        stored,
+        column.getChildren().stream()
+            .map(child -> new Type.Member(child.getName(), inferInstants(child)))
+            .toList());
+  }
 
   static Type selectDecodedType(ParquetColumn column, Type target, ZoneId sessionZone) {
     if (!column.getType().isNested()) {
@@ -70,6 +101,10 @@ final class ImportedTypes {
       members.add(
           new Type.Member(child.getName(), types.isEmpty() ? child.getType() : types.getFirst()));
     }
+    return createNestedType(stored, members);
+  }
+
+  private static Type createNestedType(Type stored, List<Type.Member> members) {
     return switch (stored.variant()) {
       case ROW -> Type.row(members);
       case MAP -> Type.map(members.getFirst().type(), members.getLast().type());

@@ -10,6 +10,7 @@ import io.wharf.storage.parquet.ColumnChunk;
 import io.wharf.storage.parquet.ParquetColumn;
 import io.wharf.storage.parquet.ParquetFooter;
 import io.wharf.storage.parquet.RowGroup;
+import io.wharf.type.Type;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSink;
 import io.wharf.vector.BatchSource;
@@ -20,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of foreign Parquet files, for COPY FROM. Columns are matched by name and converted with
@@ -98,10 +98,10 @@ public final class ParquetImportSource implements BatchSource {
   }
 
   private boolean readMorsel(Morsel morsel, BatchSink sink) {
-    ParquetFooter footer = ParquetFooter.read(morsel.file());
+    ParquetFooter footer =
+        isInferred ? ParquetFooter.readExact(morsel.file()) : ParquetFooter.read(morsel.file());
     if (isInferred) {
-      fields.forEach(
-          field -> requireReadable(morsel.file(), footer.findColumn(field.name()), field));
+      fields.forEach(field -> requireReadable(morsel.file(), footer, field));
     }
     String matchedPart = matchedPartFinder.apply(morsel.file().getName());
     List<ColumnImport.Source> sources =
@@ -163,18 +163,19 @@ public final class ParquetImportSource implements BatchSource {
     prefetches.forEach(ChunkPrefetch::awaitLocations);
   }
 
-  /** {@code column} is null if the file lacks it. */
-  private static void requireReadable(
-      RangeReader file, @Nullable ParquetColumn column, Field field) {
-    if (column != null
-        && !column.hasNullType()
-        && !column.getType().equals(field.type())
-        && !column.isReadableAs(field.type())) {
+  private static void requireReadable(RangeReader file, ParquetFooter footer, Field field) {
+    ParquetColumn column = footer.findColumn(field.name());
+    if (column == null || column.hasNullType()) {
+      return;
+    }
+    Type type = ImportedTypes.inferType(footer, column);
+    if (!type.equals(field.type())
+        && !(type.equals(column.getType()) && column.isReadableAs(field.type()))) {
       throw WharfException.format(
           SqlState.DATATYPE_MISMATCH,
           "column \"%s\" has the type %s in file \"%s\", but %s in the first file: list the columns with their types, as in AS s (id bigint, ...)",
           field.name(),
-          column.getType(),
+          type,
           file.getName(),
           field.type());
     }

@@ -18,6 +18,8 @@ import io.wharf.server.ldap.LdapDirectory;
 import io.wharf.server.monitoring.MonitoringRoutes;
 import io.wharf.server.protocol.PostgresServer;
 import io.wharf.server.protocol.ServerOptions;
+import io.wharf.storage.AdoptingObjectStore;
+import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.ObjectStores;
 import io.wharf.worker.Node;
 import io.wharf.worker.NodeConfiguration;
@@ -110,7 +112,7 @@ final class CoordinatorCommand extends NodeCommand {
             clientOptions.toServerOptions(httpPort.orElse(port + HTTP_PORT_OFFSET)),
             coordinator,
             directory,
-            listRoutes(coordinator));
+            listRoutes(coordinator, node.externalFiles()));
     coordinator.getHistoryMaintenance().start();
     LOG.info("coordinator {} accepts clients on {}:{}", address, clientOptions.host, port);
     new CompilerWarmUp(configuration, getWarmUpPeriod(), WARM_UP_ROW_COUNT)
@@ -134,11 +136,13 @@ final class CoordinatorCommand extends NodeCommand {
         });
   }
 
-  private List<Route> listRoutes(Coordinator coordinator) {
+  private List<Route> listRoutes(Coordinator coordinator, ExternalFiles externalFiles) {
     List<Route> routes = new ArrayList<>(MonitoringRoutes.listRoutes(coordinator));
     RestCatalog catalog =
         new RestCatalog(
-            coordinator.getCommits(), coordinator.getStore(), ObjectStores.getLocation(storeUri));
+            coordinator.getCommits(),
+            new AdoptingObjectStore(coordinator.getStore(), externalFiles),
+            ObjectStores.getLocation(storeUri));
     routes.add(
         Route.ofAuthenticated(
             "*",

@@ -2,12 +2,13 @@ package io.wharf.storage.parquet;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
-import io.wharf.storage.RangeReader;
 import io.wharf.vector.Int128Column;
 import io.wharf.vector.LongColumn;
 import java.nio.ByteBuffer;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.apache.arrow.flatbuf.Duration;
@@ -15,6 +16,7 @@ import org.apache.arrow.flatbuf.Field;
 import org.apache.arrow.flatbuf.Message;
 import org.apache.arrow.flatbuf.Schema;
 import org.apache.arrow.flatbuf.Type;
+import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.KeyValue;
 import org.jspecify.annotations.Nullable;
 
@@ -25,21 +27,19 @@ public final class ArrowDurations {
 
   private ArrowDurations() {}
 
-  /** Returns the unit of {@code column}, or null if it is not an Arrow duration. */
-  public static @Nullable TimeUnit findUnit(RangeReader input, ParquetColumn column) {
-    return ParquetFooter.readMetadata(
-            input,
-            (metadata, _) ->
-                Objects.requireNonNullElse(metadata.getKey_value_metadata(), List.<KeyValue>of())
-                    .stream()
-                    .filter(entry -> SCHEMA_KEY.equals(entry.getKey()))
-                    .findFirst()
-                    .map(KeyValue::getValue)
-                    .map(schema -> decodeUnit(schema, column.getName())))
+  /** Returns null if the file has no Arrow schema. */
+  static @Nullable String findSchema(FileMetaData metadata) {
+    return Objects.requireNonNullElse(metadata.getKey_value_metadata(), List.<KeyValue>of())
+        .stream()
+        .filter(entry -> SCHEMA_KEY.equals(entry.getKey()))
+        .findFirst()
+        .map(KeyValue::getValue)
         .orElse(null);
   }
 
-  private static @Nullable TimeUnit decodeUnit(String encodedSchema, String columnName) {
+  /** Returns the units of the top-level durations, by column name. */
+  static Map<String, TimeUnit> decodeUnits(String encodedSchema) {
+    Map<String, TimeUnit> units = new HashMap<>();
     try {
       ByteBuffer message = ByteBuffer.wrap(Base64.getDecoder().decode(encodedSchema));
       // The message's length follows the marker, which writers before Arrow 0.15 omit.
@@ -48,24 +48,32 @@ public final class ArrowDurations {
       if (Message.getRootAsMessage(message).header(new Schema()) instanceof Schema schema) {
         for (int index = 0; index < schema.fieldsLength(); index++) {
           Field field = schema.fields(index);
-          if (columnName.equals(field.name())
-              && field.typeType() == Type.Duration
+          if (field.typeType() == Type.Duration
               && field.type(new Duration()) instanceof Duration duration) {
-            return TimeUnit.valueOf(org.apache.arrow.flatbuf.TimeUnit.name(duration.unit()) + "S");
+            units.put(
+                String.valueOf(field.name()),
+                TimeUnit.valueOf(org.apache.arrow.flatbuf.TimeUnit.name(duration.unit()) + "S"));
           }
         }
       }
-      return null;
+      return units;
     } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
       throw new MalformedDataException("its %s is invalid: %s", SCHEMA_KEY, e);
     }
   }
 
-  /** Converts durations to intervals. Nanoseconds are truncated to microseconds. */
-  public static Int128Column convertToIntervals(LongColumn durations, int rowCount, TimeUnit unit) {
+  /** Converts durations to intervals. Nanoseconds are truncated, or refused if {@code isExact}. */
+  public static Int128Column convertToIntervals(
+      LongColumn durations, int rowCount, TimeUnit unit, boolean isExact) {
     long[] microseconds = new long[rowCount];
     for (int row = 0; row < rowCount; row++) {
       microseconds[row] = durations.isNull(row) ? 0 : unit.toMicros(durations.values()[row]);
+      if (isExact
+          && unit == TimeUnit.NANOSECONDS
+          && !durations.isNull(row)
+          && TimeUnit.MICROSECONDS.toNanos(microseconds[row]) != durations.values()[row]) {
+        throw ValueConverter.createPrecisionError(/* isNested= */ false);
+      }
       // The conversion saturates.
       if (microseconds[row] == Long.MAX_VALUE || microseconds[row] == Long.MIN_VALUE) {
         throw WharfException.format(

@@ -1,5 +1,6 @@
 package io.wharf.storage.parquet;
 
+import io.wharf.error.WharfException;
 import java.io.IOException;
 import java.io.InputStream;
 
@@ -86,6 +87,8 @@ final class ByteInput extends InputStream {
   <T> T readThrift(String structureName, ThriftReader<T> reader) {
     try {
       return reader.read(this);
+    } catch (WharfException e) {
+      throw e;
     } catch (IOException | RuntimeException e) {
       throw new MalformedDataException(structureName, e);
     }

@@ -30,6 +30,10 @@ final class DictionaryPage {
   /** Decodes the page at the start of {@code input}, and retains none of its bytes. */
   void load(LeafChunk chunk, ByteInput input) {
     PageHeader header = input.readThrift("a page header", Util::readPageHeader);
+    // Without a dictionary, only empty data pages can precede the first page with rows.
+    if (DataPage.getRowCount(header) == 0) {
+      return;
+    }
     DictionaryPageHeader dictionaryHeader = header.getDictionary_page_header();
     if (dictionaryHeader == null || dictionaryHeader.getNum_values() < 0) {
       throw new MalformedDataException("expected a dictionary page, but found %s", header);

@@ -64,6 +64,9 @@ final class LeafChunk implements ColumnChunk {
   /** Null unless values that depend on the calendar are refused. */
   private final @Nullable HybridCalendar calendar;
 
+  /** Whether nanoseconds are refused instead of truncated. */
+  private final boolean isExact;
+
   /** Both are null until they are first needed. Racing threads load equal values. */
   private volatile @Nullable PageLocations pageLocations;
 
@@ -75,7 +78,8 @@ final class LeafChunk implements ColumnChunk {
       int rowCount,
       long fileSize,
       boolean writtenByWharf,
-      @Nullable HybridCalendar calendar) {
+      @Nullable HybridCalendar calendar,
+      boolean isExact) {
     if (chunk.isSetCrypto_metadata() || (chunk.isSetFile_path() && !chunk.file_path.isEmpty())) {
       throw WharfException.format(
           SqlState.FEATURE_NOT_SUPPORTED,
@@ -90,6 +94,7 @@ final class LeafChunk implements ColumnChunk {
     this.column = column;
     this.rowCount = rowCount;
     this.calendar = calendar;
+    this.isExact = isExact;
     this.writtenByWharf = writtenByWharf;
     codec = requireNonNull(metadata.getCodec());
     encodingMask =
@@ -117,6 +122,9 @@ final class LeafChunk implements ColumnChunk {
     columnIndexLength = chunk.getColumn_index_length();
     // The deprecated min and max are ignored, since writers compared them as signed bytes.
     Statistics stored = Objects.requireNonNullElseGet(metadata.getStatistics(), Statistics::new);
+    if (writtenByWharf && metadata.isSetStatistics()) {
+      stored = UuidBounds.restoreBounds(metadata, stored);
+    }
     statistics =
         column.createStatistics(
             stored.getMin_value(),
@@ -310,6 +318,10 @@ final class LeafChunk implements ColumnChunk {
 
   @Nullable HybridCalendar getCalendar() {
     return calendar;
+  }
+
+  boolean isExact() {
+    return isExact;
   }
 
   boolean isNullable() {

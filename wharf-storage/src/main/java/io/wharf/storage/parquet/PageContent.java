@@ -50,8 +50,8 @@ final class PageContent {
   ColumnVector decodeValues(LeafChunk chunk, Encoding encoding, ByteInput input, int count) {
     ColumnFormat format = chunk.getFormat();
     ColumnVector stored = decoder.decode(format, encoding, input, count);
-    if (chunk.getLevels().isNested()) {
-      ValueConverter.requireMicroseconds(format, stored, count);
+    if (chunk.getLevels().isNested() || chunk.isExact()) {
+      ValueConverter.requireMicroseconds(format, stored, count, chunk.getLevels().isNested());
     }
     ColumnVector values = converter.convert(format, stored, count);
     if (chunk.isWrittenByWharf()) {

@@ -15,9 +15,11 @@ import io.wharf.type.Value;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -44,17 +46,34 @@ public final class ParquetFooter {
   /** The files of a table have few distinct schemas, so their footers share them. */
   private static final Interner<List<ParquetColumn>> SCHEMAS = Interner.newWeakInterner();
 
+  /** What the values are read for, which decides those that the chunks refuse. */
+  private enum Use {
+    TABLE,
+    LOAD,
+    EXACT_LOAD
+  }
+
+  private final Use use;
   private final List<ParquetColumn> columns;
   private final List<RowGroup> rowGroups;
   private final long rowCount;
   private final Set<Integer> endOfDayColumnIndexes;
+  private final Set<Integer> uuidBoundColumnIndexes;
+
+  /** Null unless a file to load has one. It is decoded on demand, since few loads depend on it. */
+  private final @Nullable String arrowSchema;
+
+  /** Null until it is first needed. Racing threads decode equal values. */
+  private volatile @Nullable Map<String, TimeUnit> durationUnits;
 
   private ParquetFooter(
       FileMetaData metadata,
       long fileSize,
       boolean writtenByWharf,
       List<Integer> widenedColumnIndexes,
-      boolean checksCalendar) {
+      Use use) {
+    this.use = use;
+    arrowSchema = use == Use.TABLE ? null : ArrowDurations.findSchema(metadata);
     List<SchemaElement> schema = requireNonNull(metadata.getSchema());
     int[] leafIndexes = new int[schema.size() + 1];
     List<ParquetColumn> topLevelColumns = new ArrayList<>();
@@ -87,6 +106,7 @@ public final class ParquetFooter {
 
     List<RowGroup> groups = new ArrayList<>();
     Set<Integer> endOfDayIndexes = new HashSet<>();
+    Set<Integer> uuidBoundIndexes = new HashSet<>();
     long firstRow = 0;
     for (var group : requireNonNull(metadata.getRow_groups())) {
       if (group.getNum_rows() < 0
@@ -111,13 +131,20 @@ public final class ParquetFooter {
                           && admitsEndOfDay(leaf, requireNonNull(stored.getMeta_data()))) {
                         endOfDayIndexes.add(leaf.getIndex());
                       }
+                      if (stored.isSetMeta_data()
+                          && leaf.getLevels().repetition() == 0
+                          && UuidBounds.hasVisibleBounds(
+                              leaf.getFormat(), requireNonNull(stored.getMeta_data()))) {
+                        uuidBoundIndexes.add(leaf.getIndex());
+                      }
                       return new LeafChunk(
                           leaf,
                           stored,
                           groupRowCount,
                           fileSize,
                           writtenByWharf,
-                          checksCalendar ? HybridCalendar.find(metadata, leaf.getFormat()) : null);
+                          use == Use.TABLE ? null : HybridCalendar.find(metadata, leaf.getFormat()),
+                          use == Use.EXACT_LOAD);
                     });
           }
         }
@@ -128,6 +155,7 @@ public final class ParquetFooter {
     rowGroups = List.copyOf(groups);
     rowCount = firstRow;
     endOfDayColumnIndexes = Set.copyOf(endOfDayIndexes);
+    uuidBoundColumnIndexes = Set.copyOf(uuidBoundIndexes);
   }
 
   private static ColumnChunk createChunk(
@@ -142,11 +170,19 @@ public final class ParquetFooter {
    * input}. Its chunks refuse the values that a {@link HybridCalendar} would shift.
    */
   public static ParquetFooter read(RangeReader input) {
+    return read(input, Use.LOAD);
+  }
+
+  /** Like {@link #read(RangeReader)}, but the chunks also refuse to truncate nanoseconds. */
+  public static ParquetFooter readExact(RangeReader input) {
+    return read(input, Use.EXACT_LOAD);
+  }
+
+  private static ParquetFooter read(RangeReader input, Use use) {
     return readMetadata(
         input,
         (metadata, writtenByWharf) ->
-            new ParquetFooter(
-                metadata, input.getSize(), writtenByWharf, List.of(), /* checksCalendar= */ true));
+            new ParquetFooter(metadata, input.getSize(), writtenByWharf, List.of(), use));
   }
 
   /**
@@ -165,7 +201,7 @@ public final class ParquetFooter {
                 input.getSize(),
                 writtenByWharf,
                 widenedColumnIndexes,
-                /* checksCalendar= */ false));
+                Use.TABLE));
   }
 
   private static FileMetaData removeStatistics(FileMetaData metadata) {
@@ -206,6 +242,19 @@ public final class ParquetFooter {
     if (footerLength <= 0 || footerLength > Math.min(size - TRAILER_BYTES, 1 << 30)) {
       throw new MalformedDataException("its footer declares %d bytes", footerLength);
     }
+    return FooterMemory.callDecoder(
+        footerLength, () -> decodeFooter(input, tail, footerLength, decoder));
+  }
+
+  /** {@code firstTail} has the last bytes of {@code input}, up to {@link #FIRST_READ_BYTES}. */
+  private static <T> T decodeFooter(
+      RangeReader input,
+      byte[] firstTail,
+      int footerLength,
+      BiFunction<FileMetaData, Boolean, T> decoder) {
+    long size = input.getSize();
+    int tailLength = (int) Math.min(size, FIRST_READ_BYTES);
+    byte[] tail = firstTail;
     int neededLength =
         (int) Math.min(size, footerLength + TRAILER_BYTES + Checksums.PREAMBLE_BYTES);
     if (neededLength > tailLength) {
@@ -215,9 +264,11 @@ public final class ParquetFooter {
     int end = tailLength - TRAILER_BYTES;
     int start = end - footerLength;
     boolean writtenByWharf = Checksums.verifyFooter(input.getName(), tail, start, end);
+    ByteInput footer = new ByteInput(tail, start, end);
     FileMetaData metadata =
-        new ByteInput(tail, start, end)
-            .readThrift("the footer", bytes -> Util.readFileMetaData(bytes, footerLength));
+        footer.readThrift(
+            "the footer",
+            _ -> Util.readFileMetaData(FooterMemory.guardInput(footer), footerLength));
     return decoder.apply(metadata, writtenByWharf);
   }
 
@@ -264,6 +315,37 @@ public final class ParquetFooter {
           matches.stream().map(ParquetColumn::getName).toList());
     }
     return matches.isEmpty() ? null : matches.getFirst();
+  }
+
+  /** Returns whether the footer comes from {@link #readExact}. */
+  public boolean isExact() {
+    return use == Use.EXACT_LOAD;
+  }
+
+  /**
+   * Returns the unit of a top-level column of a file to load, or null if it is no Arrow duration.
+   */
+  public @Nullable TimeUnit findDurationUnit(ParquetColumn column) {
+    if (arrowSchema == null || !column.getType().equals(Type.BIGINT)) {
+      return null;
+    }
+    Map<String, TimeUnit> units = durationUnits;
+    if (units == null) {
+      try {
+        units = ArrowDurations.decodeUnits(arrowSchema);
+      } catch (MalformedDataException e) {
+        throw e.toCorruptionError("the Parquet file with column \"" + column.getName() + "\"");
+      }
+      durationUnits = units;
+    }
+    return units.get(column.getName());
+  }
+
+  /**
+   * Returns whether a filter in Iceberg's Java reader could meet {@link UuidBounds} in a column.
+   */
+  public boolean hasVisibleUuidBounds(ParquetColumn column) {
+    return uuidBoundColumnIndexes.contains(column.getIndex());
   }
 
   /** Returns false if the statistics prove that {@code column} has the time 24:00 at no depth. */

@@ -34,7 +34,8 @@ final class ValueConverter {
   }
 
   /** Fails with 22008 if the conversion of a time or a timestamp would lose digits. */
-  static void requireMicroseconds(ColumnFormat format, ColumnVector stored, int count) {
+  static void requireMicroseconds(
+      ColumnFormat format, ColumnVector stored, int count, boolean isNested) {
     boolean isInt96 = format.conversion() == ColumnFormat.Conversion.FROM_INT96;
     if (!isInt96 && format.conversion() != ColumnFormat.Conversion.FROM_NANOSECONDS) {
       return;
@@ -45,11 +46,17 @@ final class ValueConverter {
               ? ByteArrays.getLong(bytes.data(), bytes.getStart(i))
               : ((LongColumn) stored).values()[i];
       if (nanoseconds % UNIT_RATIO != 0) {
-        throw new WharfException(
-            SqlState.DATETIME_FIELD_OVERFLOW,
-            "a nested time or timestamp has more than 6 fractional digits");
+        throw createPrecisionError(isNested);
       }
     }
+  }
+
+  static WharfException createPrecisionError(boolean isNested) {
+    return new WharfException(
+        SqlState.DATETIME_FIELD_OVERFLOW,
+        isNested
+            ? "a nested time or timestamp has more than 6 fractional digits"
+            : "a value has more than 6 fractional digits: to truncate it, list the columns with their types, as in AS s (id bigint, ...)");
   }
 
   private ColumnVector convertNumbers(ColumnFormat format, LongColumn stored, int count) {

@@ -1,0 +1,217 @@
+package io.wharf.tests.guarantees;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.flatbuffers.FlatBufferBuilder;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.util.Base64;
+import java.util.List;
+import org.apache.arrow.flatbuf.Duration;
+import org.apache.arrow.flatbuf.Field;
+import org.apache.arrow.flatbuf.Message;
+import org.apache.arrow.flatbuf.MessageHeader;
+import org.apache.arrow.flatbuf.Schema;
+import org.apache.arrow.flatbuf.TimeUnit;
+import org.apache.parquet.format.KeyValue;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Type;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The columns that read_csv and read_parquet infer neither change a value nor drop a row. */
+class InferredColumnsTest extends ExternalFileTestBase {
+  @ParameterizedTest
+  @CsvSource({
+    "2026-01-01 10:00:00, 2026-12-31 23:59:59.9999999",
+    "2026-01-01 10:00:00, 2026-12-31 23:59:60",
+    "2026-01-01 10:00:00Z, 2026-01-01 10:00:00.123456789Z",
+    "0.0000000001, 12345678901234567",
+    "0.5, 0.12345678901234567",
+    "1e+3, 1e+999",
+    "F, F"
+  })
+  void infersTextForValueThatAnotherTypeWouldChange(String first, String second)
+      throws IOException {
+    Files.writeString(directory.resolve("a.csv"), "k,v\n1,%s\n2,%s\n".formatted(first, second));
+    writeFile("in/v=" + first + "/a.parquet", "SELECT 1 AS k");
+    writeFile("in/V=" + second + "/a.parquet", "SELECT 2 AS k");
+
+    for (String source : List.of("read_csv('$/a.csv')", "read_parquet('$/in/')")) {
+      assertThat(client.queryRows(resolve("SELECT v::text FROM " + source + " ORDER BY k")))
+          .containsExactly(first, second);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "59.9138688123, 12345678901234567890123",
+    "59.9138688123, 0x10",
+    "true, N",
+    "true, 1",
+    "1, 0x1F",
+    "1, 1_000",
+    "1, -007",
+    "1, ' +7'",
+    "1.5, -01.5",
+    "2026-01-01, 20260102",
+    "2026-01-01 10:00, 2026-01-01 10:00:00.1234567",
+    "2026-01-01 10:00Z, 2026-01-01 10:00:00.1234567Z",
+    "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11, a0eebc999c0b4ef8bb6d6bb9bd380a11"
+  })
+  void refusesLaterValueInAnotherForm(String sampled, String later) throws IOException {
+    Files.writeString(directory.resolve("a.csv"), "k,v\nx," + sampled);
+    Files.writeString(directory.resolve("b.csv"), "k,v\nx," + later);
+
+    assertThat(client.tryExecute(resolve("SELECT * FROM read_csv('$/')"))).isEqualTo("22P02");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, ' -70 ', -70",
+    "1.25, 7.500, 7.50",
+    "59.9138688123, 0.30000000000000004, 0.30000000000000004",
+    "59.9138688123, NaN, NaN",
+    "true, F, false",
+    "2026-01-01, 31/01/2026, 2026-01-31",
+    "2026-01-01 10:00, 2026-01-01T10:00:00.1234560, 2026-01-01 10:00:00.123456"
+  })
+  void acceptsLaterValueThatTheTypeKeeps(String sampled, String later, String expected)
+      throws IOException {
+    Files.writeString(directory.resolve("a.csv"), "k,v\nx," + sampled);
+    Files.writeString(directory.resolve("b.csv"), "k,v\ny," + later);
+
+    assertThat(client.query(resolve("SELECT v::text FROM read_csv('$/') WHERE k = 'y'")))
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "',v\nOslo,True\nBergen,False\n' | Bergen f, Oslo t",
+        "',v\n0,12.5\n1,7.2\n' | 0 12.5, 1 7.2",
+        "'\"\";\"v\"\n\"1\";\"Oslo\"\n\"2\";\"Bergen\"\n' | 1 Oslo, 2 Bergen",
+        "',id,v\n0,1001,Oslo\n1,1002,Bergen\n' | 0 Oslo, 1 Bergen"
+      })
+  void readsUnnamedIndexColumn(String content, String expectedRows) throws IOException {
+    Files.writeString(directory.resolve("a.csv"), content);
+
+    assertThat(client.query(resolve("SELECT column1, v FROM read_csv('$/a.csv') ORDER BY 1")))
+        .isEqualTo(expectedRows);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "'Report\nid\n1\n2\n' | list the columns",
+        "'Report\n\ncity\nOslo\n' | list the columns",
+        "',Report\nid,city\n1,Oslo\n2,Bergen\n' | list the columns",
+        "'city,\nOslo,True\nBergen,False\n' | name each column"
+      })
+  void refusesUncertainHeader(String content, String expectedRemedy) throws IOException {
+    Files.writeString(directory.resolve("a.csv"), content);
+    String query = resolve("SELECT * FROM read_csv('$/a.csv')");
+
+    assertThat(client.tryExecute(query)).isEqualTo("22P04");
+    assertThatThrownBy(() -> client.query(query)).hasMessageContaining(expectedRemedy);
+  }
+
+  @Test
+  void reportsSkippedTitle() throws IOException {
+    Files.writeString(directory.resolve("a.csv"), "Report,\nid,city\n1,Oslo\n");
+
+    assertThat(client.collectNotices(resolve("SELECT id FROM read_csv('$/a.csv')")))
+        .anyMatch(notice -> notice.contains("skipped the title"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "k,v\n"})
+  void infersFromFirstFileWithRows(String firstContent) throws IOException {
+    Files.writeString(directory.resolve("a.csv"), firstContent);
+    Files.writeString(directory.resolve("b.csv"), "k,v\nx,9\ny,10\n");
+
+    assertThat(client.query(resolve("SELECT max(v) FROM read_csv('$/')"))).isEqualTo("10");
+  }
+
+  @Test
+  void readsInt96AsInstant() throws IOException {
+    // The 12 bytes of noon on Julian day 2461056, which is January 15, 2026.
+    ByteBuffer noon = ByteBuffer.allocate(12).order(ByteOrder.LITTLE_ENDIAN);
+    noon.putLong(12 * 3_600_000_000_000L).putInt(2_461_056);
+    // DuckDB writes no INT96, but an interval has the same width.
+    editFooter(
+        writeFile(
+            "a.parquet",
+            "SELECT to_months(%d) + to_days(%d) + to_milliseconds(%d) AS v"
+                .formatted(noon.getInt(0), noon.getInt(4), noon.getInt(8))),
+        footer -> {
+          SchemaElement column = footer.getSchema().getLast().setType(Type.INT96);
+          column.unsetConverted_type();
+          column.unsetLogicalType();
+          getFirstChunk(footer).setType(Type.INT96).unsetStatistics();
+        });
+
+    client.execute(
+        "CREATE TABLE t (v timestamptz)",
+        "BEGIN",
+        "SET LOCAL TimeZone = 'Europe/Oslo'",
+        resolve("INSERT INTO t SELECT * FROM read_parquet('$/a.parquet')"));
+
+    assertThat(client.query("SELECT v = '2026-01-15 12:00+00' FROM t")).isEqualTo("t");
+  }
+
+  @Test
+  void readsDurationsInTheirUnits() throws IOException {
+    writeDurations("in/a.parquet", 5, TimeUnit.SECOND);
+    writeDurations("in/b.parquet", 5000, TimeUnit.MILLISECOND);
+    String query = resolve("SELECT DISTINCT v::text FROM read_parquet('$/in/')");
+
+    assertThat(client.query(query)).isEqualTo("00:00:05");
+
+    writeDurations("in/b.parquet", 1500, TimeUnit.NANOSECOND);
+    assertThat(client.tryExecute(query)).isEqualTo("22008");
+    writeFile("in/a.parquet", "SELECT 5::bigint AS v");
+    assertThat(client.tryExecute(query)).isEqualTo("42804");
+  }
+
+  @Test
+  void truncatesNanosecondsOnlyForDeclaredColumn() throws IOException {
+    writeFile("a.parquet", "SELECT TIMESTAMP_NS '2026-01-01 10:00:00.123456789' AS v");
+    writeFile("b.parquet", "SELECT TIMESTAMP_NS '2026-01-01 10:00:00.123456' AS v");
+
+    assertThat(client.tryExecute(resolve("SELECT v FROM read_parquet('$/a.parquet')")))
+        .isEqualTo("22008");
+    for (String source : List.of("('$/a.parquet') s (v timestamp)", "('$/b.parquet')")) {
+      assertThat(client.query(resolve("SELECT v::text FROM read_parquet" + source)))
+          .isEqualTo("2026-01-01 10:00:00.123456");
+    }
+  }
+
+  private void writeDurations(String name, long value, short unit) throws IOException {
+    FlatBufferBuilder builder = new FlatBufferBuilder();
+    int fieldName = builder.createString("v");
+    int type = Duration.createDuration(builder, unit);
+    int field =
+        Field.createField(
+            builder, fieldName, true, org.apache.arrow.flatbuf.Type.Duration, type, 0, 0, 0);
+    int fields = Schema.createFieldsVector(builder, new int[] {field});
+    int schema = Schema.createSchema(builder, (short) 0, fields, 0, 0);
+    builder.finishSizePrefixed(
+        Message.createMessage(builder, (short) 0, MessageHeader.Schema, schema, 0, 0));
+    String encoded = Base64.getEncoder().encodeToString(builder.sizedByteArray());
+    editFooter(
+        writeFile(name, "SELECT %d::bigint AS v".formatted(value)),
+        footer -> footer.addToKey_value_metadata(new KeyValue("ARROW:schema").setValue(encoded)));
+  }
+
+  private String resolve(String sql) {
+    return sql.replace("$", directory.toString());
+  }
+}

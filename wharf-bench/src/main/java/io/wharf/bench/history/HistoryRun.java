@@ -74,6 +74,7 @@ public final class HistoryRun implements AutoCloseable {
             new EvolutionWorkload(recorder),
             new ViewWorkload(recorder),
             new StreamWorkload(recorder),
+            new ContentionWorkload(recorder, dataDirectory),
             new BucketWorkload(recorder),
             new DomainWorkload(recorder),
             new BatchWorkload(recorder),

@@ -70,6 +70,19 @@ final class PlantedHistoryTest {
   }
 
   @Test
+  void reportsMissingRefusedAndRepeatedReceipts() {
+    List<List<String>> rows = List.of(List.of("1"), List.of("2"), List.of("2"));
+    assertPromises(
+            ContentionWorkload.checkReceipts(
+                rows, Map.of(1L, Outcome.SUCCEEDED, 3L, Outcome.UNKNOWN)))
+        .isEmpty();
+    assertPromises(
+            ContentionWorkload.checkReceipts(
+                rows, Map.of(1L, Outcome.FAILED, 2L, Outcome.UNKNOWN, 3L, Outcome.SUCCEEDED)))
+        .containsExactlyInAnyOrder(Promise.P2, Promise.P2, Promise.P1);
+  }
+
+  @Test
   void reportsACounterThatALongUpdateSkippedOrChangedTwice() {
     List<String> group = List.of("5", "3", "3");
     assertThat(LongUpdateWorkload.checkCounters(List.of(group), 3)).isEmpty();

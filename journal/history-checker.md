@@ -228,3 +228,17 @@ On 10 vCPUs the same test had failed with reads of 5.1 to 6.2 s, so P7's margin 
 At df163e5d, `HistoryTest` **failed** in a full test run that shared its 32 vCPUs with a long `SequenceTest`, at a load average of up to 269. No full-table UPDATE succeeded within the test's time, so its checks never ran.
 Of 12 attempts, five met a killed coordinator, five got 40001 and two 72000. The three that were logged took 11 to 17 s, had no reservation, and spent 5 to 7 s waiting for their views' deltas.
 So that wait lengthens the time in which a write of this size can lose a conflict. Neither the test nor the engine was changed. Skipping the wait for a write without a reservation was not tried.
+
+## Contended upserts
+
+Each upserted key had one writer, so no second run ever failed, and the checker missed [partial commits](bugs/failed-second-run-commits-part.md). `ContentionWorkload` commits a conflicting
+write in the middle of each transaction, from the same thread, so it depends on no timing. JDBC's batches send Close before a further Parse, which avoids that bug. `ReparsedBatch`
+therefore uses the driver's query executor to send psycopg's sequence.
+
+Each row is one run of `bench history --rows 20000 --duration 25` without faults, on a build with one fix undone. All exited with 1.
+
+| Undone | Violations |
+|---|---|
+| The transaction keeps a failed second run | P1: 9 acknowledged transactions have no receipt |
+| Only upserts and inserts without external input run again | P1: 9 acknowledged transactions have no receipt, since they read the replaced file |
+| Only the exclusion of UPDATE | P4: both writers of one row have committed, at least 10 times |

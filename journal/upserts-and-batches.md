@@ -74,3 +74,16 @@ The last row needs about 11 rounds for each set. The first option of the table a
 The runs with a set for each Sync also received a notice for each upsert, and had a higher load, so not all of the difference is the change's.
 A batch that is spread over hundreds of partitions still writes a file for each. Larger batches amortize that.
 The target of a dashboard p99 within 1.5 times the unloaded one was missed in every run here, where the upserts and the dashboards competed for busy cores.
+
+## What the narrower second run costs
+
+An UPDATE, DELETE or MERGE now [ends the redo log](bugs/upsert-hides-conflict-of-update.md). Four psycopg connections on two coordinators each committed 15 transactions of 100 upserts
+on a table of 20,000 rows, with uniform keys, and retried after 40001. These are single runs on a loaded machine.
+
+| Conflicts that the clients got, for 60 commits | f031c429 | Now |
+|---|--:|--:|
+| Each connection has its own keys, and 5 deletes precede the upserts | 0 | 0 |
+| Shared keys, only upserts | 0 | 0 |
+| Shared keys, and 5 deletes precede the upserts | 1 | 31 |
+
+A sink that sends each key through one task, as the guide advises, loses nothing until another writer changes its rows.

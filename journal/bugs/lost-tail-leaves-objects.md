@@ -6,11 +6,12 @@
 
 **Cause.** Both name a snapshot only by its sequence, which the log reuses. The start deleted only such objects under `gc/`.
 
-**Fix.** Before its first commit, a coordinator deletes the view chains that reach beyond the log's end. If any object shows a loss, or `gc/tail` is absent, it also deletes the table objects of statements that started beyond it.
-A purge does the same with its own listing, which covers a loss that no object showed.
+**Fix.** Before its first commit, a coordinator deletes the view chains that reach beyond the log's end. It moves a `gc/tail` beyond that end to `gc/lost-tail`.
+A purge deletes the files of statements that started beyond the log's end, and treats the unreferenced ones up to `gc/lost-tail` as its orphans.
 
-**Rejected.** Listing `data/` at every start would delay each replaced coordinator by one request for each 1,000 objects.
+**Failed attempt.** The first version deleted those files at the start. An independent model-run test of it started a coordinator with an empty disk while the entries were only misplaced, and lost acknowledged rows.
+A start is no acceptance of a loss.
 
-**Cost.** A start reads the last delta of each view. The first start after an upgrade, a restore or a loss lists `data/`.
+**Cost.** A start reads the last delta of each view.
 
-**Test.** `LostTailMaintenanceTest.viewForgetsLostWrite`, `startDeletesFilesOfLostCommits` and `purgeDeletesFileOfLossThatNoStartHasNoticed`.
+**Test.** `LostTailMaintenanceTest.viewForgetsLostWrite`, `startKeepsFilesOfLostCommitsAndPurgeDeletesThem` and `purgeDeletesFileOfLossThatNoStartHasNoticed`.

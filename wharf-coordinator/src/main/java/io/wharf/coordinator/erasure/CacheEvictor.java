@@ -20,7 +20,9 @@ import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.model.ErasureBatch;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -71,7 +73,7 @@ final class CacheEvictor {
         registered.stream().map(LocalDirectoryId::address).collect(Collectors.toSet());
     return awaitReplies(
         Stream.concat(
-                streamCoordinators(snapshot),
+                streamAwaitedCoordinators(snapshot, registered),
                 membership.getStatuses().stream()
                     .filter(
                         status ->
@@ -101,13 +103,21 @@ final class CacheEvictor {
   }
 
   /** Returns the lowest answer of the coordinators to {@link GetOldestWrite}, or throws 58030. */
-  long findOldestWrite() {
+  long findOldestWrite(Collection<LocalDirectoryId> registered) {
     return awaitReplies(
-            streamCoordinators(commits.getLastKnownSnapshot())
+            streamAwaitedCoordinators(commits.getLastKnownSnapshot(), registered)
                 .map(node -> callWithRetries(node, new GetOldestWrite()))
                 .toList())
         .stream()
         .reduce(Long.MAX_VALUE, Math::min);
+  }
+
+  /** A silent coordinator without a {@code registered} directory was forgotten. */
+  private Stream<NodeAddress> streamAwaitedCoordinators(
+      Snapshot snapshot, Collection<LocalDirectoryId> registered) {
+    Set<NodeAddress> awaited = new HashSet<>(commits.listResponsiveCoordinators());
+    registered.forEach(directory -> awaited.add(directory.address()));
+    return streamCoordinators(snapshot).filter(awaited::contains);
   }
 
   private static Stream<NodeAddress> streamCoordinators(Snapshot snapshot) {

@@ -2,6 +2,7 @@ package io.wharf.coordinator.erasure;
 
 import io.wharf.coordinator.commit.CommitService;
 import io.wharf.error.WharfException;
+import io.wharf.protocol.cache.LocalDirectoryId;
 import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectNames.Kind;
 import io.wharf.storage.ObjectNames.ParsedName;
@@ -60,13 +61,37 @@ final class OrphanCollector {
 
   /**
    * Returns the lowest start sequence of an object that remains, because an open transaction may
-   * still commit it, or else {@link Long#MAX_VALUE}. No history expires.
+   * still commit it or an unrecorded table's history has it, or else {@link Long#MAX_VALUE}. No
+   * history expires. It also deletes the files of commits that the log has lost.
    */
   long deleteOrphans(Scope scope) {
+    // The purge of a temporary table concerns no other table's files.
+    if (scope.fileSequence() == 0) {
+      return deleteInScope(scope, false);
+    }
     try {
-      long writeSequence = Math.max(scope.dueSequence(), evictor.findOldestWrite());
       LateObjectSweeper sweeper = commits.getMaintenance().createSweeper();
-      Map<String, ParsedName> orphans = listOrphans(sweeper, scope);
+      long fileSequence = Math.max(scope.fileSequence(), sweeper.readLostSequence() + 1);
+      return deleteInScope(
+          new Scope(fileSequence, scope.keySetSequence(), scope.dueSequence()), true);
+    } catch (IOException e) {
+      throw WharfException.from(e);
+    }
+  }
+
+  private long deleteInScope(Scope scope, boolean completesPurge) {
+    try {
+      long writeSequence =
+          Math.max(
+              scope.dueSequence(), evictor.findOldestWrite(LocalDirectoryId.listRegistered(store)));
+      LateObjectSweeper sweeper = commits.getMaintenance().createSweeper();
+      List<ObjectStore.ObjectInfo> objects = store.list(ObjectNames.DATA_PREFIX);
+      long historySequence = Long.MAX_VALUE;
+      if (completesPurge) {
+        sweeper.deleteLostWrites(objects);
+        historySequence = sweeper.findUnrecordedHistory(objects);
+      }
+      Map<String, ParsedName> orphans = selectOrphans(sweeper, scope, objects);
       refuseCommits(
           orphans.values().stream().filter(name -> name.startSequence() < writeSequence).toList(),
           scope.dueSequence());
@@ -77,7 +102,7 @@ final class OrphanCollector {
         try {
           boolean _ = sweeper.sweepTables(tableIds, false);
         } catch (WharfException e) {
-          if (!listOrphans(sweeper, scope).values().stream()
+          if (!selectOrphans(sweeper, scope, store.list(ObjectNames.DATA_PREFIX)).values().stream()
               .allMatch(name -> mayBeHistoryOfLiveTable(snapshot, name))) {
             throw e;
           }
@@ -87,7 +112,7 @@ final class OrphanCollector {
       return orphans.values().stream()
           .filter(name -> canCommit(snapshot, name))
           .mapToLong(ParsedName::startSequence)
-          .reduce(Long.MAX_VALUE, Math::min);
+          .reduce(historySequence, Math::min);
     } catch (IOException e) {
       throw WharfException.from(e);
     }
@@ -114,17 +139,15 @@ final class OrphanCollector {
         && Math.min(ageMillis, Math.abs(nowMillis - lastAuditMillis)) >= intervalMillis) {
       lastAuditMillis = nowMillis;
       long sequence = ErasureBatch.getLastPurgeSequence(batches);
-      long _ = deleteOrphans(new Scope(sequence, sequence, 0));
+      long _ = deleteInScope(new Scope(sequence, sequence, 0), false);
     }
   }
 
-  private Map<String, ParsedName> listOrphans(LateObjectSweeper sweeper, Scope scope)
+  private static Map<String, ParsedName> selectOrphans(
+      LateObjectSweeper sweeper, Scope scope, List<ObjectStore.ObjectInfo> objects)
       throws IOException {
     Map<String, ParsedName> orphans = new HashMap<>();
     List<ObjectStore.ObjectInfo> files = new ArrayList<>();
-    List<ObjectStore.ObjectInfo> objects = store.list(ObjectNames.DATA_PREFIX);
-    // A start does not notice the loss of the last second's entries.
-    sweeper.deleteLostWrites(objects);
     for (ObjectStore.ObjectInfo object : objects) {
       ParsedName name = ObjectNames.parse(object.name());
       if (name == null || name.kind() == Kind.IDEMPOTENCY) {

@@ -2,9 +2,11 @@ package io.wharf.table.gc;
 
 import static java.util.Objects.requireNonNull;
 
+import io.wharf.schema.TableKind;
 import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
 import io.wharf.storage.ObjectStore.ObjectInfo;
+import io.wharf.table.DroppedTables;
 import io.wharf.table.Snapshot;
 import io.wharf.table.log.CheckpointParts;
 import io.wharf.table.log.CommitLog;
@@ -12,6 +14,7 @@ import io.wharf.table.log.LogRedactor;
 import io.wharf.table.log.LogStore;
 import io.wharf.table.log.LogSummaries;
 import io.wharf.table.log.MaintenanceObjects;
+import io.wharf.table.log.TailMarker;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -106,6 +109,45 @@ public final class LateObjectSweeper {
   /** See {@link MaintenanceObjects#deleteLostWrites}. */
   public void deleteLostWrites(List<ObjectInfo> objects) throws IOException {
     MaintenanceObjects.deleteLostWrites(log, objects);
+  }
+
+  /** See {@link TailMarker#readLostSequence}. */
+  public long readLostSequence() throws IOException {
+    return TailMarker.readLostSequence(log);
+  }
+
+  /**
+   * Returns the lowest start sequence of those {@code objects} that only the history of an
+   * unrecorded table names, or {@link Long#MAX_VALUE}. Log format 3 did not record the drops of
+   * temporary tables, so there are none once its history has expired.
+   */
+  public long findUnrecordedHistory(List<ObjectInfo> objects) throws IOException {
+    Snapshot snapshot = log.getLatest();
+    DroppedTables dropped = snapshot.getDroppedTables();
+    if (snapshot.getWarehouseWatermark().snapshotSequence()
+            >= snapshot.getFormat().lastFlatSequence()
+        || dropped.findEntry(DroppedTables.UNRECORDED_ID) != null) {
+      return Long.MAX_VALUE;
+    }
+    Set<Long> knownIds = new HashSet<>(dropped.entriesById().keySet());
+    for (TableKind kind : TableKind.TOMBSTONE_KINDS) {
+      dropped.entriesById().keySet().forEach(id -> knownIds.add(kind.getTableId(id)));
+    }
+    Map<String, ObjectInfo> unknown = new HashMap<>();
+    for (ObjectInfo object : objects) {
+      ObjectNames.ParsedName name = ObjectNames.parse(object.name());
+      if (name != null
+          && name.kind() == ObjectNames.Kind.PARQUET
+          && snapshot.findTable(name.tableId()) == null
+          && !knownIds.contains(name.tableId())) {
+        unknown.put(object.name(), object);
+      }
+    }
+    RetainedObjects.visitCurrent(snapshot, unknown::remove);
+    unknown.keySet().removeAll(findUnreferenced(List.copyOf(unknown.values())).keySet());
+    return unknown.values().stream()
+        .mapToLong(object -> parseName(object).startSequence())
+        .reduce(Long.MAX_VALUE, Math::min);
   }
 
   /** Frees the memory of the checks of all tables but {@code tableIds}. */

@@ -26,27 +26,21 @@ public final class MaintenanceObjects {
   }
 
   /**
-   * Deletes the objects of entries that the store has lost. A node calls this before its first
-   * commit, because they would pass for those of the new entries in those slots.
+   * Deletes the derived objects of entries that the store has lost. A node calls this before its
+   * first commit, because they would pass for those of the new entries in those slots.
    */
   public static void deleteBeyondTail(CommitLog log, DerivedObjects derived) throws IOException {
     ObjectStore store = log.getEnvironment().store();
     Map<String, Long> lastSequences = listLastSequences(store);
     lastSequences.putAll(derived.listLastSequences(store));
-    boolean hasEvidence = deleteLaterObjects(log, lastSequences);
-    Long markedSequence = TailMarker.findSequence(store, log.getLatest().getWarehouseId());
-    boolean hasLostMarkedEntry =
-        markedSequence != null && log.readUpTo(markedSequence).getSequence() < markedSequence;
-    // Listing all table objects takes too long for every start.
-    if (hasEvidence || hasLostMarkedEntry || markedSequence == null) {
-      deleteLostWrites(log, store.list(ObjectNames.DATA_PREFIX));
-    }
-    if (hasLostMarkedEntry) {
-      store.delete(TailMarker.NAME);
-    }
+    deleteLaterObjects(log, lastSequences);
+    TailMarker.recordLoss(log);
   }
 
-  /** Deletes those of the listed {@code objects} whose statements started at a lost entry. */
+  /**
+   * Deletes those of the listed {@code objects} whose statements started at a lost entry. Only a
+   * purge may call this: a start does not show that the entries will not be put back.
+   */
   public static void deleteLostWrites(CommitLog log, Collection<ObjectStore.ObjectInfo> objects)
       throws IOException {
     long knownSequence = log.getLatest().getSequence();
@@ -57,11 +51,11 @@ public final class MaintenanceObjects {
         startSequences.put(object.name(), name.startSequence());
       }
     }
-    boolean _ = deleteLaterObjects(log, startSequences);
+    deleteLaterObjects(log, startSequences);
   }
 
-  /** Deletes the objects whose sequence the log has not reached, and returns whether it had any. */
-  private static boolean deleteLaterObjects(CommitLog log, Map<String, Long> sequencesByName)
+  /** Deletes the objects whose sequence the log has not reached. */
+  private static void deleteLaterObjects(CommitLog log, Map<String, Long> sequencesByName)
       throws IOException {
     // The log is read after the listing, so the objects of a concurrent committer stay.
     long tailSequence =
@@ -72,7 +66,6 @@ public final class MaintenanceObjects {
             .map(Map.Entry::getKey)
             .toList();
     log.getEnvironment().runInParallel(names, log.getEnvironment().store()::delete);
-    return !names.isEmpty();
   }
 
   /** Returns the last entry that each summary, and the redaction's progress, describes. */

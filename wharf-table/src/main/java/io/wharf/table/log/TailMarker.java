@@ -1,23 +1,34 @@
 package io.wharf.table.log;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.wharf.storage.ObjectStore;
 import io.wharf.table.format.Envelope;
 import io.wharf.table.format.Stored;
 import io.wharf.table.format.ValueCodec;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A stored sequence that the log has reached. Deletions and small writes leave no other evidence of
  * their entries. Thread-safe.
  *
- * <p>Invariant: it names an entry that was durable. Only a start that accepts a loss lowers it.
+ * <p>Invariant: it names an entry that was durable. Only a start on a shorter log lowers it.
  */
 public final class TailMarker {
   public static final String NAME = "gc/tail";
 
+  /** Keeps the marker of the highest lost entry. */
+  private static final String LOSS_NAME = "gc/lost-tail";
+
+  private static final int WRITES_PER_VERSION_DELETION = 1000;
+
   private final CommitLog log;
+  private final AtomicLong writeCount = new AtomicLong();
 
   /** The marker is known to have reached this sequence. */
   private volatile long storedSequence = -1;
@@ -50,7 +61,29 @@ public final class TailMarker {
               ? store.putIfAbsent(NAME, content)
               : store.replaceIfEqual(NAME, bytes, content))) {
         storedSequence = sequence;
+        if (writeCount.incrementAndGet() % WRITES_PER_VERSION_DELETION == 0) {
+          store.deleteNoncurrentVersions(NAME);
+        }
       }
+    }
+  }
+
+  /** Returns a sequence up to which the store has once lost entries, or 0 if none is recorded. */
+  public static long readLostSequence(CommitLog log) throws IOException {
+    byte[] bytes = log.getEnvironment().store().get(LOSS_NAME);
+    return requireNonNullElse(parseSequence(bytes, log.getLatest().getWarehouseId()), 0L);
+  }
+
+  /** Moves a marker beyond the log's end to the record of {@link #readLostSequence}. */
+  static void recordLoss(CommitLog log) throws IOException {
+    ObjectStore store = log.getEnvironment().store();
+    byte[] bytes = store.get(NAME);
+    Long sequence = parseSequence(bytes, log.getLatest().getWarehouseId());
+    if (bytes != null && sequence != null && log.readUpTo(sequence).getSequence() < sequence) {
+      if (readLostSequence(log) < sequence) {
+        store.put(LOSS_NAME, List.of(ByteBuffer.wrap(bytes)));
+      }
+      store.delete(NAME);
     }
   }
 

@@ -20,6 +20,7 @@ import io.wharf.table.log.TailMarker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -101,12 +102,13 @@ class LostTailMaintenanceTest {
     assertThat(Verifier.verify(store, true).corruptions()).isEmpty();
   }
 
+  /** The lost file's sequence is passed between the purge's rewrite and its completion. */
   @Test
-  void startDeletesFilesOfLostCommits() throws IOException {
+  void startKeepsFilesOfLostCommitsAndPurgeDeletesThem() throws IOException {
     long keptSequence;
     String prefix;
     try (InProcessCluster cluster = new InProcessCluster(directory.resolve("before"), store)) {
-      cluster.connect(0).execute(CREATE, "INSERT INTO t VALUES ('kept')");
+      cluster.connect(0).execute(CREATE);
       Snapshot kept = cluster.getCommits().getFreshSnapshot();
       keptSequence = kept.getSequence();
       prefix = ObjectNames.getTablePrefix(kept.findTable("public", "t").getDefinition().id());
@@ -115,13 +117,18 @@ class LostTailMaintenanceTest {
       waitForMarker(cluster);
     }
     deleteEntriesAfter(keptSequence);
-    assertThat(store.list(prefix)).filteredOn(file -> file.name().endsWith(".parquet")).hasSize(2);
+    List<ObjectStore.ObjectInfo> lostFiles = store.list(prefix);
 
     try (InProcessCluster cluster = new InProcessCluster(directory.resolve("after"), store)) {
-      assertThat(store.list(prefix))
-          .filteredOn(file -> file.name().endsWith(".parquet"))
-          .hasSize(1);
-      assertThat(cluster.connect(0).query("TABLE t")).isEqualTo("kept");
+      assertThat(store.list(prefix)).isNotEmpty().isEqualTo(lostFiles);
+      SqlClient client = cluster.connect(0);
+      client.execute("ERASE FROM t WHERE k = 'lost'", "OPTIMIZE t PURGE");
+      fillSegment(cluster);
+      client.execute("CREATE SCHEMA a", "CREATE SCHEMA b", "CREATE SCHEMA c", "VACUUM t");
+
+      // The purge is complete, but for the local directories of the first cluster.
+      assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("residual");
+      assertThat(store.list(prefix)).isEmpty();
     }
   }
 

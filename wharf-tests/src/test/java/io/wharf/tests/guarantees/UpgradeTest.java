@@ -80,6 +80,40 @@ class UpgradeTest {
   }
 
   @Test
+  void purgeWaitsForTemporaryTableThatThirdReleaseDidNotRecord() throws Exception {
+    try (ObjectStore store = ReleasedFormatThreeTest.unpackStoreAndLake(directory);
+        InProcessCluster cluster = new InProcessCluster(directory, store)) {
+      cluster
+          .connect(0)
+          .execute(
+              "CREATE TABLE scratch WITH (auto_compaction = false) AS SELECT 1 AS id",
+              "DROP TABLE scratch");
+      cluster.writeCheckpoint();
+      cluster.close();
+      String name = store.list(LogStore.CHECKPOINT_PREFIX).getLast().name();
+      Stored.Checkpoint.Builder checkpoint =
+          Envelope.CHECKPOINT
+              .unwrap(name, store.getExisting(name), Stored.Checkpoint.parser())
+              .toBuilder();
+      List<Stored.Checkpoint.FormerName> recorded =
+          checkpoint.getDroppedTables().getEntriesList().stream()
+              .filter(entry -> !entry.getName().equals("scratch"))
+              .toList();
+      checkpoint.getDroppedTablesBuilder().clearEntries().addAllEntries(recorded);
+      store.put(name, List.of(ByteBuffer.wrap(Envelope.CHECKPOINT.wrap(checkpoint.build()))));
+      cluster.restartNodes();
+      SqlClient client = cluster.connect(0);
+      String stateQuery = "SELECT state FROM system.erasures WHERE table_name = 'contacts'";
+
+      client.execute("OPTIMIZE contacts PURGE", "VACUUM DROPPED", "VACUUM contacts");
+      assertThat(client.query(stateQuery)).isEqualTo("rewritten");
+
+      client.execute("VACUUM RETAIN '0 seconds'");
+      assertThat(client.query(stateQuery)).isIn("purged", "residual");
+    }
+  }
+
+  @Test
   void refusesStoreWhoseCommitterStillRunsEarlierRelease() throws IOException {
     ObjectStore store = new MemoryObjectStore();
     UUID warehouseId = UUID.randomUUID();

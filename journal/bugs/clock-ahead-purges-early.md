@@ -23,4 +23,7 @@ One batch whose deadline is still ahead also ends the delay for the older batche
 A clock that was behind passes for a correction, which moves pending deadlines back for good; without that, an ERASE under a clock that was ahead would stay for a year.
 A `VACUUM` statement under the wrong clock completes a batch that was already rewritten. `clock_stays_wrong_purges_early.py` is expected to fail in each of these cases.
 
+**Considered later, not built.** An operator's confirmation after each long gap would prevent the early purge, but an unattended warehouse would then miss its deadline after a real stop, which is the stronger promise.
+On S3, the store's `Date` header is an independent clock, and could tell the two apart. The store's interface does not expose it yet, and a directory has no such clock.
+
 **Test.** `PurgeAfterClockStepTest`, `clock_ahead_purges_early.py` and `idle_warehouse_never_purges.py`.

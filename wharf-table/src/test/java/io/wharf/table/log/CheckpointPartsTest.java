@@ -153,7 +153,9 @@ class CheckpointPartsTest {
     node.commitOrThrow(node.prepareCompaction(false));
     runBeforeFirst(Operation.GET, CheckpointParts.PREFIX, () -> node.collect(Duration.ZERO, false));
 
-    assertThat(node.startPeer().readRows()).isEqualTo(node.readRows());
+    CommitLog log = CommitLog.open(node.log.getEnvironment(), CommitLog.DEFAULT_HISTORY_BYTES);
+
+    assertThat(log.getLatest().findTable(TABLE_ID).getFileCount()).isEqualTo(3);
   }
 
   @Test

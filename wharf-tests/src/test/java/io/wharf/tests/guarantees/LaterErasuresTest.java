@@ -290,11 +290,15 @@ class LaterErasuresTest {
 
   private static void setFormatVersion(ObjectStore store, String name, int version)
       throws IOException {
-    ByteBuffer bytes = ByteBuffer.wrap(store.getExisting(name).clone());
+    store.put(name, List.of(ByteBuffer.wrap(withFormatVersion(store.getExisting(name), version))));
+  }
+
+  static byte[] withFormatVersion(byte[] envelope, int version) {
+    ByteBuffer bytes = ByteBuffer.wrap(envelope.clone());
     int checksumOffset = bytes.putInt(Integer.BYTES, version).limit() - Integer.BYTES;
     CRC32C checksum = new CRC32C();
     checksum.update(bytes.array(), 0, checksumOffset);
-    store.put(name, List.of(bytes.putInt(checksumOffset, (int) checksum.getValue())));
+    return bytes.putInt(checksumOffset, (int) checksum.getValue()).array();
   }
 
   @Test

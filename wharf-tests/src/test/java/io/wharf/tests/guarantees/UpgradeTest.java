@@ -35,7 +35,16 @@ class UpgradeTest {
   void redactedCheckpointOfThirdReleaseStillKnowsItsDroppedTables() throws Exception {
     try (ObjectStore store = ReleasedFormatThreeTest.unpackStoreAndLake(directory)) {
       String name = store.list(LogStore.CHECKPOINT_PREFIX).getFirst().name();
-      byte[] original = store.getExisting(name);
+      byte[] released = store.getExisting(name);
+      // That release has dropped no table then.
+      byte[] original =
+          LaterErasuresTest.withFormatVersion(
+              Envelope.CHECKPOINT.wrap(
+                  Envelope.CHECKPOINT.unwrap(name, released, Stored.Checkpoint.parser()).toBuilder()
+                      .clearFormerNames()
+                      .build()),
+              Envelope.getVersion(released));
+      store.put(name, List.of(ByteBuffer.wrap(original)));
       try (InProcessCluster cluster = new InProcessCluster(directory, store)) {
         cluster.connect(0).execute("OPTIMIZE contacts PURGE", "VACUUM contacts");
       }

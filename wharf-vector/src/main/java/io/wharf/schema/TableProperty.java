@@ -15,9 +15,15 @@ public record TableProperty<T>(String name, String defaultText, Function<String,
   public static final TableProperty<Integer> PURGE_DEADLINE_DAYS =
       new TableProperty<>("purge_deadline_days", "30", TableProperty::parsePositiveInteger);
 
+  /** A publication holds back the garbage collection of all tables, so it is limited to 7 days. */
+  public static final int MAX_PUBLICATION_RETENTION_SECONDS = 604_800;
+
+  /** Earlier releases stored any positive value, which counts as the limit. */
   public static final TableProperty<Integer> PUBLICATION_RETENTION_SECONDS =
       new TableProperty<>(
-          "publication_retention_seconds", "3600", TableProperty::parsePositiveInteger);
+          "publication_retention_seconds",
+          "3600",
+          text -> Math.min(parsePositiveInteger(text), MAX_PUBLICATION_RETENTION_SECONDS));
 
   public static final TableProperty<Integer> SPANNING_INDEX_MIN_FILES =
       new TableProperty<>("spanning_index_min_files", "16384", TableProperty::parsePositiveInteger);

@@ -46,6 +46,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
@@ -68,6 +69,7 @@ public final class Purger {
   /** A clock that has made a long step gets this long to be corrected before a purge follows it. */
   private static final Duration CLOCK_STEP_DELAY = Duration.ofHours(1);
 
+  private static final int MAX_COLLECTION_ATTEMPTS = 10;
   private static final Duration PURGE_INTERVAL = Duration.ofSeconds(10);
   private static final Duration EVICTION_INTERVAL = Duration.ofSeconds(1);
 
@@ -216,6 +218,24 @@ public final class Purger {
    * @throws WharfException if a node does not confirm that it has emptied its caches
    */
   public CollectionReport collectGarbage(OptionalLong tableId, Duration retention, boolean dryRun) {
+    return retryAfterExpiry(() -> attemptCollection(tableId, retention, dryRun));
+  }
+
+  /** A concurrent collection can expire the log entries that {@code collection} is reading. */
+  private static <T> T retryAfterExpiry(Supplier<T> collection) {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return collection.get();
+      } catch (WharfException e) {
+        if (e.getSqlState() != SqlState.SNAPSHOT_TOO_OLD || attempt == MAX_COLLECTION_ATTEMPTS) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private CollectionReport attemptCollection(
+      OptionalLong tableId, Duration retention, boolean dryRun) {
     if (dryRun) {
       return commits.getMaintenance().collectGarbage(tableId, retention, true);
     }
@@ -333,16 +353,20 @@ public final class Purger {
             .map(change -> requireNonNull(change.tableId()))
             .filter(commits.getLastKnownSnapshot()::isExpiredTable)
             .toList();
+    return retryAfterExpiry(() -> collectExpiredTables(tableIds, changes.size()));
+  }
+
+  private int collectExpiredTables(List<Long> tableIds, int requestedCount) {
     tableIds.forEach(this::collectTable);
     if (!tableIds.stream().allMatch(commits.getLastKnownSnapshot()::isTemporaryTable)) {
       commits.getMaintenance().redactLog();
     }
     removeExpiredResidualTables();
-    if (tableIds.size() < changes.size()) {
+    if (tableIds.size() < requestedCount) {
       throw WharfException.format(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "%d dropped tables cannot expire until a transaction with an older reservation ends",
-          changes.size() - tableIds.size());
+          requestedCount - tableIds.size());
     }
     return tableIds.size();
   }

@@ -265,6 +265,15 @@ final class TableDefinitionBuilder {
                             "unrecognized table option \"%s\"",
                             option));
         properties.put(option, String.valueOf(property.parse(value)));
+        if (property.equals(TableProperty.PUBLICATION_RETENTION_SECONDS)
+            && Integer.parseInt(value) > TableProperty.MAX_PUBLICATION_RETENTION_SECONDS) {
+          throw WharfException.format(
+              SqlState.INVALID_PARAMETER_VALUE,
+              "invalid value \"%s\" for table option \"%s\": the limit is %d",
+              value,
+              option,
+              TableProperty.MAX_PUBLICATION_RETENTION_SECONDS);
+        }
       }
     }
   }

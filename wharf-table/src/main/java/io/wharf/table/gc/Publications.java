@@ -1,5 +1,6 @@
 package io.wharf.table.gc;
 
+import io.wharf.schema.TableProperty;
 import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore.ObjectInfo;
 import io.wharf.table.Environment;
@@ -11,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The publication leases in the store at one time.
@@ -19,6 +21,10 @@ import java.util.Set;
  * watermark and then lists the leases, so at least one of them sees the other.
  */
 record Publications(List<PublicationLease> liveLeases, List<ObjectInfo> expiredLeases) {
+  /** A longer lease is from an earlier release, or from a clock that was far ahead. */
+  private static final long MAX_LEASE_MILLIS =
+      TimeUnit.SECONDS.toMillis(4L * TableProperty.MAX_PUBLICATION_RETENTION_SECONDS);
+
   /**
    * Lists the leases of one table, or of all if {@code tableId} is empty. A purge ends the leases
    * that its watermark in {@code snapshot} has passed.
@@ -34,7 +40,10 @@ record Publications(List<PublicationLease> liveLeases, List<ObjectInfo> expiredL
                 PublicationLease.LEASE_PREFIX
                     + (tableId.isPresent() ? tableId.getAsLong() + "_" : ""))) {
       PublicationLease lease = PublicationLease.parse(object.name());
-      if (lease != null && lease.expiryMillis() > nowMillis && !isRevoked(lease, snapshot)) {
+      if (lease != null
+          && lease.expiryMillis() > nowMillis
+          && lease.expiryMillis() - nowMillis <= MAX_LEASE_MILLIS
+          && !isRevoked(lease, snapshot)) {
         publications.liveLeases.add(lease);
       } else if (lease != null) {
         publications.expiredLeases.add(object);

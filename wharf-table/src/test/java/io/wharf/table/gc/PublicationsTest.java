@@ -50,6 +50,19 @@ class PublicationsTest {
   }
 
   @Test
+  void endsLeaseFarBeyondLimit() throws IOException {
+    long expiryMillis = node.clockMillis.get() + Duration.ofDays(365).toMillis();
+    node.store.put(
+        new PublicationLease(TestNode.TABLE_ID, published.getSequence(), expiryMillis, SERIES_ID)
+            .getObjectName(),
+        List.of());
+
+    assertThat(node.collect(Duration.ZERO, false).objects())
+        .extracting(ObjectInfo::name)
+        .contains(published.findTable(TestNode.TABLE_ID).getFiles().getFirst().file().objectName());
+  }
+
+  @Test
   void keepsPublicationWhoseLeaseRacesWithTheFence() throws IOException {
     ObjectStore publisherStore = node.startPeer().store;
     node.store.setInterceptor(

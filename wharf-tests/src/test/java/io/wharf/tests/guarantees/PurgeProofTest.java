@@ -290,6 +290,31 @@ class PurgeProofTest {
   }
 
   @Test
+  void vacuumSurvivesExpiryOfLogByAnotherVacuum() {
+    client.execute("INSERT INTO other TABLE t", "TRUNCATE other");
+    Pause pause =
+        cluster.pauseNextCall(
+            call ->
+                call.methodName().equals("list")
+                    && call.objectName().equals(ObjectNames.DATA_PREFIX));
+    CompletableFuture<String> vacuum =
+        cluster.connect(1).startExecution("VACUUM RETAIN '0 seconds'");
+    pause.awaitCall();
+
+    client.execute("INSERT INTO other TABLE t", "TRUNCATE other", "VACUUM RETAIN '0 seconds'");
+    pause.resume();
+
+    assertThat(vacuum.join()).isEqualTo(SqlClient.SUCCESS);
+  }
+
+  @Test
+  void refusesPublicationRetentionThatWouldStopCollection() {
+    String sql = "ALTER TABLE t SET (publication_retention_seconds = %d)";
+    assertThat(client.tryExecute(sql.formatted(604_800))).isEqualTo(SqlClient.SUCCESS);
+    assertThat(client.tryExecute(sql.formatted(604_801))).isEqualTo("22023");
+  }
+
+  @Test
   void summaryNamesNodeThatPurgeWaitsFor() {
     client.execute(ERASE, "OPTIMIZE t PURGE");
     assertThat(describeAwaitedStep()).contains("history");

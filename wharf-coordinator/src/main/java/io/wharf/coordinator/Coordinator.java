@@ -128,7 +128,13 @@ public final class Coordinator implements SessionService, AutoCloseable {
     this.history = new HistoryWriter(commits, node, membership, monitoring);
     this.historyMaintenance = new HistoryMaintenance(commits, compactor, history);
     this.views =
-        new MaterializedViews(commits, scheduler, node.rpc(), node.store(), monitoring.metrics());
+        new MaterializedViews(
+            commits,
+            scheduler,
+            node.rpc(),
+            node.store(),
+            monitoring.metrics(),
+            node.tasks().getMemoryPool());
     FileFinder fileFinder = new FileFinder(node.storeReader());
     Reclusterer reclusterer = new Reclusterer(commits, scheduler, compactor);
     Indexer indexer = new Indexer(commits, scheduler, compactor, node.store(), fileFinder);

@@ -13,6 +13,7 @@ import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.tuning.RoundTripCounter;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -50,7 +51,7 @@ public final class Execution implements AutoCloseable {
   private final Cancellation cancellation;
   private final Clock clock;
   private final Transport transport;
-  private final Runnable endAction;
+  private final List<Runnable> closeActions = new ArrayList<>();
   private final BlockingQueue<TaskEvent> events = new LinkedBlockingQueue<>();
   private final Set<Integer> skippedFragmentIds = new HashSet<>();
 
@@ -93,7 +94,7 @@ public final class Execution implements AutoCloseable {
             clock);
     this.progress = new ProgressPublisher(context.statementId(), stages, clock);
     this.cancellation = cancellation;
-    this.endAction = () -> scheduler.endStatement(context.statementId());
+    closeActions.add(() -> scheduler.endStatement(context.statementId()));
     this.startNanos = clock.getNanos();
     this.nextCheckNanos = startNanos + MIN_CHECK_INTERVAL_NANOS;
   }
@@ -205,6 +206,11 @@ public final class Execution implements AutoCloseable {
         .orElse(PlanPrinter.RuntimeStatistics.NONE);
   }
 
+  /** Has each call of {@link #close} run {@code action}. */
+  public void addCloseAction(Runnable action) {
+    closeActions.add(action);
+  }
+
   /** Cancels what still runs, and frees the output that nodes hold. */
   @Override
   public void close() {
@@ -213,7 +219,7 @@ public final class Execution implements AutoCloseable {
       releaseAdmission();
     }
     stateMachine.releaseAll();
-    endAction.run();
+    closeActions.forEach(Runnable::run);
   }
 
   /** Closes an execution whose statement goes on. */

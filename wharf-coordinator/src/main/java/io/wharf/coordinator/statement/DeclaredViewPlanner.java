@@ -24,6 +24,7 @@ import io.wharf.sql.plan.ConstantEvaluator;
 import io.wharf.sql.plan.EvaluationContext;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.LogicalStatement;
+import io.wharf.sql.plan.PlanningCancellation;
 import io.wharf.table.Snapshot;
 import io.wharf.table.model.Securable;
 import io.wharf.text.DateOrder;
@@ -40,7 +41,14 @@ public final class DeclaredViewPlanner implements ViewPlanner {
   }
 
   @Override
-  public List<Fragment> planView(ViewDefinition view, Snapshot snapshot) {
+  public List<Fragment> planView(
+      ViewDefinition view, Snapshot snapshot, Runnable cancellationCheck) {
+    return PlanningCancellation.callWithCheck(
+        cancellationCheck, () -> createPlan(view, snapshot, cancellationCheck));
+  }
+
+  private List<Fragment> createPlan(
+      ViewDefinition view, Snapshot snapshot, Runnable cancellationCheck) {
     Context context =
         new Context(
             new SnapshotCatalog(sources, snapshot, new CatalogLookups(snapshot, List::of)),
@@ -57,7 +65,8 @@ public final class DeclaredViewPlanner implements ViewPlanner {
     CanonicalStatistics statistics = CanonicalStatistics.tryCreate(query.root(), snapshot);
     return statistics == null
         ? List.of()
-        : Planner.plan(query, List.of(), context.getConstantEvaluator(), statistics, () -> {})
+        : Planner.plan(
+                query, List.of(), context.getConstantEvaluator(), statistics, cancellationCheck)
             .fragments();
   }
 
@@ -149,7 +158,11 @@ public final class DeclaredViewPlanner implements ViewPlanner {
 
     @Override
     public ConstantEvaluator getConstantEvaluator() {
-      return ExpressionCompiler.createConstantEvaluator(evaluation);
+      ConstantEvaluator evaluator = ExpressionCompiler.createConstantEvaluator(evaluation);
+      return expression -> {
+        PlanningCancellation.checkCancellation();
+        return evaluator.evaluate(expression);
+      };
     }
 
     @Override

@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -200,14 +201,25 @@ public final class ModificationRunner {
     kind.checkSnapshot(scope, executor);
     PlanInputs inputs = kind.createInputs(executor.createInputs(scope));
     RowCapture capture = isLong ? null : caches.planCapture(write);
-    List<Fragment> fragments = capture == null ? write.plan().fragments() : capture.getFragments();
-    Execution execution =
-        StatementProgress.callInPhase(
-            WritePhase.EXECUTION,
-            () ->
-                prediction == null
-                    ? executor.execute(scope, fragments, inputs)
-                    : prediction.execute(scope, fragments, inputs));
+    Function<List<Fragment>, Execution> runner =
+        fragments ->
+            StatementProgress.callInPhase(
+                WritePhase.EXECUTION,
+                () ->
+                    prediction == null
+                        ? executor.execute(scope, fragments, inputs)
+                        : prediction.execute(scope, fragments, inputs));
+    Execution execution;
+    try {
+      execution = runner.apply(capture == null ? write.plan().fragments() : capture.getFragments());
+    } catch (WharfException e) {
+      if (capture == null || !RowCapture.mayCauseFailure(e)) {
+        throw e;
+      }
+      // A view must not fail a write that succeeds without it.
+      capture = null;
+      execution = runner.apply(write.plan().fragments());
+    }
     try {
       observer.accept(write.plan(), execution);
       kind.reportInput(execution);

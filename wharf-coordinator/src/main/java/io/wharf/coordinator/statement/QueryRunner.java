@@ -59,6 +59,7 @@ public final class QueryRunner {
   private final ExportFiles exportFiles;
   private final MemoryPool memory;
   private final Supplier<SpillFile> spoolFiles;
+  private final CoordinatorScans coordinatorScans;
   private final JoinHistory joinHistory = new JoinHistory();
 
   public QueryRunner(
@@ -69,6 +70,7 @@ public final class QueryRunner {
       Supplier<SpillFile> spoolFiles) {
     this.spoolFiles = spoolFiles;
     this.executor = executor;
+    this.coordinatorScans = new CoordinatorScans(executor);
     this.views = views;
     this.exportFiles = exportFiles;
     this.memory = memory;
@@ -76,7 +78,8 @@ public final class QueryRunner {
 
   /** Returns a plan that is valid only on the snapshot of {@code scope}. */
   private DistributedPlan planQuery(StatementScope scope, BoundStatement.Select select) {
-    return scope.plan(select.query(), new QueryStatistics(scope, executor, joinHistory));
+    return scope.plan(
+        select.query(), new QueryStatistics(scope, executor, coordinatorScans, joinHistory));
   }
 
   Results runSelect(StatementScope scope, BoundStatement.Select select) {
@@ -116,6 +119,9 @@ public final class QueryRunner {
     MatchedPlan canonical = own.query().usesView() ? null : tryCanonicalPlan(scope, query);
     boolean isCanonical =
         canonical != null && canonical.query().usesOnlyViews() && canonical.query().readViews();
+    if (canonical != null && !isCanonical) {
+      canonical.query().releaseViews();
+    }
     MatchedPlan chosen = canonical != null && isCanonical ? canonical : own;
     if (!isCanonical) {
       boolean _ = own.query().readViews();
@@ -173,8 +179,7 @@ public final class QueryRunner {
                 scope.transactions().getEvaluationContext(),
                 executor.createInputs(scope),
                 PlanRunner.of(
-                    (fragments, inputs) ->
-                        executor.execute(scope.withoutProfiling(), fragments, inputs)),
+                    (fragments, inputs) -> coordinatorScans.execute(scope, fragments, inputs)),
                 scope.cancellation())));
   }
 

@@ -34,10 +34,16 @@ final class QueryStatistics implements Statistics {
 
   private final StatementScope scope;
   private final StatementExecutor executor;
+  private final CoordinatorScans coordinatorScans;
   private final JoinHistory joinHistory;
   private final Map<Long, Long> budgetsByTableId = new HashMap<>();
 
-  QueryStatistics(StatementScope scope, StatementExecutor executor, JoinHistory joinHistory) {
+  QueryStatistics(
+      StatementScope scope,
+      StatementExecutor executor,
+      CoordinatorScans coordinatorScans,
+      JoinHistory joinHistory) {
+    this.coordinatorScans = coordinatorScans;
     this.scope = scope;
     this.executor = executor;
     this.joinHistory = joinHistory;
@@ -89,8 +95,7 @@ final class QueryStatistics implements Statistics {
     Fragment fragment =
         new Fragment(0, plan, Fragment.Distribution.SINGLE, new Fragment.ToClient());
     try (Execution execution =
-        executor.execute(
-            scope.withoutProfiling(), List.of(fragment), executor.createInputs(scope))) {
+        coordinatorScans.execute(scope, List.of(fragment), executor.createInputs(scope))) {
       List<Value> values = new ArrayList<>();
       ResultCursor cursor = execution.openCursor();
       for (Batch batch = cursor.nextBatch(); batch != null; batch = cursor.nextBatch()) {

@@ -66,9 +66,14 @@ final class WriteCaches {
     boolean continuesBatch =
         write.rows().rowCount() <= MAX_BATCHED_ROW_COUNT
             && scope.transactions().getTransaction().getChangeCount() >= MAX_PREPARED_BATCH_SIZE;
+    // Without a reservation, each moment of the wait is one in which the write can lose a conflict.
+    TableState validated =
+        write.reads().isEmpty() || scope.transactions().holdsReservation()
+            ? null
+            : scope.transactions().getTransaction().getBase().findTable(write.table().id());
     return change == null || base == null || continuesBatch
         ? _ -> {}
-        : views.prepareWrite(base, change, capturedRows);
+        : views.prepareWrite(base, change, capturedRows, validated);
   }
 
   private static List<FileVersion> listChangedFiles(ExecutedWrite write) {

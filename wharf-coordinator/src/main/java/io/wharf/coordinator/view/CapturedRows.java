@@ -2,6 +2,7 @@ package io.wharf.coordinator.view;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.exec.pipeline.Batches;
 import io.wharf.schema.Field;
 import io.wharf.sql.collection.Lists;
 import io.wharf.vector.Batch;
@@ -29,6 +30,10 @@ public final class CapturedRows {
   boolean appendRows(Batch batch) {
     rows.append(batch);
     return rows.getStringBytes() <= MAX_STRING_BYTES;
+  }
+
+  long getRetainedBytes() {
+    return Batches.getRetainedBytes(rows.getView());
   }
 
   /** Appends the rows of {@code other}, unless it lacks one of the fields. */

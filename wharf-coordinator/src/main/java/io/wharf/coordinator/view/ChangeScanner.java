@@ -164,7 +164,7 @@ final class ChangeScanner {
     // A write or a query waits for these rows, so the priority is not BACKGROUND.
     runtime
         .workers()
-        .createRunner(EVALUATION, Priority.INTERACTIVE, TIMEOUT)
+        .createRunner(EVALUATION, Priority.INTERACTIVE, TIMEOUT, null)
         .runPlan(
             List.of(new Fragment(0, scan, distribution, new Fragment.ToClient())),
             PlanInputs.ofFiles((_, _) -> files, LocalInputs.NONE, null),

@@ -29,15 +29,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,6 +65,10 @@ final class DeltaService implements ViewRegistry.DeltaSource {
   private static final int MAX_RUNNING_JOB_COUNT = 8;
   private static final int MAX_QUEUED_JOB_COUNT = 8192;
   private static final int MAX_LARGE_WRITE_COUNT = 4;
+
+  /** Each running plan buffers pages of its result on the coordinator. */
+  private static final int MAX_CONCURRENT_VIEWS_PER_LARGE_WRITE = 8;
+
   private static final int MAX_SMALL_FILES_PER_PARTITION = 64;
   private static final int ENTRY_OVERHEAD_BYTES = 400;
 
@@ -92,6 +100,14 @@ final class DeltaService implements ViewRegistry.DeltaSource {
           && changes.values().stream().allMatch(ChangeScanner::canRead);
     }
 
+    /**
+     * Releases {@code memory} once the job's deltas are shared, and only segments or the buffer
+     * hold them.
+     */
+    void releaseOnCompletion(StateMemory memory) {
+      var _ = completion.whenComplete((_, _) -> memory.close());
+    }
+
     void finish() {
       deltas.values().forEach(delta -> delta.complete(Optional.empty()));
       completion.complete(null);
@@ -101,6 +117,7 @@ final class DeltaService implements ViewRegistry.DeltaSource {
   private final ViewRuntime runtime;
   private final ChangeScanner scanner;
   private final long maxBytes;
+  private final LongConsumer growthListener;
   private final DeltaBuffer<Key> uncommitted;
   private final Semaphore largeWritePermits = new Semaphore(MAX_LARGE_WRITE_COUNT);
   private final AtomicInteger unfinishedCount = new AtomicInteger();
@@ -112,7 +129,12 @@ final class DeltaService implements ViewRegistry.DeltaSource {
   @GuardedBy("this")
   private int runningCount;
 
-  DeltaService(ViewRuntime runtime, long maxBytes) {
+  /**
+   * {@code growthListener} gets the bytes of each delta that a segment takes over. It must not
+   * block.
+   */
+  DeltaService(ViewRuntime runtime, long maxBytes, LongConsumer growthListener) {
+    this.growthListener = growthListener;
     this.runtime = runtime;
     this.scanner = new ChangeScanner(runtime);
     this.maxBytes = maxBytes;
@@ -165,8 +187,13 @@ final class DeltaService implements ViewRegistry.DeltaSource {
     Map<ChangeKey, List<FileChange>> changes =
         FileChange.splitWrite(
             write, table.partitioning, fileId -> requireNonNull(base.findFile(fileId)).file());
+    // Rows that do not fit into the queue are scanned again.
+    StateMemory memory = runtime.pools().createBulkMemory();
+    CapturedRows queued =
+        captured != null && memory.tryAddBytes(captured.getRetainedBytes()) ? captured : null;
     Job job =
-        registry.callAtSnapshot(snapshot -> createJob(table, snapshot, changes, captured, true));
+        registry.callAtSnapshot(snapshot -> createJob(table, snapshot, changes, queued, true));
+    job.releaseOnCompletion(memory);
     submitJob(job);
     return job.completion;
   }
@@ -190,7 +217,12 @@ final class DeltaService implements ViewRegistry.DeltaSource {
           job.deltas.getOrDefault(key, uncommitted.findDelta(key));
       return delta == null
           ? CompletableFuture.completedFuture(Optional.empty())
-          : delta.whenComplete((_, _) -> uncommitted.removeDelta(key));
+          : delta.thenApply(
+              result -> {
+                uncommitted.removeDelta(key);
+                result.ifPresent(states -> growthListener.accept(states.getRetainedBytes()));
+                return result;
+              });
     };
   }
 
@@ -362,9 +394,11 @@ final class DeltaService implements ViewRegistry.DeltaSource {
       Job job,
       Map<ChangeKey, ChangeScanner.Rows> rows,
       Map<ChangeKey, List<CompletableFuture<Optional<StateDelta>>>> deltas) {
+    StateMemory memory = runtime.pools().createDeltaMemory();
+    job.releaseOnCompletion(memory);
     try {
       Iterator<StateDelta> results =
-          createRunner(view, job, Priority.INTERACTIVE, ChangeScanner.TIMEOUT)
+          createRunner(view, job, Priority.INTERACTIVE, ChangeScanner.TIMEOUT, memory)
               .aggregateChanges(
                   deltas.keySet().stream().map(key -> requireNonNull(rows.get(key))).toList(),
                   maxBytes)
@@ -377,6 +411,7 @@ final class DeltaService implements ViewRegistry.DeltaSource {
                 futures.forEach(future -> future.complete(result));
               });
     } catch (RuntimeException e) {
+      memory.close();
       ViewRuntime.logFailure(LOGGER, "compute a delta", view, e);
     }
   }
@@ -393,12 +428,19 @@ final class DeltaService implements ViewRegistry.DeltaSource {
     if (!largeWritePermits.tryAcquire()) {
       return false;
     }
+    Queue<View> views =
+        new ConcurrentLinkedQueue<>(
+            job.deltas.keySet().stream().map(Key::view).distinct().toList());
+    Runnable computation =
+        () -> {
+          for (View view = views.poll(); view != null; view = views.poll()) {
+            computeOnWorkers(view, job);
+          }
+        };
     var _ =
         CompletableFuture.allOf(
-                job.deltas.keySet().stream()
-                    .map(Key::view)
-                    .distinct()
-                    .map(view -> runtime.runAsync(() -> computeOnWorkers(view, job)))
+                IntStream.range(0, Math.min(views.size(), MAX_CONCURRENT_VIEWS_PER_LARGE_WRITE))
+                    .mapToObj(_ -> runtime.runAsync(computation))
                     .toArray(CompletableFuture<?>[]::new))
             .thenCompose(_ -> shareDeltas(List.of(job)))
             .whenComplete(
@@ -420,20 +462,20 @@ final class DeltaService implements ViewRegistry.DeltaSource {
                     change -> change.positionDeletes() != null,
                     Collectors.mapping(FileChange::toFileVersion, Collectors.toList())));
     long startNanos = runtime.clock().getNanos();
+    StateMemory memory = runtime.pools().createBulkMemory();
+    StateRunner runner = createRunner(view, job, Priority.BACKGROUND, LARGE_WRITE_TIMEOUT, memory);
+    CompletableFuture<Map<List<Value>, GroupStates>> removal =
+        runtime.supplyAsync(
+            () ->
+                runner.scanFiles(
+                    requireNonNull(filesByRemoval.get(true)), new ScanVersion.Deleted(), maxBytes));
     try {
-      StateRunner runner = createRunner(view, job, Priority.BACKGROUND, LARGE_WRITE_TIMEOUT);
-      CompletableFuture<Map<List<Value>, GroupStates>> removal =
-          runtime.supplyAsync(
-              () ->
-                  runner.scanFiles(
-                      requireNonNull(filesByRemoval.get(true)),
-                      new ScanVersion.Deleted(),
-                      maxBytes));
       Map<List<Value>, GroupStates> added =
           runner.scanFiles(
               requireNonNull(filesByRemoval.get(false)), PlanNode.Scan.CURRENT_VERSION, maxBytes);
       long addedNanos = runtime.clock().getNanos() - startNanos;
       Map<List<Value>, GroupStates> removed = runtime.clock().join(removal);
+      job.releaseOnCompletion(memory);
       LOGGER
           .atInfo()
           .addKeyValue("view", view.digest)
@@ -450,13 +492,16 @@ final class DeltaService implements ViewRegistry.DeltaSource {
                           removed.getOrDefault(key.change.partitionValues(), GroupStates.EMPTY),
                           added.getOrDefault(key.change.partitionValues(), GroupStates.EMPTY)))));
     } catch (RuntimeException e) {
+      // The scan of the removed rows may still reserve memory.
+      var _ = removal.whenComplete((_, _) -> memory.close());
       ViewRuntime.logFailure(LOGGER, "compute a large delta", view, e);
       deltas.values().forEach(delta -> delta.complete(Optional.empty()));
     }
   }
 
-  private StateRunner createRunner(View view, Job job, Priority priority, Duration timeout) {
-    return new StateRunner(view, job.table, job.snapshot, runtime, priority, timeout);
+  private StateRunner createRunner(
+      View view, Job job, Priority priority, Duration timeout, StateMemory memory) {
+    return new StateRunner(view, job.table, job.snapshot, runtime, priority, timeout, memory);
   }
 
   /** Returns when the peers have the computed deltas of {@code jobs}, or have failed. */

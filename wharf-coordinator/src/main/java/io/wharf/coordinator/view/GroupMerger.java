@@ -27,11 +27,13 @@ final class GroupMerger {
 
   private final PlanNode.Aggregate partial;
   private final GroupSelector selector;
+  private final StateMemory memory;
 
   /**
    * {@code selector} outputs the states of {@link GroupStates#extendAggregate} of {@code partial}.
    */
-  GroupMerger(PlanNode.Aggregate partial, GroupSelector selector) {
+  GroupMerger(PlanNode.Aggregate partial, GroupSelector selector, StateMemory memory) {
+    this.memory = memory;
     this.partial = partial;
     this.selector = selector;
   }
@@ -48,7 +50,8 @@ final class GroupMerger {
         && viewGroups.stream().mapToLong(GroupStates::groupCount).sum()
             <= MAX_UNMERGED_GROUP_COUNT) {
       Set<ColumnVector> immutableColumns = Collections.newSetFromMap(new IdentityHashMap<>());
-      BatchSink sink = batch -> output.add(convertStates(batch, immutableColumns));
+      BatchSink sink =
+          batch -> output.add(memory.retainBatch(convertStates(batch, immutableColumns)));
       for (GroupStates groups : viewGroups) {
         immutableColumns.clear();
         groups.batches().forEach(batch -> immutableColumns.addAll(Arrays.asList(batch.columns())));
@@ -59,7 +62,7 @@ final class GroupMerger {
     GroupedAggregator total = new GroupedAggregator(partial);
     BatchSink sink =
         batch -> {
-          total.addStates(batch);
+          memory.addStates(total, batch);
           return true;
         };
     viewGroups.forEach(groups -> selector.accept(groups, sink));

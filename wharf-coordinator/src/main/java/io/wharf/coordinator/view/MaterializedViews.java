@@ -6,6 +6,7 @@ import io.wharf.coordinator.scheduler.Cancellation;
 import io.wharf.coordinator.scheduler.Scheduler;
 import io.wharf.exec.result.GroupStates;
 import io.wharf.memory.ManagedCache;
+import io.wharf.memory.MemoryPool;
 import io.wharf.protocol.view.ViewMessages;
 import io.wharf.protocol.view.ViewShape;
 import io.wharf.rpc.Acknowledgement;
@@ -55,6 +56,9 @@ public final class MaterializedViews implements ManagedCache, AutoCloseable {
   /** How long a start waits for the stored views, and a stop for their last deltas. */
   private static final Duration STORAGE_TIMEOUT = Duration.ofSeconds(2);
 
+  /** A view that is planned later after a start is built again instead of loaded. */
+  private static final Duration INITIAL_PLANNING_TIMEOUT = Duration.ofSeconds(20);
+
   /** Every write pays for a view, so an automatic one that is unused for this long is dropped. */
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
 
@@ -103,15 +107,16 @@ public final class MaterializedViews implements ManagedCache, AutoCloseable {
   /** Running queries may still have this snapshot, so no base moves past it. */
   private volatile long foldableSequence;
 
-  /** Starts to follow the log of {@code commits}. */
+  /** Starts to follow the log of {@code commits}. {@code memory} is the node's operator memory. */
   public MaterializedViews(
       CommitService commits,
       Scheduler scheduler,
       Transport transport,
       ObjectStore store,
-      Metrics metrics) {
+      Metrics metrics,
+      MemoryPool memory) {
     this(
-        ViewRuntime.createSystem(commits, scheduler, transport, store),
+        ViewRuntime.createSystem(commits, scheduler, transport, store, memory),
         commits::addListener,
         Runtime.getRuntime().maxMemory());
     addMetrics(metrics);
@@ -121,11 +126,11 @@ public final class MaterializedViews implements ManagedCache, AutoCloseable {
   MaterializedViews(ViewRuntime runtime, Consumer<Consumer<AppliedEntry>> log, long heapBytes) {
     this.runtime = runtime;
     maxBytes = heapBytes / SEGMENT_HEAP_RATIO;
-    deltas = new DeltaService(runtime, heapBytes / DELTA_HEAP_RATIO);
+    deltas = new DeltaService(runtime, heapBytes / DELTA_HEAP_RATIO, this::recordGrowth);
     registry = new ViewRegistry(runtime.clock(), deltas);
     advisor = new ViewAdvisor(registry, runtime.clock());
     builder = new ViewBuilder(runtime, registry, advisor, maxBytes);
-    declarations = new DeclaredViews(registry, runtime.clock());
+    declarations = new DeclaredViews(registry, runtime);
     writer = new SegmentWriter(runtime, registry);
     log.accept(
         entry -> {
@@ -143,13 +148,14 @@ public final class MaterializedViews implements ManagedCache, AutoCloseable {
   /** Loads the stored views, and starts their maintenance. */
   public void start(ViewPlanner viewPlanner) {
     planner.complete(viewPlanner);
+    CompletableFuture<Void> resolution = declarations.resolveViews(viewPlanner);
     CompletableFuture<Void> usable = new CompletableFuture<>();
     runtime
         .executor()
         .execute(
             () -> {
               try {
-                declarations.resolveViews(viewPlanner, true);
+                runtime.clock().awaitCompletion(resolution, INITIAL_PLANNING_TIMEOUT.toNanos());
                 if (new SegmentLoader(runtime, registry, maxBytes)
                     .loadViews(() -> usable.complete(null))) {
                   writer.requestSweep();
@@ -193,7 +199,7 @@ public final class MaterializedViews implements ManagedCache, AutoCloseable {
         missCount::sum);
     metrics.addGauge(
         "wharf.view.bytes",
-        "Heap of the materialized views' bases and uncommitted deltas",
+        "Heap of the materialized views' bases and deltas",
         () -> builder.getRetainedBytes() + deltas.getRetainedBytes());
     metrics.addCounter(
         "wharf.view.filled.partitions",
@@ -253,19 +259,38 @@ public final class MaterializedViews implements ManagedCache, AutoCloseable {
    * Starts to give all coordinators the deltas of {@code write}, should it commit.
    *
    * @param base the table that the write's statement read
+   * @param validated null unless a concurrent commit can make the write fail. Then it is the
+   *     committed table that the write read, and the wait ends once the table's rows differ from
+   *     that.
    * @return what waits until they have them, or until a timeout
    */
   public Consumer<Cancellation> prepareWrite(
-      TableState base, Change.WriteRows write, @Nullable CapturedRows captured) {
+      TableState base,
+      Change.WriteRows write,
+      @Nullable CapturedRows captured,
+      @Nullable TableState validated) {
     long deadlineNanos = runtime.clock().getNanos() + DeltaService.LARGE_WRITE_TIMEOUT.toNanos();
     CompletableFuture<Void> completion = deltas.prepareWrite(registry, base, write, captured);
-    return cancellation -> runtime.awaitCompletion(completion, deadlineNanos, cancellation);
+    return cancellation ->
+        runtime.awaitCompletion(
+            completion,
+            deadlineNanos,
+            cancellation,
+            () -> validated != null && hasOtherRows(validated));
+  }
+
+  private boolean hasOtherRows(TableState earlier) {
+    TableState table =
+        runtime.commits().getLastKnownSnapshot().findTable(earlier.getDefinition().id());
+    return table == null
+        || table.getNextRowId() != earlier.getNextRowId()
+        || table.getLiveRowCount() != earlier.getLiveRowCount();
   }
 
   /** Waits until the committed view covers all partitions, or has a failure. */
   public Status awaitCoverage(ViewDefinition definition, Cancellation cancellation) {
     boolean _ = registry.awaitSequence(runtime.commits().getLastKnownSnapshot().getSequence());
-    declarations.resolveViews(planner.join(), true);
+    cancellation.await(declarations.resolveOwnerViews(definition, planner.join()));
     Set<List<Value>> missing = null;
     int firstEpoch = -1;
     while (true) {
@@ -392,7 +417,7 @@ public final class MaterializedViews implements ManagedCache, AutoCloseable {
   }
 
   private void maintainViews() {
-    declarations.resolveViews(planner.join(), false);
+    var _ = declarations.resolveViews(planner.join());
     long sequence = registry.getSnapshot().getSequence();
     for (View view : registry.listViews()) {
       ViewDemand.Uses uses = view.demand.takeUnannouncedUses();
@@ -417,6 +442,10 @@ public final class MaterializedViews implements ManagedCache, AutoCloseable {
     limitSelections();
     deltas.removeDeltas(view -> view.isClosed);
     registry.removeIdleTables(IDLE_TIMEOUT.toNanos());
+  }
+
+  private void recordGrowth(long bytes) {
+    builder.recordGrowth(bytes);
   }
 
   private void limitSelections() {

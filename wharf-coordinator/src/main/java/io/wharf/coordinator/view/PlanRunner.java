@@ -3,7 +3,11 @@ package io.wharf.coordinator.view;
 import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.coordinator.scheduler.PlanInputs;
 import io.wharf.coordinator.scheduler.ResultCursor;
+import io.wharf.sql.plan.Exchange;
+import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Fragment;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.Variable;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSink;
 import java.util.List;
@@ -20,6 +24,21 @@ public interface PlanRunner {
         readResults(execution, sink);
       }
     };
+  }
+
+  /** Returns the input that reads {@code root}, partitioned by {@code keys} if there are any. */
+  static PlanNode addProducer(
+      List<Fragment> fragments,
+      PlanNode root,
+      Fragment.Distribution distribution,
+      List<Variable> keys) {
+    int id = fragments.size();
+    Exchange.Kind kind = keys.isEmpty() ? Exchange.Kind.BROADCAST : Exchange.Kind.HASH;
+    Exchange exchange = new Exchange(id, kind, Expression.TRUE, root.outputs(), keys);
+    fragments.add(
+        new Fragment(
+            id, root, distribution, new Fragment.ToExchanges(List.of(exchange), List.of())));
+    return new PlanNode.ExchangeInput(id, root.outputs());
   }
 
   static void readResults(Execution execution, BatchSink sink) {

@@ -122,9 +122,24 @@ public final class RewrittenQuery {
 
   /**
    * Reads the views, which may scan partitions. Returns false if one that {@link #usesView} counts
-   * could not be used after all.
+   * could not be used after all. Their output stays reserved until the result of {@link #execute}
+   * is closed, or until {@link #releaseViews}.
    */
   public boolean readViews() {
+    try {
+      return replaceFragments();
+    } catch (RuntimeException | Error e) {
+      releaseViews();
+      throw e;
+    }
+  }
+
+  /** Releases the reservations of the views' output. */
+  public void releaseViews() {
+    readersByAggregation.values().forEach(readers -> readers.forEach(ViewReader::releaseOutput));
+  }
+
+  private boolean replaceFragments() {
     boolean isComplete = true;
     for (Map.Entry<Aggregation, List<ViewReader>> entry : readersByAggregation.entrySet()) {
       ViewReader reader = chooseReader(entry.getValue());
@@ -145,9 +160,15 @@ public final class RewrittenQuery {
 
   /** Runs what remains of the plan, and counts the query for the views that it uses or needs. */
   public Execution execute(BiFunction<List<Fragment>, PlanInputs, Execution> executor) {
-    Execution execution = executor.apply(fragments, createInputs());
-    recordUses(execution::summarizeExchangeBytes);
-    return execution;
+    try {
+      Execution execution = executor.apply(fragments, createInputs());
+      execution.addCloseAction(this::releaseViews);
+      recordUses(execution::summarizeExchangeBytes);
+      return execution;
+    } catch (RuntimeException | Error e) {
+      releaseViews();
+      throw e;
+    }
   }
 
   List<Fragment> getFragments() {

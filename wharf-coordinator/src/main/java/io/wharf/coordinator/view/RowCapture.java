@@ -1,6 +1,8 @@
 package io.wharf.coordinator.view;
 
 import io.wharf.coordinator.scheduler.Execution;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
 import io.wharf.exec.scan.ScanFilter;
 import io.wharf.schema.Field;
 import io.wharf.sql.collection.Lists;
@@ -104,7 +106,21 @@ public final class RowCapture {
   /** Returns the first rows that a finished run of {@link #getFragments} selected. */
   public CapturedRows readRows(Execution execution) {
     CapturedRows rows = new CapturedRows(fields);
-    PlanRunner.readResults(execution, rows::appendRows);
+    try {
+      PlanRunner.readResults(execution, rows::appendRows);
+    } catch (WharfException e) {
+      // The rows that are missing are scanned.
+      if (!mayCauseFailure(e)) {
+        throw e;
+      }
+    }
     return rows;
+  }
+
+  /** Returns whether the memory or disk that the captured rows take may explain {@code failure}. */
+  public static boolean mayCauseFailure(WharfException failure) {
+    return failure.getSqlState() == SqlState.CONFIGURATION_LIMIT_EXCEEDED
+        || failure.getSqlState() == SqlState.OUT_OF_MEMORY
+        || failure.getSqlState() == SqlState.DISK_FULL;
   }
 }

@@ -40,7 +40,16 @@ record Segment(long sequence, @Nullable BaseIndex index, List<Change> changes) {
     return new Segment(sequence, index, Lists.concatenate(changes, List.of(change)));
   }
 
+  /** Returns the heap of the base and of the computed deltas. */
   long getRetainedBytes() {
+    long bytes = getBaseBytes();
+    for (Change change : changes) {
+      bytes += change.delta.getNow(Optional.empty()).map(StateDelta::getRetainedBytes).orElse(0L);
+    }
+    return bytes;
+  }
+
+  long getBaseBytes() {
     return index == null ? 0 : index.states.retainedBytes();
   }
 
@@ -87,6 +96,8 @@ record Segment(long sequence, @Nullable BaseIndex index, List<Change> changes) {
     }
     if ((deltas.isEmpty() && (isCached || filter.equals(KeyFilter.ALL)))
         || start.states().groupCount() > MAX_CACHED_GROUP_COUNT
+        || parts.stream().mapToLong(StateDelta::getGroupCount).sum()
+            > GroupMerger.MAX_UNMERGED_GROUP_COUNT
         || !FastPath.VIEW_SELECTION_CACHE.isEnabled()) {
       return parts;
     }

@@ -165,9 +165,11 @@ final class SegmentLoader {
     Set<List<Value>> missing = new HashSet<>(loaded.states.keySet());
     missing.retainAll(partitions.keySet());
     missing.removeAll(view.segments.keySet());
-    try {
+    try (StateMemory memory = runtime.pools().createBulkMemory()) {
       registry.fillPartitions(
-          view, missing, snapshot -> moveStates(loaded, table, missing, snapshot, scansChanges));
+          view,
+          missing,
+          snapshot -> moveStates(loaded, table, missing, snapshot, scansChanges, memory));
       return true;
     } catch (RuntimeException e) {
       ViewRuntime.logFailure(LOGGER, "load the segments", view, e);
@@ -181,7 +183,8 @@ final class SegmentLoader {
       TrackedTable table,
       Set<List<Value>> partitions,
       Snapshot snapshot,
-      boolean scansChanges) {
+      boolean scansChanges,
+      StateMemory memory) {
     View view = loaded.view;
     List<ViewMessages.TableStamp> stamps = loaded.last.stamps();
     if (stamps.equals(view.listStamps(snapshot))) {
@@ -220,7 +223,8 @@ final class SegmentLoader {
               snapshot,
               runtime,
               Priority.INTERACTIVE,
-              DeltaService.LARGE_WRITE_TIMEOUT);
+              DeltaService.LARGE_WRITE_TIMEOUT,
+              memory);
       List<Map<List<Value>, GroupStates>> changes =
           mapConcurrently(
               List.of(removed, added),

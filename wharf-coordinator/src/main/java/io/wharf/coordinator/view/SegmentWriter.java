@@ -31,6 +31,9 @@ final class SegmentWriter {
   /** A restart reads all objects of a chain. */
   private static final int MAX_CHAIN_LENGTH = 64;
 
+  /** The states are encoded, and then copied into a message and into the object's content. */
+  private static final int COPY_COUNT = 3;
+
   /** A new base also removes the values of deleted rows from the store. */
   private static final Duration MAX_DELTA_AGE = Duration.ofHours(1);
 
@@ -128,8 +131,8 @@ final class SegmentWriter {
                 registry.getPurgeSequence(),
                 Set.of(),
                 nowNanos);
-    try {
-      Progress next = writeObject(view, start, snapshot);
+    try (StateMemory memory = runtime.pools().createDeltaMemory()) {
+      Progress next = writeObject(view, start, snapshot, memory);
       if (next.objectCount > 0 || last != null) {
         mayHaveObsoleteChains |= !continuesChain;
         progressByView.put(view, next);
@@ -144,8 +147,12 @@ final class SegmentWriter {
     }
   }
 
-  /** Writes the next object of a chain, unless the view is unchanged. */
-  private Progress writeObject(View view, Progress last, Snapshot snapshot) throws IOException {
+  /**
+   * Writes the next object of a chain, unless the view is unchanged. Partitions that do not fit
+   * into {@code memory} are left to a later object.
+   */
+  private Progress writeObject(View view, Progress last, Snapshot snapshot, StateMemory memory)
+      throws IOException {
     long sequence = snapshot.getSequence();
     long deadlineNanos = runtime.clock().getNanos() + ChangeScanner.TIMEOUT.toNanos();
     Consumer<Segment.Change> waiter =
@@ -163,6 +170,13 @@ final class SegmentWriter {
                   last.partitions.contains(partition)
                       ? segment.listDeltas(last.sequence, sequence, waiter)
                       : null;
+              long bytes =
+                  deltas == null
+                      ? segment.getRetainedBytes()
+                      : deltas.stream().mapToLong(StateDelta::getRetainedBytes).sum();
+              if (!memory.tryAddBytes(COPY_COUNT * bytes)) {
+                return;
+              }
               if (deltas != null) {
                 storedPartitions.add(partition);
                 if (!deltas.isEmpty()) {

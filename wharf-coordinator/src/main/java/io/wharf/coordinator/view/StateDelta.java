@@ -49,7 +49,11 @@ record StateDelta(GroupStates removed, GroupStates added) {
   static @Nullable GroupStates sum(PlanNode.Aggregate node, List<StateDelta> parts) {
     return parts.size() == 1 && parts.getFirst().removed.groupCount() == 0
         ? parts.getFirst().added
-        : sum(node, parts, (states, sink) -> states.batches().forEach(sink::accept));
+        : sum(
+            node,
+            parts,
+            (states, sink) -> states.batches().forEach(sink::accept),
+            GroupedAggregator::addStates);
   }
 
   /**
@@ -58,15 +62,17 @@ record StateDelta(GroupStates removed, GroupStates added) {
    *
    * @param selector converts the states of a part to those of {@code node}. All calls pass one
    *     sink.
+   * @param merger adds states to the total, and may reserve their memory
    */
   static @Nullable GroupStates sum(
       PlanNode.Aggregate node,
       List<StateDelta> parts,
-      BiConsumer<GroupStates, BatchSink> selector) {
+      BiConsumer<GroupStates, BatchSink> selector,
+      BiConsumer<GroupedAggregator, Batch> merger) {
     GroupedAggregator total = new GroupedAggregator(node);
     BatchSink sink =
         batch -> {
-          total.addStates(batch);
+          merger.accept(total, batch);
           return true;
         };
     parts.forEach(part -> selector.accept(part.removed, sink));

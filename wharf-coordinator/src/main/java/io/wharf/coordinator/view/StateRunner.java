@@ -13,8 +13,6 @@ import io.wharf.exec.result.GroupStates;
 import io.wharf.exec.write.PartitionSplitter;
 import io.wharf.sql.collection.Lists;
 import io.wharf.sql.optimizer.DomainExtractor;
-import io.wharf.sql.plan.Exchange;
-import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.ScanVersion;
@@ -43,19 +41,25 @@ final class StateRunner {
   private final TrackedTable table;
   private final Snapshot snapshot;
   private final PlanRunner runner;
+  private final StateMemory memory;
 
-  /** The joined tables are those of {@code snapshot}. */
+  /**
+   * The joined tables are those of {@code snapshot}. The results stay reserved in {@code memory}.
+   */
   StateRunner(
       View view,
       TrackedTable table,
       Snapshot snapshot,
       ViewRuntime runtime,
       Priority priority,
-      Duration timeout) {
+      Duration timeout,
+      StateMemory memory) {
+    this.memory = memory;
     this.view = view;
     this.table = table;
     this.snapshot = snapshot;
-    this.runner = runtime.workers().createRunner(view.getEvaluationContext(), priority, timeout);
+    this.runner =
+        runtime.workers().createRunner(view.getEvaluationContext(), priority, timeout, view);
   }
 
   /** Returns the files of the snapshot that may have rows of the view in {@code partitions}. */
@@ -115,21 +119,6 @@ final class StateRunner {
     return new Fragment(id, root, Fragment.Distribution.SINGLE, new Fragment.ToClient());
   }
 
-  /** Returns the input that reads {@code root}, partitioned by {@code keys} if there are any. */
-  static PlanNode addProducer(
-      List<Fragment> fragments,
-      PlanNode root,
-      Fragment.Distribution distribution,
-      List<Variable> keys) {
-    int id = fragments.size();
-    Exchange.Kind kind = keys.isEmpty() ? Exchange.Kind.BROADCAST : Exchange.Kind.HASH;
-    Exchange exchange = new Exchange(id, kind, Expression.TRUE, root.outputs(), keys);
-    fragments.add(
-        new Fragment(
-            id, root, distribution, new Fragment.ToExchanges(List.of(exchange), List.of())));
-    return new PlanNode.ExchangeInput(id, root.outputs());
-  }
-
   private List<FileVersion> listJoinedFiles(PlanNode.Scan scan) {
     return requireNonNull(snapshot.findTable(scan.tableId())).prune(DomainExtractor.extract(scan));
   }
@@ -137,10 +126,11 @@ final class StateRunner {
   /** Large outputs take one more stage, to spare the coordinator. */
   private static List<Fragment> planScan(PlanNode.Aggregate partial) {
     List<Fragment> fragments = new ArrayList<>();
-    PlanNode states = addProducer(fragments, partial, Fragment.Distribution.SOURCE, partial.keys());
+    PlanNode states =
+        PlanRunner.addProducer(fragments, partial, Fragment.Distribution.SOURCE, partial.keys());
     if (!partial.keys().isEmpty()) {
       states =
-          addProducer(
+          PlanRunner.addProducer(
               fragments, partial.toIntermediate(states), Fragment.Distribution.EXCHANGE, List.of());
     }
     fragments.add(createLocalFragment(fragments.size(), states));
@@ -177,9 +167,9 @@ final class StateRunner {
               (tags, rows, offset, count) -> {
                 GroupedAggregator aggregator =
                     groups.computeIfAbsent(tags, _ -> new GroupedAggregator(view.states));
-                long previousBytes = aggregator.getRetainedBytes();
-                aggregator.addStates(Gatherer.gatherBatch(gatherers, states, rows, offset, count));
-                retainedBytes.addAndGet(aggregator.getRetainedBytes() - previousBytes);
+                retainedBytes.addAndGet(
+                    memory.addStates(
+                        aggregator, Gatherer.gatherBatch(gatherers, states, rows, offset, count)));
               });
           return retainedBytes.get() <= maxBytes;
         });

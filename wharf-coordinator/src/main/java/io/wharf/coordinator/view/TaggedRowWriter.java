@@ -32,7 +32,9 @@ final class TaggedRowWriter {
   void writeRows(ChangeScanner.Rows source, int[] rows, long tag) {
     if (!source.fields().equals(sourceFields)) {
       sourceFields = source.fields();
-      Arrays.setAll(columnIndexes, index -> sourceFields.indexOf(fields.get(index)));
+      // A view keeps its fields when their name, default or nullability changes.
+      List<Integer> sourceIds = Lists.mapAll(sourceFields, Field::id);
+      Arrays.setAll(columnIndexes, index -> sourceIds.indexOf(fields.get(index).id()));
     }
     for (int offset = 0; offset < rows.length; ) {
       int start = values.getRowCount();

@@ -15,6 +15,7 @@ import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.Variable;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
+import io.wharf.table.model.Role;
 import io.wharf.text.DateOrder;
 import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
@@ -51,6 +52,9 @@ final class View {
 
   /** The materialized views that declare this one. It is automatic if there is none. */
   volatile List<String> names = List.of();
+
+  /** The role whose limits apply to the view's plans; null if it is automatic. */
+  volatile @Nullable Role owner;
 
   /** Counts the changes of joined tables, each of which invalidates all states. */
   volatile int epoch;

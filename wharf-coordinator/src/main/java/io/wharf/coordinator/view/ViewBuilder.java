@@ -10,6 +10,7 @@ import io.wharf.protocol.view.ViewMessages;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.storage.file.FileVersion;
+import io.wharf.table.model.Role;
 import io.wharf.type.Value;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,6 +22,8 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 import org.roaringbitmap.RoaringBitmap;
@@ -41,6 +44,9 @@ final class ViewBuilder {
   private static final int MAX_BATCH_PARTITION_COUNT = 64;
   private static final long MAX_BATCH_BYTES = 16 << 20;
 
+  /** While a batch is scanned, its hash tables reserve several times the bytes of its states. */
+  private static final int BATCH_MEMORY_RATIO = 8;
+
   /** Filling leaves one in this many bytes for the growth of segments. */
   private static final int HEADROOM_RATIO = 8;
 
@@ -58,6 +64,10 @@ final class ViewBuilder {
   private final ViewAdvisor advisor;
   private final long maxBytes;
   private final LongAdder scannedCount = new LongAdder();
+  private final Set<String> busyOwnerNames = ConcurrentHashMap.newKeySet();
+
+  /** The bytes of the deltas that segments have received since the last eviction. */
+  private final AtomicLong uncheckedBytes = new AtomicLong();
 
   ViewBuilder(ViewRuntime runtime, ViewRegistry registry, ViewAdvisor advisor, long maxBytes) {
     this.runtime = runtime;
@@ -75,9 +85,45 @@ final class ViewBuilder {
     return registry.listViews().stream().mapToLong(View::getRetainedBytes).sum();
   }
 
-  /** Adds one batch of segments to each view. */
+  /**
+   * Starts to add one batch of segments to each view. The views of one owner take turns, and so do
+   * the automatic ones, but none waits for another owner's.
+   */
   void fillViews() {
+    Map<String, List<View>> viewsByOwner = new LinkedHashMap<>();
     for (View view : registry.listViews()) {
+      Role owner = view.owner;
+      viewsByOwner
+          .computeIfAbsent(owner == null ? "" : owner.name(), _ -> new ArrayList<>())
+          .add(view);
+    }
+    viewsByOwner.forEach(
+        (ownerName, views) -> {
+          if (busyOwnerNames.add(ownerName)) {
+            runtime
+                .executor()
+                .execute(
+                    () -> {
+                      try {
+                        fillViews(views);
+                      } finally {
+                        busyOwnerNames.remove(ownerName);
+                      }
+                    });
+          }
+        });
+  }
+
+  /** Evicts segments as soon as deltas may have used up the headroom. It does not block. */
+  void recordGrowth(long bytes) {
+    if (uncheckedBytes.addAndGet(bytes) > maxBytes / HEADROOM_RATIO) {
+      uncheckedBytes.set(0);
+      runtime.executor().execute(this::evictExcessSegments);
+    }
+  }
+
+  private void fillViews(List<View> views) {
+    for (View view : views) {
       TrackedTable table = registry.trackTable(view.shape.table().id());
       Map<List<Value>, Partition> partitions = table == null ? null : table.findPartitions();
       if (table == null || partitions == null) {
@@ -88,6 +134,10 @@ final class ViewBuilder {
           view.demand.listTargets(
               partitions.keySet(), view.isDeclared(), runtime.clock().getNanos());
       missing.removeAll(view.segments.keySet());
+      if (missing.isEmpty()) {
+        view.failure = null;
+        continue;
+      }
       List<NodeAddress> coordinators = runtime.commits().listResponsiveCoordinators();
       // A batch ends with the partition that exceeds its bytes, so that one must still fit.
       view.maxBaseBytes =
@@ -95,15 +145,15 @@ final class ViewBuilder {
       long freeBytes =
           Math.min(
               maxBytes - maxBytes / HEADROOM_RATIO - getRetainedBytes() - view.maxBaseBytes,
-              MAX_BATCH_BYTES);
-      try {
-        if (missing.isEmpty()) {
-          view.failure = null;
-        } else if (freeBytes <= 0) {
+              Math.min(
+                  MAX_BATCH_BYTES,
+                  runtime.pools().getMaintenanceLimitBytes() / BATCH_MEMORY_RATIO));
+      try (StateMemory memory = runtime.pools().createBulkMemory()) {
+        if (freeBytes <= 0) {
           view.failure = "the views exceed their limit of %d bytes".formatted(maxBytes);
           evictAutomaticView(view);
         } else if (runtime.commits().isCommitter()) {
-          scanPartitions(view, table, acquireBatch(view, missing, freeBytes));
+          scanPartitions(view, table, acquireBatch(view, missing, freeBytes), memory);
         } else if (!coordinators.isEmpty()) {
           fetchPartitions(view, missing, freeBytes, coordinators.getFirst());
         }
@@ -119,15 +169,16 @@ final class ViewBuilder {
   /**
    * Removes segments of the largest views, automatic ones first, if all have outgrown their limit.
    */
-  void evictExcessSegments() {
+  synchronized void evictExcessSegments() {
+    uncheckedBytes.set(0);
     long excessBytes = getRetainedBytes() - maxBytes;
     if (excessBytes > 0) {
       for (View view : listByEvictionOrder()) {
         for (Iterator<Segment> segments = view.segments.values().iterator();
             excessBytes > 0 && segments.hasNext(); ) {
-          long bytes = segments.next().getRetainedBytes();
-          view.maxBaseBytes = Math.max(view.maxBaseBytes, bytes);
-          excessBytes -= bytes;
+          Segment segment = segments.next();
+          view.maxBaseBytes = Math.max(view.maxBaseBytes, segment.getBaseBytes());
+          excessBytes -= segment.getRetainedBytes();
           segments.remove();
         }
       }
@@ -232,13 +283,15 @@ final class ViewBuilder {
         .collect(Collectors.toSet());
   }
 
-  private void scanPartitions(View view, TrackedTable table, Set<List<Value>> batch) {
+  private void scanPartitions(
+      View view, TrackedTable table, Set<List<Value>> batch, StateMemory memory) {
     registry.fillPartitions(
         view,
         batch,
         snapshot -> {
           StateRunner runner =
-              new StateRunner(view, table, snapshot, runtime, Priority.BACKGROUND, SCAN_TIMEOUT);
+              new StateRunner(
+                  view, table, snapshot, runtime, Priority.BACKGROUND, SCAN_TIMEOUT, memory);
           List<FileVersion> files = runner.listFiles(batch);
           if (view.summarizeBases(GroupStates::rowCount).getSum() == 0 && !view.isDeclared()) {
             checkSizes(

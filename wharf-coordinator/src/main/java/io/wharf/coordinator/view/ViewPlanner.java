@@ -9,7 +9,7 @@ import java.util.List;
 public interface ViewPlanner {
   /**
    * Returns the fragments of {@code view} under {@link CanonicalStatistics}, or throws if it does
-   * not bind.
+   * not bind. {@code cancellationCheck} throws to end the planning.
    */
-  List<Fragment> planView(ViewDefinition view, Snapshot snapshot);
+  List<Fragment> planView(ViewDefinition view, Snapshot snapshot, Runnable cancellationCheck);
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.wharf.coordinator.scheduler.PlanInputs;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.exec.aggregate.GroupedAggregator;
 import io.wharf.exec.morsel.MorselSource;
 import io.wharf.exec.pipeline.Batches;
 import io.wharf.exec.result.GroupStates;
@@ -27,7 +28,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +67,10 @@ final class ViewReader {
 
   private final Set<List<Value>> servedPartitions = new HashSet<>();
   private final List<Batch> output = new ArrayList<>();
+
+  /** Null until {@link #readOutput}. */
+  private @Nullable StateMemory memory;
+
   private String mismatch = "it has a filter that the query lacks";
   private int coveredCount;
 
@@ -143,8 +150,32 @@ final class ViewReader {
     return aggregation.countPartitions() - servedPartitions.size();
   }
 
-  /** Returns the output of the fragment, or null if the fragment itself must run. */
+  /**
+   * Returns the output of the fragment, or null if the fragment itself must run. The caller must
+   * call {@link #releaseOutput}, also after a failure.
+   */
   @Nullable List<Batch> readOutput(ViewRuntime runtime) {
+    memory = runtime.pools().createReadMemory();
+    if (!computeOutput(runtime)) {
+      servedPartitions.clear();
+      output.clear();
+      releaseOutput();
+      return null;
+    }
+    return output;
+  }
+
+  void releaseOutput() {
+    if (memory != null) {
+      memory.close();
+    }
+  }
+
+  private StateMemory getMemory() {
+    return requireNonNull(memory);
+  }
+
+  private boolean computeOutput(ViewRuntime runtime) {
     Consumer<Segment.Change> waiter =
         change ->
             runtime.awaitCompletion(
@@ -153,17 +184,17 @@ final class ViewReader {
                 statement.cancellation());
     try {
       matchedSegments.forEach(part -> readSegments(part.match, part.segments, waiter));
+      // The hash tables are garbage now.
+      getMemory().resize(output.stream().mapToLong(Batches::getRetainedBytes).sum());
     } catch (WharfException e) {
       if (!e.getSqlState().isExpressionFailure() && e.getSqlState() != SqlState.OUT_OF_MEMORY) {
         throw e;
       }
       // The group that failed may be removed, or hidden by a join of a policy or a view. So only
       // the query's own plan can tell.
-      return null;
+      return false;
     }
-    return !servedPartitions.isEmpty() && (countScannedPartitions() == 0 || scanOtherPartitions())
-        ? output
-        : null;
+    return !servedPartitions.isEmpty() && (countScannedPartitions() == 0 || scanOtherPartitions());
   }
 
   private void addPartitions(ViewMatch match, List<Partition> partitions) {
@@ -200,6 +231,9 @@ final class ViewReader {
           List<StateDelta> parts =
               segment.selectParts(
                   view.states, keyFilter, statement.snapshot().getSequence(), waiter);
+          if (parts != null && !keyFilter.equals(KeyFilter.ALL)) {
+            reserveSelections(segment, parts);
+          }
           if (parts != null && parts.stream().allMatch(part -> part.removed().groupCount() == 0)) {
             parts.forEach(part -> viewGroups.add(part.added()));
             servedPartitions.add(partition);
@@ -214,7 +248,7 @@ final class ViewReader {
     GroupSelector selector =
         new GroupSelector(match, keys, extended.outputs(), statement.evaluation());
     List<Batch> groups =
-        new GroupMerger(partial, selector)
+        new GroupMerger(partial, selector, getMemory())
             .mergeGroups(viewGroups, subtractRemovals(partsByPartition, extended, selector));
     if (match.joins().isEmpty()) {
       output.addAll(groups);
@@ -226,6 +260,15 @@ final class ViewReader {
     }
   }
 
+  @SuppressWarnings("ReferenceEquality") // The base itself is no copy.
+  private void reserveSelections(Segment segment, List<StateDelta> parts) {
+    for (StateDelta part : parts) {
+      if (part.added() != segment.findBase()) {
+        getMemory().addBytes(part.getRetainedBytes());
+      }
+    }
+  }
+
   /** Returns the sums in the query's groups, of those partitions for which they are exact. */
   private List<GroupStates> subtractRemovals(
       Map<List<Value>, List<StateDelta>> partsByPartition,
@@ -234,9 +277,17 @@ final class ViewReader {
     if (partsByPartition.isEmpty()) {
       return List.of();
     }
+    // A minimum or maximum is verified on further copies of the groups.
+    int copyCount = view.isInvertible ? 0 : 2;
+    BiConsumer<GroupedAggregator, Batch> merger =
+        (aggregator, batch) ->
+            getMemory().addBytes(copyCount * getMemory().addStates(aggregator, batch));
     GroupStates total =
         StateDelta.sum(
-            extended, partsByPartition.values().stream().flatMap(List::stream).toList(), selector);
+            extended,
+            partsByPartition.values().stream().flatMap(List::stream).toList(),
+            selector,
+            merger);
     if (total != null) {
       servedPartitions.addAll(partsByPartition.keySet());
       return List.of(total);
@@ -244,7 +295,7 @@ final class ViewReader {
     List<GroupStates> sums = new ArrayList<>();
     partsByPartition.forEach(
         (partition, parts) -> {
-          GroupStates states = StateDelta.sum(extended, parts, selector);
+          GroupStates states = StateDelta.sum(extended, parts, selector, merger);
           if (states != null) {
             sums.add(states);
             servedPartitions.add(partition);
@@ -293,7 +344,7 @@ final class ViewReader {
                     requireNonNull(statement.snapshot().findTable(scan.tableId())).getFiles(),
                 (_, _) -> groups,
                 null),
-            batch -> output.add(Batches.copy(batch)));
+            batch -> output.add(getMemory().retainBatch(Batches.copy(batch))));
   }
 
   /**
@@ -302,11 +353,12 @@ final class ViewReader {
   private boolean scanOtherPartitions() {
     List<Fragment> fragments = new ArrayList<>();
     PlanNode states =
-        StateRunner.addProducer(
+        PlanRunner.addProducer(
             fragments, aggregation.fragment().root(), Fragment.Distribution.SOURCE, List.of());
     fragments.add(StateRunner.createLocalFragment(fragments.size(), states));
     ViewPartitioning partitioning = aggregation.table().partitioning;
     AtomicLong scannedBytes = new AtomicLong();
+    AtomicBoolean isComplete = new AtomicBoolean(true);
     statement
         .runner()
         .runPlan(
@@ -322,10 +374,14 @@ final class ViewReader {
                         .toList(),
                 LocalInputs.NONE,
                 null),
-            batch ->
-                output.add(Batches.copy(batch))
-                    && scannedBytes.addAndGet(Batches.getRetainedBytes(output.getLast()))
-                        <= MAX_SCANNED_BYTES);
-    return scannedBytes.get() <= MAX_SCANNED_BYTES;
+            batch -> {
+              output.add(Batches.copy(batch));
+              long bytes = Batches.getRetainedBytes(output.getLast());
+              isComplete.set(
+                  scannedBytes.addAndGet(bytes) <= MAX_SCANNED_BYTES
+                      && getMemory().tryAddBytes(bytes));
+              return isComplete.get();
+            });
+    return isComplete.get();
   }
 }

@@ -3,9 +3,13 @@ package io.wharf.coordinator.view;
 import io.wharf.coordinator.commit.CommitService;
 import io.wharf.coordinator.scheduler.Cancellation;
 import io.wharf.coordinator.scheduler.Scheduler;
+import io.wharf.coordinator.settings.Setting;
+import io.wharf.coordinator.workload.RoleLimits;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.morsel.Priority;
+import io.wharf.memory.MemoryPool;
+import io.wharf.protocol.task.StatementContext;
 import io.wharf.rpc.Clock;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.SystemClock;
@@ -15,6 +19,7 @@ import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.storage.ObjectStore;
+import io.wharf.table.model.Role;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -22,8 +27,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
 /** The log, network, store, threads and workers that this package uses, or their simulations. */
@@ -34,10 +41,15 @@ record ViewRuntime(
     ObjectStore store,
     Clock clock,
     Executor executor,
-    RandomGenerator random) {
-  /** Runs the plans that belong to no user. */
+    RandomGenerator random,
+    StatePools pools) {
+  /** Runs the plans that belong to no session. */
   interface Workers {
-    PlanRunner createRunner(EvaluationContext evaluation, Priority priority, Duration timeout);
+    /**
+     * Unless {@code view} is null, the plans have its owner's limits, and end when it is removed.
+     */
+    PlanRunner createRunner(
+        EvaluationContext evaluation, Priority priority, Duration timeout, @Nullable View view);
 
     int getWorkerCount();
   }
@@ -45,15 +57,37 @@ record ViewRuntime(
   private record SchedulerWorkers(Scheduler scheduler) implements Workers {
     @Override
     public PlanRunner createRunner(
-        EvaluationContext evaluation, Priority priority, Duration timeout) {
-      Cancellation cancellation = new Cancellation(timeout);
+        EvaluationContext evaluation, Priority priority, Duration timeout, @Nullable View view) {
+      Role owner = view == null ? null : view.owner;
+      Cancellation cancellation =
+          new Cancellation(
+                  timeout,
+                  () -> {
+                    if (view != null && view.isClosed) {
+                      throw new WharfException(SqlState.QUERY_CANCELED, "the view was removed");
+                    }
+                  })
+              .limitRunTime(owner == null ? Duration.ZERO : RoleLimits.getMaxRunTime(owner));
       return PlanRunner.of(
-          (fragments, inputs) ->
-              scheduler.execute(
-                  fragments,
-                  inputs,
-                  scheduler.createContext(evaluation, 0, priority, hasJoin(fragments)),
-                  cancellation));
+          (fragments, inputs) -> {
+            StatementContext context =
+                scheduler.createContext(evaluation, 0, priority, hasJoin(fragments));
+            return scheduler.execute(
+                fragments,
+                inputs,
+                owner == null ? context : applyLimits(context, owner),
+                cancellation);
+          });
+    }
+
+    private static StatementContext applyLimits(StatementContext context, Role owner) {
+      String tempFileLimit = owner.settings().get(Setting.TEMP_FILE_LIMIT.name());
+      return context.withUser(
+          context.userName(),
+          RoleLimits.findMemoryQuota(owner),
+          tempFileLimit == null
+              ? context.tempFileLimitBytes()
+              : Setting.parseSizeLimit(tempFileLimit));
     }
 
     @Override
@@ -65,7 +99,11 @@ record ViewRuntime(
   private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   static ViewRuntime createSystem(
-      CommitService commits, Scheduler scheduler, Transport transport, ObjectStore store) {
+      CommitService commits,
+      Scheduler scheduler,
+      Transport transport,
+      ObjectStore store,
+      MemoryPool memory) {
     return new ViewRuntime(
         commits,
         new SchedulerWorkers(scheduler),
@@ -73,7 +111,8 @@ record ViewRuntime(
         store,
         SystemClock.INSTANCE,
         Thread::startVirtualThread,
-        new SecureRandom());
+        new SecureRandom(),
+        new StatePools(memory));
   }
 
   /** Returns the other coordinators that respond. */
@@ -93,7 +132,13 @@ record ViewRuntime(
 
   /** Waits until {@code future} is done, or until {@code deadlineNanos}. */
   void awaitCompletion(Future<?> future, long deadlineNanos, Cancellation cancellation) {
-    while (!future.isDone() && deadlineNanos - clock.getNanos() > 0) {
+    awaitCompletion(future, deadlineNanos, cancellation, () -> false);
+  }
+
+  /** Also returns once {@code endsWait} is true. */
+  void awaitCompletion(
+      Future<?> future, long deadlineNanos, Cancellation cancellation, BooleanSupplier endsWait) {
+    while (!future.isDone() && !endsWait.getAsBoolean() && deadlineNanos - clock.getNanos() > 0) {
       cancellation.throwIfRequested();
       clock.awaitCompletion(future, Math.min(POLL_NANOS, deadlineNanos - clock.getNanos()));
     }

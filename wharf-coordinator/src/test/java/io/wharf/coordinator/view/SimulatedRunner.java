@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Stands for the scheduler and the workers: it interprets plans, late or with failures. */
 record SimulatedRunner(
@@ -42,7 +43,7 @@ record SimulatedRunner(
 
   @Override
   public PlanRunner createRunner(
-      EvaluationContext evaluation, Priority priority, Duration timeout) {
+      EvaluationContext evaluation, Priority priority, Duration timeout, @Nullable View view) {
     return this;
   }
 

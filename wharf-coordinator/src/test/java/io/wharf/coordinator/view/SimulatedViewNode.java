@@ -7,6 +7,7 @@ import io.wharf.coordinator.simulation.EventLoop;
 import io.wharf.coordinator.simulation.SimulatedProcess;
 import io.wharf.exec.result.GroupStates;
 import io.wharf.memory.ManagedCache;
+import io.wharf.memory.MemoryPool;
 import io.wharf.protocol.view.ViewMessages;
 import io.wharf.rpc.Acknowledgement;
 import io.wharf.rpc.Request;
@@ -41,6 +42,7 @@ final class SimulatedViewNode {
   private final MaterializedViews views;
   private final SimulatedWriter writer;
   private final long heapBytes;
+  private final MemoryPool memory = new MemoryPool("node", 1L << 30);
 
   SimulatedViewNode(
       EventLoop loop,
@@ -63,7 +65,8 @@ final class SimulatedViewNode {
             new SimulatedSegmentStore(store, loop, process, bug, faultProbability),
             process,
             process,
-            loop.getRandom());
+            loop.getRandom(),
+            new StatePools(memory));
     process.getTransport().setInterceptor((_, request, sender) -> sendWithBug(request, sender));
     views =
         new MaterializedViews(
@@ -73,7 +76,7 @@ final class SimulatedViewNode {
     process.getTransport().register(SimulatedWriter.EvictPurgedRows.class, this::handleEviction);
     writer = new SimulatedWriter(loop, tables, runtime, views, store);
     views.start(
-        (definition, _) ->
+        (definition, _, _) ->
             List.of(SimulatedAggregation.parseView(definition.name()).planFragment()));
   }
 
@@ -158,6 +161,7 @@ final class SimulatedViewNode {
           }
           return true;
         });
+    query.releaseViews();
     query.recordUses(_ -> LongStream.of(100).summaryStatistics());
     executed.addAll(query.getFragments());
     boolean hasScanned =

@@ -84,7 +84,7 @@ record SimulatedWriter(
   /** As in a statement, a write may wait for its deltas, commit beside them, or prepare none. */
   private Change.WriteRows prepareWrite(TableState events, Change.WriteRows write) {
     if (loop.drawBoolean(0.9)) {
-      Consumer<Cancellation> waiter = views.prepareWrite(events, write, null);
+      Consumer<Cancellation> waiter = views.prepareWrite(events, write, null, null);
       if (loop.drawBoolean(0.5)) {
         waiter.accept(new Cancellation(Duration.ZERO));
       }

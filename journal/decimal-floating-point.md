@@ -17,7 +17,7 @@ BigDecimal for outliers, so they do not depend on row order, and the result cach
 - `1 - sum(share)` is about 1e-34, which "six digits or 22003" refuses. `TermSign` exempts values whose terms can cancel.
   Flushing small differences to zero was rejected, because no threshold suits both a sum of z-scores and an exact difference.
 - A quotient stored by CREATE TABLE AS would no longer equal its expression, as it does in PostgreSQL. An inexact value is therefore
-  rounded when it is compared with an exact one of its own scale. Doing so for every smaller scale would make `1 - exp(-40.0) < 1` false.
+  rounded when it is compared with an exact one of its own scale. [Other comparisons](#comparisons) followed later.
 - The first version returned 5 for `power(2::numeric, 120) % 7`, which is 1 and used to overflow. Results that need unknown integer digits are now refused.
 
 **Cost.** CPU nanoseconds for each of 10,000,000 rows of `numeric(20, 2)`, scan included, on two cores of a busy AMD EPYC machine.
@@ -49,5 +49,15 @@ recomputes only the rows within that bound of a tie. In CPU-ms for 4 million row
 
 **A second reading** compared about 730 statements with PostgreSQL, where inexact values are keys, are sorted, spilled, exchanged, cached and stored.
 It found only differences in last digits. PostgreSQL's own scale depends on the operands, so it finds fewer equal quotients than Wharf.
-`SELECT DISTINCT a / b * b` can return two values that print alike. Grouping by the printed value was rejected, because it would merge
-`1 / 3e10` with its true neighbors.
+
+## Comparisons
+
+At first, operators compared all 34 digits, and [values that print alike differed](bugs/inexact-values-print-alike.md). Now `ComparisonScale` follows
+each value to the operator that compares it, and `RoundedKeys` gives groups, sorts, windows and DISTINCT aggregates the same rounding as `=`.
+
+- Only the comparison sees the rounded value. A group returns the minimum of its unrounded keys, or else `GROUP BY q` would magnify the error of `q * 1e15`.
+- Rounding everything to the printed scale was rejected: `1 / n` for ten numbers near 1e9 would be one group, and ten in PostgreSQL. So 16 significant digits
+  remain, unless an exact number may be the stored copy. Values can then print alike and differ only where PostgreSQL prints them differently.
+- Rounding to about 30 digits would only remove noise. It was rejected, because it equates neither a stored quotient nor `1 - sum(share)` and 0.
+- The price is that `1 - exp(-40.0) < 1` is false, and that a difference which prints as zero is zero.
+- The duplicate elimination of a recursive UNION still compares all digits.

@@ -190,6 +190,11 @@ public final class DecimalFloat {
         Math.clamp(Decimals.MIN_SIGNIFICANT_DIGITS - 1L - scale - exponent, 0, PRECISION));
   }
 
+  /** Returns the digit count before the point, or else minus the count of zeros that follow it. */
+  public int countIntegerDigits() {
+    return countDigits() + exponent;
+  }
+
   public BigDecimal toBigDecimal() {
     return isZero()
         ? BigDecimal.ZERO

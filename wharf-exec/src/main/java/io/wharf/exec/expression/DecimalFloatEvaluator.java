@@ -30,8 +30,13 @@ final class DecimalFloatEvaluator implements Evaluator {
     TRUNC,
     FLOOR,
     CEIL,
-    ROUND_UNLESS_UNDERFLOW
+    ROUND_UNLESS_UNDERFLOW,
+    ROUND_SIGNIFICANT,
+    ROUND_DIFFERENCE
   }
+
+  /** The significant digits that PostgreSQL gives a quotient at least. */
+  private static final int COMPARED_DIGIT_COUNT = 16;
 
   private final Operation operation;
   private final Evaluator[] operands;
@@ -65,6 +70,8 @@ final class DecimalFloatEvaluator implements Evaluator {
           case FLOOR -> Operation.FLOOR;
           case CEIL -> Operation.CEIL;
           case ROUND_UNLESS_UNDERFLOW -> Operation.ROUND_UNLESS_UNDERFLOW;
+          case ROUND_SIGNIFICANT -> Operation.ROUND_SIGNIFICANT;
+          case ROUND_DIFFERENCE -> Operation.ROUND_DIFFERENCE;
           default -> null;
         };
     if (operation == null
@@ -127,7 +134,20 @@ final class DecimalFloatEvaluator implements Evaluator {
           first.mayUnderflow(getScale(right, row))
               ? first
               : first.round(getScale(right, row), RoundingMode.HALF_UP);
+      case ROUND_SIGNIFICANT -> roundSignificant(first, getScale(right, row));
+      case ROUND_DIFFERENCE -> {
+        int scale = getScale(right, row);
+        yield first.countIntegerDigits() <= -scale
+                && loadRow(left, leftType, row, operand).round(scale, RoundingMode.HALF_UP).isZero()
+            ? operand
+            : roundSignificant(first, scale);
+      }
     };
+  }
+
+  private static DecimalFloat roundSignificant(DecimalFloat number, int scale) {
+    return number.round(
+        Math.max(scale, COMPARED_DIGIT_COUNT - number.countIntegerDigits()), RoundingMode.HALF_UP);
   }
 
   private int getScale(ColumnVector scales, int row) {

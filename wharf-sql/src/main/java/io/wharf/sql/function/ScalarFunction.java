@@ -49,6 +49,10 @@ public enum ScalarFunction {
   FLOOR("floor", "float8 -> float8; numeric -> numeric"),
   /** Rounds a DECFLOAT to a scale, unless that would leave too few digits for a result. */
   ROUND_UNLESS_UNDERFLOW("round_unless_underflow", ""),
+  /** Rounds a DECFLOAT to a scale, or to 16 significant digits if those are more. */
+  ROUND_SIGNIFICANT("round_significant", ""),
+  /** Like {@link #ROUND_SIGNIFICANT}, but zero for a value that rounds to zero at the scale. */
+  ROUND_DIFFERENCE("round_difference", ""),
   DIV("div", "numeric numeric -> numeric"),
   GCD("gcd", "int4 int4 -> int4; int8 int8 -> int8"),
   POWER("^ power pow", "float8 float8 -> float8; numeric numeric -> numeric"),

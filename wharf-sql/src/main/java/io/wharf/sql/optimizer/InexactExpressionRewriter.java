@@ -2,6 +2,7 @@ package io.wharf.sql.optimizer;
 
 import static io.wharf.sql.collection.Lists.mapAll;
 
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expression.Call;
@@ -24,11 +25,11 @@ import io.wharf.type.Value;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -40,10 +41,18 @@ import java.util.stream.IntStream;
  * type.
  */
 public final class InexactExpressionRewriter {
+  private static final Set<ScalarFunction> SELECTING_FUNCTIONS =
+      Set.of(
+          ScalarFunction.GREATEST, ScalarFunction.LEAST, ScalarFunction.ABS, ScalarFunction.NEGATE);
+
   private final UnaryOperator<PlanNode> planRewriter;
   private final Map<Variable, Variable> floatsByVariable = new HashMap<>();
   private final Map<Variable, TermSign> signsByFloat = new HashMap<>();
-  private final Map<Variable, Integer> ownScalesByVariable = new HashMap<>();
+  private final Map<Variable, ComparisonScale> scalesByVariable = new HashMap<>();
+
+  /** The scales of the other rewritten DECFLOAT expressions. */
+  private final IdentityHashMap<Expression, ComparisonScale> scalesByExpression =
+      new IdentityHashMap<>();
 
   InexactExpressionRewriter(UnaryOperator<PlanNode> planRewriter) {
     this.planRewriter = planRewriter;
@@ -72,13 +81,18 @@ public final class InexactExpressionRewriter {
   void replaceVariable(Variable variable, Variable replacement, TermSign sign) {
     floatsByVariable.put(variable, replacement);
     signsByFloat.put(replacement, sign);
+    scalesByVariable.putIfAbsent(replacement, ComparisonScale.ofInexact(variable.type()));
   }
 
-  /** Records the {@link #getOwnScale} of {@code variable}, which has the bound {@code sources}. */
-  void recordOwnScale(Variable variable, List<Expression> sources) {
-    if (isInexactNumber(variable.type())) {
-      ownScalesByVariable.put(
-          variable, sources.stream().mapToInt(this::getOwnScale).max().orElse(0));
+  /** Makes the next definition of the bound {@code variable} allocate a new replacement. */
+  void forgetReplacement(Variable variable) {
+    floatsByVariable.remove(variable);
+  }
+
+  /** Records that the rewritten {@code column} has the values of the rewritten {@code sources}. */
+  void recordSources(Variable column, List<? extends Expression> sources) {
+    if (column.type().isDecimalFloat() || isInexactNumber(column.type())) {
+      scalesByVariable.put(column, mergeScales(sources));
     }
   }
 
@@ -87,6 +101,34 @@ public final class InexactExpressionRewriter {
   }
 
   Expression rewrite(Expression expression) {
+    Expression value = rewriteNode(expression);
+    if (value.type().isDecimalFloat()
+        && !(value instanceof Variable)
+        && !scalesByExpression.containsKey(value)) {
+      List<? extends Expression> sources = listSources(value);
+      scalesByExpression.put(
+          value,
+          sources.isEmpty() ? ComparisonScale.ofInexact(expression.type()) : mergeScales(sources));
+    }
+    return value;
+  }
+
+  /** Returns the operands of which {@code value} selects one, or none if it computes new digits. */
+  private static List<? extends Expression> listSources(Expression value) {
+    if (value instanceof Case choice) {
+      return Lists.concatenate(
+          mapAll(choice.branches(), When::result), List.of(choice.otherwise()));
+    }
+    if (value instanceof Subquery subquery) {
+      return subquery.plan().outputs();
+    }
+    return value instanceof Coalesce
+            || (value instanceof Call call && SELECTING_FUNCTIONS.contains(call.function()))
+        ? Expressions.getChildren(value)
+        : List.of();
+  }
+
+  private Expression rewriteNode(Expression expression) {
     return switch (expression) {
       case Variable variable -> getReplacement(variable);
       case Call call -> rewriteCall(call);
@@ -97,11 +139,11 @@ public final class InexactExpressionRewriter {
         yield new Coalesce(values, hasFloat(values) ? Type.DECFLOAT : type);
       }
       case Comparison(var operator, var left, var right) -> {
-        List<Expression> values = rewriteCompared(List.of(left, right));
+        List<Expression> values = roundCompared(mapAll(List.of(left, right), this::rewrite));
         yield new Comparison(operator, values.getFirst(), values.getLast());
       }
       case InList in -> {
-        List<Expression> values = rewriteCompared(Expressions.getChildren(in));
+        List<Expression> values = roundCompared(mapAll(Expressions.getChildren(in), this::rewrite));
         yield new InList(values.getFirst(), List.copyOf(values.subList(1, values.size())));
       }
       case Subquery(var kind, var boundPlan, var test, var type) -> {
@@ -132,9 +174,13 @@ public final class InexactExpressionRewriter {
       case ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO, NEGATE, ABS, POWER, SQRT, EXP, LN, LOG, LOG10 ->
           new Call(call.function(), arguments, Type.DECFLOAT);
       case GREATEST, LEAST -> new Call(call.function(), unifyTypes(arguments), Type.DECFLOAT);
-      case CEIL, FLOOR, SIGN, DIV, WIDTH_BUCKET ->
-          new Call(call.function(), arguments, call.type());
-      case ROUND, TRUNC ->
+      case DIV, WIDTH_BUCKET -> new Call(call.function(), arguments, call.type());
+      case CEIL, FLOOR, SIGN -> new Call(call.function(), roundFirst(arguments), call.type());
+      case TRUNC ->
+          fitsScale(call)
+              ? new Call(call.function(), roundFirst(arguments), call.type())
+              : new Call(call.function(), arguments, Type.DECFLOAT);
+      case ROUND ->
           new Call(call.function(), arguments, fitsScale(call) ? call.type() : Type.DECFLOAT);
       default ->
           new Call(
@@ -146,6 +192,15 @@ public final class InexactExpressionRewriter {
                   .toList(),
               call.type());
     };
+  }
+
+  /** Rounds the operand of a step function, unless it is exact wherever it is at a step. */
+  private List<Expression> roundFirst(List<Expression> arguments) {
+    List<Expression> rounded = new ArrayList<>(arguments);
+    if (!isSingleOperation(arguments.getFirst())) {
+      rounded.set(0, roundCompared(List.of(arguments.getFirst())).getFirst());
+    }
+    return rounded;
   }
 
   /** Returns whether the type of {@code call} may lack digits of its result for exact arguments. */
@@ -222,43 +277,52 @@ public final class InexactExpressionRewriter {
         Type.DECFLOAT);
   }
 
-  /**
-   * Rewrites values that are compared with each other. An inexact one is rounded as a result if an
-   * exact one has the same scale, so that a returned or stored value equals its expression.
-   */
-  List<Expression> rewriteCompared(List<? extends Expression> operands) {
-    List<Expression> values = mapAll(operands, this::rewrite);
-    if (!hasFloat(values)) {
-      return values;
-    }
-    Set<Integer> exactScales =
-        values.stream()
-            .filter(value -> !value.type().isDecimalFloat())
-            .map(this::getOwnScale)
-            .collect(Collectors.toSet());
-    List<Expression> compared = new ArrayList<>();
-    for (Expression value : values) {
-      int scale = getOwnScale(operands.get(compared.size()));
-      compared.add(
-          value.type().isDecimalFloat() && exactScales.contains(scale)
-              ? new Call(
-                  ScalarFunction.ROUND_UNLESS_UNDERFLOW,
-                  List.of(value, new Constant(Type.INTEGER, Value.of(scale))),
-                  Type.DECFLOAT)
-              : convertToFloat(value));
-    }
-    return compared;
+  /** Returns the forms, of one type, in which the rewritten {@code values} are compared. */
+  List<Expression> roundCompared(List<Expression> values) {
+    return hasFloat(values) ? roundCompared(values, findCommonSign(values)) : values;
   }
 
-  /** Returns the scale that the bound {@code value} had before it got a common type. */
-  private int getOwnScale(Expression value) {
+  /**
+   * Requires a DECFLOAT among {@code values}, which are all rounded as if they had {@code sign}.
+   */
+  List<Expression> roundCompared(List<Expression> values, TermSign sign) {
+    ComparisonScale scale =
+        values.stream()
+            .map(this::findScale)
+            .reduce(ComparisonScale.NONE, ComparisonScale::mergeOperand);
+    return mapAll(
+        values,
+        value ->
+            value.type().isDecimalFloat() ? scale.roundValue(value, sign) : convertToFloat(value));
+  }
+
+  private ComparisonScale mergeScales(List<? extends Expression> values) {
+    return values.stream()
+        .map(this::findScale)
+        .reduce(ComparisonScale.NONE, ComparisonScale::mergeColumn);
+  }
+
+  /** Returns the scales that the rewritten {@code value} had before it got a common type. */
+  private ComparisonScale findScale(Expression value) {
     Expression source = stripWideningCasts(value);
-    if (source instanceof Constant(Type type, Value number) && type.isInexact()) {
-      return number.isNull() ? 0 : Decimals.toBigDecimal(type, number).stripTrailingZeros().scale();
+    ComparisonScale recorded =
+        source instanceof Variable variable
+            ? scalesByVariable.get(variable)
+            : scalesByExpression.get(source);
+    if (recorded != null) {
+      return recorded;
     }
-    return source instanceof Variable variable
-        ? ownScalesByVariable.getOrDefault(variable, variable.type().scale())
-        : source.type().scale();
+    if (source instanceof Constant(_, Value.NullValue _)) {
+      return ComparisonScale.NONE;
+    }
+    if (source instanceof Constant(Type type, Value number) && type.isInexact()) {
+      return ComparisonScale.ofExact(
+          Math.max(Decimals.toBigDecimal(type, number).stripTrailingZeros().scale(), 0), false);
+    }
+    // Only convertToFloat creates a DECFLOAT that is not recorded.
+    return source.type().isDecimalFloat()
+        ? findScale(((Cast) source).operand())
+        : ComparisonScale.ofExact(source.type().scale(), source.type().isUnconstrained());
   }
 
   private static Expression stripWideningCasts(Expression value) {

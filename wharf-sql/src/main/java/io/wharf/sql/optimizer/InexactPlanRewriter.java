@@ -8,6 +8,7 @@ import static io.wharf.sql.optimizer.InexactExpressionRewriter.isSingleOperation
 import static io.wharf.sql.optimizer.InexactExpressionRewriter.unifyTypes;
 
 import io.wharf.sql.collection.Lists;
+import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.plan.Assignment;
 import io.wharf.sql.plan.Expression;
@@ -92,25 +93,18 @@ final class InexactPlanRewriter {
       case Project(var input, var assignments) ->
           new Project(rewriteNode(input), mapAll(assignments, this::rewriteAssignment));
       case PlanNode.Values(var rows, var outputs) ->
-          new PlanNode.Values(rewriteRows(rows, outputs, List.of()), replaceAll(outputs));
+          new PlanNode.Values(rewriteRows(rows, outputs), replaceAll(outputs));
       case PlanNode.Expand(var input, var rows, var outputs) ->
-          new PlanNode.Expand(
-              rewriteNode(input), rewriteRows(rows, outputs, List.of()), replaceAll(outputs));
+          new PlanNode.Expand(rewriteNode(input), rewriteRows(rows, outputs), replaceAll(outputs));
       case UnionAll union -> rewriteUnion(union);
-      case Aggregate(var input, var keys, var calls, var step) ->
-          new Aggregate(
-              rewriteNode(input),
-              replaceAll(keys),
-              mapAll(calls, this::rewriteAggregateCall),
-              step);
+      case Aggregate aggregate -> rewriteAggregate(aggregate);
       case Window window -> rewriteWindow(window);
       case Series series -> rewriteSeries(series);
       case Recursion recursion -> rewriteRecursion(recursion);
       case PlanNode.WorkingTable(var rowsId, var outputs) ->
           new PlanNode.WorkingTable(rowsId, defineInexactAsFloats(outputs, TermSign.UNKNOWN));
       case CteReference reference -> rewriteReference(reference);
-      case PlanNode.Sort(var input, var keys) ->
-          new PlanNode.Sort(rewriteNode(input), mapKeys(keys, expressions::getReplacement));
+      case PlanNode.Sort sort -> rewriteSort(sort);
       case PlanNode.Join join ->
           join.withInputs(rewriteNode(join.left()), rewriteNode(join.right()))
               .withCondition(expressions.rewrite(join.condition()))
@@ -134,34 +128,28 @@ final class InexactPlanRewriter {
         || (isSingleOperation(value) && !uses.isOperand(variable))) {
       return new Assignment(variable, expressions.roundToType(value, variable.type()));
     }
-    expressions.recordOwnScale(variable, List.of(assignment.expression()));
+
     return new Assignment(defineVariable(variable, List.of(value)), value);
   }
 
   /** Gives each column of {@code rows} one type, and defines {@code outputs} with those types. */
   private List<List<Expression>> rewriteRows(
-      List<? extends List<? extends Expression>> rows,
-      List<Variable> outputs,
-      List<Variable> comparedOutputs) {
+      List<? extends List<? extends Expression>> rows, List<Variable> outputs) {
     List<List<Expression>> columns = new ArrayList<>();
     for (Variable output : outputs) {
       List<Expression> bound = mapAll(rows, row -> row.get(columns.size()));
-      columns.add(
-          comparedOutputs.contains(output)
-              ? expressions.rewriteCompared(bound)
-              : unifyTypes(mapAll(bound, expressions::rewrite)));
-      expressions.recordOwnScale(output, bound);
+      columns.add(unifyTypes(mapAll(bound, expressions::rewrite)));
+
       Variable _ = defineVariable(output, columns.getLast());
     }
     return mapIndexes(rows, row -> mapAll(columns, column -> column.get(row)));
   }
 
   private PlanNode rewriteUnion(UnionAll union) {
-    // UNION, INTERSECT and EXCEPT compare the rows of their operands by grouping them.
-    List<Variable> comparedOutputs = union.outputs().stream().filter(uses::isGroupingKey).toList();
+
     List<PlanNode> inputs = mapAll(union.inputs(), this::rewriteNode);
     List<List<Expression>> rows =
-        rewriteRows(mapAll(union.inputs(), PlanNode::outputs), union.outputs(), comparedOutputs);
+        rewriteRows(mapAll(union.inputs(), PlanNode::outputs), union.outputs());
     return new UnionAll(
         mapIndexes(inputs, index -> projectValues(inputs.get(index), rows.get(index))),
         replaceAll(union.outputs()));
@@ -205,6 +193,41 @@ final class InexactPlanRewriter {
             column -> defineVariable(column.variable(), List.of(column.expression()))));
   }
 
+  private PlanNode rewriteSort(PlanNode.Sort sort) {
+    RoundedKeys input = rewriteKeyedInput(sort.input());
+    List<SortKey> keys = input.roundOrdering(mapKeys(sort.keys(), expressions::getReplacement));
+    return Plans.selectColumns(
+        new PlanNode.Sort(input.getPlan(), keys), replaceAll(sort.outputs()));
+  }
+
+  private RoundedKeys rewriteKeyedInput(PlanNode input) {
+    return new RoundedKeys(rewriteNode(input), expressions, context);
+  }
+
+  /**
+   * Groups by rounded keys, and returns one of each group's unrounded values for later arithmetic.
+   */
+  private PlanNode rewriteAggregate(Aggregate aggregate) {
+    // A repeated subquery is visited again, and its keys then still stand for the earlier results.
+    aggregate.keys().forEach(expressions::forgetReplacement);
+    RoundedKeys input = rewriteKeyedInput(aggregate.input());
+    List<Variable> keys = mapAll(replaceAll(aggregate.keys()), input::roundKey);
+    List<AggregateCall> calls =
+        new ArrayList<>(
+            mapAll(aggregate.calls(), call -> input.rewriteCall(rewriteAggregateCall(call), keys)));
+    for (Variable key : aggregate.keys()) {
+      Variable column = expressions.getReplacement(key);
+      if (column.type().isDecimalFloat()) {
+        calls.add(input.createMinimum(column));
+        expressions.replaceVariable(key, calls.getLast().output(), expressions.findSign(column));
+        expressions.recordSources(calls.getLast().output(), List.of(column));
+      }
+    }
+    return Plans.selectColumns(
+        new Aggregate(input.getPlan(), keys, calls, aggregate.step()),
+        replaceAll(aggregate.outputs()));
+  }
+
   private AggregateCall rewriteAggregateCall(AggregateCall call) {
     List<Variable> arguments = replaceAll(call.arguments());
     Variable output = call.output();
@@ -212,6 +235,9 @@ final class InexactPlanRewriter {
       if (arguments.getFirst().type().isDecimalFloat()) {
         TermSign sign = expressions.findSign(arguments.getFirst());
         output = defineFloat(output, sign.applyAggregate(call.function()));
+        if (call.function() != AggregateFunction.SUM && !call.function().dividesByCount()) {
+          expressions.recordSources(output, arguments.subList(0, 1));
+        }
       } else if (call.function().dividesByCount() && uses.isOperand(output)) {
         output = defineFloat(output, TermSign.UNKNOWN);
       }
@@ -227,35 +253,54 @@ final class InexactPlanRewriter {
   }
 
   private PlanNode rewriteWindow(Window window) {
-    PlanNode input = rewriteNode(window.input());
-    List<Assignment> conversions = new ArrayList<>();
-    // The boundaries of RANGE frames have the representation of the only sort key.
-    List<Variable> rangeColumns = new ArrayList<>();
-    window.calls().stream()
-        .map(WindowCall::frame)
-        .filter(frame -> frame.unit() == WindowCall.Unit.RANGE)
-        .flatMap(frame -> Stream.of(frame.start().offset(), frame.end().offset()))
-        .filter(Objects::nonNull)
-        .forEach(rangeColumns::add);
-    if (!rangeColumns.isEmpty()) {
-      rangeColumns.add(window.ordering().getFirst().variable());
-    }
-    UnaryOperator<Variable> rangeMapper = unifyColumns(rangeColumns, conversions);
+    RoundedKeys input = rewriteKeyedInput(window.input());
+    List<Variable> keys = mapAll(replaceAll(window.partitionKeys()), input::roundKey);
+    Map<Variable, Variable> rangeColumns = roundRangeColumns(window, input);
+    UnaryOperator<Variable> keyMapper =
+        column ->
+            rangeColumns.containsKey(column)
+                ? rangeColumns.get(column)
+                : input.roundKey(expressions.getReplacement(column));
+    List<SortKey> ordering = mapKeys(window.ordering(), keyMapper);
     List<WindowCall> calls =
-        mapAll(window.calls(), call -> rewriteWindowCall(call, rangeMapper, conversions));
+        mapAll(window.calls(), call -> rewriteWindowCall(call, keyMapper, keys, input));
     PlanNode result =
         new Window(
-            Plans.appendColumns(input, conversions),
-            replaceAll(window.partitionKeys()),
-            mapKeys(window.ordering(), rangeMapper),
+            input.getPlan(),
+            keys,
+            ordering,
             mapKeys(window.tieBreakers(), expressions::getReplacement),
             calls,
             window.rankLimit());
     return Plans.selectColumns(result, replaceAll(window.outputs()));
   }
 
+  /** Gives the boundaries of RANGE frames and the only sort key one type and one rounding. */
+  private Map<Variable, Variable> roundRangeColumns(Window window, RoundedKeys input) {
+    List<Variable> columns = new ArrayList<>();
+    window.calls().stream()
+        .map(WindowCall::frame)
+        .filter(frame -> frame.unit() == WindowCall.Unit.RANGE)
+        .flatMap(frame -> Stream.of(frame.start().offset(), frame.end().offset()))
+        .filter(Objects::nonNull)
+        .forEach(columns::add);
+    if (!columns.isEmpty()) {
+      columns.add(window.ordering().getFirst().variable());
+    }
+    List<Expression> values = mapAll(columns, expressions::rewrite);
+    return hasFloat(values)
+        ? defineColumns(
+            columns,
+            expressions.roundCompared(values, expressions.findSign(values.getLast())),
+            input)
+        : Map.of();
+  }
+
   private WindowCall rewriteWindowCall(
-      WindowCall call, UnaryOperator<Variable> rangeMapper, List<Assignment> conversions) {
+      WindowCall call,
+      UnaryOperator<Variable> rangeMapper,
+      List<Variable> partitionKeys,
+      RoundedKeys input) {
     UnaryOperator<WindowCall.Bound> boundMapper =
         bound ->
             bound.offset() == null
@@ -269,33 +314,32 @@ final class InexactPlanRewriter {
             call.frame().exclusion());
     return switch (call) {
       case WindowCall.Aggregated(var aggregate, _) ->
-          new WindowCall.Aggregated(rewriteAggregateCall(aggregate), frame);
+          new WindowCall.Aggregated(
+              input.rewriteCall(rewriteAggregateCall(aggregate), partitionKeys), frame);
       case WindowCall.Builtin(var output, var function, var arguments, _) -> {
         // These are the value and the default of a navigation function.
         List<Variable> values =
             arguments.stream().filter(argument -> isInexactNumber(argument.type())).toList();
-        UnaryOperator<Variable> mapper = unifyColumns(values, conversions);
+        List<Expression> unified = unifyTypes(mapAll(values, expressions::rewrite));
+        Map<Variable, Variable> columns = defineColumns(values, unified, input);
         yield new WindowCall.Builtin(
-            defineVariable(output, mapAll(values, mapper)),
+            defineVariable(output, unified),
             function,
-            mapAll(arguments, mapper),
+            mapAll(arguments, argument -> columns.getOrDefault(argument, argument)),
             frame);
       }
     };
   }
 
   /**
-   * Returns a mapping of bound variables to their replacements, in which those of {@code columns}
-   * have one type. Adds the columns that this requires to {@code conversions}.
+   * Maps each of the bound {@code columns} to a column of {@code input} with its rewritten value.
    */
-  private UnaryOperator<Variable> unifyColumns(
-      List<Variable> columns, List<Assignment> conversions) {
-    Map<Variable, Variable> unified = new HashMap<>();
-    for (Assignment column :
-        Plans.assignAll(columns, unifyTypes(mapAll(columns, expressions::rewrite)))) {
-      unified.put(column.variable(), context.toVariable(column.expression(), conversions));
-    }
-    return variable -> unified.getOrDefault(variable, expressions.getReplacement(variable));
+  private static Map<Variable, Variable> defineColumns(
+      List<Variable> columns, List<Expression> values, RoundedKeys input) {
+    Map<Variable, Variable> defined = new HashMap<>();
+    Plans.assignAll(columns, values)
+        .forEach(column -> defined.put(column.variable(), input.defineColumn(column.expression())));
+    return defined;
   }
 
   private PlanNode rewriteSeries(Series series) {
@@ -326,7 +370,10 @@ final class InexactPlanRewriter {
 
   /** Returns the variable that holds {@code values}, the rewritten sources of {@code variable}. */
   private Variable defineVariable(Variable variable, List<? extends Expression> values) {
-    return hasFloat(values) ? defineFloat(variable, expressions.findCommonSign(values)) : variable;
+    Variable column =
+        hasFloat(values) ? defineFloat(variable, expressions.findCommonSign(values)) : variable;
+    expressions.recordSources(column, values);
+    return column;
   }
 
   private List<Variable> defineInexactAsFloats(List<Variable> columns, TermSign sign) {

@@ -7,7 +7,7 @@ import java.util.List;
 /**
  * What the form of an inexact expression shows about its sign. Where terms can cancel, a true zero
  * is computed as a rounding error, as in {@code 1 - sum(share)}, which must not be refused as an
- * underflow. This decides only between a correctly rounded result and a refusal.
+ * underflow. For the same reason, such a value is compared as zero if it prints as zero.
  */
 enum TermSign {
   NON_NEGATIVE,

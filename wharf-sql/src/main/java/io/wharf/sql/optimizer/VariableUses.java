@@ -14,22 +14,17 @@ import java.util.Set;
 /** What the nodes of a bound plan use each variable for, under its own name or an alias. */
 final class VariableUses {
   private final Set<Variable> operands = new HashSet<>();
-  private final Set<Variable> groupingKeys = new HashSet<>();
+
   private final Map<Variable, Variable> sourcesByAlias = new HashMap<>();
 
   VariableUses(List<PlanNode> nodes) {
     nodes.forEach(this::addNode);
     addAliasSources(operands);
-    addAliasSources(groupingKeys);
   }
 
   /** Returns false if the plan at most passes {@code variable} on to its result. */
   boolean isOperand(Variable variable) {
     return operands.contains(variable);
-  }
-
-  boolean isGroupingKey(Variable variable) {
-    return groupingKeys.contains(variable);
   }
 
   private void addAliasSources(Set<Variable> variables) {
@@ -49,9 +44,7 @@ final class VariableUses {
     } else {
       operands.addAll(PlanVariables.collectUsed(node));
     }
-    if (node instanceof PlanNode.Aggregate aggregate) {
-      groupingKeys.addAll(aggregate.keys());
-    }
+
     // A union reads the columns of its inputs by index, and so does any node those of a subquery.
     boolean isUnion = node instanceof PlanNode.UnionAll || node instanceof PlanNode.Recursion;
     PlanVariables.getSubplans(node).stream()

@@ -23,23 +23,28 @@ final class IndexedLists {
 
   private IndexedLists() {}
 
-  /** Returns no column unless only filters are between {@code project} and a Series. */
+  /**
+   * Returns no column unless only filters and projections are between {@code project} and a Series.
+   */
   static Set<Variable> findColumns(PlanNode.Project project) {
-    List<PlanNode> consumers = new ArrayList<>(List.of(project));
+    List<Expression> uses = new ArrayList<>(PlanNodes.getExpressions(project));
     PlanNode input = project.input();
-    while (input instanceof PlanNode.Filter filter) {
-      consumers.add(filter);
-      input = filter.input();
+    while (input instanceof PlanNode.Filter || input instanceof PlanNode.Project) {
+      if (input instanceof PlanNode.Project inner) {
+        inner.assignments().stream()
+            .filter(assignment -> !assignment.expression().equals(assignment.variable()))
+            .forEach(assignment -> uses.add(assignment.expression()));
+      } else {
+        uses.addAll(PlanNodes.getExpressions(input));
+      }
+      input = PlanNodes.getChildren(input).getFirst();
     }
     if (!(input instanceof PlanNode.Series)) {
       return Set.of();
     }
     Set<Variable> columns = new HashSet<>(input.outputs());
     columns.removeIf(column -> !ComparisonKeys.isHeldAsText(column.type()));
-    consumers.forEach(
-        node ->
-            PlanNodes.getExpressions(node)
-                .forEach(expression -> removeOtherUses(expression, columns)));
+    uses.forEach(expression -> removeOtherUses(expression, columns));
     return columns;
   }
 

@@ -140,8 +140,8 @@ final class PlanCompiler {
   }
 
   /**
-   * Compiles filters of a Series that repeats {@code indexedColumns}, or any node if there are
-   * none.
+   * Compiles filters and projections of a Series that repeats {@code indexedColumns}, or any node
+   * if there are none.
    */
   private Producer compileExpansion(PlanNode node, Set<Variable> indexedColumns) {
     if (indexedColumns.isEmpty()) {
@@ -155,11 +155,16 @@ final class PlanCompiler {
                 ? new SeriesOperator(
                     compiler.runtime, series, compiler.compile(input), indexedColumns)
                 : compiler.compileRowOperator(
-                    node, compiler.compileExpansion(input, indexedColumns)));
+                    node, compiler.compileExpansion(input, indexedColumns), indexedColumns));
   }
 
   private Producer compileRowOperator(PlanNode node, Producer input) {
-    UnaryOperator<BatchSink> operator = RowOperators.compile(node, evaluationContext);
+    return compileRowOperator(node, input, Set.of());
+  }
+
+  private Producer compileRowOperator(PlanNode node, Producer input, Set<Variable> indexedColumns) {
+    UnaryOperator<BatchSink> operator =
+        RowOperators.compile(node, evaluationContext, indexedColumns);
     return sinks -> input.produce(() -> operator.apply(sinks.get()));
   }
 

@@ -17,14 +17,17 @@ import java.util.List;
 /** Emits each batch once for each projection: one for a Project node, several for an Expand. */
 final class ProjectionSink extends StreamingSink {
   private final Evaluator[][] projections;
+  private final int[] copiedColumns;
   private final int maxRowCount;
 
   ProjectionSink(
       List<List<Expression>> expressions,
       List<Variable> inputs,
+      int[] copiedColumns,
       EvaluationContext context,
       BatchSink downstream) {
     super(downstream);
+    this.copiedColumns = copiedColumns;
     maxRowCount =
         SlicedEvaluation.computeMaxRowCount(expressions.stream().flatMap(List::stream).toList());
     projections = new Evaluator[expressions.size()][];
@@ -44,7 +47,7 @@ final class ProjectionSink extends StreamingSink {
           batch,
           maxRowCount,
           slice -> projectRows(evaluators, slice),
-          (result, _, _) -> BatchSplitter.emitSlices(result, downstream))) {
+          (result, _, _) -> BatchSplitter.emitSlices(result, copiedColumns, downstream))) {
         return false;
       }
     }

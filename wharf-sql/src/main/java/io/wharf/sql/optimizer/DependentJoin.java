@@ -48,6 +48,7 @@ import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -365,6 +366,7 @@ final class DependentJoin {
       pulled.add(ExpressionAnalysis.addGuard(conjoinNonPartial(pulled), combineConjuncts(partial)));
     }
     pulled = splitConjuncts(Connectives.conjoin(pulled));
+    local.addAll(0, inferEqualities(input, pulled));
     Unnested filtered =
         new Unnested(
             addFilter(input.plan(), local),
@@ -377,6 +379,33 @@ final class DependentJoin {
     }
     Unnested restricted = restrictRows(filtered);
     return restricted.withPlan(addFilter(restricted.plan(), deferred));
+  }
+
+  /**
+   * Returns the equalities of two inner values that {@code predicates} equate with one outer value,
+   * except those that the predicates of {@code input} imply. Without them, a join of the two
+   * values' relations would be a cross product.
+   */
+  private static List<Expression> inferEqualities(Unnested input, List<Expression> predicates) {
+    Map<Expression, Comparison> firstByOuterValue = new HashMap<>();
+    List<Expression> equalities = new ArrayList<>();
+    for (Expression predicate : predicates) {
+      Comparison equality = ExpressionAnalysis.findEquality(predicate, input.plan().outputs());
+      if (equality == null || mayFail(equality.left())) {
+        continue;
+      }
+      Comparison first = firstByOuterValue.putIfAbsent(equality.right(), equality);
+      if (first != null && !input.predicates().contains(predicate)) {
+        equalities.add(
+            new Comparison(
+                first.operator() == ComparisonOperator.EQUAL
+                    ? ComparisonOperator.EQUAL
+                    : equality.operator(),
+                first.left(),
+                equality.left()));
+      }
+    }
+    return equalities;
   }
 
   /** Drops the rows that no outer row selects, ahead of an operator that could fail on them. */

@@ -59,14 +59,14 @@ final class BinaryCodec {
       case INTEGER -> NetworkOrder.appendInt(output, (int) value);
       case DATE -> NetworkOrder.appendInt(output, (int) (value - EPOCH_DAYS));
       case TIMESTAMP, TIMESTAMPTZ -> NetworkOrder.appendLong(output, value - EPOCH_MICROSECONDS);
-      case DECIMAL -> numeric.encode(value >> 63, value, type.scale(), output);
+      case DECIMAL -> numeric.encode(value >> 63, value, type, output);
       default -> NetworkOrder.appendLong(output, value);
     }
   }
 
   private void encodeInt128(Type type, long high, long low, TextBuffer output) {
     switch (type.kind()) {
-      case DECIMAL -> numeric.encode(high, low, type.scale(), output);
+      case DECIMAL -> numeric.encode(high, low, type, output);
       case INTERVAL -> {
         NetworkOrder.appendLong(output, low);
         NetworkOrder.appendInt(output, Intervals.getDays(high));

@@ -25,7 +25,8 @@ final class BinaryNumeric {
   private final Int128 magnitude = new Int128();
   private final int[] digits = new int[MAX_DIGIT_COUNT]; // The least significant is first.
 
-  void encode(long high, long low, int scale, TextBuffer output) {
+  void encode(long high, long low, Type type, TextBuffer output) {
+    int scale = type.scale();
     int fractionDigitCount = Math.ceilDiv(scale, BASE_EXPONENT);
     long padding = Decimals.getPowerOfTen(fractionDigitCount * BASE_EXPONENT - scale);
     int end = 0;
@@ -43,10 +44,27 @@ final class BinaryNumeric {
     NetworkOrder.appendShort(output, end - start);
     NetworkOrder.appendShort(output, end == 0 ? 0 : end - fractionDigitCount - 1);
     NetworkOrder.appendShort(output, high < 0 ? NEGATIVE : 0);
-    NetworkOrder.appendShort(output, scale);
+    NetworkOrder.appendShort(
+        output,
+        type.isUnconstrained() ? countFractionalDigits(start, end, fractionDigitCount) : scale);
     for (int i = end - 1; i >= start; i--) {
       NetworkOrder.appendShort(output, digits[i]);
     }
+  }
+
+  /**
+   * Returns the decimal digits of the fraction without its trailing zeros, for {@code digits[start,
+   * end)}.
+   */
+  private int countFractionalDigits(int start, int end, int fractionDigitCount) {
+    if (start == end) {
+      return 0;
+    }
+    int count = (fractionDigitCount - start) * BASE_EXPONENT;
+    for (int digit = digits[start]; digit % 10 == 0; digit /= 10) {
+      count--;
+    }
+    return Math.max(count, 0);
   }
 
   static BigDecimal decode(ByteBuffer input) {

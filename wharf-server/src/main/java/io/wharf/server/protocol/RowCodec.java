@@ -108,9 +108,10 @@ final class RowCodec {
       Map<PhysicalType, ColumnBuilder> builders) {
     if (type.kind() == TypeKind.DECIMAL) {
       BigDecimal number =
-          binary
-              ? BinaryNumeric.decode(ByteBuffer.wrap(data, start, length))
-              : TextCodec.parseNumeric(Utf8.decode(data, start, start + length));
+          NumericParameters.shortenFraction(
+              binary
+                  ? BinaryNumeric.decode(ByteBuffer.wrap(data, start, length))
+                  : TextCodec.parseNumeric(Utf8.decode(data, start, start + length)));
       Type exactType = Decimals.inferType(number);
       return new Constant(exactType, Decimals.toValue(exactType, number));
     }

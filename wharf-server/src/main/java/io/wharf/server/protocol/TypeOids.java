@@ -16,6 +16,7 @@ final class TypeOids {
 
   private static final int INT2VECTOR = 22;
   private static final int OID_ARRAY = 1028;
+  private static final int BPCHAR_ARRAY = 1014;
   private static final int CHAR = 18;
   private static final int NAME = 19;
 
@@ -40,6 +41,9 @@ final class TypeOids {
     }
     if (oid == BPCHAR) {
       return Type.character(0);
+    }
+    if (oid == BPCHAR_ARRAY) {
+      return Type.MIXED_CHARACTER.getListType();
     }
     TypeKind kind =
         switch (oid) {

@@ -63,15 +63,16 @@ public sealed interface Definition extends Statement {
    *
    * @param queryText selects the result from one row of NULLs with the parameters' names and types
    */
-  record CreateFunction(QualifiedName name, boolean orReplace, String queryText)
+  record CreateFunction(
+      QualifiedName name, boolean orReplace, String queryText, boolean hasQuotedBody)
       implements Definition {}
 
   /**
    * DROP FUNCTION.
    *
-   * @param parameterCount null without a parameter list
+   * @param parameterTypes null without a parameter list
    */
-  record DropFunction(QualifiedName name, @Nullable Integer parameterCount, boolean ifExists)
+  record DropFunction(QualifiedName name, @Nullable List<TypeName> parameterTypes, boolean ifExists)
       implements Definition {}
 
   /** CREATE MATERIALIZED VIEW. */

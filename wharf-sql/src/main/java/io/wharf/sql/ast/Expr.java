@@ -109,12 +109,14 @@ public sealed interface Expr {
   /**
    * A call, or a special syntax such as EXTRACT, under the name of PostgreSQL's function for it.
    *
+   * @param databaseName null unless the name has three parts
    * @param star whether the argument list is {@code (*)}
    * @param orderBy the ORDER BY in the argument list, or in WITHIN GROUP if {@code withinGroup}
    * @param filter null without a FILTER clause
    * @param window null without an OVER clause
    */
   record FunctionCall(
+      @Nullable String databaseName,
       String name,
       List<Expr> arguments,
       boolean star,
@@ -128,6 +130,7 @@ public sealed interface Expr {
       implements Expr {
     public FunctionCall withArguments(List<Expr> newArguments) {
       return new FunctionCall(
+          databaseName,
           name,
           newArguments,
           star,
@@ -147,7 +150,7 @@ public sealed interface Expr {
 
     public static FunctionCall ofScalar(String name, List<Expr> arguments, int position) {
       return new FunctionCall(
-          name, arguments, false, false, List.of(), false, null, null, false, position);
+          null, name, arguments, false, false, List.of(), false, null, null, false, position);
     }
   }
 }

@@ -27,6 +27,7 @@ import java.util.Set;
 /** Plans the grouping of a SELECT, and rewrites the expressions that are evaluated after it. */
 final class Aggregation {
   private final BindState state;
+  private final SelectCalls calls;
   private final List<List<Expression>> groupingSets;
   private final List<Expression> keys;
   private final Set<Variable> ungroupedColumns;
@@ -43,6 +44,7 @@ final class Aggregation {
       SelectCalls calls,
       BindState state) {
     this.state = state;
+    this.calls = calls;
     this.groupingSets = groupingSets;
     this.keys = groupingSets.stream().flatMap(List::stream).distinct().toList();
     this.ungroupedColumns = new HashSet<>(input.outputs());
@@ -204,7 +206,7 @@ final class Aggregation {
 
   /** Returns {@code expression} over the outputs of the aggregation, or throws 42803. */
   Expression rewrite(Expression expression) {
-    return expression instanceof Expression.Constant && keys.contains(expression)
+    return keys.contains(expression)
         ? keyColumns.get(keys.indexOf(expression))
         : rewriteNested(expression);
   }
@@ -215,7 +217,7 @@ final class Aggregation {
       return expression;
     }
     int keyIndex = keys.indexOf(expression);
-    if (keyIndex >= 0) {
+    if (keyIndex >= 0 && standsForKey(expression)) {
       return keyColumns.get(keyIndex);
     }
     if (expression instanceof Variable variable) {
@@ -226,6 +228,25 @@ final class Aggregation {
         ? new Subquery(
             subquery.kind(), rewritePlan(subquery.plan()), subquery.test(), subquery.type())
         : rewritten;
+  }
+
+  /**
+   * Returns whether {@code expression}, which equals a key, is NULL in the sets without that key. A
+   * part of an expansion, such as the comparison in a simple CASE, is computed from other keys if
+   * possible.
+   */
+  private boolean standsForKey(Expression expression) {
+    return !calls.hasSeveralGroupingSets()
+        || calls.isWritten(expression)
+        || needsUngroupedColumn(expression);
+  }
+
+  private boolean needsUngroupedColumn(Expression expression) {
+    return expression instanceof Subquery
+        || (expression instanceof Variable
+            && (ungroupedColumns.contains(expression) || keys.contains(expression)))
+        || Expressions.getChildren(expression).stream()
+            .anyMatch(child -> !keys.contains(child) && needsUngroupedColumn(child));
   }
 
   private Expression rewriteVariable(Variable variable) {

@@ -43,6 +43,7 @@ final class BindState {
   private IntConsumer viewMemoryCheck;
   private boolean reusable = true;
   private boolean explained;
+  private boolean allowsUnsetSettings;
   private boolean hasInlinedFunction;
   private boolean needsRowPresence;
   private Map<Expr.Literal, String> literalTexts = Map.of();
@@ -196,6 +197,16 @@ final class BindState {
 
   void setExplained(boolean explained) {
     this.explained = explained;
+  }
+
+  /** Declares that the statement only stores its query, which other sessions will evaluate. */
+  void allowUnsetSettings() {
+    allowsUnsetSettings = true;
+  }
+
+  /** Returns whether {@code current_setting} must find its name in this session. */
+  boolean requiresSettings() {
+    return executes && !allowsUnsetSettings;
   }
 
   void markFunctionInlined() {

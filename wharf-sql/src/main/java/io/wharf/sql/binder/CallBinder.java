@@ -24,6 +24,7 @@ final class CallBinder {
   private CallBinder() {}
 
   static Expression bind(Expr.FunctionCall call, Scope scope) {
+    checkDatabase(call, scope);
     if (call.ignoresNulls()) {
       WindowFunction function = WindowFunction.find(call.name());
       if (function == null || function.findNullSkippingForm() == null) {
@@ -80,6 +81,12 @@ final class CallBinder {
           call.name());
     }
     return result;
+  }
+
+  static void checkDatabase(Expr.FunctionCall call, Scope scope) {
+    if (call.databaseName() != null) {
+      scope.state().getRelations().checkDatabase(call.databaseName());
+    }
   }
 
   /** Converts {@code arguments} to the parameter types of {@code signature}. */
@@ -174,7 +181,7 @@ final class CallBinder {
       // A built-in function that accepts the arguments has precedence.
       Expression inlined =
           e.getSqlState() == SqlState.UNDEFINED_FUNCTION
-              ? UserFunctions.tryInline(call, arguments, state)
+              ? UserFunctions.tryInline(call, arguments, scope)
               : null;
       if (inlined == null) {
         throw e;

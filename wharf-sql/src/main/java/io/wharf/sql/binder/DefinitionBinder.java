@@ -248,6 +248,7 @@ final class DefinitionBinder {
     ViewDefinition written =
         new ViewDefinition(
             schemaName, name, create.columnNames(), create.queryText(), null, dialectVersion, null);
+    state.allowUnsetSettings();
     BoundQuery query =
         relations.bindViewQuery(
             schemaName,

@@ -37,6 +37,7 @@ final class DerivedCalls {
                   true, List.of(call.filter(), arguments.getFirst()), call.position());
       return scope.bind(
           new Expr.FunctionCall(
+              null,
               "count",
               List.of(),
               true,

@@ -41,6 +41,9 @@ final class ExpressionBinder {
       Expression bound = bindNode(expression, scope);
       state.addDepth(-1);
       state.getParameters().inferFrom(bound);
+      if (scope.calls() != null) {
+        scope.calls().recordWritten(expression, bound);
+      }
       StoredText text = state.findStoredText();
       if (text != null) {
         text.observeBinding(expression, bound);
@@ -121,6 +124,9 @@ final class ExpressionBinder {
               Type.BOOLEAN);
       case Expr.Default _ ->
           throw new WharfException(SqlState.SYNTAX_ERROR, "DEFAULT is not allowed in this context");
+      case Expr.Star star
+          when !star.qualifiers().isEmpty() && JsonBinder.findRecord(star, scope) == null ->
+          scope.resolveTable(star.qualifiers()).columns().getFirst().value();
       case Expr.Row _, Expr.Star _ ->
           throw new WharfException(
               SqlState.FEATURE_NOT_SUPPORTED, "row values are supported only in comparisons");

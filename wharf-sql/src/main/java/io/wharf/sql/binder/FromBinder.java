@@ -74,6 +74,7 @@ final class FromBinder {
   /** The only column is named after the alias, or else the function. */
   private Source bindFunction(FromItem.FunctionTable function, Scope scope) {
     Expr.FunctionCall call = function.call();
+    CallBinder.checkDatabase(call, scope);
     if (!function.columnTypes().isEmpty() || JsonRecords.isCall(call)) {
       return JsonRecords.bind(function, scope);
     }

@@ -55,13 +55,12 @@ final class JsonBinder {
 
   /** Returns null unless {@code argument} is the name of a FROM entry that stands for its rows. */
   static Namespace.@Nullable Table findRecord(Expr argument, Scope scope) {
+    Namespace.Table table = null;
     if (argument instanceof Expr.Star star && !star.qualifiers().isEmpty()) {
-      return scope.resolveTable(star.qualifiers());
+      table = scope.resolveTable(star.qualifiers());
+    } else if (argument instanceof Expr.ColumnReference column && column.qualifiers().isEmpty()) {
+      table = scope.findTableAsValue(column.name());
     }
-    Namespace.Table table =
-        argument instanceof Expr.ColumnReference column && column.qualifiers().isEmpty()
-            ? scope.findTableAsValue(column.name())
-            : null;
     return table == null || table.rowValue() instanceof Namespace.OnlyColumn ? null : table;
   }
 
@@ -120,7 +119,6 @@ final class JsonBinder {
     boolean breaksLines =
         arguments.getFirst().type().isArray()
             || first instanceof Expr.Row
-            || first instanceof Expr.Star
             || findRecord(first, scope) != null;
     Expression member =
         isObject

@@ -4,8 +4,10 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.function.ScalarFunction;
+import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.resolution.CastContext;
+import io.wharf.sql.resolution.Coercions;
 import io.wharf.sql.resolution.FunctionCatalog;
 import io.wharf.type.Type;
 import java.util.ArrayList;
@@ -84,20 +86,40 @@ final class JsonPaths {
     if (!call.name().equals("json_value")) {
       return found;
     }
+    Expression isContainer =
+        new Expression.Or(List.of(testType(found, "object"), testType(found, "array")));
     Expression text =
-        PlanBuilders.createCase(
-            List.of(
-                new Expression.When(
-                    new Expression.Or(List.of(testType(found, "object"), testType(found, "array"))),
-                    PlanBuilders.createNull(Type.TEXT))),
+        selectUnless(
+            isContainer,
             FunctionCatalog.resolveFunction(
                 "jsonb_extract_path_text",
                 List.of(
                     FunctionCatalog.resolveFunction("jsonb_build_array", List.of(found)),
                     PlanBuilders.createText("0"))));
-    return call.arguments().getLast() instanceof Expr.Cast returning
-        ? ExpressionBinder.tryCast(text, returning.type(), state)
-        : text;
+    if (!(call.arguments().getLast() instanceof Expr.Cast returning)) {
+      return text;
+    }
+    Type type = TypeResolver.resolveType(returning.type());
+    if (type.isJson() && !type.isNested()) {
+      return selectUnless(
+          new Expression.IsNull(text), Coercions.coerce(found, type, CastContext.EXPLICIT));
+    }
+    Expression converted = ExpressionBinder.tryCast(text, returning.type(), state);
+    if (!type.isString() || type.precision() == 0) {
+      return converted;
+    }
+    // Unlike a cast, RETURNING may remove only trailing spaces.
+    Expression length =
+        FunctionCatalog.resolveFunction(
+            "length", List.of(FunctionCatalog.resolveFunction("rtrim", List.of(text))));
+    return selectUnless(
+        PlanBuilders.compareWith(length, ComparisonOperator.GREATER, type.precision()), converted);
+  }
+
+  /** Returns NULL where {@code condition} holds, and else {@code value}. */
+  private static Expression selectUnless(Expression condition, Expression value) {
+    return PlanBuilders.createCase(
+        List.of(new Expression.When(condition, PlanBuilders.createNull(value.type()))), value);
   }
 
   /** Returns the predicate that {@code json} has the JSON type {@code typeName}. */

@@ -8,8 +8,11 @@ import io.wharf.sql.ast.Expr;
 import io.wharf.sql.ast.Query;
 import io.wharf.sql.ast.SelectItem;
 import io.wharf.sql.collection.Lists;
+import io.wharf.sql.optimizer.ExpressionAnalysis;
+import io.wharf.sql.optimizer.Plans;
 import io.wharf.sql.parser.Parser;
 import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.Variable;
@@ -17,6 +20,7 @@ import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -41,7 +45,8 @@ final class SelectBinder {
         new SelectCalls(
             state,
             select.windows(),
-            select.groupBy() != null || select.distinct() || !select.distinctOn().isEmpty());
+            select.groupBy() != null || select.distinct() || !select.distinctOn().isEmpty(),
+            select.groupBy() != null && select.groupBy().size() > 1);
     FromBinder.Source from = new FromBinder(outer).bindAll(select.from());
     this.source = from.plan();
     this.scope = outer.createSelectChild(from.namespace(), calls);
@@ -89,7 +94,7 @@ final class SelectBinder {
 
   /** Binds the clauses in PostgreSQL's order, which decides the error that is reported first. */
   BoundQuery bind(Query query) {
-    List<NamedValue> outputs = bindItems(select.items(), scope);
+    List<NamedValue> outputs = separateVolatileOutputs(bindItems(select.items(), scope));
     Expression where = scope.withClause(Clause.WHERE).bindCondition(select.where(), "WHERE");
     Expression having = scope.withClause(Clause.HAVING).bindCondition(select.having(), "HAVING");
     Expression qualify = bindQualify(outputs);
@@ -124,6 +129,14 @@ final class SelectBinder {
       rewriter = aggregation::rewrite;
       plan = aggregation.filterGroups(having);
     }
+    if (select.qualify() != null) {
+      // An output that a window reads must remain a column above that window.
+      for (BoundWindowCall call : calls.getWindowCalls().keySet()) {
+        for (Expression input : call.listInputs()) {
+          plan = state.getSharedOperands().defineUsed(plan, rewriter.apply(input));
+        }
+      }
+    }
     plan = BoundWindowCall.createPlan(plan, calls.getWindowCalls(), rewriter, state);
     if (select.qualify() != null) {
       plan = PlanBuilders.createFilter(plan, rewriter.apply(qualify), state);
@@ -138,14 +151,47 @@ final class SelectBinder {
     return new BoundQuery(LimitBinder.bind(result.plan(), query, scope), result.columns());
   }
 
-  /** A name in QUALIFY is that of an input column, or else of an output. */
+  /** Makes equal volatile outputs differ, so that a key which names one does not read another. */
+  private static List<NamedValue> separateVolatileOutputs(List<NamedValue> outputs) {
+    Map<Expression, Integer> counts = new HashMap<>();
+    return Lists.mapAll(
+        outputs,
+        output ->
+            ExpressionAnalysis.isVolatile(output.value())
+                ? new NamedValue(
+                    output.name(),
+                    PlanBuilders.createVariant(
+                        output.value(), counts.merge(output.value(), 1, Integer::sum) - 1))
+                : output);
+  }
+
+  /** Returns {@code output} as a shared operand if two evaluations of it can differ. */
+  private NamedValue shareOutput(NamedValue output) {
+    Expression value = output.value();
+    boolean canDiffer =
+        ExpressionAnalysis.isVolatile(value)
+            || Expressions.containsMatch(
+                value,
+                part ->
+                    part instanceof Expression.Subquery subquery
+                        && !Plans.isRepeatable(subquery.plan()));
+    return canDiffer
+        ? new NamedValue(output.name(), state.getSharedOperands().defineOperand(value))
+        : output;
+  }
+
+  /**
+   * A name in QUALIFY is that of an input column, or else of an output. Replaces the {@code
+   * outputs} that must be evaluated once for both.
+   */
   private Expression bindQualify(List<NamedValue> outputs) {
     if (select.qualify() == null) {
       return Expression.TRUE;
     }
+    List<NamedValue> sharedOutputs = Lists.mapAll(outputs, this::shareOutput);
     Expression condition =
         requireNonNull(scope.parent())
-            .createChild(Namespace.of(outputs, null), Clause.WHERE)
+            .createChild(Namespace.of(sharedOutputs, null), Clause.WHERE)
             .createSelectChild(scope.namespace(), calls)
             .bindCondition(select.qualify(), "QUALIFY");
     if (calls.getWindowCalls().isEmpty()) {
@@ -177,6 +223,12 @@ final class SelectBinder {
     if (!Collections.disjoint(windowInputs, calls.getSeries().values())) {
       throw new WharfException(
           SqlState.FEATURE_NOT_SUPPORTED, "set-returning functions are not allowed in QUALIFY");
+    }
+    for (int index = 0; index < outputs.size(); index++) {
+      if (sharedOutputs.get(index).value() instanceof Variable shared
+          && windowInputs.contains(shared)) {
+        outputs.set(index, sharedOutputs.get(index));
+      }
     }
     return condition;
   }

@@ -2,6 +2,7 @@ package io.wharf.sql.binder;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.sql.ast.Expr;
 import io.wharf.sql.ast.WindowSpecification;
 import io.wharf.sql.optimizer.ExpressionAnalysis;
 import io.wharf.sql.optimizer.PlanCopier;
@@ -12,11 +13,14 @@ import io.wharf.sql.plan.Variable;
 import io.wharf.sql.resolution.FunctionCatalog;
 import io.wharf.type.Type;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +39,11 @@ final class SelectCalls {
   /** The calls with a volatile argument, with one element for each occurrence. */
   private final List<Object> volatileCalls = new ArrayList<>();
 
+  /** The bound forms of the query's own syntax nodes. Empty unless it has several grouping sets. */
+  private final Set<Expression> writtenExpressions =
+      Collections.newSetFromMap(new IdentityHashMap<>());
+
+  private final boolean hasSeveralGroupingSets;
   private boolean reusesVolatileCalls;
   private boolean groupsBySeries;
 
@@ -47,13 +56,38 @@ final class SelectCalls {
   SelectCalls(
       BindState state,
       Map<String, WindowSpecification> windowDefinitions,
-      boolean matchesExpressions) {
+      boolean matchesExpressions,
+      boolean hasSeveralGroupingSets) {
+    this.hasSeveralGroupingSets = hasSeveralGroupingSets;
     this.matchesExpressions = matchesExpressions;
     this.state = state;
     this.namedWindows = new HashMap<>();
     windowDefinitions.forEach(
         (name, window) ->
             namedWindows.put(name, WindowBinder.inheritClauses(window, namedWindows)));
+  }
+
+  boolean hasSeveralGroupingSets() {
+    return hasSeveralGroupingSets;
+  }
+
+  /** Records that {@code bound} is the value of {@code syntax}, and not a part of an expansion. */
+  void recordWritten(Expr syntax, Expression bound) {
+    if (!hasSeveralGroupingSets) {
+      return;
+    }
+    writtenExpressions.add(bound);
+    // The parser expands NOT IN and the like to two nodes at one position.
+    if (syntax instanceof Expr.Not(Expr operand, int position)
+        && operand.position() == position
+        && bound instanceof Expression.Not(Expression negated)) {
+      writtenExpressions.remove(negated);
+    }
+  }
+
+  /** Returns whether this very object was passed to {@link #recordWritten}. */
+  boolean isWritten(Expression expression) {
+    return writtenExpressions.contains(expression);
   }
 
   Variable addAggregate(BoundAggregate call) {

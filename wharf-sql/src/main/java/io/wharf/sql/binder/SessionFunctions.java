@@ -93,8 +93,8 @@ final class SessionFunctions {
     if (value != null) {
       return PlanBuilders.createText(value);
     }
-    // A policy is stored by another session than those that define its settings.
-    if (missingOk.equals(Expression.TRUE) || !state.executes()) {
+    // A definition is stored by another session than those that define its settings.
+    if (missingOk.equals(Expression.TRUE) || !state.requiresSettings()) {
       return PlanBuilders.createNull(Type.TEXT);
     }
     throw WharfException.format(

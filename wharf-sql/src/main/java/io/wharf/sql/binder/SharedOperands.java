@@ -52,12 +52,19 @@ final class SharedOperands {
     }
     if (operand instanceof Subquery
         || (operand instanceof Expression.Call call && call.function().isVolatile())) {
-      Variable variable = variables.allocate("operand", operand.type());
-      definitions.put(variable, operand);
-      return variable;
+      return defineOperand(operand);
     }
     countRepeatedNodes(useCount);
-    return Expressions.mapChildren(operand, child -> share(child, useCount));
+    Expression shared = Expressions.mapChildren(operand, child -> share(child, useCount));
+    // SelectCalls.isWritten depends on the identity of an unchanged operand.
+    return shared.equals(operand) ? operand : shared;
+  }
+
+  /** Returns a variable that stands for one evaluation of {@code operand} for each row. */
+  Variable defineOperand(Expression operand) {
+    Variable variable = variables.allocate("operand", operand.type());
+    definitions.put(variable, operand);
+    return variable;
   }
 
   /**

@@ -41,10 +41,26 @@ public final class StoredDefinitions {
     return rewriteView(view, context, /* migrates= */ false);
   }
 
+  /**
+   * Like {@link #resolveView}, for a function whose body is a string, which PostgreSQL parses at
+   * each use.
+   */
+  static ViewDefinition resolveQuotedFunction(ViewDefinition function, BindContext context) {
+    BindState state = createState(context);
+    StoredText text = state.startStoredText(null);
+    text.keepDateTimeLiterals();
+    return rewriteQuery(function, text, state);
+  }
+
   private static ViewDefinition rewriteView(
       ViewDefinition view, BindContext context, boolean migrates) {
     BindState state = createState(context);
-    StoredText text = state.startStoredText(migrates ? new TextCodec(ZoneOffset.UTC) : null);
+    return rewriteQuery(
+        view, state.startStoredText(migrates ? new TextCodec(ZoneOffset.UTC) : null), state);
+  }
+
+  private static ViewDefinition rewriteQuery(
+      ViewDefinition view, StoredText text, BindState state) {
     ViewSources _ = bindQuery(view, state);
     return recordSources(
         new ViewDefinition(
@@ -55,7 +71,7 @@ public final class StoredDefinitions {
             null,
             view.dialectVersion(),
             view.materializedTimeZone()),
-        context);
+        state.getContext());
   }
 
   /** Returns the form to store of {@code defaultText}, the default of {@code field}. */

@@ -71,10 +71,17 @@ final class StoredText {
   private final IdentityHashMap<Value, Value> evaluatedValues = new IdentityHashMap<>();
   private final Map<Expr.Literal, String> evaluatedTexts = new HashMap<>();
 
+  private boolean evaluatesDateTimes = true;
+
   StoredText(BindContext context, RelationResolver relations, @Nullable TextCodec originalCodec) {
     this.originalCodec = originalCodec;
     this.context = context;
     this.relations = relations;
+  }
+
+  /** Leaves the literals of dates and times as they are written, to be read at each use. */
+  void keepDateTimeLiterals() {
+    evaluatesDateTimes = false;
   }
 
   void observeBinding(Expr expression, Expression bound) {
@@ -131,7 +138,8 @@ final class StoredText {
   /** BETWEEN and row comparisons may read one literal as several types. The widest is stored. */
   private void observeDateTime(Value value, Type type) {
     int rank = WIDENING_KINDS.indexOf(type.kind());
-    if ((originalCodec != null && Coercions.isRelativeDate(value.toString()))
+    if (!evaluatesDateTimes
+        || (originalCodec != null && Coercions.isRelativeDate(value.toString()))
         || rank <= evaluatedRanks.getOrDefault(value, Integer.MIN_VALUE)
         || !(occurrences.get(value)
             instanceof Occurrence(Expr.Literal literal, int elementIndex))) {

@@ -59,8 +59,11 @@ final class TypeResolver {
     }
   }
 
-  /** Returns the type of a parameter of PREPARE, which ignores modifiers. */
+  /** Returns the type of a parameter of PREPARE or of a function, which ignores modifiers. */
   static Type resolveParameterType(TypeName type) {
+    if (type.array() && type.name().equals("bpchar")) {
+      return BlankPadding.MIXED_ARRAY;
+    }
     return type.name().equals("unknown")
         ? Type.UNKNOWN
         : resolveType(

@@ -15,11 +15,15 @@ import io.wharf.sql.collection.Lists;
 import io.wharf.sql.parser.FunctionParser;
 import io.wharf.sql.parser.Parser;
 import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.Variable;
+import io.wharf.sql.resolution.BlankPadding;
 import io.wharf.sql.resolution.CastContext;
 import io.wharf.sql.resolution.Coercions;
-import io.wharf.type.TypeKind;
+import io.wharf.type.Type;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -67,9 +71,15 @@ final class UserFunctions {
         Lists.mapAll(
             parameters,
             parameter ->
-                state.allocateVariable("argument", TypeResolver.resolveType(getType(parameter))));
-    Expression _ = inlineBody(written, arguments, create.name().position(), state);
-    ViewDefinition function = StoredDefinitions.resolveView(written, state.getContext());
+                state.allocateVariable(
+                    "argument", TypeResolver.resolveParameterType(getType(parameter))));
+    state.allowUnsetSettings();
+    Expression _ =
+        inlineBody(written, arguments, create.name().position(), Scope.createRoot(state));
+    ViewDefinition function =
+        create.hasQuotedBody()
+            ? StoredDefinitions.resolveQuotedFunction(written, state.getContext())
+            : StoredDefinitions.resolveView(written, state.getContext());
     if (existing instanceof Catalog.View(ViewDefinition replaced)) {
       state.getAccess().requireOwner(replaced);
       if (!describeSignature(replaced).equals(describeSignature(function))) {
@@ -84,11 +94,12 @@ final class UserFunctions {
 
   static BoundStatement bindDrop(Definition.DropFunction drop, BindState state) {
     List<ViewDefinition> functions =
-        IntStream.rangeClosed(0, FunctionParser.MAX_PARAMETER_COUNT)
-            .filter(count -> drop.parameterCount() == null || drop.parameterCount() == count)
-            .boxed()
-            .flatMap(count -> Stream.ofNullable(findFunction(drop.name(), count, state)))
-            .toList();
+        drop.parameterTypes() != null
+            ? findBySignature(drop.name(), drop.parameterTypes(), state)
+            : IntStream.rangeClosed(0, FunctionParser.MAX_PARAMETER_COUNT)
+                .boxed()
+                .flatMap(count -> Stream.ofNullable(findFunction(drop.name(), count, state)))
+                .toList();
     if (functions.size() > 1) {
       throw WharfException.format(
           SqlState.AMBIGUOUS_FUNCTION,
@@ -97,16 +108,40 @@ final class UserFunctions {
     }
     if (functions.isEmpty() && !drop.ifExists()) {
       throw WharfException.format(
-          SqlState.UNDEFINED_FUNCTION, "function \"%s\" does not exist", drop.name());
+          SqlState.UNDEFINED_FUNCTION,
+          "function \"%s\" does not exist%s",
+          drop.name(),
+          drop.parameterTypes() == null ? "" : " with these parameter types");
     }
     return functions.isEmpty()
         ? new BoundStatement.NoOperation("DROP FUNCTION")
         : new BoundStatement.DropViews(functions);
   }
 
+  /** Returns the first function of the search path that has {@code parameterTypes}, or none. */
+  private static List<ViewDefinition> findBySignature(
+      QualifiedName name, List<TypeName> parameterTypes, BindState state) {
+    return state.getRelations().getCandidateSchemas(name).stream()
+        .flatMap(
+            schemaName ->
+                Stream.ofNullable(
+                    findFunction(
+                        new QualifiedName(null, schemaName, name.name(), name.position()),
+                        parameterTypes.size(),
+                        state)))
+        .filter(
+            function ->
+                describeSignature(function)
+                    .subList(0, parameterTypes.size())
+                    .equals(Lists.mapAll(parameterTypes, TypeResolver::resolveParameterType)))
+        .limit(1)
+        .toList();
+  }
+
   /** Returns null if no function accepts the {@code arguments} of {@code call}. */
   static @Nullable Expression tryInline(
-      Expr.FunctionCall call, List<Expression> arguments, BindState state) {
+      Expr.FunctionCall call, List<Expression> arguments, Scope scope) {
+    BindState state = scope.state();
     int separator = call.name().indexOf('.');
     ViewDefinition function =
         findFunction(
@@ -130,11 +165,37 @@ final class UserFunctions {
           argument.type(), TypeResolver.resolveType(getType(parameter)), CastContext.IMPLICIT)) {
         return null;
       }
-      Expression value = TypeResolver.castTo(argument, getType(parameter));
+      Type type = TypeResolver.resolveParameterType(getType(parameter));
+      Expression value =
+          type.equals(BlankPadding.MIXED_ARRAY)
+              ? Coercions.coerce(argument, type, CastContext.EXPLICIT)
+              : TypeResolver.castTo(argument, getType(parameter));
       state.getParameters().inferFrom(value);
       values.add(state.getSharedOperands().share(value, 1));
     }
-    return inlineBody(function, values, call.position(), state);
+    return retainUnusedArguments(inlineBody(function, values, call.position(), scope), values);
+  }
+
+  /**
+   * Adds the {@code arguments} that {@code body} ignores in a branch that the optimizer removes, so
+   * that GROUP BY checks and matches them, and an aggregate finds its query by them.
+   */
+  private static Expression retainUnusedArguments(Expression body, List<Expression> arguments) {
+    List<Expression> conjuncts = new ArrayList<>(List.of(Expression.FALSE));
+    for (Expression argument : arguments) {
+      if (Expressions.containsMatch(
+              argument, part -> part instanceof Variable || part instanceof Expression.Subquery)
+          && !Expressions.containsMatch(body, argument::equals)) {
+        conjuncts.add(new Expression.IsNull(argument));
+      }
+    }
+    return conjuncts.size() == 1
+        ? body
+        : PlanBuilders.createCase(
+            List.of(
+                new Expression.When(
+                    new Expression.And(conjuncts), PlanBuilders.createNull(body.type()))),
+            body);
   }
 
   private static @Nullable ViewDefinition findFunction(
@@ -158,17 +219,23 @@ final class UserFunctions {
 
   /** An error in the body is reported at {@code position}. */
   private static Expression inlineBody(
-      ViewDefinition function, List<Expression> arguments, int position, BindState state) {
+      ViewDefinition function, List<Expression> arguments, int position, Scope caller) {
+    BindState state = caller.state();
     Query.Select select = parseSelect(function.queryText());
     FromItem.Derived row = (FromItem.Derived) select.from().getFirst();
+    // As in PostgreSQL, the caller's grouping keys match the expressions of the body.
     Scope scope =
-        Scope.createRoot(state)
-            .createChild(
-                Namespace.of(
-                    NamedValue.zip(
-                        Lists.mapAll(listParameters(select), ColumnNames::deriveName), arguments),
-                    row.alias()),
-                Clause.FUNCTION);
+        new Scope(
+            state,
+            /* parent= */ null,
+            Namespace.of(
+                NamedValue.zip(
+                    Lists.mapAll(listParameters(select), ColumnNames::deriveName), arguments),
+                row.alias()),
+            Clause.FUNCTION,
+            caller.calls(),
+            /* commonTables= */ Map.of(),
+            /* mergeAction= */ null);
     try {
       RelationResolver relations = state.getRelations();
       Expression body =
@@ -189,7 +256,8 @@ final class UserFunctions {
     }
   }
 
-  private static List<TypeKind> describeSignature(ViewDefinition function) {
+  /** Returns the types of the parameters, and then that of the result. */
+  private static List<Type> describeSignature(ViewDefinition function) {
     Query.Select select = parseSelect(function.queryText());
     Expr result = select.items().getFirst().expression();
     Expr.Cast cast =
@@ -197,7 +265,7 @@ final class UserFunctions {
             (result instanceof Expr.Case strict ? strict.branches().getFirst().result() : result);
     return Stream.concat(
             listParameters(select).stream().map(UserFunctions::getType), Stream.of(cast.type()))
-        .map(type -> TypeResolver.resolveType(type).kind())
+        .map(TypeResolver::resolveParameterType)
         .toList();
   }
 

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Parses function calls, the functions that have their own syntax, and window specifications. */
 final class CallParser {
@@ -76,12 +77,26 @@ final class CallParser {
   boolean isAtCall() {
     return tokens.peek().isFunctionName()
         && (tokens.peek(1).is("(")
-            || (tokens.peek(1).is(".") && tokens.peek(2).isLabel() && tokens.peek(3).is("(")));
+            || (isQualifiedAt(1) && tokens.peek(3).is("("))
+            || isAtDatabaseName());
+  }
+
+  private boolean isQualifiedAt(int distance) {
+    return tokens.peek(distance).is(".") && tokens.peek(distance + 1).isLabel();
+  }
+
+  private boolean isAtDatabaseName() {
+    return isQualifiedAt(1) && isQualifiedAt(3) && tokens.peek(5).is("(");
   }
 
   FunctionCall parseCall() {
+    int position = tokens.peek().position();
+    String databaseName = null;
+    if (isAtDatabaseName()) {
+      databaseName = tokens.next().text();
+      tokens.expect(".");
+    }
     Token first = tokens.next();
-    int position = first.position();
     String name = first.text();
     if (tokens.accept(".")) {
       name = (name.equals("pg_catalog") ? "" : name + ".") + tokens.expectLabel();
@@ -98,7 +113,7 @@ final class CallParser {
           default -> null;
         };
     if (call == null) {
-      return parseOrdinaryCall(name, position);
+      return parseOrdinaryCall(databaseName, name, position);
     }
     tokens.expect(")");
     return call;
@@ -187,7 +202,7 @@ final class CallParser {
     return FunctionCall.ofScalar(name, arguments, position);
   }
 
-  private FunctionCall parseOrdinaryCall(String name, int position) {
+  private FunctionCall parseOrdinaryCall(@Nullable String databaseName, String name, int position) {
     boolean star = tokens.accept("*");
     boolean distinct = false;
     List<Expr> arguments = List.of();
@@ -223,6 +238,7 @@ final class CallParser {
                   tokens.expectIdentifier(), false, List.of(), List.of(), null);
     }
     return new FunctionCall(
+        databaseName,
         name,
         arguments,
         star,

@@ -49,30 +49,33 @@ final class DataChangeParser {
                   header.name())
               .withPosition(header.position());
         }
-        if (queries.isAtParenthesizedDataChange()) {
-          changes.add(parseCommonChange(header, List.copyOf(with), recursive));
+        Statement entry = expressions.getCollations().parseRelation(this::parseEntryStatement);
+        if (entry instanceof DataChange change) {
+          if (recursive) {
+            throw tokens.createUnsupportedError("a data-modifying statement in WITH RECURSIVE");
+          }
+          changes.add(
+              new Command.CommonChange(
+                  List.copyOf(with), header.name(), header.columnNames(), change));
           with.clear();
         } else {
-          with.add(queries.parseCommonTable(header, recursive));
+          with.add(queries.finishCommonTable(header, (Query) entry, recursive));
         }
       } while (tokens.accept(","));
     }
-    Statement main =
-        queries.isAtDataChange()
-            ? parseDataChange(List.copyOf(with))
-            : queries.parseQueryAfter(List.copyOf(with));
+    Statement main = parseStatementAfter(List.copyOf(with));
     return changes.isEmpty() ? main : new Command.ModifyingWith(List.copyOf(changes), main);
   }
 
-  private Command.CommonChange parseCommonChange(
-      QueryParser.EntryHeader header, List<CommonTable> precedingQueries, boolean recursive) {
-    if (recursive) {
-      throw tokens.createUnsupportedError("a data-modifying statement in WITH RECURSIVE");
-    }
+  private Statement parseEntryStatement() {
     tokens.expect("(");
-    DataChange change = expressions.getCollations().parseRelation(() -> parseDataChange(List.of()));
+    Statement statement = parseStatementAfter(queries.parseWithClause());
     tokens.expect(")");
-    return new Command.CommonChange(precedingQueries, header.name(), header.columnNames(), change);
+    return statement;
+  }
+
+  private Statement parseStatementAfter(List<CommonTable> with) {
+    return queries.isAtDataChange() ? parseDataChange(with) : queries.parseQueryAfter(with);
   }
 
   private DataChange parseDataChange(List<CommonTable> with) {

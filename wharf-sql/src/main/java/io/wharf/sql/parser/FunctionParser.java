@@ -5,6 +5,7 @@ import io.wharf.sql.ast.Definition;
 import io.wharf.sql.ast.Expr;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.TypeName;
+import io.wharf.sql.collection.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -19,7 +20,10 @@ public final class FunctionParser {
   private static final Set<String> IGNORED_OPTIONS =
       Keywords.splitWords("immutable stable volatile");
 
-  private record Parameter(String quotedName, String typeText) {}
+  /** A type and its spelling without modifiers. */
+  private record ParsedType(TypeName name, String text) {}
+
+  private record Parameter(String quotedName, ParsedType type) {}
 
   private final TokenStream tokens;
   private final ExpressionParser expressions;
@@ -36,8 +40,9 @@ public final class FunctionParser {
     tokens.expect("returns");
     tokens.refuse("table", "a function that returns rows");
     tokens.refuse("setof", "a function that returns rows");
-    String resultType = parseTypeText();
+    String resultType = parseType().text();
     String body = null;
+    boolean isQuoted = false;
     boolean isStrict = false;
     while (!tokens.isAtStatementEnd()) {
       if (tokens.accept("language")) {
@@ -58,6 +63,7 @@ public final class FunctionParser {
         body = parseBody(tokens, expressions);
       } else if (body == null && tokens.accept("as")) {
         body = parseQuotedBody(tokens.expectString());
+        isQuoted = true;
       } else if (tokens.peek().isKeywordIn(IGNORED_OPTIONS)) {
         tokens.next();
       } else if (!tokens.accept("security", "invoker")) {
@@ -81,7 +87,8 @@ public final class FunctionParser {
             .formatted(
                 result,
                 formatParameters("CAST(NULL AS %2$s) AS %1$s", ", "),
-                quoteName(name.name())));
+                quoteName(name.name())),
+        isQuoted);
   }
 
   Definition parseDrop() {
@@ -92,7 +99,10 @@ public final class FunctionParser {
       parseParameters();
     }
     tokens.acceptEither("cascade", "restrict");
-    return new Definition.DropFunction(name, hasParameterList ? parameters.size() : null, ifExists);
+    return new Definition.DropFunction(
+        name,
+        hasParameterList ? Lists.mapAll(parameters, parameter -> parameter.type().name()) : null,
+        ifExists);
   }
 
   private void parseParameters() {
@@ -117,21 +127,21 @@ public final class FunctionParser {
       parameters.add(
           new Parameter(
               quoteName(hasName ? tokens.expectIdentifier() : "$" + (parameters.size() + 1)),
-              parseTypeText()));
+              parseType()));
       tokens.refuse("default", "a parameter's default");
       tokens.refuse("=", "a parameter's default");
     }
   }
 
   /** As in PostgreSQL, a function ignores a type's length, precision and scale. */
-  private String parseTypeText() {
+  private ParsedType parseType() {
     Token first = tokens.peek();
     TypeName type = new TypeParser(tokens).parseType();
-    return type.name().equals("bpchar") && !type.array()
-        ? "text"
-        : type.modifiers().isEmpty()
-            ? tokens.getTextFrom(first)
-            : quoteName(type.name()) + (type.array() ? "[]" : "");
+    // In quotes, bpchar would have the length 1.
+    String name = type.name().equals("bpchar") ? type.name() : quoteName(type.name());
+    return new ParsedType(
+        type,
+        type.modifiers().isEmpty() ? tokens.getTextFrom(first) : name + (type.array() ? "[]" : ""));
   }
 
   private String parseQuotedBody(String text) {
@@ -174,7 +184,7 @@ public final class FunctionParser {
 
   private String formatParameters(String format, String separator) {
     return parameters.stream()
-        .map(parameter -> format.formatted(parameter.quotedName(), parameter.typeText()))
+        .map(parameter -> format.formatted(parameter.quotedName(), parameter.type().text()))
         .collect(Collectors.joining(separator));
   }
 

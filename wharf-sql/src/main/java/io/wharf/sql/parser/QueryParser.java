@@ -52,10 +52,6 @@ final class QueryParser {
         || (first.is("values") && second.is("("));
   }
 
-  boolean isAtParenthesizedDataChange() {
-    return tokens.isAt("(") && tokens.peek(1).isKeywordIn(DATA_CHANGE_KEYWORDS);
-  }
-
   boolean isAtDataChange() {
     return tokens.peek().isKeywordIn(DATA_CHANGE_KEYWORDS);
   }
@@ -79,7 +75,7 @@ final class QueryParser {
   }
 
   /** Parses an optional WITH clause that has only queries. */
-  private List<CommonTable> parseWithClause() {
+  List<CommonTable> parseWithClause() {
     if (!tokens.accept("with")) {
       return List.of();
     }
@@ -102,8 +98,15 @@ final class QueryParser {
     return new EntryHeader(name, columnNames, materialized, position);
   }
 
-  CommonTable parseCommonTable(EntryHeader header, boolean recursive) {
-    Query query = expressions.getCollations().parseRelation(this::parseParenthesizedQuery);
+  private CommonTable parseCommonTable(EntryHeader header, boolean recursive) {
+    return finishCommonTable(
+        header,
+        expressions.getCollations().parseRelation(this::parseParenthesizedQuery),
+        recursive);
+  }
+
+  /** Parses what follows the parenthesized {@code query} of a WITH entry. */
+  CommonTable finishCommonTable(EntryHeader header, Query query, boolean recursive) {
     if (tokens.accept("search") || tokens.accept("cycle")) {
       throw tokens.createUnsupportedError("a SEARCH or CYCLE clause");
     }

@@ -13,7 +13,7 @@ import java.util.function.Supplier;
 
 /** A cursor over tokens with bounded lookahead. It never backtracks, so parsing is linear. */
 final class TokenStream {
-  private static final int LOOKAHEAD_COUNT = 4;
+  private static final int LOOKAHEAD_COUNT = 8;
   private static final int MAX_NESTING_DEPTH = 400;
   private static final int MAX_QUOTED_LENGTH = 60;
 

@@ -35,11 +35,11 @@ SELECT current_database() AS table_catalog, r.schema_name AS table_schema, r.nam
   CASE WHEN t.name = 'varchar' THEN nullif(c.type_modifier, -1)::int - 4 END
     AS character_maximum_length,
   CASE t.name WHEN 'int2' THEN 16 WHEN 'int4' THEN 32 WHEN 'int8' THEN 64 WHEN 'float4' THEN 24
-    WHEN 'float8' THEN 53 WHEN 'numeric' THEN (c.type_modifier::int - 4) >> 16 END
+    WHEN 'float8' THEN 53 WHEN 'numeric' THEN (nullif(c.type_modifier, -1)::int - 4) >> 16 END
     AS numeric_precision,
   CASE WHEN t.name = 'numeric' THEN 10 WHEN t.name ~ '^(int|float)[248]' THEN 2 END
     AS numeric_precision_radix,
-  CASE WHEN t.name = 'numeric' THEN (c.type_modifier::int - 4) & 65535
+  CASE WHEN t.name = 'numeric' THEN (nullif(c.type_modifier, -1)::int - 4) & 65535
     WHEN t.name ~ '^int[248]' THEN 0 END AS numeric_scale,
   CASE WHEN t.name = 'date' THEN 0 WHEN t.name ~ '^(time|interval)' THEN coalesce(nullif(c.type_modifier, -1)::int, 6) END
     AS datetime_precision,

@@ -126,8 +126,12 @@ FROM (SELECT min(typreceive) AS oid, typnamespace FROM pg_catalog.pg_type GROUP 
 CREATE VIEW pg_database AS
 SELECT 1::oid AS oid, current_database() AS datname, 10::oid AS datdba, 6 AS encoding,
   'b' AS datlocprovider, false AS datistemplate, true AS datallowconn, -1 AS datconnlimit,
-  0::oid AS dattablespace, 'C' AS datcollate, 'C' AS datctype, 'C.UTF-8' AS datlocale,
+  1663::oid AS dattablespace, 'C' AS datcollate, 'C' AS datctype, 'C.UTF-8' AS datlocale,
   NULL::text AS daticurules, NULL::text[] AS datacl;
+
+CREATE VIEW pg_tablespace AS
+SELECT 1663::oid AS oid, 'pg_default'::name AS spcname, 10::oid AS spcowner, NULL::text[] AS spcacl,
+  NULL::text[] AS spcoptions;
 
 CREATE VIEW pg_roles AS
 SELECT name AS rolname, superuser AS rolsuper, true AS rolinherit, create_role AS rolcreaterole,
@@ -229,6 +233,5 @@ CREATE TABLE pg_sequence (seqrelid oid, seqtypid oid, seqstart bigint, seqincrem
   seqmax bigint, seqmin bigint, seqcache bigint, seqcycle bool);
 CREATE TABLE pg_statistic_ext (oid oid, stxrelid oid, stxname name, stxnamespace oid,
   stxstattarget int2, stxkind "char"[]);
-CREATE TABLE pg_tablespace (oid oid, spcname name);
 CREATE TABLE pg_trigger (oid oid, tgrelid oid, tgname name, tgfoid oid, tgenabled "char",
   tgisinternal bool);

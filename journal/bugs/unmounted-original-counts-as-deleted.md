@@ -11,6 +11,8 @@ point. An absent file counts as deleted only under a recorded directory. Applyin
 a moved link listed forever, so those rely on their recorded targets. A move within a volume cannot be seen. Only requiring
 `FORGET FILES` for every original would cover it, which would break the documented procedure.
 
+The first version left these records out of backups, so a restored warehouse kept every deleted original `residual`. `BackupTest` caught that.
+
 **Cost.** One empty object for each directory. Speed was not measured. An original that is deleted before this release has seen it
 needs `FORGET FILES`.
 

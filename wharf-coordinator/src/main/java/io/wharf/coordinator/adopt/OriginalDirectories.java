@@ -1,6 +1,7 @@
 package io.wharf.coordinator.adopt;
 
 import io.wharf.storage.ObjectStore;
+import io.wharf.table.backup.DirectoryRecords;
 import io.wharf.table.model.LocationAliases;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,7 +22,6 @@ import java.util.stream.Gatherers;
  * still exists is such a directory.
  */
 public record OriginalDirectories(ObjectStore store) {
-  private static final String PREFIX = "gc/directories/";
   private static final int MAX_PARALLEL_WRITE_COUNT = 16;
 
   /**
@@ -99,7 +99,7 @@ public record OriginalDirectories(ObjectStore store) {
 
   /** A path can hold an erased key. The device number is omitted, since each host has its own. */
   private static String getObjectName(Path directory) throws IOException {
-    return PREFIX
+    return DirectoryRecords.PREFIX
         + LocationAliases.computeDigest(directory.toString())
         + "-"
         + Files.getAttribute(directory, "unix:ino");

@@ -148,6 +148,7 @@ public final class Backup {
       throws IOException {
     String snapshotName = StoreContent.getSnapshotName(snapshot.getSequence());
     FormerNodes.copyNodes(source, target);
+    DirectoryRecords.copyRecords(source, target);
     CheckpointParts parts = new CheckpointParts(StoreContent.createEnvironment(target));
     Stored.Checkpoint checkpoint =
         parts

@@ -83,6 +83,10 @@ public final class Restore {
     environment.runInParallel(List.copyOf(storedNames), target::delete);
     registerResidualDirectories(target, restored);
     FormerNodes.copyNodes(erasureSource == null ? backup : erasureSource, target);
+    DirectoryRecords.copyRecords(backup, target);
+    if (erasureSource != null) {
+      DirectoryRecords.copyRecords(erasureSource, target);
+    }
     LogStore.createLog(environment, restored);
     return new CopyReport(restored, objects.getNames().size(), pass.getByteCount(), warnings);
   }

@@ -21,12 +21,14 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -58,9 +60,19 @@ public final class IcebergImporter implements TableImporter {
   private static final Set<String> OTHER_TRANSFORMS =
       Set.of("identity", "hour", "day", "month", "year");
 
+  /** A delete file applies to all earlier data files, so the pairs can outweigh everything else. */
+  private static final int BYTES_PER_DELETE_PAIR = 4;
+
+  /** A live file. The library's task would retain a second array of its deletes. */
+  private record PlannedFile(
+      ContentFile<?> file, PartitionSpec spec, List<SourceFile.Deletes> deletes) {}
+
   @Override
   public SourceTable readTable(
-      String location, TableDefinition target, ExternalFiles externalFiles) {
+      String location,
+      TableDefinition target,
+      ExternalFiles externalFiles,
+      LongConsumer memoryReserver) {
     ExternalFileIo io = new ExternalFileIo(externalFiles);
     try {
       TableMetadata metadata = TableMetadataParser.read(io, location);
@@ -70,12 +82,23 @@ public final class IcebergImporter implements TableImporter {
             "format version %d is not supported",
             metadata.formatVersion());
       }
-      List<FileScanTask> tasks = new ArrayList<>();
+      List<PlannedFile> tasks = new ArrayList<>();
+      // The tasks share the instances of their delete files.
+      IdentityHashMap<DeleteFile, SourceFile.Deletes> converted = new IdentityHashMap<>();
       try (CloseableIterable<FileScanTask> plan =
           new BaseTable(new StaticTableOperations(metadata, io), target.name())
               .newScan()
               .planFiles()) {
-        plan.forEach(tasks::add);
+        for (FileScanTask task : plan) {
+          memoryReserver.accept((long) BYTES_PER_DELETE_PAIR * task.deletes().size());
+          tasks.add(
+              new PlannedFile(
+                  task.file(),
+                  task.spec(),
+                  task.deletes().stream()
+                      .map(file -> converted.computeIfAbsent(file, IcebergImporter::convertDeletes))
+                      .toList()));
+        }
       }
       TableDefinition table = convertDefinition(metadata, target, convertSpecs(metadata, tasks));
       // An equality delete may name a column that has been dropped since.
@@ -184,9 +207,9 @@ public final class IcebergImporter implements TableImporter {
   }
 
   /** Returns the current spec and those of the live files. */
-  private static PartitionSpecs convertSpecs(TableMetadata metadata, List<FileScanTask> tasks) {
+  private static PartitionSpecs convertSpecs(TableMetadata metadata, List<PlannedFile> tasks) {
     return new PartitionSpecs(
-        Stream.concat(Stream.of(metadata.spec()), tasks.stream().map(FileScanTask::spec))
+        Stream.concat(Stream.of(metadata.spec()), tasks.stream().map(PlannedFile::spec))
             .distinct()
             .map(spec -> List.copyOf(convertSpec(spec, metadata.schema()).keySet()))
             .distinct()
@@ -221,7 +244,7 @@ public final class IcebergImporter implements TableImporter {
   private static SourceFile convertFile(
       TableDefinition table,
       Schema schema,
-      FileScanTask task,
+      PlannedFile task,
       List<Integer> defaultedFieldIds,
       List<Integer> remappedFieldIds) {
     Map<PartitionField, Integer> indexes = convertSpec(task.spec(), schema);
@@ -254,7 +277,7 @@ public final class IcebergImporter implements TableImporter {
             values,
             Stream.concat(defaultedFieldIds.stream(), omittedFieldIds).toList(),
             remappedFieldIds,
-            task.deletes().stream().map(IcebergImporter::convertDeletes).toList()));
+            task.deletes()));
   }
 
   /** Iceberg counts periods from 1970. */
@@ -295,6 +318,6 @@ public final class IcebergImporter implements TableImporter {
           file.format());
     }
     return new ExternalFile(
-        ExternalFileIo.normalizeLocation(file.location()), file.fileSizeInBytes());
+        ExternalFileIo.normalizeLocation(file.location()), file.fileSizeInBytes(), null);
   }
 }

@@ -12,11 +12,13 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -73,9 +75,8 @@ public final class ExportDirectory {
           location);
     }
     try {
-      List<String> names = listNames("");
-      if (names.stream()
-          .anyMatch(name -> !name.equals(LOCK_NAME) && !name.startsWith(STAGING_PREFIX))) {
+      List<String> names = listNames("", ExportDirectory::isTemporary);
+      if (!names.stream().allMatch(ExportDirectory::isTemporary)) {
         throw WharfException.format(
             SqlState.DUPLICATE_FILE,
             "\"%s\" is not empty, and COPY TO neither replaces files nor adds to them",
@@ -194,7 +195,7 @@ public final class ExportDirectory {
       deleteFiles(List.of(getStagingDirectory() + STAGING_MARKER_NAME));
     }
     while (true) {
-      deleteFiles(listNames(getStagingDirectory()));
+      deleteFiles(listNames(getStagingDirectory(), _ -> true));
       try {
         if (bucket == null) {
           Files.deleteIfExists(Path.of(prefix + getStagingDirectory()));
@@ -231,20 +232,33 @@ public final class ExportDirectory {
     }
   }
 
-  /** Returns the names of the files below {@code subdirectory}, relative to the directory. */
-  private List<String> listNames(String subdirectory) throws IOException {
+  private static boolean isTemporary(String name) {
+    return name.equals(LOCK_NAME) || name.startsWith(STAGING_PREFIX);
+  }
+
+  /**
+   * Returns the names of the files below {@code subdirectory}, relative to the directory, up to and
+   * including the first that fails {@code isExpected}.
+   */
+  private List<String> listNames(String subdirectory, Predicate<String> isExpected)
+      throws IOException {
+    List<String> names = new ArrayList<>();
+    Predicate<String> collector = name -> names.add(name) && isExpected.test(name);
     if (bucket != null) {
-      return bucket.list(prefix + subdirectory).stream()
-          .map(ObjectStore.ObjectInfo::name)
-          .filter(name -> !name.endsWith("/"))
-          .map(name -> name.substring(prefix.length()))
-          .toList();
+      bucket.visitObjects(
+          prefix + subdirectory,
+          /* isRecursive= */ true,
+          object ->
+              object.name().endsWith("/")
+                  || collector.test(object.name().substring(prefix.length())));
+      return names;
     }
     Path root = Path.of(prefix).toRealPath();
     try (Stream<Path> paths =
         Files.find(
             root.resolve(subdirectory), Integer.MAX_VALUE, (_, file) -> !file.isDirectory())) {
-      return paths.map(path -> root.relativize(path).toString()).toList();
+      boolean _ = paths.map(path -> root.relativize(path).toString()).allMatch(collector);
+      return names;
     }
   }
 

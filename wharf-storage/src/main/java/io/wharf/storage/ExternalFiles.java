@@ -1,7 +1,10 @@
 package io.wharf.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.storage.S3ObjectStore.ListedObject;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystems;
@@ -12,12 +15,16 @@ import java.nio.file.Path;
 import java.nio.file.PathMatcher;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -35,13 +42,19 @@ public final class ExternalFiles implements AutoCloseable {
 
   static final Pattern S3_LOCATION = Pattern.compile("s3://([^/]+)/(.*)", Pattern.DOTALL);
   private static final Pattern GLOB_CHARACTER = Pattern.compile("[*?\\[{\\\\]");
+  private static final Pattern DEVICE_NUMBER = Pattern.compile("dev=\\w+,");
+  private static final int LISTED_FILE_BYTES = 128;
   private static final String FILE_SCHEME = "file://";
 
   private final S3Options options;
   private final ConcurrentMap<String, S3ObjectStore> storesByBucket = new ConcurrentHashMap<>();
 
-  /** A file that any node can open: an absolute path or an {@code s3://} URI. */
-  public record ExternalFile(String location, long size) {}
+  /**
+   * A file that any node can open: an absolute path or an {@code s3://} URI.
+   *
+   * @param versionTag changes when the file is replaced; null unless a listing has supplied it
+   */
+  public record ExternalFile(String location, long size, @Nullable String versionTag) {}
 
   /** Returns whether {@code name} is the location of an external file, not an object's name. */
   public static boolean isLocation(String name) {
@@ -58,10 +71,26 @@ public final class ExternalFiles implements AutoCloseable {
    * directory, that exists under its literal name is not a glob.
    */
   public List<ExternalFile> expand(String pattern) throws IOException {
+    return expand(pattern, _ -> {});
+  }
+
+  /** Like {@link #expand(String)}, but passes each match's heap size to {@code memoryReserver}. */
+  public List<ExternalFile> expand(String pattern, LongConsumer memoryReserver) throws IOException {
     Matcher s3 = S3_LOCATION.matcher(pattern);
-    List<ExternalFile> files;
+    List<ExternalFile> files = new ArrayList<>();
+    Consumer<ExternalFile> collector =
+        file -> {
+          memoryReserver.accept(LISTED_FILE_BYTES + file.location().length());
+          files.add(file);
+        };
     try {
-      files = s3.matches() ? expandKeys(s3.group(1), s3.group(2)) : expandPaths(pattern);
+      if (s3.matches()) {
+        expandKeys(s3.group(1), s3.group(2), collector);
+        files.sort(Comparator.comparing(ExternalFile::location));
+      } else {
+        expandPaths(pattern, collector);
+        files.sort(Comparator.comparing(file -> Path.of(file.location())));
+      }
     } catch (PatternSyntaxException e) {
       throw new WharfException(
           SqlState.INVALID_PARAMETER_VALUE,
@@ -78,28 +107,52 @@ public final class ExternalFiles implements AutoCloseable {
     return files;
   }
 
-  private List<ExternalFile> expandKeys(String bucket, String pattern) throws IOException {
-    List<ObjectStore.ObjectInfo> objects =
-        openBucket(bucket).list(pattern.substring(0, findLiteralLength(pattern)));
-    Predicate<String> filter = pattern::equals;
-    if (objects.stream().map(ObjectStore.ObjectInfo::name).noneMatch(filter)) {
-      String directory =
-          findDirectory(
-              pattern,
-              prefix -> objects.stream().anyMatch(object -> object.name().startsWith(prefix)));
-      PathMatcher matcher = compileGlob(pattern.substring(directory.length()));
-      filter =
-          name ->
-              name.startsWith(directory)
-                  && matcher.matches(Path.of(name.substring(directory.length())));
+  private void expandKeys(String bucket, String pattern, Consumer<ExternalFile> collector)
+      throws IOException {
+    S3ObjectStore store = openBucket(bucket);
+    Consumer<ListedObject> objectCollector =
+        object -> {
+          if (!object.name().endsWith("/")) {
+            collector.accept(
+                new ExternalFile(
+                    "s3://" + bucket + "/" + object.name(), object.size(), object.entityTag()));
+          }
+        };
+    ListedObject first = findFirstObject(store, pattern);
+    if (first != null && first.name().equals(pattern)) {
+      objectCollector.accept(first);
+      return;
     }
-    List<ExternalFile> files = new ArrayList<>();
-    for (ObjectStore.ObjectInfo object : objects) {
-      if (!object.name().endsWith("/") && filter.test(object.name())) {
-        files.add(new ExternalFile("s3://" + bucket + "/" + object.name(), object.size()));
-      }
+    int literalLength = findLiteralLength(pattern);
+    if (literalLength == pattern.length()) {
+      return;
     }
-    return files;
+    int slashIndex = pattern.lastIndexOf('/');
+    while (slashIndex > literalLength
+        && findFirstObject(store, pattern.substring(0, slashIndex + 1)) == null) {
+      slashIndex = pattern.lastIndexOf('/', slashIndex - 1);
+    }
+    String directory = pattern.substring(0, slashIndex + 1);
+    String glob = pattern.substring(directory.length());
+    PathMatcher matcher = compileGlob(glob);
+    store.visitObjects(
+        directory + glob.substring(0, findLiteralLength(glob)),
+        glob.contains("/") || glob.contains("**"),
+        object -> {
+          if (object.name().startsWith(directory)
+              && matcher.matches(Path.of(object.name().substring(directory.length())))) {
+            objectCollector.accept(object);
+          }
+          return true;
+        });
+  }
+
+  /** Returns null if no name starts with {@code prefix}. */
+  private static @Nullable ListedObject findFirstObject(S3ObjectStore store, String prefix)
+      throws IOException {
+    List<ListedObject> objects = new ArrayList<>();
+    store.visitObjects(prefix, /* isRecursive= */ true, object -> !objects.add(object));
+    return objects.isEmpty() ? null : objects.getFirst();
   }
 
   /** Returns the longest prefix of {@code pattern} that ends with '/' and passes a test, or "". */
@@ -111,22 +164,23 @@ public final class ExternalFiles implements AutoCloseable {
     return pattern.substring(0, index + 1);
   }
 
-  private static List<ExternalFile> expandPaths(String pattern) throws IOException {
+  private static void expandPaths(String pattern, Consumer<ExternalFile> collector)
+      throws IOException {
     String text = removeFileScheme(pattern);
     Path literal = Path.of(text).toAbsolutePath().normalize();
     if (Files.isRegularFile(literal)) {
-      return List.of(new ExternalFile(literal.toString(), Files.size(literal)));
+      collector.accept(describeFile(literal));
+      return;
     }
     String base = findDirectory(text, prefix -> Files.isDirectory(Path.of(prefix).normalize()));
     Path directory = Path.of(base).toAbsolutePath().normalize();
     String glob = text.substring(base.length());
     int literalLength = findLiteralLength(glob);
     if (literalLength == glob.length() || glob.lastIndexOf('/', literalLength) >= 0) {
-      return List.of();
+      return;
     }
     PathMatcher matcher = compileGlob(glob);
     int maxDepth = glob.contains("**") ? Integer.MAX_VALUE : Path.of(glob).getNameCount();
-    List<ExternalFile> files = new ArrayList<>();
     try (Stream<Path> matches =
         Files.find(
             directory,
@@ -134,11 +188,15 @@ public final class ExternalFiles implements AutoCloseable {
             (path, attributes) ->
                 attributes.isRegularFile() && matcher.matches(directory.relativize(path)),
             FileVisitOption.FOLLOW_LINKS)) {
-      for (Path path : matches.sorted().toList()) {
-        files.add(new ExternalFile(path.toString(), Files.size(path)));
+      for (Iterator<Path> paths = matches.iterator(); paths.hasNext(); ) {
+        collector.accept(describeFile(paths.next()));
       }
     }
-    return files;
+  }
+
+  private static ExternalFile describeFile(Path path) throws IOException {
+    SingleVersionReader.Version version = readVersion(path);
+    return new ExternalFile(path.toString(), requireNonNull(version.size()), version.tag());
   }
 
   /**
@@ -235,9 +293,14 @@ public final class ExternalFiles implements AutoCloseable {
   private void removeStoredLocations(String bucket, String prefix, Set<String> locations)
       throws IOException {
     try {
-      for (ObjectStore.ObjectInfo object : openBucket(bucket).list(prefix)) {
-        locations.remove("s3://" + bucket + "/" + object.name());
-      }
+      openBucket(bucket)
+          .visitObjects(
+              prefix,
+              /* isRecursive= */ false,
+              object -> {
+                locations.remove("s3://" + bucket + "/" + object.name());
+                return !locations.isEmpty();
+              });
       if (!locations.isEmpty()) {
         for (String name : openBucket(bucket).listVersionedNames(prefix)) {
           locations.remove("s3://" + bucket + "/" + name);
@@ -268,7 +331,12 @@ public final class ExternalFiles implements AutoCloseable {
 
   /** Unless {@code root} is null, the reader follows no symbolic link below that directory. */
   public RangeReader open(ExternalFile file, @Nullable String root) {
-    return new SingleVersionReader(this, file, root);
+    return new SingleVersionReader(this, file, root, null);
+  }
+
+  /** Like {@link #open(ExternalFile, String)}, but reads only the version that was listed. */
+  public RangeReader openListedVersion(ExternalFile file, @Nullable String root) {
+    return new SingleVersionReader(this, file, root, file.versionTag());
   }
 
   /** Returns whether S3 has refused a request for lack of a permission. */
@@ -312,9 +380,13 @@ public final class ExternalFiles implements AutoCloseable {
     return describeVersion(Files.readAttributes(path, BasicFileAttributes.class));
   }
 
+  /** The tag omits the device, whose number differs among the nodes that mount a file system. */
   static SingleVersionReader.Version describeVersion(BasicFileAttributes file) {
     return new SingleVersionReader.Version(
-        file.fileKey() + " " + file.lastModifiedTime(), file.size());
+        DEVICE_NUMBER.matcher(String.valueOf(file.fileKey())).replaceFirst("")
+            + " "
+            + file.lastModifiedTime(),
+        file.size());
   }
 
   S3ObjectStore openBucket(String bucket) {

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -43,11 +44,15 @@ public final class HiveLayout {
    * Returns the files that match {@code pattern}, or all files below it if it ends with '/'. A
    * wildcard matches a hidden name only if the pattern spells a hidden name of the same kind. A
    * file to which symbolic links give several paths is returned once.
+   *
+   * @param memoryReserver receives the heap size of each match, and throws to end the listing
    */
-  public static List<ExternalFile> listDataFiles(ExternalFiles externalFiles, String pattern)
-      throws IOException {
+  public static List<ExternalFile> listDataFiles(
+      ExternalFiles externalFiles, String pattern, LongConsumer memoryReserver) throws IOException {
     List<ExternalFile> files =
-        externalFiles.expand(pattern.endsWith("/") ? pattern + "**" : pattern).stream()
+        externalFiles
+            .expand(pattern.endsWith("/") ? pattern + "**" : pattern, memoryReserver)
+            .stream()
             .filter(file -> !isHidden(pattern, file.location()))
             .toList();
     if (files.isEmpty()) {
@@ -143,7 +148,7 @@ public final class HiveLayout {
     return value.equals(NULL_TEXT) ? null : decodeName(value);
   }
 
-  private static String encodeEscapes(String text) {
+  public static String encodeEscapes(String text) {
     return URLEncoder.encode(text, UTF_8).replace("+", "%20").replace("*", "%2A");
   }
 

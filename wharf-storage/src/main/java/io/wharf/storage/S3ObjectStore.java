@@ -1,5 +1,6 @@
 package io.wharf.storage;
 
+import io.wharf.error.CancellationScope;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import java.io.IOException;
@@ -34,6 +35,7 @@ import software.amazon.awssdk.services.s3.model.MultipartUpload;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.S3Object;
 
 /**
  * An object store under a prefix of an S3 bucket. Put-if-absent is {@code If-None-Match: *}. Every
@@ -293,6 +295,39 @@ public final class S3ObjectStore implements ObjectStore {
       throw createFailure("list", prefix, e);
     }
   }
+
+  /**
+   * Passes the objects whose names start with {@code prefix} to {@code visitor} until it returns
+   * false. It retains only one page of the listing.
+   *
+   * @param isRecursive false to omit the names that have a '/' after {@code prefix}
+   */
+  void visitObjects(String prefix, boolean isRecursive, Predicate<ListedObject> visitor)
+      throws IOException {
+    try {
+      for (S3Object object :
+          client
+              .listObjectsV2Paginator(
+                  request ->
+                      request
+                          .bucket(bucket)
+                          .prefix(keyPrefix + prefix)
+                          .delimiter(isRecursive ? null : "/"))
+              .contents()) {
+        CancellationScope.throwIfCanceled();
+        if (!visitor.test(
+            new ListedObject(
+                object.key().substring(keyPrefix.length()), object.size(), object.eTag()))) {
+          return;
+        }
+      }
+    } catch (SdkException e) {
+      throw createFailure("list", prefix, e);
+    }
+  }
+
+  /** The {@code entityTag} is null if the server did not list it. */
+  record ListedObject(String name, long size, @Nullable String entityTag) {}
 
   @Override
   public void delete(String name) throws IOException {

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: all bytes come from one version, which has the listed size. The first read selects
  * it, because a local file's inode and time need not be equal on the node that listed it. So a
- * statement must take all rows of a file from one reader, and never mix two attempts of a task.
+ * statement must take all rows of a file from one reader, and never mix two attempts of a task,
+ * unless its readers require the listed version.
  */
 final class SingleVersionReader implements RangeReader {
   /**
@@ -31,7 +32,15 @@ final class SingleVersionReader implements RangeReader {
   /** Null unless the file must be reached from this directory without a symbolic link. */
   private final @Nullable String root;
 
-  SingleVersionReader(ExternalFiles externalFiles, ExternalFile file, @Nullable String root) {
+  /** Null unless the listing selects the version. */
+  private final @Nullable String requiredTag;
+
+  SingleVersionReader(
+      ExternalFiles externalFiles,
+      ExternalFile file,
+      @Nullable String root,
+      @Nullable String requiredTag) {
+    this.requiredTag = requiredTag;
     this.root = root;
     this.externalFiles = externalFiles;
     this.file = file;
@@ -77,7 +86,7 @@ final class SingleVersionReader implements RangeReader {
     } catch (EOFException _) {
       return false;
     }
-    if (version == null) {
+    if (version == null || (requiredTag != null && !requiredTag.equals(version.tag()))) {
       return false;
     }
     firstVersion.compareAndSet(null, version);

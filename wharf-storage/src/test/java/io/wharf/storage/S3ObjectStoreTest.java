@@ -118,7 +118,8 @@ class S3ObjectStoreTest extends ObjectStoreContract {
                           WharfException.class,
                           e -> assertThat(e.getSqlState()).isEqualTo(expected)));
       assertThat(files.expand(location + "**"))
-          .containsExactly(new ExternalFiles.ExternalFile(location + "-export/a.csv", 3));
+          .usingRecursiveFieldByFieldElementComparatorIgnoringFields("versionTag")
+          .containsExactly(new ExternalFiles.ExternalFile(location + "-export/a.csv", 3, null));
     }
   }
 
@@ -217,7 +218,9 @@ class S3ObjectStoreTest extends ObjectStoreContract {
       byte[] content = new byte[2];
       files.open(matches.getFirst()).read(3, 2, content);
 
-      assertThat(matches).containsExactly(new ExternalFile(location + "/in/a.parquet", 12));
+      assertThat(matches)
+          .usingRecursiveFieldByFieldElementComparatorIgnoringFields("versionTag")
+          .containsExactly(new ExternalFile(location + "/in/a.parquet", 12, null));
       assertThat(content).asString(UTF_8).isEqualTo("a.");
       assertThat(files.expand(location + "/**/*.parquet")).hasSize(2);
     }
@@ -389,10 +392,11 @@ class S3ObjectStoreTest extends ObjectStoreContract {
       assertThatThrownBy(() -> exports.acquireDirectory(prefix, UUID.randomUUID()))
           .hasMessageContaining("not empty");
       assertThat(files.expand(prefix + "**"))
+          .usingRecursiveFieldByFieldElementComparatorIgnoringFields("versionTag")
           .containsExactly(
-              new ExternalFiles.ExternalFile(prefix + "_SUCCESS", 0),
+              new ExternalFiles.ExternalFile(prefix + "_SUCCESS", 0, null),
               new ExternalFiles.ExternalFile(
-                  prefix + "hub=a%20b/part-00000-" + exportId + ".csv", 5));
+                  prefix + "hub=a%20b/part-00000-" + exportId + ".csv", 5, null));
       assertThat(List.of(files.exists(prefix + "_SUCCESS"), files.exists(prefix + "absent")))
           .containsExactly(true, false);
     }

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,6 +81,7 @@ public final class AdoptionRule {
    * they can hold the rows of any other file.
    *
    * @param locator returns a file's location for the error message
+   * @param variantLister returns the digests that a file would have left under another path
    * @throws WharfException 55000 if the table may have a file's rows and {@code option} is REFUSE
    */
   public static Decision decideFiles(
@@ -87,7 +89,8 @@ public final class AdoptionRule {
       TableDefinition table,
       Collection<LoadedFile> files,
       CopiedFiles option,
-      Function<LoadedFile, String> locator) {
+      Function<LoadedFile, String> locator,
+      Function<LoadedFile, List<UUID>> variantLister) {
     AdoptionRule rule = new AdoptionRule(ledger, table.id());
     List<LoadedFile> added = new ArrayList<>();
     List<LoadedFile> skippedCopies = new ArrayList<>();
@@ -96,7 +99,7 @@ public final class AdoptionRule {
       if (rule.tableDigests.contains(file.pathDigest())) {
         continue;
       }
-      String reason = rule.findRefusalReason(file);
+      String reason = rule.findRefusalReason(file, variantLister.apply(file));
       if (reason == null || option == CopiedFiles.ADD) {
         rule.addFile(file);
         added.add(file);
@@ -119,10 +122,29 @@ public final class AdoptionRule {
     return new Decision(added, changes);
   }
 
+  /** Throws 55000 unless the table has adopted the content of {@code file}, whose path it knows. */
+  public static void requireKnownContent(
+      FileLedger ledger,
+      TableDefinition table,
+      LoadedFile file,
+      List<UUID> variants,
+      String location) {
+    DigestSet digests = ledger.getLoads(table.id()).digests();
+    if (!file.hasKnownContent(digests::contains)
+        && variants.stream().noneMatch(digests::contains)) {
+      throw WharfException.format(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "table \"%s\" has adopted the path \"%s\", but has no record of its present content: give the file a new name to add its rows, or repeat ADD FILES with WITH (copied_files = 'skip') to count it as adopted",
+          table.name(),
+          location);
+    }
+  }
+
   /** Returns why the table may have rows of {@code file}, or null if it cannot. */
-  private @Nullable String findRefusalReason(LoadedFile file) {
-    if (file.hasKnownContent(
-        digest -> tableDigests.contains(digest) || addedFingerprints.contains(digest))) {
+  private @Nullable String findRefusalReason(LoadedFile file, List<UUID> variants) {
+    Predicate<UUID> isInTable =
+        digest -> tableDigests.contains(digest) || addedFingerprints.contains(digest);
+    if (file.hasKnownContent(isInTable) || variants.stream().anyMatch(isInTable)) {
       return "another of its files has the same size and footer";
     }
     UUID link = file.linkDigest();
@@ -132,6 +154,7 @@ public final class AdoptionRule {
     if (hasWrittenRows
         && (ledger.contains(file.pathDigest())
             || file.hasKnownContent(ledger::contains)
+            || variants.stream().anyMatch(ledger::contains)
             || (link != null && ledger.contains(link)))) {
       return "the warehouse has loaded that file before, and the table has had rows from other sources than ADD FILES";
     }
@@ -160,7 +183,7 @@ public final class AdoptionRule {
         AdoptionRule rule = new AdoptionRule(ledger, adoption.tableId());
         for (LoadedFile file : adoption.files()) {
           if (rule.tableDigests.contains(file.pathDigest())
-              || (!adoption.addsCopies() && rule.findRefusalReason(file) != null)) {
+              || (!adoption.addsCopies() && rule.findRefusalReason(file, List.of()) != null)) {
             throw new WharfException(
                 SqlState.SERIALIZATION_FAILURE,
                 "could not serialize access: a concurrent statement may have given the table rows of a file that ADD FILES adopts");

@@ -2,12 +2,15 @@ package io.wharf.table;
 
 import static java.util.Objects.requireNonNull;
 
+import io.wharf.schema.TableDefinition;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.LocationAliases;
 import io.wharf.table.model.ResidualCopy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
+import java.util.function.LongFunction;
 
 /** Passes a table's set of adopted files to the table that restores or rebuilds it. */
 public final class AdoptionTransfers {
@@ -52,9 +55,13 @@ public final class AdoptionTransfers {
   /**
    * Returns what must follow a transaction's {@code changes} at its commit. A table with written
    * rows that takes the name of the table that it was created LIKE also takes that table's set, so
-   * the rows that it lacks count as deleted.
+   * the rows that it lacks count as deleted. It does not take the files that were adopted after its
+   * creation, which the copy may have missed.
+   *
+   * @param history returns a retained version
    */
-  public static List<Change> planRebuilds(Snapshot base, List<Change> changes) {
+  public static List<Change> planRebuilds(
+      Snapshot base, List<Change> changes, LongFunction<Snapshot> history) {
     List<TableSuccession> successions = TableSuccession.listAll(base, changes);
     if (successions.isEmpty()) {
       return List.of();
@@ -68,16 +75,36 @@ public final class AdoptionTransfers {
       if (target.likeSourceId() == sourceId && target.hasWrittenRows()) {
         int dropIndex = changes.indexOf(new Change.DropTable(sourceId));
         Snapshot last = dropIndex < 0 ? current : base.overlay(changes.subList(0, dropIndex));
+        TableDefinition successor = requireNonNull(current.findTable(targetId)).getDefinition();
         transfers.add(
             new Change.EditAdoptions(
                 targetId,
-                last.fileLedger.getLoads(sourceId).digests().listDifference(target.digests()),
+                last.fileLedger
+                    .getLoads(sourceId)
+                    .digests()
+                    .removeAll(listLaterDigests(base, successor, history))
+                    .listDifference(target.digests()),
                 List.of(),
                 null));
         transfers.addAll(planOriginals(last, sourceId, current, targetId));
       }
     }
     return transfers;
+  }
+
+  /** Returns the digests that the source of {@code copy} may have gained since its creation. */
+  private static List<UUID> listLaterDigests(
+      Snapshot base, TableDefinition copy, LongFunction<Snapshot> history) {
+    DigestSet present = base.fileLedger.getLoads(copy.getLikeSourceId()).digests();
+    String version = copy.properties().get(TableDefinition.LIKE_SOURCE_VERSION);
+    long sequence = version == null ? base.getSequence() : Long.parseLong(version);
+    if (present.getSize() == 0 || sequence >= base.getSequence()) {
+      return List.of();
+    }
+    return sequence < base.getWarehouseWatermark().snapshotSequence()
+        ? present.listDigests()
+        : present.listDifference(
+            history.apply(sequence).fileLedger.getLoads(copy.getLikeSourceId()).digests());
   }
 
   /** Returns the changes after which the target's purges wait for the source's originals. */

@@ -59,6 +59,11 @@ public final class FileLedger {
     return getLoads(tableId).digests().contains(LocationAliases.computeDigest(location));
   }
 
+  /** Returns false if the table may know the path of {@code file}, but no content under it. */
+  public boolean hasRecordedContent(long tableId, LoadedFile file) {
+    return getLoads(tableId).digests().contains(LoadedFile.createContentMarker(file.pathDigest()));
+  }
+
   /** Returns whether {@code location} is in the set of any table. */
   public boolean isAdopted(String location) {
     UUID digest = LocationAliases.computeDigest(location);

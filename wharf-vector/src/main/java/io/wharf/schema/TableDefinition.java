@@ -2,6 +2,7 @@ package io.wharf.schema;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,9 @@ public record TableDefinition(
     Map<String, String> properties) {
   /** The property that CREATE TABLE ... LIKE sets. */
   public static final String LIKE_SOURCE_ID = "like_source_id";
+
+  /** The version of the warehouse that such a statement read; absent before log format 5. */
+  public static final String LIKE_SOURCE_VERSION = "like_source_version";
 
   /**
    * Starts the name of a session's schema of temporary tables, which exists without being created.
@@ -80,6 +84,26 @@ public record TableDefinition(
         sortFieldIds,
         indexFieldIds,
         newProperties);
+  }
+
+  /** Returns this new table with {@link #LIKE_SOURCE_VERSION}, if it is created LIKE another. */
+  public TableDefinition withLikeSourceVersion(long sequence) {
+    if (getLikeSourceId() == 0) {
+      return this;
+    }
+    Map<String, String> extended = new HashMap<>(properties);
+    extended.put(LIKE_SOURCE_VERSION, String.valueOf(sequence));
+    return new TableDefinition(
+        id,
+        schemaName,
+        name,
+        schemaVersion,
+        fields,
+        lastFieldId,
+        partitionSpecs,
+        sortFieldIds,
+        indexFieldIds,
+        Map.copyOf(extended));
   }
 
   /**

@@ -268,7 +268,7 @@ public final class TaskService implements AutoCloseable {
                     new FileAdopter(
                             request.table(), externalFiles, context.executor(), context.task())
                         .adoptFiles(
-                            request.sources(), store, request.statement().startSequence())));
+                            request.listSources(), store, request.statement().startSequence())));
     rpc.register(WarmFiles.class, request -> caches.callTask(() -> warmFiles(request)));
   }
 
@@ -579,7 +579,11 @@ public final class TaskService implements AutoCloseable {
         CopyReaders.openFiles(
             fileImport.pattern(),
             fileImport.files().stream()
-                .map(file -> externalFiles.open(file, fileImport.root()))
+                .map(
+                    file ->
+                        fileImport.requiresListedVersions()
+                            ? externalFiles.openListedVersion(file, fileImport.root())
+                            : externalFiles.open(file, fileImport.root()))
                 .toList(),
             skipsFields
                 ? columnIndexes.stream().map(fileImport.fields()::get).toList()

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -87,11 +88,11 @@ public final class LocationGuard {
    * Returns the data files that match {@code pattern}, or throws 42501 unless {@code user} may read
    * all.
    */
-  public Listing listReadableFiles(Authorizer user, String pattern) {
+  public Listing listReadableFiles(Authorizer user, String pattern, LongConsumer memoryReserver) {
     String root = user.requireOnLocation(pattern, Privilege.READ);
     try {
       if (root == null) {
-        return new Listing(HiveLayout.listDataFiles(externalFiles, pattern), null);
+        return new Listing(HiveLayout.listDataFiles(externalFiles, pattern, memoryReserver), null);
       }
       // The first check keeps the listing, and its errors, out of a forbidden directory.
       String location = requireNormalized(pattern);
@@ -104,7 +105,7 @@ public final class LocationGuard {
               literalLength == location.length()
                   ? location
                   : location.substring(0, location.lastIndexOf('/', literalLength) + 1)));
-      List<ExternalFile> files = HiveLayout.listDataFiles(externalFiles, pattern);
+      List<ExternalFile> files = HiveLayout.listDataFiles(externalFiles, pattern, memoryReserver);
       checkLocations(user, root, pattern, files.stream().map(ExternalFile::location).toList());
       return new Listing(files, root);
     } catch (IOException e) {

@@ -42,7 +42,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -83,10 +85,11 @@ public final class AdoptionService {
       String pattern,
       AdoptionRule.CopiedFiles option,
       ZoneId zone,
+      LongConsumer memoryReserver,
       Cancellation cancellation) {
     List<ExternalFile> files;
     try {
-      files = HiveLayout.listDataFiles(externalFiles, pattern);
+      files = HiveLayout.listDataFiles(externalFiles, pattern, memoryReserver);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -103,15 +106,19 @@ public final class AdoptionService {
             definition,
             selectNewPaths(snapshot, table, files, aliases, changes),
             cancellation);
+    changes.addAll(planKnownPaths(snapshot, definition, files, option, cancellation));
+    FieldNames names = new FieldNames(definition);
     AdoptionRule.Decision decision =
         AdoptionRule.decideFiles(
             snapshot.getFileLedger(),
             definition,
             candidates.keySet(),
             option,
-            file -> requireNonNull(candidates.get(file)).location());
+            file -> requireNonNull(candidates.get(file)).location(),
+            file ->
+                FileFingerprints.listVariants(
+                    file, requireNonNull(candidates.get(file)).location(), names));
     changes.addAll(decision.changes());
-    FieldNames names = new FieldNames(definition);
     List<SourceFile> sources = new ArrayList<>();
     for (LoadedFile added : decision.addedFiles()) {
       ExternalFile file = requireNonNull(candidates.get(added));
@@ -130,6 +137,62 @@ public final class AdoptionService {
         Change.EditAdoptions.planAddition(
             tableId, aliases.stream().map(LocationAliases::computeDigest).toList()));
     return planAdoption(changes, definition, sources, snapshot.getSequence(), cancellation);
+  }
+
+  /**
+   * Reads the adopted paths among {@code files} whose listed version is not recorded, since they
+   * may have new rows. Returns the changes that record those versions.
+   */
+  private List<Change> planKnownPaths(
+      Snapshot snapshot,
+      TableDefinition table,
+      List<ExternalFile> files,
+      AdoptionRule.CopiedFiles option,
+      Cancellation cancellation) {
+    FileLedger ledger = snapshot.getFileLedger();
+    List<ExternalFile> unconfirmed = new ArrayList<>();
+    for (ExternalFile file : files) {
+      String realPath = ExternalFiles.resolveLinks(file.location());
+      if (ledger.hasAdopted(table.id(), realPath)
+          && !ledger.hasAdopted(table.id(), FileFingerprints.formatVersion(file, realPath))) {
+        unconfirmed.add(file);
+      }
+    }
+    if (unconfirmed.isEmpty()) {
+      return List.of();
+    }
+    FieldNames names = new FieldNames(table);
+    Set<String> originals = listOriginals(snapshot, table.id());
+    List<UUID> digests = new ArrayList<>();
+    new FileFingerprints(snapshot, table)
+        .readFiles(unconfirmed, scheduler, cancellation)
+        .forEach(
+            (loaded, file) -> {
+              String realPath = ExternalFiles.resolveLinks(file.location());
+              // The upgrade from log formats 1 to 3 could fingerprint only the listed originals.
+              boolean hasRecordedContent =
+                  originals.contains(realPath) || ledger.hasRecordedContent(table.id(), loaded);
+              if (hasRecordedContent && option != AdoptionRule.CopiedFiles.SKIP) {
+                AdoptionRule.requireKnownContent(
+                    ledger,
+                    table,
+                    loaded,
+                    FileFingerprints.listVariants(loaded, file.location(), names),
+                    file.location());
+              }
+              digests.addAll(loaded.fingerprints());
+            });
+    return Change.EditAdoptions.planAddition(table.id(), digests);
+  }
+
+  /** Returns the locations of a table's live files, and of the originals that purges wait for. */
+  private static Set<String> listOriginals(Snapshot snapshot, long tableId) {
+    return Stream.concat(
+            requireNonNull(snapshot.findTable(tableId)).getFiles().stream()
+                .map(version -> version.file().objectName()),
+            snapshot.getResidualCopies().getSequences(tableId).keySet().stream()
+                .map(ResidualCopy::location))
+        .collect(Collectors.toSet());
   }
 
   /**
@@ -153,8 +216,8 @@ public final class AdoptionService {
   }
 
   /**
-   * Returns the {@code files} whose real paths the table has not adopted, so that no other is read.
-   * {@code aliases} and {@code changes} receive what records the targets of links in stored paths.
+   * Returns the {@code files} whose real paths the table has not adopted. {@code aliases} and
+   * {@code changes} receive what records the targets of links in stored paths.
    */
   private static List<ExternalFile> selectNewPaths(
       Snapshot snapshot,
@@ -218,8 +281,13 @@ public final class AdoptionService {
 
   /** Creates {@code target} with the columns and rows of the table at {@code location}. */
   public AdoptionPlan planImport(
-      Snapshot snapshot, TableDefinition target, String location, Cancellation cancellation) {
-    TableImporter.SourceTable source = importer.readTable(location, target, externalFiles);
+      Snapshot snapshot,
+      TableDefinition target,
+      String location,
+      LongConsumer memoryReserver,
+      Cancellation cancellation) {
+    TableImporter.SourceTable source =
+        importer.readTable(location, target, externalFiles, memoryReserver);
     Set<LoadedFile> files =
         readFingerprints(
                 snapshot,
@@ -278,7 +346,7 @@ public final class AdoptionService {
     AtomicLong encodedFileBytes = new AtomicLong();
     new FileBatches(scheduler, startSequence, cancellation)
         .<SourceFile, AdoptionResult>callWorkers(
-            realSources, (context, batch) -> new AdoptFiles(context, 0, table, batch))
+            realSources, (context, batch) -> AdoptFiles.create(context, table, batch))
         .forEachOrdered(
             result -> {
               FileMetadataLimit.requireStatementFits(

@@ -16,15 +16,20 @@ import io.wharf.table.model.LoadedFile;
 import io.wharf.table.model.LocationAliases;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Computes the digests of the Parquet files that are loaded into {@code table}. */
 public record FileFingerprints(Snapshot snapshot, TableDefinition table) {
+  private static final int MAX_REMOVED_DIRECTORY_COUNT = 8;
+
   /** Reads the ends of {@code files} on the workers, and returns those that have rows, in order. */
   public Map<LoadedFile, ExternalFile> readFiles(
       List<ExternalFile> files, Scheduler scheduler, Cancellation cancellation) {
@@ -40,8 +45,7 @@ public record FileFingerprints(Snapshot snapshot, TableDefinition table) {
       ParquetIdentity identity = identities.next();
       if (identity.hasRows()) {
         String realPath = ExternalFiles.resolveLinks(file.location());
-        List<UUID> fingerprints =
-            computeFingerprints(identity, file.location(), name -> names.findField(name) != null);
+        List<UUID> fingerprints = listRecordedDigests(identity, file, realPath, names);
         loadedFiles.put(
             new LoadedFile(
                 LocationAliases.computeDigest(realPath),
@@ -54,6 +58,49 @@ public record FileFingerprints(Snapshot snapshot, TableDefinition table) {
       }
     }
     return loadedFiles;
+  }
+
+  /** The first digest has no directory values unless those supply a column. */
+  private static List<UUID> listRecordedDigests(
+      ParquetIdentity identity, ExternalFile file, String realPath, FieldNames names) {
+    DirectoryValues directories = new DirectoryValues(file.location(), names);
+    UUID content = identity.contentDigest();
+    Set<UUID> digests =
+        new LinkedHashSet<>(
+            computeFingerprints(identity, file.location(), name -> names.findField(name) != null)
+                .reversed());
+    digests.add(computeFingerprint(content, directories.normalizeAssignments()));
+    if (directories.getColumnCount() > 0) {
+      digests.add(LoadedFile.createDepthMarker(content, directories.getColumnCount()));
+    }
+    if (file.versionTag() != null) {
+      digests.add(LocationAliases.computeDigest(formatVersion(file, realPath)));
+    }
+    digests.add(LoadedFile.createContentMarker(LocationAliases.computeDigest(realPath)));
+    return List.copyOf(digests);
+  }
+
+  /** Returns the alias by which a repeated ADD FILES knows that a path is unchanged. */
+  static String formatVersion(ExternalFile file, String realPath) {
+    return realPath + "\0version " + file.size() + " " + file.versionTag();
+  }
+
+  /**
+   * Returns digests that the content of {@code file} has left if it was loaded from directories
+   * that do not contradict those of {@code location}: with other spellings, or with fewer or more
+   * columns.
+   */
+  static List<UUID> listVariants(LoadedFile file, String location, FieldNames names) {
+    DirectoryValues directories = new DirectoryValues(location, names);
+    UUID content = file.getContentDigest();
+    return Stream.concat(
+            directories.listSpellings().stream().map(values -> computeFingerprint(content, values)),
+            IntStream.rangeClosed(1, MAX_REMOVED_DIRECTORY_COUNT)
+                .mapToObj(
+                    count ->
+                        LoadedFile.createDepthMarker(
+                            content, directories.getColumnCount() + count)))
+        .toList();
   }
 
   /** The exports of log formats 1 to 3 have no warehouse id. */
@@ -73,16 +120,18 @@ public record FileFingerprints(Snapshot snapshot, TableDefinition table) {
   static List<UUID> computeFingerprints(
       ParquetIdentity identity, String location, Predicate<String> isColumn) {
     Map<String, String> values = new TreeMap<>(HiveLayout.parseAssignments(location));
-    UUID withAllValues = computeFingerprint(identity, values);
+    UUID withAllValues = computeFingerprint(identity.contentDigest(), values);
     values.keySet().removeIf(isColumn.negate());
-    return Stream.of(withAllValues, computeFingerprint(identity, values)).distinct().toList();
+    return Stream.of(withAllValues, computeFingerprint(identity.contentDigest(), values))
+        .distinct()
+        .toList();
   }
 
-  private static UUID computeFingerprint(ParquetIdentity identity, Map<String, String> values) {
+  private static UUID computeFingerprint(UUID contentDigest, Map<String, String> values) {
     if (values.isEmpty()) {
-      return identity.contentDigest();
+      return contentDigest;
     }
-    StringBuilder text = new StringBuilder(identity.contentDigest().toString());
+    StringBuilder text = new StringBuilder(contentDigest.toString());
     values.forEach((name, value) -> text.append('/').append(name).append('=').append(value));
     return UUID.nameUUIDFromBytes(text.toString().getBytes(UTF_8));
   }

@@ -33,7 +33,13 @@ public record PlanInputs(
       BiFunction<PlanNode.Scan, Map<Integer, KeySet>, List<FileVersion>> fileLister,
       LocalInputs localInputs,
       @Nullable Map<String, FileImport> fileImports) {
-    return new PlanInputs(fileLister, localInputs, fileImports, Map.of(), Map.of(), Map.of());
+    return new PlanInputs(
+        fileLister,
+        localInputs,
+        fileImports == null ? null : FileImport.pinSharedFiles(fileImports),
+        Map.of(),
+        Map.of(),
+        Map.of());
   }
 
   public PlanInputs withKnownKeySets(Map<Integer, MergedKeySet> known) {

@@ -134,7 +134,10 @@ final class CopyModification implements ModificationKind {
           null);
     }
     LocationGuard.Listing listing =
-        locations.listReadableFiles(session.user().getAuthorizer(), copy.location());
+        locations.listReadableFiles(
+            session.user().getAuthorizer(),
+            copy.location(),
+            session.objects().getStatementMemory()::addBytes);
     inputFiles =
         new FileImport(
             copy.location(),
@@ -143,7 +146,8 @@ final class CopyModification implements ModificationKind {
             copy.options(),
             listing.root(),
             false,
-            /* firstFileIndex= */ 0);
+            /* firstFileIndex= */ 0,
+            /* requiresListedVersions= */ false);
     return PlanInputs.ofFiles(
         tableInputs.fileLister(),
         LocalInputs.NONE,

@@ -49,6 +49,7 @@ public final class DefinitionRunner {
                 add.pattern(),
                 option,
                 scope.session().getSettings().timeZone,
+                scope.binding()::reservePlanMemory,
                 scope.cancellation()));
   }
 
@@ -72,7 +73,11 @@ public final class DefinitionRunner {
         "CREATE TABLE",
         snapshot ->
             adoptions.planImport(
-                snapshot, create.target(), create.location(), scope.cancellation()));
+                snapshot,
+                create.target(),
+                create.location(),
+                scope.binding()::reservePlanMemory,
+                scope.cancellation()));
   }
 
   Results runDropSchemas(StatementScope scope, BoundStatement.DropSchemas drop) {

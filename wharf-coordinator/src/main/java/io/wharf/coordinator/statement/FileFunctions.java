@@ -38,7 +38,8 @@ final class FileFunctions {
           "read_csv cannot skip invalid rows, since a query would not report them: use COPY with ON_ERROR");
     }
     LocationGuard locations = scope.catalog().getLocations();
-    LocationGuard.Listing listing = locations.listReadableFiles(scope.getAccessPolicy(), pattern);
+    LocationGuard.Listing listing =
+        locations.listReadableFiles(scope.getAccessPolicy(), pattern, scope::reservePlanMemory);
     FileSchema schema;
     if (declaredColumns.isEmpty()) {
       try (MemoryAccount memory = new MemoryAccount(scope.session().channel())) {
@@ -62,8 +63,6 @@ final class FileFunctions {
       fields.add(Field.create(nextFieldId, column.name(), column.type(), true));
       nextFieldId += 1 + column.type().countDescendants();
     }
-    scope.reservePlanMemory(
-        listing.files().stream().mapToLong(file -> 64 + file.location().length()).sum());
     return new Catalog.External(
         scope
             .catalog()
@@ -76,7 +75,8 @@ final class FileFunctions {
                     schema.options(),
                     listing.root(),
                     declaredColumns.isEmpty(),
-                    /* firstFileIndex= */ 0)),
+                    /* firstFileIndex= */ 0,
+                    /* requiresListedVersions= */ false)),
         schema.columns(),
         Math.max(
             1,

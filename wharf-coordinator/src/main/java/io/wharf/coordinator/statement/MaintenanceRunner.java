@@ -188,4 +188,8 @@ public final class MaintenanceRunner {
     scope.transactions().requireWritable(commandName);
     scope.transactions().requireNoTransactionBlock(commandName);
   }
+
+  Snapshot getPastSnapshot(long sequence) {
+    return commits.getHistory().getSnapshot(sequence);
+  }
 }

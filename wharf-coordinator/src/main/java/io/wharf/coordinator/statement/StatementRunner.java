@@ -77,7 +77,8 @@ public final class StatementRunner {
   void prepareCommit(Transaction transaction, Supplier<StatementScope> scopeFactory) {
     transaction.record(
         List.of(),
-        AdoptionTransfers.planRebuilds(transaction.getBase(), transaction.listChanges()));
+        AdoptionTransfers.planRebuilds(
+            transaction.getBase(), transaction.listChanges(), maintenance::getPastSnapshot));
     KeyCopies.joinDomains(transaction, scopeFactory);
     ErasureTransfer.prepareCommit(transaction, erasures, scopeFactory);
     // A table that takes the name of a member has now joined.
@@ -139,7 +140,14 @@ public final class StatementRunner {
           throw new IllegalArgumentException("session commands are not bound");
       case BoundStatement.CreateTable create ->
           definitions.define(
-              scope, "CREATE TABLE", List.of(new Change.CreateTable(create.table())));
+              scope,
+              "CREATE TABLE",
+              List.of(
+                  new Change.CreateTable(
+                      create
+                          .table()
+                          .withLikeSourceVersion(
+                              scope.transactions().getTransaction().getSnapshotSequence()))));
       case BoundStatement.AlterTable alter -> definitions.runAlterTable(scope, alter);
       case BoundStatement.Comment comment ->
           definitions.define(

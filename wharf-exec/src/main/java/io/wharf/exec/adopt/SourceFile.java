@@ -25,11 +25,35 @@ public record SourceFile(
   /** Returns this file without the symbolic links in its path, which may move. */
   public SourceFile withRealPath() {
     return new SourceFile(
-        new ExternalFile(ExternalFiles.resolveLinks(file.location()), file.size()),
+        new ExternalFile(
+            ExternalFiles.resolveLinks(file.location()), file.size(), file.versionTag()),
         constants,
         partitionFieldIds,
         directoryNames,
         entry);
+  }
+
+  /** Returns the delete files that apply to this file. */
+  public List<Deletes> listDeletes() {
+    return entry == null ? List.of() : entry.deletes();
+  }
+
+  /** Returns this file with other {@code deletes}, which only an Iceberg table's file can have. */
+  public SourceFile withDeletes(List<Deletes> deletes) {
+    return entry == null
+        ? this
+        : new SourceFile(
+            file,
+            constants,
+            partitionFieldIds,
+            directoryNames,
+            new IcebergEntry(
+                entry.path(),
+                entry.partitionSpecId(),
+                entry.partitionValues(),
+                entry.defaultedFieldIds(),
+                entry.remappedFieldIds(),
+                deletes));
   }
 
   /**

@@ -80,10 +80,10 @@ record CsvSample(char delimiter, List<List<String>> records) {
       boolean hasHeader = options.header() != CopyOptions.Header.ABSENT;
       int header = hasHeader ? Math.max(first, sample.findHeader()) : first;
       int firstRow = hasHeader ? header + 1 : header;
-      List<ResultColumn> columns = sample.inferColumns(header, firstRow, options);
       if (hasHeader) {
         sample.requireCertainHeader(first, header, options);
       }
+      List<ResultColumn> columns = sample.inferColumns(header, firstRow, options);
       Map<String, String> resolved = new HashMap<>(optionTexts);
       resolved.put("delimiter", String.valueOf(sample.delimiter));
       resolved.put("header", hasHeader ? "match" : "false");
@@ -257,11 +257,18 @@ record CsvSample(char delimiter, List<List<String>> records) {
       }
     }
     if (options.header() == CopyOptions.Header.UNSPECIFIED
-        && RecordLayout.countValues(records.get(header)) == 1
+        && (RecordLayout.countValues(records.get(header)) == 1 || hasUnnamedColumn(header))
         && precedesOtherHeader(header)) {
       throw createError(
           "the first line could be the header, or a title above it: add header => true if it is the header, or else list the columns with their types, as in AS s (id bigint, ...)");
     }
+  }
+
+  private boolean hasUnnamedColumn(int header) {
+    List<String> names = records.get(header);
+    return IntStream.range(0, names.size())
+        .anyMatch(
+            field -> names.get(field).isBlank() && hasValues(field, names.size(), header + 1));
   }
 
   /** Returns whether record {@code index} has a word that the type of the values below it lacks. */

@@ -260,7 +260,7 @@ final class ColumnWriter implements FieldWriter {
         .setTotal_uncompressed_size(uncompressedBytes)
         .setTotal_compressed_size(file.getSize() - startOffset)
         .setStatistics(encodeStatistics(chunkStatistics.getLast()));
-    UuidBounds.hideBounds(format, metadata);
+    HiddenBounds.hideBounds(format, metadata);
     if (unencodedStringBytes > 0) {
       metadata.setSize_statistics(
           new SizeStatistics().setUnencoded_byte_array_data_bytes(unencodedStringBytes));

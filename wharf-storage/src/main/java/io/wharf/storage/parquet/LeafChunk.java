@@ -123,7 +123,7 @@ final class LeafChunk implements ColumnChunk {
     // The deprecated min and max are ignored, since writers compared them as signed bytes.
     Statistics stored = Objects.requireNonNullElseGet(metadata.getStatistics(), Statistics::new);
     if (writtenByWharf && metadata.isSetStatistics()) {
-      stored = UuidBounds.restoreBounds(metadata, stored);
+      stored = HiddenBounds.restoreBounds(metadata, stored);
     }
     statistics =
         column.createStatistics(

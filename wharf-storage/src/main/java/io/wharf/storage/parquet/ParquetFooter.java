@@ -133,7 +133,7 @@ public final class ParquetFooter {
                       }
                       if (stored.isSetMeta_data()
                           && leaf.getLevels().repetition() == 0
-                          && UuidBounds.hasVisibleBounds(
+                          && HiddenBounds.hasVisibleUuids(
                               leaf.getFormat(), requireNonNull(stored.getMeta_data()))) {
                         uuidBoundIndexes.add(leaf.getIndex());
                       }
@@ -341,9 +341,7 @@ public final class ParquetFooter {
     return units.get(column.getName());
   }
 
-  /**
-   * Returns whether a filter in Iceberg's Java reader could meet {@link UuidBounds} in a column.
-   */
+  /** Returns whether a filter in Iceberg's Java reader could meet bounds of UUIDs in a column. */
   public boolean hasVisibleUuidBounds(ParquetColumn column) {
     return uuidBoundColumnIndexes.contains(column.getIndex());
   }

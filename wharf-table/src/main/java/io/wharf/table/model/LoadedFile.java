@@ -1,5 +1,7 @@
 package io.wharf.table.model;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -12,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param pathDigest of its real path
  * @param fingerprints of its content and the values in its directory names. Different files can
- *     share one, so a match never causes a skip
+ *     share one, so a match never causes a skip. Markers are among them: see {@link
+ *     #createDepthMarker}
  * @param contentDigest the fingerprint that it has under a path without directory values, or null
  *     if that is among {@code fingerprints}. It is looked up, but never added to the ledger
  * @param linkDigest of the path with symbolic links that named it, or null. It is looked up, since
@@ -25,9 +28,36 @@ public record LoadedFile(
     @Nullable UUID contentDigest,
     @Nullable UUID linkDigest,
     boolean isExport) {
+  private static final int MARKER_VERSION = 10;
+  private static final int VERSION_SHIFT = 12;
+
+  /**
+   * Returns the digest which records that directories gave {@code columnCount} columns of a content
+   * their values. Equal files of different partitions share it, so a file does not look up its own.
+   */
+  public static UUID createDepthMarker(UUID contentDigest, int columnCount) {
+    UUID digest = UUID.nameUUIDFromBytes((contentDigest + "/" + columnCount).getBytes(UTF_8));
+    return new UUID(
+        digest.getMostSignificantBits()
+            ^ ((long) (digest.version() ^ MARKER_VERSION) << VERSION_SHIFT),
+        digest.getLeastSignificantBits());
+  }
+
+  /** Returns the marker which proves that the fingerprints of a path are recorded. */
+  public static UUID createContentMarker(UUID pathDigest) {
+    return createDepthMarker(pathDigest, 0);
+  }
+
+  /** Returns the digest of the content alone, which is otherwise the first fingerprint. */
+  public UUID getContentDigest() {
+    return contentDigest != null ? contentDigest : fingerprints.getFirst();
+  }
+
   /** Returns whether a fingerprint or the content digest satisfies {@code isKnown}. */
   public boolean hasKnownContent(Predicate<UUID> isKnown) {
-    return fingerprints.stream().anyMatch(isKnown)
+    return fingerprints.stream()
+            .filter(digest -> digest.version() != MARKER_VERSION)
+            .anyMatch(isKnown)
         || (contentDigest != null && isKnown.test(contentDigest));
   }
 

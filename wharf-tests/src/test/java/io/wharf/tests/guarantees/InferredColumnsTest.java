@@ -113,6 +113,8 @@ class InferredColumnsTest extends ExternalFileTestBase {
         "'Report\nid\n1\n2\n' | list the columns",
         "'Report\n\ncity\nOslo\n' | list the columns",
         "',Report\nid,city\n1,Oslo\n2,Bergen\n' | list the columns",
+        "'keys,,values\nid,city,charge\n1,Oslo,5\n' | list the columns",
+        "'charge,\n12.5,0\n7.2,1\n' | name each column",
         "'city,\nOslo,True\nBergen,False\n' | name each column"
       })
   void refusesUncertainHeader(String content, String expectedRemedy) throws IOException {

@@ -35,6 +35,15 @@ class ReaderDefectsTest extends IcebergTestBase {
   }
 
   @Test
+  void javaReaderFindsNanAboveTheMaximum() throws Exception {
+    warehouse.execute("CREATE TABLE ratios AS SELECT unnest('{1, NaN}'::float8[]) AS ratio");
+    Table table = warehouse.loadTable("ratios");
+
+    warehouse.assertSameRows(
+        table, table.schema(), Expressions.greaterThan("ratio", 5.0), "ratios WHERE ratio > 5");
+  }
+
+  @Test
   void refusesUuidBoundsOfOtherWriterExceptForPyIceberg() throws Exception {
     Path file = directory.resolve("a.parquet");
     Warehouse.executeInDuckDb("COPY (%s) TO '%s'".formatted(TOKENS, file));

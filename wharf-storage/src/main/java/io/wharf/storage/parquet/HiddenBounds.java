@@ -11,18 +11,17 @@ import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.Statistics;
 
 /**
- * Keeps the bounds of a chunk of UUIDs in its key-value metadata. Iceberg's Java reader compares
- * the bounds in a chunk's statistics as signed numbers, and so skips row groups that match a
- * filter.
+ * Keeps a chunk's bounds in its key-value metadata if Iceberg's Java reader would skip matching
+ * rows by them. That reader compares UUIDs as signed numbers, and takes a maximum to cover NaN.
  */
-final class UuidBounds {
+final class HiddenBounds {
   private static final String MINIMUM_KEY = "wharf.min";
   private static final String MAXIMUM_KEY = "wharf.max";
 
-  private UuidBounds() {}
+  private HiddenBounds() {}
 
-  /** Returns whether the statistics of {@code chunk} have bounds that Iceberg would misread. */
-  static boolean hasVisibleBounds(ColumnFormat format, ColumnMetaData chunk) {
+  /** Returns whether the statistics of {@code chunk} have bounds of UUIDs. */
+  static boolean hasVisibleUuids(ColumnFormat format, ColumnMetaData chunk) {
     Statistics statistics = chunk.getStatistics();
     return format.type().kind() == TypeKind.UUID
         && statistics != null
@@ -31,8 +30,9 @@ final class UuidBounds {
   }
 
   static void hideBounds(ColumnFormat format, ColumnMetaData chunk) {
-    if (hasVisibleBounds(format, chunk)) {
-      Statistics statistics = requireNonNull(chunk.getStatistics());
+    Statistics statistics = requireNonNull(chunk.getStatistics());
+    if (hasVisibleUuids(format, chunk)
+        || (statistics.getNan_count() > 0 && statistics.isSetMax_value())) {
       chunk.addToKey_value_metadata(
           new KeyValue(MINIMUM_KEY).setValue(HexFormat.of().formatHex(statistics.getMin_value())));
       chunk.addToKey_value_metadata(

@@ -1,0 +1,13 @@
+# Open: names and calendars that early releases did not record
+
+**Found by.** A model-run review of the documented limits.
+
+**Symptom.** ADD FILES can load the wrong column after two renames under log format 1 or 2. Dates before 1582 in Spark's legacy
+calendar stay shifted if an earlier release adopted them.
+
+**Cause.** Those formats recorded no renames, and those releases ignored the calendar.
+
+**Fix.** None. Refusing to match by name needs to know that format 1 or 2 altered the table, but formats 3 and 4 store that as
+`unknown_former_names`, which any table with written rows can have. The refusal would then also hit a file that merely predates an
+added column, the commonest case. Checking the calendar in scans would make such tables unreadable, even for OPTIMIZE, and compaction
+has already copied the shifted values without a trace of their origin. Neither change was built.

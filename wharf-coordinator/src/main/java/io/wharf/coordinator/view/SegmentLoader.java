@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -43,6 +44,9 @@ final class SegmentLoader {
   private final ViewRegistry registry;
   private final long maxBytes;
 
+  /** The decoded states of all views. */
+  private final AtomicLong loadedBytes = new AtomicLong();
+
   SegmentLoader(ViewRuntime runtime, ViewRegistry registry, long maxBytes) {
     this.runtime = runtime;
     this.registry = registry;
@@ -55,6 +59,11 @@ final class SegmentLoader {
    * @param unchangedListener runs once the partitions that need no scan have their segments
    */
   boolean loadViews(Runnable unchangedListener) throws IOException {
+    Map<String, Long> objectSizes = new HashMap<>();
+    runtime
+        .store()
+        .list(SegmentStore.PREFIX)
+        .forEach(object -> objectSizes.put(object.name(), object.size()));
     Map<SegmentStore.Chain, List<Integer>> chains = SegmentStore.listChains(runtime.store());
     Map<String, SegmentStore.Chain> newestByDigest = new HashMap<>();
     chains.keySet().stream()
@@ -72,7 +81,11 @@ final class SegmentLoader {
     List<Loaded> views =
         mapConcurrently(
                 newestByDigest.values(),
-                chain -> readChain(chain, requireNonNull(chains.get(chain)).size()))
+                chain -> {
+                  try (StateMemory memory = runtime.pools().createBulkMemory()) {
+                    return readChain(chain, reserveObjects(chain, objectSizes, memory));
+                  }
+                })
             .stream()
             .flatMap(Optional::stream)
             .toList();
@@ -89,6 +102,17 @@ final class SegmentLoader {
         .stream()
         .map(runtime.clock()::join)
         .toList();
+  }
+
+  /** Returns how many of the chain's first objects fit into {@code memory}. */
+  private static int reserveObjects(
+      SegmentStore.Chain chain, Map<String, Long> objectSizes, StateMemory memory) {
+    for (int count = 0; ; count++) {
+      Long size = objectSizes.get(chain.getObjectName(count));
+      if (size == null || !memory.tryAddBytes(SegmentStore.COPY_COUNT * size)) {
+        return count;
+      }
+    }
   }
 
   private Optional<Loaded> readChain(SegmentStore.Chain chain, int objectCount) {
@@ -122,10 +146,9 @@ final class SegmentLoader {
       }
     }
     Map<List<Value>, GroupStates> states = new HashMap<>();
-    long bytes = 0;
     for (List<ViewMessages.PartitionStates> records : recordsByPartition.values()) {
       GroupStates sum =
-          bytes > maxBytes
+          loadedBytes.get() > maxBytes
               ? null
               : StateDelta.sum(
                   view.states,
@@ -139,7 +162,7 @@ final class SegmentLoader {
                               record.added().decode())));
       if (sum != null) {
         states.put(records.getFirst().partitionValues(), sum);
-        bytes += sum.retainedBytes();
+        loadedBytes.addAndGet(sum.retainedBytes());
       }
     }
     return Optional.of(new Loaded(view, objects.getLast(), states));

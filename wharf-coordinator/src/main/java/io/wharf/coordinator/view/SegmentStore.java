@@ -39,6 +39,9 @@ import org.jspecify.annotations.Nullable;
 public final class SegmentStore {
   public static final String PREFIX = "views/";
 
+  /** A writer or reader holds an object's states as pages, as a message, and as its content. */
+  static final int COPY_COUNT = 3;
+
   /** Raise it when the states of an aggregate or the result of a function change. */
   private static final int STATE_VERSION = 1;
 

@@ -31,9 +31,6 @@ final class SegmentWriter {
   /** A restart reads all objects of a chain. */
   private static final int MAX_CHAIN_LENGTH = 64;
 
-  /** The states are encoded, and then copied into a message and into the object's content. */
-  private static final int COPY_COUNT = 3;
-
   /** A new base also removes the values of deleted rows from the store. */
   private static final Duration MAX_DELTA_AGE = Duration.ofHours(1);
 
@@ -174,7 +171,7 @@ final class SegmentWriter {
                   deltas == null
                       ? segment.getRetainedBytes()
                       : deltas.stream().mapToLong(StateDelta::getRetainedBytes).sum();
-              if (!memory.tryAddBytes(COPY_COUNT * bytes)) {
+              if (!memory.tryAddBytes(SegmentStore.COPY_COUNT * bytes)) {
                 return;
               }
               if (deltas != null) {

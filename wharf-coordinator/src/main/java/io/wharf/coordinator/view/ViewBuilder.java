@@ -93,6 +93,10 @@ final class ViewBuilder {
     Map<String, List<View>> viewsByOwner = new LinkedHashMap<>();
     for (View view : registry.listViews()) {
       Role owner = view.owner;
+      if (owner == null && view.isDeclared()) {
+        // Its declaration is being published, so its limits are not yet known.
+        continue;
+      }
       viewsByOwner
           .computeIfAbsent(owner == null ? "" : owner.name(), _ -> new ArrayList<>())
           .add(view);

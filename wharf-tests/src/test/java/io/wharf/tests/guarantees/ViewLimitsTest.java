@@ -83,6 +83,32 @@ class ViewLimitsTest {
   }
 
   @Test
+  void startLoadsOnlyTheStoredObjectsThatFit() throws IOException {
+    client.execute(
+        "CREATE TABLE shipments WITH (partitioning = 'day') AS SELECT i % 30 AS day, md5(i::text) || md5('a' || i) AS label FROM generate_series(1, 240000) i",
+        "CREATE MATERIALIZED VIEW v AS SELECT label, count(*) FROM shipments GROUP BY 1");
+    refreshOnBothCoordinators();
+    // Each call stores at least one further partition.
+    IntStream.range(0, 30).forEach(_ -> cluster.storeViews());
+
+    cluster.killNode("coordinator-0");
+    cluster.killNode("coordinator-1");
+    cluster.restartNodes();
+    refreshOnBothCoordinators();
+
+    assertThat(List.of(0, 1))
+        .anyMatch(
+            index ->
+                !cluster
+                    .getMonitoring(index)
+                    .metrics()
+                    .scrape()
+                    .contains("wharf_view_filled_partitions_total 0"));
+    assertThat(cluster.connect(0).queryLong("SELECT row_count FROM system.materialized_views"))
+        .isEqualTo(240_000);
+  }
+
+  @Test
   void capturedRowsFailNoDelete() {
     client.execute(
         "CREATE TABLE events AS SELECT i % 4 AS kind, repeat(md5(i::text), 100) AS payload FROM generate_series(1, 40000) i",
@@ -195,6 +221,10 @@ class ViewLimitsTest {
     } finally {
       recovery.complete(null);
     }
+  }
+
+  private void refreshOnBothCoordinators() {
+    List.of(0, 1).forEach(index -> cluster.connect(index).execute("REFRESH MATERIALIZED VIEW v"));
   }
 
   private SqlClient createAnalyst() {

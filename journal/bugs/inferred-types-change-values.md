@@ -12,7 +12,7 @@ parser accepts many more.
 A column of only `T` or only `F` is text. The types come from the first file that has a row, since a header alone made every column
 text.
 
-**Cost.** Such columns are now text, or fail with 22P02. Booleans, UUIDs, long doubles and dates in other forms than ISO are matched
-with a regular expression for each value; its speed was not measured.
+**Cost.** Such columns are now text, or fail with 22P02. Each value's form is checked: 2 million rows of seven columns took 2.8 to 3.0
+s of a warm worker's CPU time instead of 2.3 to 2.7 s (three runs each, not alternated, on a loaded machine).
 
 **Test.** `InferredColumnsTest`.

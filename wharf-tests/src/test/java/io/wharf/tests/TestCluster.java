@@ -17,10 +17,11 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -34,7 +35,11 @@ public final class TestCluster implements AutoCloseable {
   private static final int PEER_PORT_OFFSET = 1100;
   private static final int HTTP_PORT_OFFSET = 50;
   private static final int PORT_RANGE_SIZE = 10;
-  private static final List<ServerSocket> RESERVED_PORTS = new CopyOnWriteArrayList<>();
+
+  /** The test JVMs share about 480 ranges, and all tests together need more. */
+  private static final int MAX_RESERVED_RANGE_COUNT = 48;
+
+  private static final Deque<ServerSocket> RESERVED_PORTS = new ArrayDeque<>();
 
   private final Path directory;
   private final int port;
@@ -209,9 +214,13 @@ public final class TestCluster implements AutoCloseable {
         .orElseThrow();
   }
 
-  private static boolean tryReservePort(int port) {
+  private static synchronized boolean tryReservePort(int port) {
     try {
-      return RESERVED_PORTS.add(new ServerSocket(port, 1, InetAddress.getLoopbackAddress()));
+      RESERVED_PORTS.add(new ServerSocket(port, 1, InetAddress.getLoopbackAddress()));
+      if (RESERVED_PORTS.size() > MAX_RESERVED_RANGE_COUNT) {
+        RESERVED_PORTS.removeFirst().close();
+      }
+      return true;
     } catch (BindException e) {
       return false;
     } catch (IOException e) {

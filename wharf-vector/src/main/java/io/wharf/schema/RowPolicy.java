@@ -34,7 +34,31 @@ public record RowPolicy(
       ViewDefinition text,
       List<Integer> fieldIds,
       List<Long> sourceIds,
-      List<Long> sourceOwnerIds) {}
+      List<Long> sourceOwnerIds) {
+    private Condition replaceSourceOwners(List<Long> formerIds, long ownerId) {
+      return new Condition(
+          text,
+          fieldIds,
+          sourceIds,
+          sourceOwnerIds.stream()
+              .map(id -> formerIds.contains(id) ? ownerId : id)
+              .distinct()
+              .toList());
+    }
+  }
+
+  /**
+   * Returns the policy after the role {@code ownerId} has got all relations of {@code formerIds}.
+   */
+  public RowPolicy replaceSourceOwners(List<Long> formerIds, long ownerId) {
+    return new RowPolicy(
+        name,
+        isPermissive,
+        command,
+        roleNames,
+        using == null ? null : using.replaceSourceOwners(formerIds, ownerId),
+        check == null ? null : check.replaceSourceOwners(formerIds, ownerId));
+  }
 
   public boolean appliesTo(Privilege statement) {
     return command == null || command == statement;

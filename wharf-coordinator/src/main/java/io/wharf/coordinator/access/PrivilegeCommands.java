@@ -4,6 +4,7 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.EraseDomains;
 import io.wharf.schema.Privilege;
+import io.wharf.schema.RowPolicy;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKind;
 import io.wharf.schema.ViewDefinition;
@@ -139,10 +140,32 @@ public record PrivilegeCommands(Authorizer user) {
     Role owner = user.resolveRole(command.ownerName());
     user.requireMembership(owner);
     List<String> names = resolveFormerOwners(command.names());
-    return user.getAccess().getStoredLists().entrySet().stream()
-        .filter(entry -> names.contains(entry.getValue().ownerName()))
-        .flatMap(entry -> planTransfer(entry.getKey(), owner))
+    return Stream.concat(
+            user.getAccess().getStoredLists().entrySet().stream()
+                .filter(entry -> names.contains(entry.getValue().ownerName()))
+                .flatMap(entry -> planTransfer(entry.getKey(), owner)),
+            planSourceOwners(names, owner))
         .toList();
+  }
+
+  /**
+   * Lets the policies that read the relations of {@code formerNames} read those of {@code owner}.
+   */
+  private Stream<Change> planSourceOwners(List<String> formerNames, Role owner) {
+    List<Long> formerIds = formerNames.stream().map(name -> user.resolveRole(name).id()).toList();
+    return user.getAccess().getStoredRowSecurity().entrySet().stream()
+        .mapMulti(
+            (entry, changes) -> {
+              List<RowPolicy> policies =
+                  entry.getValue().policies().stream()
+                      .map(policy -> policy.replaceSourceOwners(formerIds, owner.id()))
+                      .toList();
+              if (!policies.equals(entry.getValue().policies())) {
+                changes.accept(
+                    new Change.SetRowSecurity(
+                        entry.getKey(), entry.getValue().withPolicies(policies)));
+              }
+            });
   }
 
   /** As in PostgreSQL, the former owner keeps nothing that was granted to it on the object. */

@@ -23,7 +23,9 @@ import io.wharf.table.model.Change;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides what is recorded of one session's statements. Confined to the session's thread. */
@@ -83,20 +85,23 @@ public final class SessionHistory {
   }
 
   /**
-   * Returns the event that must commit with a write of permanent objects, or null if the write only
+   * Returns the events that must commit with a write of permanent objects: none if the write only
    * changes rows in the ordinary way.
    */
-  public @Nullable AuditEvent findWriteEvent(
+  public List<AuditEvent> listWriteEvents(
       SourceStatement source, String commandTag, Transaction transaction) {
-    Category category = findWriteCategory(source.statement());
-    return category == null
-        ? null
-        : createEvent(
-            source,
-            category,
-            commandTag.replaceFirst("( \\d+)+$", ""),
-            Outcome.COMMITTED,
-            transaction);
+    return Stream.of(
+            findWriteCategory(source.statement()), ignoresErasures() ? Category.OVERRIDE : null)
+        .filter(Objects::nonNull)
+        .map(
+            category ->
+                createEvent(
+                    source,
+                    category,
+                    commandTag.replaceFirst("( \\d+)+$", ""),
+                    Outcome.COMMITTED,
+                    transaction))
+        .toList();
   }
 
   /**
@@ -137,10 +142,7 @@ public final class SessionHistory {
   }
 
   /** A new kind of statement is audited unless it is listed here. */
-  private @Nullable Category findWriteCategory(Statement statement) {
-    if (ignoresErasures()) {
-      return Category.OVERRIDE;
-    }
+  private static @Nullable Category findWriteCategory(Statement statement) {
     return switch (statement) {
       case DataChange _, Command.CopyFrom _, Command.ModifyingWith _, Command.Execute _ -> null;
       case Command.Explain explain -> findWriteCategory(explain.statement());

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.wharf.coordinator.access.StatementPrivileges;
 import io.wharf.coordinator.catalog.CatalogSources;
 import io.wharf.coordinator.client.MemoryAccount;
-import io.wharf.coordinator.history.AuditEvent;
 import io.wharf.coordinator.progress.StatementProgress;
 import io.wharf.coordinator.scheduler.Cancellation;
 import io.wharf.coordinator.settings.Setting;
@@ -504,16 +503,11 @@ public final class StatementLifecycle {
   private void auditWrite(
       StatementBinder.Bound bound, @Nullable WriteIntent intent, WriteResult write) {
     if (intent != null && intent.effect() == Effect.PERMANENT) {
-      AuditEvent event =
-          session
-              .history()
-              .findWriteEvent(
-                  bound.scope().source(),
-                  write.commandTag(),
-                  session.transactions().getTransaction());
-      if (event != null) {
-        session.transactions().addAuditEvent(event);
-      }
+      session
+          .history()
+          .listWriteEvents(
+              bound.scope().source(), write.commandTag(), session.transactions().getTransaction())
+          .forEach(session.transactions()::addAuditEvent);
     }
   }
 

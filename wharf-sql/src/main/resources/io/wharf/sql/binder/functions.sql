@@ -138,18 +138,19 @@ CREATE FUNCTION has_column_privilege(login name, object regclass, attribute text
   has_table_privilege(login, object, privileges) OR wharf_has_column_grant(login, object, attribute, privileges) END;
 CREATE FUNCTION has_column_privilege(object regclass, attribute text, privileges text) RETURN
   has_column_privilege(current_user, object, attribute, privileges);
+-- A subquery that can fail gets a scan of the outer table as its guard if OR or CASE may skip it. That scan would be in a write's read set.
 CREATE FUNCTION pg_has_role(login name, group_name name, privileges text) RETURN
-  CASE WHEN login || group_name || privileges IS NOT NULL THEN
-    login IN (SELECT unnest(ARRAY[name, oid::text]) FROM system.roles WHERE superuser)
-    OR (upper(privileges) ~ '(^|,) *(MEMBER|USAGE|SET) *(,|$)' AND EXISTS (
+  (login || group_name || privileges IS NOT NULL OR NULL) = greatest(
+    login IN (SELECT unnest(ARRAY[name, oid::text]) FROM system.roles WHERE superuser),
+    least(upper(privileges) ~ '(^|,) *(MEMBER|USAGE|SET) *(,|$)', EXISTS (
       SELECT FROM system.role_members m JOIN system.roles r ON r.name = m.role_name
         JOIN system.roles l ON l.name = m.member_name
-      WHERE login IN (l.name, l.oid::text) AND group_name IN (r.name, r.oid::text)))
-    OR (upper(privileges) ~ 'WITH (ADMIN|GRANT) OPTION' AND EXISTS (
+      WHERE login IN (l.name, l.oid::text) AND group_name IN (r.name, r.oid::text))),
+    least(upper(privileges) ~ 'WITH (ADMIN|GRANT) OPTION', EXISTS (
       SELECT FROM system.role_members m
         JOIN (SELECT oid, name, unnest(admins::text[]) AS admin FROM system.roles) r ON r.admin = m.role_name
         JOIN system.roles l ON l.name = m.member_name
-      WHERE login IN (l.name, l.oid::text) AND group_name IN (r.name, r.oid::text))) END;
+      WHERE login IN (l.name, l.oid::text) AND group_name IN (r.name, r.oid::text))));
 CREATE FUNCTION pg_has_role(group_name name, privileges text) RETURN
   pg_has_role(current_user, group_name, privileges);
 CREATE FUNCTION has_type_privilege(object text, privilege text) RETURN true;

@@ -31,6 +31,22 @@ class AuditCompletenessTest extends InProcessClusterTest {
   }
 
   @Test
+  void overrideDoesNotReplaceCategoryOfWrite() {
+    first.execute("CREATE USER hider; CREATE SCHEMA hider AUTHORIZATION hider");
+    cluster
+        .connect(1, "user=hider")
+        .execute(
+            "CREATE TABLE hider.t (id bigint)",
+            "SET wharf.ignore_erasures = on",
+            "GRANT SELECT ON hider.t TO PUBLIC");
+
+    assertThat(
+            first.queryRows(
+                "SELECT category FROM system.audit_log WHERE user_name = 'hider' AND action = 'GRANT'"))
+        .containsExactlyInAnyOrder("access", "override");
+  }
+
+  @Test
   void recordsOverridesAndDenialsOfOrdinaryUser() {
     first.execute("CREATE USER keeper; CREATE SCHEMA keeper AUTHORIZATION keeper");
     SqlClient keeper = cluster.connect(1, "user=keeper");

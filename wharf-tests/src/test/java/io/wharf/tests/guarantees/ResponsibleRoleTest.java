@@ -205,6 +205,33 @@ class ResponsibleRoleTest extends InProcessClusterTest {
   }
 
   @Test
+  void policyReadsReassignedView() {
+    run("GRANT ALL ON SCHEMA :schema TO :south");
+    run(
+        "SET ROLE :south; CREATE VIEW regions AS SELECT 'wharf' AS name;"
+            + "GRANT SELECT ON regions TO PUBLIC; RESET ROLE");
+    createPolicy("region IN (SELECT name FROM regions)");
+
+    run("REASSIGN OWNED BY :south TO :north");
+
+    assertThat(user.query("SELECT v FROM t")).isEqualTo("4");
+  }
+
+  @Test
+  void writeByKeyUnderMembershipPolicyConflictsOnlyWithItsKeys() {
+    run(
+        "INSERT INTO t SELECT ':north', n FROM generate_series(5, 100000) n;"
+            + "ALTER TABLE t ADD PRIMARY KEY (v);"
+            + "CREATE TABLE keys AS SELECT 1 AS v; GRANT SELECT ON keys TO :user");
+    createPolicy("pg_has_role(region, 'member')");
+    user.execute("BEGIN", "DELETE FROM t WHERE v IN (SELECT v FROM keys)");
+
+    run("UPDATE t SET region = ':north' WHERE v = 7");
+
+    assertThat(user.tryExecute("COMMIT")).isEqualTo(SqlClient.SUCCESS);
+  }
+
+  @Test
   void formerOwnerKeepsNoGrant() {
     run(
         "GRANT UPDATE (v) ON t TO :user; ALTER TABLE t OWNER TO :user; ALTER TABLE t OWNER TO :south");

@@ -114,8 +114,12 @@ class ReplacedTableHistoryTest extends InProcessClusterTest {
                 "SELECT DISTINCT id FROM table_changes('u', %d, %d)"
                     .formatted(version, getVersion())))
         .isEqualTo("2");
-    first.execute("RESTORE TABLE u TO VERSION AS OF " + version);
-    assertThat(second.query("SELECT id FROM u")).isEqualTo("2");
+    // With a NULL key, no ERASE would find the customer that the column "previous" identifies.
+    String restore = "RESTORE TABLE u TO VERSION AS OF " + version;
+    assertThat(first.tryExecute(restore)).isEqualTo("55000");
+    assertThat(second.query("SELECT id, customer FROM u")).isEqualTo("2 43");
+    first.execute("ALTER TABLE u DROP previous", restore);
+    assertThat(second.query("SELECT id, customer FROM u")).isEqualTo("2 43");
   }
 
   @Test

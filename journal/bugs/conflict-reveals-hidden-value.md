@@ -8,4 +8,6 @@
 
 **Fix.** Under such a policy the read set keeps only conditions on the unique key, whose values an INSERT reveals anyway. Cost: without a condition on that key, the write conflicts with every concurrent write to the table.
 
+The first version took `column IN (subquery)` for expressible in every scan, but only a target is certain to get that key set. A second test then read a hidden value through `INSERT ... SELECT`.
+
 **Test:** `ResponsibleRoleTest`.

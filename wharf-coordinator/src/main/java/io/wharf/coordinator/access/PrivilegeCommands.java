@@ -18,10 +18,10 @@ import io.wharf.table.model.Change;
 import io.wharf.table.model.Role;
 import io.wharf.table.model.Securable;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
@@ -196,11 +196,12 @@ public record PrivilegeCommands(Authorizer user) {
         .getStoredLists()
         .forEach(
             (object, list) -> {
-              for (Map.Entry<String, Set<Privilege>> grant : list.grants().entrySet()) {
-                if (names.contains(grant.getKey())) {
-                  revocations.add(
-                      new Change.Grant(object, List.of(grant.getKey()), grant.getValue(), false));
-                }
+              List<String> granteeNames =
+                  names.stream().filter(list.grants()::containsKey).toList();
+              if (!granteeNames.isEmpty()) {
+                Set<Privilege> held = EnumSet.noneOf(Privilege.class);
+                granteeNames.forEach(name -> held.addAll(list.getPrivileges(name)));
+                revocations.add(new Change.Grant(object, granteeNames, held, false));
               }
               if (names.contains(list.ownerName())) {
                 drops.add(describeDrop(object));

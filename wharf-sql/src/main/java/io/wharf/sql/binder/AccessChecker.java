@@ -127,7 +127,8 @@ final class AccessChecker {
     return new BoundQuery(
         policies == null
             ? relation.plan()
-            : policies.filterRows(relation.plan(), row, List.of(Privilege.SELECT)),
+            : policies.filterRows(
+                relation.plan(), row, List.of(Privilege.SELECT), /* isTarget= */ false),
         Lists.mapAll(
             relation.columns(),
             column ->

@@ -72,13 +72,16 @@ public final class RowPolicies {
 
   /**
    * Returns the {@code rows}, with the fields {@code row}, that each of {@code commands} may use.
+   *
+   * @param isTarget whether the statement changes these rows
    */
-  PlanNode filterRows(PlanNode rows, List<? extends Expression> row, List<Privilege> commands) {
+  PlanNode filterRows(
+      PlanNode rows, List<? extends Expression> row, List<Privilege> commands, boolean isTarget) {
     Expression condition =
         Expressions.combineConjuncts(
             Lists.mapAll(commands, command -> bindPolicies(command, RowPolicy::using, row)));
     if (!Expressions.splitConjuncts(condition).stream()
-        .allMatch(conjunct -> fitsReadSet(conjunct, row))) {
+        .allMatch(conjunct -> fitsReadSet(conjunct, row, isTarget))) {
       state.getContext().hideReadConditions(table.id());
     }
     return hideRows(PlanBuilders.createFilter(rows, condition, state));
@@ -158,9 +161,14 @@ public final class RowPolicies {
     return Expressions.combineConjuncts(conjuncts);
   }
 
-  /** A read set holds conditions on the row, and the keys of {@code column IN (subquery)}. */
-  private static boolean fitsReadSet(Expression conjunct, List<? extends Expression> row) {
-    if (conjunct instanceof Expression.Subquery subquery
+  /**
+   * A read set holds conditions on the row. Only a target is certain to get the keys of {@code
+   * column IN (subquery)} too.
+   */
+  private static boolean fitsReadSet(
+      Expression conjunct, List<? extends Expression> row, boolean isTarget) {
+    if (isTarget
+        && conjunct instanceof Expression.Subquery subquery
         && subquery.test() instanceof Expression.Comparison(var operator, var column, _)) {
       return operator == ComparisonOperator.EQUAL
           && row.contains(column)

@@ -48,6 +48,7 @@ record TargetScan(
             row,
             state.getAccess().readsTarget()
                 ? Lists.concatenate(commands, List.of(Privilege.SELECT))
-                : commands);
+                : commands,
+            /* isTarget= */ true);
   }
 }

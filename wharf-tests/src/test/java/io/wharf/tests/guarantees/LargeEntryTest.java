@@ -34,6 +34,20 @@ class LargeEntryTest extends InProcessClusterTest {
   }
 
   @Test
+  void dropOwnedLogsOneRevocationForEachObject() {
+    String names = joinNames("former_%d", ",");
+    first.execute(
+        joinNames("CREATE ROLE former_%d", ";"),
+        joinNames("CREATE TABLE t%d (id int)", ";"),
+        "GRANT SELECT ON ALL TABLES IN SCHEMA %s TO %s".formatted(getSchemaName(), names));
+
+    assertThat(measureEntry("DROP OWNED BY " + names)).isLessThan(15 * NAME_COUNT * NAME_COUNT);
+    assertThat(
+            second.queryLong("SELECT count(*) FROM system.privileges WHERE grantee LIKE 'former%'"))
+        .isZero();
+  }
+
+  @Test
   void membershipGrantStoresEachRoleOnce() {
     first.execute(joinNames("CREATE ROLE team_%d", ";"), joinNames("CREATE ROLE member_%d", ";"));
 

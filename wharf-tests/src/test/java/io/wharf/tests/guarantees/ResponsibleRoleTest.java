@@ -314,6 +314,17 @@ class ResponsibleRoleTest extends InProcessClusterTest {
     assertThat(user.tryExecute("COMMIT")).isEqualTo(sqlState.equals("00000") ? SUCCESS : sqlState);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {7, 8})
+  void conflictOfSourceDoesNotDependOnHiddenValue(int guess) {
+    run("INSERT INTO t SELECT 'wharf', n FROM generate_series(10, 1000) n");
+    run("CREATE TABLE regions AS SELECT 'wharf' AS name; GRANT SELECT ON regions TO :user");
+    createPolicy("region IN (SELECT name FROM regions)");
+    user.execute("BEGIN", "CREATE TABLE own AS SELECT count(*) FROM t WHERE v = " + guess);
+    run("INSERT INTO t VALUES ('zone', 7)");
+    assertThat(user.tryExecute("COMMIT")).isEqualTo("40001");
+  }
+
   @Test
   void temporaryTableBelongsToRoleThatCreatedIt() {
     run("CREATE TEMP TABLE login_rows AS SELECT 1; SET ROLE :north");

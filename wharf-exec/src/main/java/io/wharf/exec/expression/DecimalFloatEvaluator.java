@@ -43,6 +43,7 @@ final class DecimalFloatEvaluator implements Evaluator {
   private final Type leftType;
   private final Type rightType;
   private final Type resultType;
+  private final boolean roundsComparedValue;
   private final ResultBuffers buffers = new ResultBuffers();
   private final DecimalFloat value = new DecimalFloat();
   private final DecimalFloat operand = new DecimalFloat();
@@ -55,6 +56,12 @@ final class DecimalFloatEvaluator implements Evaluator {
     this.leftType = arguments.getFirst().type();
     this.rightType = arguments.getLast().type();
     this.resultType = resultType;
+    this.roundsComparedValue =
+        switch (operation) {
+          case ROUND, ROUND_UNLESS_UNDERFLOW, ROUND_SIGNIFICANT, ROUND_DIFFERENCE ->
+              resultType.isDecimalFloat();
+          case CAST, ADD, SUBTRACT, MULTIPLY, DIVIDE, TRUNC, FLOOR, CEIL -> false;
+        };
   }
 
   /** Returns null if {@code call}, whose compiled operands are {@code operands}, has no loop. */
@@ -107,6 +114,8 @@ final class DecimalFloatEvaluator implements Evaluator {
     for (int row = 0; row < rowCount; row++) {
       if (nulls != null && nulls[row]) {
         result.set(0);
+      } else if (repeatsPreviousRow(left, right, row)) {
+        result.set(highs[row - 1], lows[row - 1]);
       } else if (resultType.isDecimalFloat()) {
         computeRow(left, right, row).encode(result);
       } else {
@@ -116,6 +125,20 @@ final class DecimalFloatEvaluator implements Evaluator {
       lows[row] = result.getLow();
     }
     return DecimalEvaluators.createColumn(resultType, highs, lows, nulls);
+  }
+
+  /**
+   * A compared mean is the same in a run of rows, and its rounding costs more than the comparison.
+   */
+  private boolean repeatsPreviousRow(ColumnVector left, ColumnVector right, int row) {
+    return roundsComparedValue
+        && row > 0
+        && left instanceof Int128Column words
+        && words.low()[row] == words.low()[row - 1]
+        && words.high()[row] == words.high()[row - 1]
+        && !left.isNull(row - 1)
+        && !right.isNull(row - 1)
+        && getScale(right, row) == getScale(right, row - 1);
   }
 
   private DecimalFloat computeRow(ColumnVector left, ColumnVector right, int row) {

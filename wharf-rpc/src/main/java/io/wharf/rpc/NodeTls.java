@@ -2,12 +2,16 @@ package io.wharf.rpc;
 
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -25,12 +29,12 @@ public final class NodeTls {
   private static final String PROTOCOL = "TLSv1.3";
 
   private final SslContext serverContext;
-  private final SslContext clientContext;
+  private final JdkSslContext clientContext;
 
   /** Peers reconnect several times a second, so a repeated failure is logged once. */
   private final Map<String, String> lastFailuresByPeer = new ConcurrentHashMap<>();
 
-  private NodeTls(SslContext serverContext, SslContext clientContext) {
+  private NodeTls(SslContext serverContext, JdkSslContext clientContext) {
     this.serverContext = serverContext;
     this.clientContext = clientContext;
   }
@@ -44,12 +48,14 @@ public final class NodeTls {
               .clientAuth(ClientAuth.REQUIRE)
               .protocols(PROTOCOL)
               .build(),
-          SslContextBuilder.forClient()
-              .keyManager(certificateFile.toFile(), keyFile.toFile())
-              .trustManager(authorityFile.toFile())
-              .endpointIdentificationAlgorithm("HTTPS")
-              .protocols(PROTOCOL)
-              .build());
+          (JdkSslContext)
+              SslContextBuilder.forClient()
+                  .sslProvider(SslProvider.JDK)
+                  .keyManager(certificateFile.toFile(), keyFile.toFile())
+                  .trustManager(authorityFile.toFile())
+                  .endpointIdentificationAlgorithm("HTTPS")
+                  .protocols(PROTOCOL)
+                  .build());
     } catch (IllegalArgumentException | SSLException e) {
       throw new WharfException(
           SqlState.CONFIG_FILE_ERROR, "cannot configure TLS between nodes: " + e.getMessage(), e);
@@ -65,6 +71,11 @@ public final class NodeTls {
     String peer = target == null ? "a calling node" : target.toString();
     var _ = handler.handshakeFuture().addListener(result -> logFailure(peer, result.cause()));
     channel.pipeline().addLast(handler);
+  }
+
+  /** Returns an unconnected socket that presents this node's certificate. */
+  Socket createSocket() throws IOException {
+    return clientContext.context().getSocketFactory().createSocket();
   }
 
   private void logFailure(String peer, @Nullable Throwable failure) {

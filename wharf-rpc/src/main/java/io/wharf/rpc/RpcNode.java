@@ -91,6 +91,11 @@ public final class RpcNode implements Transport, AutoCloseable {
   }
 
   @Override
+  public @Nullable NodeTls getTls() {
+    return tls;
+  }
+
+  @Override
   public NodeAddress getAddress() {
     return address;
   }

@@ -2,10 +2,16 @@ package io.wharf.rpc;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Calls between nodes: {@link RpcNode} over sockets, or a simulated network. Thread-safe. */
 public interface Transport {
   NodeAddress getAddress();
+
+  /** Returns null if the connections are not encrypted. */
+  default @Nullable NodeTls getTls() {
+    return null;
+  }
 
   /** Registers a handler that may block. */
   <Q extends Request<R>, R> void register(Class<Q> requestClass, Function<Q, R> handler);

@@ -25,6 +25,7 @@ public record ErasureActivity(PMap<Long, LastEvents> eventsByTableId) {
    *
    * @param erasureSequence a member's erasures count for its domain, and those that a table takes
    *     over from the one that it replaces count only for that one
+   * @param reassignmentSequence every update counts while the table has no erase key
    */
   public record LastEvents(long erasureSequence, long reassignmentSequence) {
     private static final LastEvents NONE = new LastEvents(0, 0);
@@ -58,7 +59,11 @@ public record ErasureActivity(PMap<Long, LastEvents> eventsByTableId) {
         : addEvents(table.id(), new LastEvents(0, sequence));
   }
 
-  ErasureActivity recordDrop(long tableId) {
+  /** The updates of a table that never got an erase key have assigned none. */
+  ErasureActivity recordDrop(long tableId, boolean keepsEvents) {
+    if (!keepsEvents) {
+      return new ErasureActivity(eventsByTableId.minus(tableId));
+    }
     return eventsByTableId.containsKey(tableId)
         ? new ErasureActivity(eventsByTableId.minus(tableId))
             .addEvents(DROPPED_TABLES_ID, getEvents(tableId))

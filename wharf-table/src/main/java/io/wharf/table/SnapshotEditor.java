@@ -202,9 +202,23 @@ public final class SnapshotEditor {
     } else if (change instanceof Change.ReassignEraseKey(long tableId)
         && tables.containsKey(tableId)) {
       erasureActivity = erasureActivity.recordReassignment(getTable(tableId).definition, sequence);
+    } else if (change instanceof Change.WriteRows write
+        && !write.addedFiles().isEmpty()
+        && !write.positionDeletes().isEmpty()
+        && lacksEraseKey(write.tableId())) {
+      // Any of the updated columns may become the erase key.
+      erasureActivity =
+          erasureActivity.recordReassignment(getTable(write.tableId()).definition, sequence);
     } else if (change instanceof Change.DropTable(long tableId)) {
-      erasureActivity = erasureActivity.recordDrop(tableId);
+      erasureActivity = erasureActivity.recordDrop(tableId, !lacksEraseKey(tableId));
     }
+  }
+
+  private boolean lacksEraseKey(long tableId) {
+    TableState table = tables.get(tableId);
+    return table != null
+        && TableKind.of(table.definition) == TableKind.USER
+        && TableKeys.findEraseKey(table.definition) == null;
   }
 
   private static Change packPositionDeletes(Change change) {

@@ -124,7 +124,7 @@ public final class CommitService implements AutoCloseable {
       MaintenanceObjects.DerivedObjects derivedObjects) {
     Environment environment = Environment.createSystem(store, Thread::startVirtualThread);
     CommitLog log = openLog(environment);
-    UpgradeCheck.requireEarlierReleaseStopped(log);
+    UpgradeCheck.requireEarlierReleaseStopped(log, transport.getTls());
     // A copy of a store lists the coordinators of the original, which must get no commit from here.
     storeCheck.accept(
         parseCoordinators(log).stream().filter(peer -> !coordinators.contains(peer)).toList());

@@ -7,11 +7,18 @@ import io.wharf.schema.TableKind;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.log.CommitLog;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks that the source of a restore's erasures continues the history of its backup. */
 final class ErasureSources {
+  /** Its digest shows that the version is recorded, which log formats 1 to 4 did not do. */
+  private static final long ANY_SEQUENCE = -1;
+
   private ErasureSources() {}
 
   /**
@@ -39,14 +46,34 @@ final class ErasureSources {
       return "--erasures-from is warehouse %s, which has no record of a restore from the backup's warehouse %s"
           .formatted(newer.getWarehouseId(), saved.getWarehouseId());
     }
-    long maxBaseSequence =
-        sourceLog == null
-            ? newer.getSequence()
-            : sourceLog.getLogStore().getSlots().getBaseSequence();
-    return maxBaseSequence < saved.getSequence()
-        ? "--erasures-from was restored from a version before the backup's version %d"
-            .formatted(saved.getSequence())
-        : null;
+    boolean isLaterBranch;
+    if (newer.getFileLedger().contains(computeBranchDigest(saved, ANY_SEQUENCE))) {
+      isLaterBranch =
+          LongStream.rangeClosed(saved.getSequence(), newer.getSequence())
+              .anyMatch(
+                  sequence -> newer.getFileLedger().contains(computeBranchDigest(saved, sequence)));
+    } else if (sourceLog != null) {
+      isLaterBranch = sourceLog.getLogStore().getSlots().getBaseSequence() >= saved.getSequence();
+    } else {
+      return "--erasures-from does not record from which version of the backup's warehouse it was restored";
+    }
+    return isLaterBranch
+        ? null
+        : "--erasures-from was restored from a version before the backup's version %d"
+            .formatted(saved.getSequence());
+  }
+
+  /** Returns the ledger digests by which a warehouse records its restore from {@code saved}. */
+  static List<UUID> listBranchDigests(Snapshot saved) {
+    return List.of(
+        saved.getWarehouseId(),
+        computeBranchDigest(saved, ANY_SEQUENCE),
+        computeBranchDigest(saved, saved.getSequence()));
+  }
+
+  private static UUID computeBranchDigest(Snapshot saved, long sequence) {
+    return UUID.nameUUIDFromBytes(
+        (saved.getWarehouseId() + "@" + sequence).getBytes(StandardCharsets.UTF_8));
   }
 
   /** The ids of these tables are random, unlike those of the system's tables. */

@@ -26,6 +26,7 @@ import io.wharf.table.log.CommitLog;
 import io.wharf.table.log.Corruption;
 import io.wharf.table.log.LogAudit;
 import io.wharf.table.log.SlotNames;
+import io.wharf.table.log.TailMarker;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.SequenceRanges;
 import io.wharf.table.model.StatementSummary;
@@ -102,6 +103,12 @@ final class LaterErasures {
               .formatted(newer.getSequence(), lostTail.objectName()));
     } else if (sourceLog != null) {
       addUnloggedErasures();
+      long lostSequence = TailMarker.readLostSequence(sourceLog);
+      if (lostSequence > saved.getSequence()) {
+        unprovenCauses.add(
+            "every table may lack erasures, because a coordinator has started on the log of --erasures-from while its last entries, up to version %d, were lost"
+                .formatted(lostSequence));
+      }
     }
   }
 
@@ -413,12 +420,20 @@ final class LaterErasures {
     return table.withProperties(properties);
   }
 
-  /** The repeated erasures must not be purged later than in any of their {@code owners}. */
+  /**
+   * The repeated erasures must not be purged later than in any of their {@code owners}. A member
+   * under another name shares the domain's erasures without being a successor.
+   */
   private static TableDefinition adoptEarliestDeadline(
       TableDefinition table, List<TableDefinition> owners) {
     int savedDays = table.getProperty(TableProperty.PURGE_DEADLINE_DAYS);
     int days =
         owners.stream()
+            .filter(
+                owner ->
+                    owner.id() == table.id()
+                        || TableSuccessors.hasSameName(owner, table)
+                        || !EraseDomains.isMember(owner))
             .map(owner -> owner.getProperty(TableProperty.PURGE_DEADLINE_DAYS))
             .reduce(savedDays, Math::min);
     if (days == savedDays) {
@@ -439,7 +454,7 @@ final class LaterErasures {
     }
     if (successors.hasLaterErasures(table.id())) {
       addUnprovenCause(table, "was dropped, with its tombstones");
-    } else if (successors.mayHaveJoinedDomain()) {
+    } else if (successors.mayHaveJoinedDomain() || successors.hasDroppedCopy()) {
       addUnprovenCause(table, "was dropped, and may have joined an erase domain before that");
     }
   }

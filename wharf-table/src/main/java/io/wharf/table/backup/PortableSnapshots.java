@@ -133,8 +133,12 @@ final class PortableSnapshots {
     // By the former id, ADD FILES recognizes the source's exports, and a restore its descendants.
     Stored.Checkpoint.Builder checkpoint =
         toBuilder(
-            snapshot.overlay(
-                List.of(new Change.AddLedgerDigests(0, List.of(snapshot.getWarehouseId())))));
+            snapshot.getFileLedger().contains(snapshot.getWarehouseId())
+                ? snapshot
+                : snapshot.overlay(
+                    List.of(
+                        new Change.AddLedgerDigests(
+                            0, ErasureSources.listBranchDigests(snapshot)))));
     if (sequence > snapshot.getSequence()) {
       // The tables that the skipped versions created are gone, with their erasures.
       checkpoint

@@ -4,17 +4,21 @@ import static io.wharf.table.ErasureActivity.DROPPED_TABLES_ID;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.schema.EraseDomains;
+import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
 import io.wharf.schema.TableKind;
 import io.wharf.table.DomainIndex;
 import io.wharf.table.ErasureActivity.LastEvents;
+import io.wharf.table.ErasureRetention;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.model.ErasureBatch;
 import io.wharf.table.model.ErasureGuard.Name;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -79,6 +83,48 @@ record TableSuccessors(TableDefinition table, Snapshot saved, Snapshot newer) {
                             == 0));
   }
 
+  /**
+   * Returns whether a successor may have joined a domain as a copy, and has been dropped. A copy
+   * reserves no name, so only its batches remain.
+   */
+  boolean hasDroppedCopy() {
+    List<TableDefinition> domains = new DomainIndex(newer).listDomains();
+    if (domains.stream().noneMatch(domain -> hasLaterEraseStatement(domain.id()))) {
+      return false;
+    }
+    List<String> droppedNames =
+        newer.getErasures().keySet().stream()
+            .filter(id -> saved.findTable(id) == null && newer.findTable(id) == null)
+            .flatMap(id -> newer.getErasures(id).stream())
+            .map(ErasureBatch::tableName)
+            .toList();
+    // A batch names no schema. Those under another live table's name are of its earlier builds.
+    Set<String> liveNames =
+        newer.getTables().stream()
+            .map(TableState::getDefinition)
+            .filter(other -> TableKeys.findEraseKey(other) != null)
+            .map(TableDefinition::name)
+            .collect(Collectors.toSet());
+    if (isNameInUse()) {
+      return droppedNames.contains(table.name()) && !liveNames.contains(table.name());
+    }
+    return droppedNames.contains(table.name())
+        || (domains.stream().anyMatch(this::hasLaterTombstones)
+            && (!liveNames.containsAll(droppedNames)
+                || ErasureRetention.mayOmitDroppedTables(newer)));
+  }
+
+  /** Returns whether the domain of {@code member}, which may be that domain, has got tombstones. */
+  private boolean hasLaterTombstones(TableDefinition member) {
+    return countDomainTombstones(newer, member) > countDomainTombstones(saved, member);
+  }
+
+  private static long countDomainTombstones(Snapshot snapshot, TableDefinition member) {
+    DomainIndex index = new DomainIndex(snapshot);
+    TableDefinition domain = index.findDomainOf(member);
+    return domain == null ? 0 : index.countTombstones(TableKeys.listTombstoneSets(domain));
+  }
+
   boolean hasLaterErasures(long tableId) {
     return countErasedKeys(newer, tableId) > countErasedKeys(saved, tableId);
   }
@@ -122,12 +168,34 @@ record TableSuccessors(TableDefinition table, Snapshot saved, Snapshot newer) {
   /** A job that adds a model and rebuilds {@code table} creates a copy of another member. */
   private boolean mayBeNewMember(TableDefinition member) {
     return saved.findTable(member.id()) == null
-        && (!isNameInUse()
+        && ((!isNameInUse() && (!EraseDomains.isCopy(member) || hasLaterTombstones(member)))
             || (!EraseDomains.isCopy(member)
                 && !EraseDomains.isMember(table)
                 && (TableKeys.findEraseKey(table) != null
                     || table.findField(requireNonNull(TableKeys.findEraseKey(member)).name())
-                        != null)));
+                        != null))
+            || mayBeCopyOfRotatedTable(member));
+  }
+
+  /**
+   * The new holder of the name of {@code table} vouches for it only if it has taken over its
+   * erasures. Otherwise {@code table} may have been renamed, and rebuilt as {@code member}.
+   */
+  private boolean mayBeCopyOfRotatedTable(TableDefinition member) {
+    Field key = TableKeys.findEraseKey(table);
+    TableState holder = newer.findTable(table.schemaName(), table.name());
+    if (key == null
+        || holder == null
+        || EraseDomains.isMember(table)
+        || !hasLaterTombstones(member)) {
+      return false;
+    }
+    boolean isRebuilt =
+        hasSameSecret(holder.getDefinition()) && hasLaterErasures(holder.getDefinition().id());
+    return !isRebuilt
+        && (table.fields().size() == 1
+            || table.fields().stream()
+                .anyMatch(field -> !field.equals(key) && member.findField(field.name()) != null));
   }
 
   /** Returns whether the backup may have caught a rebuild of {@code table} into {@code target}. */
@@ -174,7 +242,7 @@ record TableSuccessors(TableDefinition table, Snapshot saved, Snapshot newer) {
     return newer.findTable(table.schemaName(), table.name()) != null;
   }
 
-  private static boolean hasSameName(TableDefinition left, TableDefinition right) {
+  static boolean hasSameName(TableDefinition left, TableDefinition right) {
     return left.schemaName().equals(right.schemaName()) && left.name().equals(right.name());
   }
 

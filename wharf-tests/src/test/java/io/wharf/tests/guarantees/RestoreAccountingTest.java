@@ -6,14 +6,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.wharf.error.SqlState;
 import io.wharf.protocol.cache.LocalDirectoryId;
 import io.wharf.rpc.NodeAddress;
+import io.wharf.schema.TableProperty;
 import io.wharf.storage.MemoryObjectStore;
 import io.wharf.storage.ObjectStore;
+import io.wharf.table.Snapshot;
+import io.wharf.table.TableState;
 import io.wharf.table.backup.Backup;
 import io.wharf.table.backup.Restore;
 import io.wharf.table.format.Envelope;
 import io.wharf.table.format.Stored;
+import io.wharf.table.format.ValueCodec;
 import io.wharf.table.log.CommitLog;
 import io.wharf.table.log.LogStore;
+import io.wharf.table.log.TailMarker;
 import io.wharf.tests.TestCluster;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -34,6 +39,8 @@ class RestoreAccountingTest {
   private static final String ASSIGN = "UPDATE member SET customer = 42 WHERE id = 2;";
   private static final String REBUILD =
       "CREATE TABLE rebuilt AS TABLE member; BEGIN; DROP TABLE member; ALTER TABLE rebuilt RENAME TO member; COMMIT;";
+  private static final String SWAP_IN_COPY =
+      "BEGIN; CREATE TABLE staged AS TABLE member; DROP TABLE raw; ALTER TABLE staged RENAME TO raw; COMMIT;";
   private static final String MOVE =
       "CREATE SCHEMA app; CREATE TABLE app.moved WITH (erase_key = 'customer') AS TABLE raw; DROP TABLE raw;";
   private static final String ROTATE =
@@ -95,11 +102,110 @@ class RestoreAccountingTest {
     Restore.run(backup, child, null, false);
     execute("CREATE SCHEMA later");
     Backup.run(cluster.store, backup, true);
-    new InProcessCluster(directory.resolve("child"), child).close();
+    long backupSequence = StoreAudit.openLog(cluster.store).getLatest().getSequence();
+    try (InProcessCluster branch = new InProcessCluster(directory.resolve("child"), child)) {
+      SqlClient session = branch.connect(0);
+      while (branch.getCommits().getFreshSnapshot().getSequence() <= backupSequence) {
+        session.execute("INSERT INTO raw VALUES (4, 4)");
+      }
+    }
+    ObjectStore childBackup = new MemoryObjectStore();
+    ObjectStore grandchild = new MemoryObjectStore();
+    Backup.run(child, childBackup, false);
+    Restore.run(childBackup, grandchild, null, false);
 
-    assertThatThrownBy(() -> Restore.run(backup, restored, child, false))
+    for (ObjectStore source : List.of(child, childBackup, grandchild)) {
+      assertThatThrownBy(() -> Restore.run(backup, restored, source, false))
+          .hasFieldOrPropertyWithValue("sqlState", SqlState.FEATURE_NOT_SUPPORTED)
+          .hasMessageContaining("restored from a version before");
+    }
+  }
+
+  @Test
+  void refusesSourceWhoseLostTailWasRecordedByStart() throws IOException {
+    Backup.run(cluster.store, backup, false);
+    cluster.close();
+    Snapshot last = StoreAudit.openLog(cluster.store).getLatest();
+    Stored.Entry marker =
+        Stored.Entry.newBuilder()
+            .setWarehouseId(ValueCodec.encodeUuid(last.getWarehouseId()))
+            .setSequence(last.getSequence() + 100)
+            .build();
+    cluster.store.put(TailMarker.NAME, List.of(ByteBuffer.wrap(Envelope.ENTRY.wrap(marker))));
+    cluster.restartNodes();
+
+    assertThatThrownBy(() -> Restore.run(backup, restored, cluster.store, false))
         .hasFieldOrPropertyWithValue("sqlState", SqlState.FEATURE_NOT_SUPPORTED)
-        .hasMessageContaining("restored from a version before");
+        .hasMessageContaining("were lost");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        SWAP_IN_COPY + ERASE_DOMAIN + "DROP TABLE raw",
+        SWAP_IN_COPY + "DROP TABLE raw;" + ERASE_DOMAIN,
+        SWAP_IN_COPY + ERASE_DOMAIN + "DROP TABLE raw; CREATE TABLE raw (id integer)",
+        "CREATE TABLE staged AS TABLE member; DROP TABLE raw; ALTER TABLE staged RENAME TO raw; DROP TABLE raw;"
+            + ERASE_DOMAIN
+      })
+  void refusesTableWhoseDroppedSuccessorJoinedAsCopy(String script) throws IOException {
+    execute(CREATE_MEMBER + "ERASE FROM DOMAIN d WHERE VALUE = 9");
+    Backup.run(cluster.store, backup, false);
+    execute(script);
+
+    assertRefusal("public.raw");
+  }
+
+  @Test
+  void refusesRotatedTableThatWasRebuiltAsCopy() throws IOException {
+    execute(CREATE_MEMBER + "ALTER TABLE raw SET (erase_key = 'customer')");
+    Backup.run(cluster.store, backup, false);
+    execute(
+        "ALTER TABLE raw RENAME TO old; CREATE TABLE raw (id integer, customer bigint);"
+            + "CREATE TABLE v2 AS SELECT old.* FROM old JOIN member USING (customer); DROP TABLE old;"
+            + ERASE_DOMAIN);
+
+    assertRefusal("public.raw");
+  }
+
+  @Test
+  void acceptsDroppedTableBesideNewCopyWithoutLaterErasure() throws IOException {
+    execute(CREATE_MEMBER + "ERASE FROM DOMAIN d WHERE VALUE = 9");
+    Backup.run(cluster.store, backup, false);
+    execute("CREATE TABLE totals AS TABLE member; DROP TABLE raw");
+
+    Restore.run(backup, restored, cluster.store, false);
+
+    assertThat(queryRestored("raw")).containsExactly("1, 2, 3");
+  }
+
+  @Test
+  void acceptsDroppedTableBesideRebuiltCopyAndLaterErasure() throws IOException {
+    execute(
+        CREATE_MEMBER + "ERASE FROM DOMAIN d WHERE VALUE = 9; CREATE TABLE model AS TABLE member");
+    Backup.run(cluster.store, backup, false);
+    rebuildModel("model", "member");
+    rebuildModel("model", "member");
+    execute(ERASE_DOMAIN + "DROP TABLE raw");
+
+    Restore.run(backup, restored, cluster.store, false);
+
+    assertThat(queryRestored("raw", "model")).containsExactly("1, 2, 3", "2, 3");
+  }
+
+  @Test
+  void droppedMemberKeepsItsDeadlineBesideNewMember() throws IOException {
+    execute(CREATE_MEMBER);
+    Backup.run(cluster.store, backup, false);
+    execute(
+        "CREATE TABLE other (customer bigint) WITH (erase_key = 'customer', erase_domain = 'd', purge_deadline_days = 1);"
+            + ERASE_DOMAIN
+            + "DROP TABLE member");
+
+    Restore.run(backup, restored, cluster.store, false);
+
+    TableState member = StoreAudit.openLog(restored).getLatest().findTable("public", "member");
+    assertThat(member.getDefinition().getProperty(TableProperty.PURGE_DEADLINE_DAYS)).isEqualTo(30);
   }
 
   @ParameterizedTest
@@ -108,7 +214,10 @@ class RestoreAccountingTest {
         ASSIGN + ERASE_DOMAIN + REBUILD,
         ASSIGN + "DROP TABLE member;" + ERASE_DOMAIN,
         REBUILD + ASSIGN + ERASE_DOMAIN,
-        REBUILD + ASSIGN + REBUILD + ERASE_DOMAIN
+        REBUILD + ASSIGN + REBUILD + ERASE_DOMAIN,
+        "CREATE TABLE rebuilt WITH (erase_domain = '') AS TABLE member; UPDATE rebuilt SET customer = 42 WHERE id = 2;"
+            + "BEGIN; DROP TABLE member; ALTER TABLE rebuilt RENAME TO member; COMMIT;"
+            + ERASE_DOMAIN
       })
   void refusesRebuiltMemberWhoseKeysWereAssigned(String script) throws IOException {
     execute(CREATE_MEMBER);
@@ -202,6 +311,7 @@ class RestoreAccountingTest {
     for (int run = 0; run < 3; run++) {
       List.of("first", "second", "keyless").forEach(name -> rebuildModel(name, "raw"));
       rebuildModel("model", "member");
+      execute("UPDATE keyless SET id = id");
       execute(
           ERASE_DOMAIN
               + "CREATE TABLE added%d AS TABLE member;".formatted(run)

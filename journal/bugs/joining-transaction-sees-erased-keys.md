@@ -6,8 +6,8 @@
 
 **Cause.** Only the commit deleted them, because a validated read of the tombstones would conflict with each new request.
 
-**Fix.** In a transaction block, the statement deletes them from reads that are not validated. The commit repeats the deletion under its reservation.
+**Fix.** In a transaction block, or before another statement of its message, the statement deletes them from reads that are not validated. The commit repeats the deletion under its reservation.
 
-**Cost.** A second scan of the key's column, if the domain has tombstones. Several statements in one message without `BEGIN` still see the rows, because a statement cannot tell whether another follows.
+**Cost.** A second scan of the key's column, if the domain has tombstones. The statements of an extended-protocol batch without `BEGIN` still see the rows, because a statement cannot tell whether another follows.
 
-**Test.** `KeyCopyTest.joiningTransactionSeesNoErasedKeyAndBlocksNoRequest`.
+**Test.** `KeyCopyTest.joiningTransactionSeesNoErasedKeyAndBlocksNoRequest` and `laterStatementOfJoiningMessageSeesNoErasedKey`.

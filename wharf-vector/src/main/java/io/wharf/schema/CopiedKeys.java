@@ -10,10 +10,15 @@ import java.util.TreeSet;
  * The columns of a table outside the erase domains that were given the keys of a member. A
  * temporary table keeps this record for its own copies. A permanent table has it only until its
  * transaction commits, which makes the table join or fails.
+ *
+ * <p>Invariant: the origins of a recorded column cover every value in it.
  */
 public final class CopiedKeys {
   /** Followed by a field id, a dot and an origin: a domain's name, or nothing for other values. */
   private static final String ORIGIN_PREFIX = "key_origin.";
+
+  /** The shortest {@code purge_deadline_days} of the tables that the keys came from. */
+  private static final String DEADLINE_DAYS = "key_origin_deadline_days";
 
   /** The properties of a table whose owner has set {@code erase_domain = ''}. */
   public static final Map<String, String> DECLINED = Map.of("erase_domain_declined", "true");
@@ -39,12 +44,32 @@ public final class CopiedKeys {
     return origins;
   }
 
-  /** Returns the properties that record {@code originsByFieldId}. */
-  public static Map<String, String> describeOrigins(Map<Integer, Set<String>> originsByFieldId) {
-    Map<String, String> properties = new HashMap<>();
+  /** Returns the shortest {@code purge_deadline_days} that applies to the keys in {@code table}. */
+  public static int getDeadlineDays(TableDefinition table) {
+    String days = isDecided(table) ? null : table.properties().get(DEADLINE_DAYS);
+    return days == null
+        ? table.getProperty(TableProperty.PURGE_DEADLINE_DAYS)
+        : Integer.parseInt(days);
+  }
+
+  /** Returns whether {@code table} is a member that got a member's keys before it joined. */
+  public static boolean hasJoinedAsCopy(TableDefinition table) {
+    return EraseDomains.isMember(table)
+        && EraseDomains.isCopy(table)
+        && table.properties().containsKey(DEADLINE_DAYS);
+  }
+
+  /** Returns the properties of {@code table}, with a record of only {@code originsByFieldId}. */
+  public static Map<String, String> replaceOrigins(
+      TableDefinition table, Map<Integer, Set<String>> originsByFieldId, int deadlineDays) {
+    Map<String, String> properties = new HashMap<>(table.properties());
+    properties.keySet().removeIf(key -> key.startsWith(ORIGIN_PREFIX) || key.equals(DEADLINE_DAYS));
     originsByFieldId.forEach(
         (fieldId, origins) ->
             origins.forEach(origin -> properties.put(ORIGIN_PREFIX + fieldId + "." + origin, "")));
-    return properties;
+    if (!originsByFieldId.isEmpty()) {
+      properties.put(DEADLINE_DAYS, Integer.toString(deadlineDays));
+    }
+    return Map.copyOf(properties);
   }
 }

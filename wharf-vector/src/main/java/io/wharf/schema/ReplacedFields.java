@@ -17,7 +17,23 @@ public final class ReplacedFields {
   /** Followed by a field id; lists the ids of the fields that it replaced, the latest first. */
   private static final String PREDECESSORS_PREFIX = "predecessors.";
 
+  /** The highest field id that the table was created with. Log formats 1 to 4 lack it. */
+  private static final String LAST_INITIAL_FIELD_ID = "last_initial_field_id";
+
   private ReplacedFields() {}
+
+  /**
+   * Records in {@code properties} that a table is created with the ids up to {@code lastFieldId}.
+   */
+  public static void recordInitialFields(Map<String, String> properties, int lastFieldId) {
+    properties.put(LAST_INITIAL_FIELD_ID, Integer.toString(lastFieldId));
+  }
+
+  /** Returns false only if {@code table} is recorded to have been created with {@code field}. */
+  public static boolean mayHaveBeenAdded(TableDefinition table, Field field) {
+    return field.id()
+        > Integer.parseInt(table.properties().getOrDefault(LAST_INITIAL_FIELD_ID, "0"));
+  }
 
   /** Records in {@code properties} that {@code field} is renamed, or else {@code isDropped}. */
   public static void vacateName(Map<String, String> properties, Field field, boolean isDropped) {

@@ -7,6 +7,7 @@ import io.wharf.coordinator.progress.StatementProgress;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.Bucketing;
+import io.wharf.schema.CopiedKeys;
 import io.wharf.schema.EraseDomains;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
@@ -291,6 +292,10 @@ public final class SnapshotCatalog implements Catalog, Statistics {
                     && create.definition().id() == tableId);
         erases |= change instanceof Change.Erase erase && erase.tableId() == tableId;
       }
+      if (changesDefinition && isFirstWriteOfCopy(commit, tableId, sequence)) {
+        changesDefinition = false;
+        erases = false;
+      }
       if (changesRows || changesDefinition || erases) {
         commits.add(
             new TableCommit(
@@ -302,6 +307,21 @@ public final class SnapshotCatalog implements Catalog, Statistics {
       }
     }
     return commits;
+  }
+
+  /** The inverse of such a commit only deletes rows, so it can leave the table in its domain. */
+  private boolean isFirstWriteOfCopy(CommitRecord commit, long tableId, long sequence) {
+    TableState previous = getPastSnapshot(sequence - 1).findTable(tableId);
+    return previous != null
+        && previous.getNextRowId() == 0
+        && !EraseDomains.isMember(previous.getDefinition())
+        && commit.changes().stream()
+            .anyMatch(
+                change ->
+                    change instanceof Change.AlterTable(TableDefinition table)
+                        && table.id() == tableId
+                        && CopiedKeys.hasJoinedAsCopy(table)
+                        && table.fields().equals(previous.getDefinition().fields()));
   }
 
   private AppliedEntry replayCommits(long sequence, int maxCommitCount) {

@@ -79,6 +79,11 @@ public interface ClientChannel {
     return false;
   }
 
+  /** Returns whether the current statement is followed by another in its message. */
+  default boolean hasFollowingStatement() {
+    return false;
+  }
+
   /** Returns the IP address of the client, or "local" for a session without a socket. */
   default String getClientAddress() {
     return "local";

@@ -187,8 +187,8 @@ final class DomainRunner {
 
   /**
    * Removes the erased rows from the tables that {@code statement} has given tombstones, for the
-   * later statements of its transaction block. The reads are not validated, so they conflict with
-   * no request, and {@link DomainEnrollment} repeats them.
+   * later statements of its transaction block or message. The reads are not validated, so they
+   * conflict with no request, and {@link DomainEnrollment} repeats them.
    *
    * @param scope the one from before the statement
    */
@@ -204,7 +204,9 @@ final class DomainRunner {
       tables = extend.members();
     }
     for (TableDefinition table : tables) {
-      if (!EraseDomains.isMember(table) || !scope.transactions().isExplicit()) {
+      if (!EraseDomains.isMember(table)
+          || !(scope.transactions().isExplicit()
+              || scope.session().channel().hasFollowingStatement())) {
         continue;
       }
       TableDefinition previous = scope.catalog().findDefinition(table.id());

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.wharf.coordinator.settings.Setting;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.schema.CopiedKeys;
 import io.wharf.schema.EraseDomains;
 import io.wharf.schema.Field;
 import io.wharf.schema.StoredViews;
@@ -250,6 +251,14 @@ final class ErasureTransfer {
 
   private void planNameTransfer(ErasureObligation obligation, TableDefinition target) {
     TableDefinition source = obligation.table();
+    if (CopiedKeys.hasJoinedAsCopy(target) && movesEraseKey(source, target)) {
+      throw WharfException.format(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "cannot reuse the name \"%s\" of a table with erase_key \"%s\", because the new table joined an erase domain as a copy with erase_key \"%s\": create it with the options erase_key and erase_domain, or create it empty and fill it in this transaction",
+          target.name(),
+          requireNonNull(TableKeys.findEraseKey(source)).name(),
+          requireNonNull(TableKeys.findEraseKey(target)).name());
+    }
     if (TableKeys.findEraseKey(target) != null
         && erasures.hasAllTombstones(scope, target, source)) {
       return;
@@ -258,6 +267,13 @@ final class ErasureTransfer {
       requireRebuild(obligation, target);
     }
     repetitions.add(new Repetition(source, target));
+  }
+
+  /** Returns whether {@code target} has the key column of {@code source}, but another erase key. */
+  static boolean movesEraseKey(TableDefinition source, TableDefinition target) {
+    Field key = EraseDomains.isDomain(source) ? null : TableKeys.findEraseKey(source);
+    Field column = key == null ? null : target.findField(key.name());
+    return column != null && !column.equals(TableKeys.findEraseKey(target));
   }
 
   private void requireRebuild(ErasureObligation obligation, TableDefinition target) {

@@ -7,10 +7,13 @@ import io.wharf.schema.CopiedKeys;
 import io.wharf.schema.TableDefinition;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.binder.KeyCopyBinder;
+import io.wharf.table.ErasureObligation;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.commit.Transaction;
 import io.wharf.table.model.Change;
+import io.wharf.table.model.ErasureGuard.Name;
+import io.wharf.table.model.ScanRead;
 import io.wharf.table.model.Securable;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,7 +25,8 @@ import java.util.stream.Collectors;
  * Follows the keys of the erase domains' members into other tables.
  *
  * <p>Invariant: a permanent table that a statement gives such keys unchanged is committed only as a
- * member, or with {@code erase_domain = ''}.
+ * member, or with {@code erase_domain = ''}. It joins by itself only through a column whose every
+ * value came from a member.
  */
 final class KeyCopies {
   private KeyCopies() {}
@@ -33,7 +37,11 @@ final class KeyCopies {
   static Results runWrite(
       StatementScope scope, BoundStatement statement, Supplier<Results> action) {
     List<Change> changes =
-        KeyCopyBinder.recordCopiedKeys(statement, table -> mayJoin(scope, table), scope.catalog())
+        KeyCopyBinder.recordCopiedKeys(
+                statement,
+                table -> mayJoin(scope, table),
+                table -> isEmpty(scope, table),
+                scope.catalog())
             .stream()
             .<Change>map(Change.AlterTable::new)
             .toList();
@@ -41,6 +49,11 @@ final class KeyCopies {
     Results results = action.get();
     changes.forEach(change -> EraseRunner.recordChange(scope, change));
     return results;
+  }
+
+  private static boolean isEmpty(StatementScope scope, TableDefinition table) {
+    TableState state = scope.catalog().getSnapshot().findTable(table.id());
+    return state != null && state.getLiveRowCount() == 0;
   }
 
   /**
@@ -65,12 +78,24 @@ final class KeyCopies {
     for (TableDefinition table : listUndecidedTables(transaction)) {
       StatementScope scope = scopeFactory.get();
       BoundStatement.AlterTable join = KeyCopyBinder.bindJoin(table, scope.catalog());
-      if (join != null) {
+      if (join != null && mayJoin(scope, table) && !takesOtherKey(transaction, join.table())) {
+        TableState committed = transaction.getBase().findTable(table.id());
+        if (committed != null) {
+          // A concurrent row has no recorded origin, and the join may delete it.
+          transaction.record(List.of(ScanRead.ofWholeTable(committed.getDefinition())), List.of());
+        }
         StatementPrivileges.check(join, scope.session().user().getAuthorizer());
         transaction.recordCatalogReads(scope.catalog().getLookups().listCatalogReads());
         EraseRunner.recordChange(scope, new Change.AlterTable(join.table()));
       }
     }
+  }
+
+  /** The erase key of the table that {@code member} replaces has precedence over a copied one. */
+  private static boolean takesOtherKey(Transaction transaction, TableDefinition member) {
+    return ErasureObligation.listAll(transaction.getBase(), transaction.listChanges()).stream()
+        .filter(obligation -> obligation.lostNames().contains(Name.of(member)))
+        .anyMatch(obligation -> ErasureTransfer.movesEraseKey(obligation.table(), member));
   }
 
   /** Throws 55000 if {@code transaction} leaves a table undecided. */

@@ -93,10 +93,9 @@ public final class StatementRunner {
   private Results dispatch(StatementScope scope, BoundStatement statement) {
     return switch (statement) {
       case BoundStatement.Select select -> queries.runSelect(scope, select);
-      case BoundStatement.Modify _ ->
+      case BoundStatement.Modify _, BoundStatement.Undo _, BoundStatement.CopyFrom _ ->
           KeyCopies.runWrite(scope, statement, () -> modifications.run(scope, statement));
-      case BoundStatement.Undo _, BoundStatement.CreateTableAs _, BoundStatement.CopyFrom _ ->
-          modifications.run(scope, statement);
+      case BoundStatement.CreateTableAs _ -> modifications.run(scope, statement);
       case BoundStatement.ModifyingWith with ->
           KeyCopies.runWrite(
               scope, with, () -> ModifyingWithRunner.run(scope, with, modifications));
@@ -163,7 +162,8 @@ public final class StatementRunner {
               scope,
               "DROP INDEX",
               drop.tables().stream().<Change>map(Change.AlterTable::new).toList());
-      case BoundStatement.AddFiles add -> definitions.runAddFiles(scope, add);
+      case BoundStatement.AddFiles add ->
+          KeyCopies.runWrite(scope, add, () -> definitions.runAddFiles(scope, add));
       case BoundStatement.ImportTable create -> definitions.runImportTable(scope, create);
       case BoundStatement.DropTables drop ->
           definitions.define(

@@ -321,7 +321,13 @@ final class QueryProcessor implements AutoCloseable {
         QueryRegistry.redactText(parsed.stream().map(SourceStatement::statement).toList(), text);
     for (int i = 0; i < parsed.size(); i++) {
       TransactionStatus previousStatus = session.getTransactionStatus();
-      String commandTag = runStatement(parsed.get(i), recordedText);
+      channel.setFollowingStatement(i < parsed.size() - 1);
+      String commandTag;
+      try {
+        commandTag = runStatement(parsed.get(i), recordedText);
+      } finally {
+        channel.setFollowingStatement(false);
+      }
       closePortalsIfTransactionEnded(previousStatus);
       if (i == parsed.size() - 1) {
         commitImplicitTransaction();

@@ -30,6 +30,7 @@ final class SessionChannel implements ClientChannel {
   private final Map<String, ParsedStatement> statements = new ConcurrentHashMap<>();
   private final Map<String, Portal> portals = new HashMap<>();
   private long portalCount;
+  private boolean hasFollowingStatement;
   private BooleanSupplier precedesCopyData = () -> false;
   private volatile @Nullable CopyInStream copyIn; // Null outside COPY FROM STDIN.
   private volatile @Nullable WharfException terminationCause; // Null unless terminated.
@@ -50,6 +51,15 @@ final class SessionChannel implements ClientChannel {
   @Override
   public String getClientAddress() {
     return clientAddress;
+  }
+
+  @Override
+  public boolean hasFollowingStatement() {
+    return hasFollowingStatement;
+  }
+
+  void setFollowingStatement(boolean exists) {
+    hasFollowingStatement = exists;
   }
 
   /** Returns the prepared statements by name. The unnamed one has the empty name. */

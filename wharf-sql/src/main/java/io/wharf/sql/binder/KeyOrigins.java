@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -33,33 +34,69 @@ final class KeyOrigins {
   private final boolean followsEqualities;
   private final Map<Variable, Set<String>> originsByVariable = new HashMap<>();
   private final Set<Integer> visitedCteIds = new HashSet<>();
+  private final Predicate<PlanNode.Scan> isEmpty;
+  private int deadlineDays = Integer.MAX_VALUE;
 
   /**
-   * Returns the origins of those {@code fields} whose {@code values} may hold a member's keys. If
-   * there are none and {@code mayFollowEqualities}, a value that is equated with a key counts.
+   * The origins of each column's values, which are empty if all are NULL.
+   *
+   * @param deadlineDays the shortest {@code purge_deadline_days} of the scanned tables with keys
    */
-  static Map<Integer, Set<String>> findKeyFields(
+  record ColumnOrigins(Map<Integer, Set<String>> originsByFieldId, int deadlineDays) {
+    static final ColumnOrigins NONE = new ColumnOrigins(Map.of(), Integer.MAX_VALUE);
+
+    static ColumnOrigins ofOtherValues(List<Field> fields) {
+      return new ColumnOrigins(
+          fields.stream().collect(Collectors.toMap(Field::id, _ -> Set.of(OTHER))),
+          Integer.MAX_VALUE);
+    }
+
+    /** Returns the origins of the columns that may hold a member's keys. */
+    Map<Integer, Set<String>> selectKeyFields() {
+      Map<Integer, Set<String>> origins = new HashMap<>(originsByFieldId);
+      origins.values().removeIf(names -> names.stream().allMatch(OTHER::equals));
+      return origins;
+    }
+
+    ColumnOrigins combineWith(ColumnOrigins other) {
+      Map<Integer, Set<String>> origins = new HashMap<>();
+      for (ColumnOrigins part : List.of(this, other)) {
+        part.originsByFieldId.forEach(
+            (id, names) -> origins.computeIfAbsent(id, _ -> new HashSet<>()).addAll(names));
+      }
+      return new ColumnOrigins(origins, Math.min(deadlineDays, other.deadlineDays));
+    }
+  }
+
+  /**
+   * Returns the origins of the {@code values} of {@code fields}. If none holds a member's keys and
+   * {@code mayFollowEqualities}, a value that is equated with a key counts.
+   *
+   * @param isEmpty whether a scan is known to return no row
+   */
+  static ColumnOrigins findOrigins(
       PlanNode plan,
       List<Field> fields,
       List<? extends Expression> values,
       boolean mayFollowEqualities,
       Map<String, Modification> partsBySourceName,
+      Predicate<PlanNode.Scan> isEmpty,
       Catalog catalog) {
-    Map<Integer, Set<String>> copies =
-        new KeyOrigins(plan, partsBySourceName, catalog, false).collectKeyFields(fields, values);
-    return copies.isEmpty() && mayFollowEqualities
-        ? new KeyOrigins(plan, partsBySourceName, catalog, true).collectKeyFields(fields, values)
+    ColumnOrigins copies =
+        new KeyOrigins(plan, partsBySourceName, isEmpty, catalog, false)
+            .collectColumns(fields, values);
+    return copies.selectKeyFields().isEmpty() && mayFollowEqualities
+        ? new KeyOrigins(plan, partsBySourceName, isEmpty, catalog, true)
+            .collectColumns(fields, values)
         : copies;
   }
 
-  private Map<Integer, Set<String>> collectKeyFields(
-      List<Field> fields, List<? extends Expression> values) {
+  private ColumnOrigins collectColumns(List<Field> fields, List<? extends Expression> values) {
     Map<Integer, Set<String>> origins = new HashMap<>();
     for (int index = 0; index < fields.size(); index++) {
       origins.put(fields.get(index).id(), collectOrigins(values.get(index)));
     }
-    origins.values().removeIf(names -> names.stream().allMatch(OTHER::equals));
-    return origins;
+    return new ColumnOrigins(origins, deadlineDays);
   }
 
   /**
@@ -69,9 +106,11 @@ final class KeyOrigins {
   private KeyOrigins(
       PlanNode plan,
       Map<String, Modification> partsBySourceName,
+      Predicate<PlanNode.Scan> isEmpty,
       Catalog catalog,
       boolean followsEqualities) {
     this.partsBySourceName = partsBySourceName;
+    this.isEmpty = isEmpty;
     this.followsEqualities = followsEqualities;
     this.catalog = catalog;
     visitPlan(plan);
@@ -186,6 +225,10 @@ final class KeyOrigins {
 
   /** A past version has the membership that its table has now, or else the one that it had then. */
   private void visitScan(PlanNode.Scan scan) {
+    if (isEmpty.test(scan)) {
+      scan.outputs().forEach(column -> originsByVariable.put(column, Set.of()));
+      return;
+    }
     TableDefinition table = catalog.findDefinition(scan.tableId());
     if (table == null && scan.version() instanceof ScanVersion.Past(long sequence)) {
       table = catalog.getVersion(sequence).findDefinition(scan.tableId());
@@ -198,13 +241,20 @@ final class KeyOrigins {
             ? CopiedKeys.getOrigins(table)
             : Map.of(
                 EraseBinder.requireEraseKey(table).id(), Set.of(EraseDomains.getDomainName(table)));
+    if (!origins.isEmpty()) {
+      deadlineDays = Math.min(deadlineDays, CopiedKeys.getDeadlineDays(table));
+    }
     for (PlanNode.ScanColumn column : scan.columns()) {
       // A temporary table can outlive the domain of its keys.
-      originsByVariable.put(
-          column.variable(),
+      Set<String> names =
           origins.getOrDefault(column.field().id(), Set.of(OTHER)).stream()
               .map(name -> name.equals(OTHER) || catalog.findDomain(name) == null ? OTHER : name)
-              .collect(Collectors.toSet()));
+              .collect(Collectors.toCollection(HashSet::new));
+      // The record of copied keys describes only the present rows.
+      if (!EraseDomains.isMember(table) && !scan.version().equals(PlanNode.Scan.CURRENT_VERSION)) {
+        names.add(OTHER);
+      }
+      originsByVariable.put(column.variable(), names);
     }
   }
 

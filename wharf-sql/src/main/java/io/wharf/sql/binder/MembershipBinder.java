@@ -7,8 +7,10 @@ import io.wharf.schema.EraseDomains;
 import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
+import io.wharf.schema.TableProperty;
 import io.wharf.schema.TombstoneSet;
 import io.wharf.sql.ast.QualifiedName;
+import io.wharf.sql.binder.KeyOrigins.ColumnOrigins;
 import io.wharf.sql.parser.Parser;
 import io.wharf.type.Type;
 import java.util.ArrayList;
@@ -73,14 +75,18 @@ final class MembershipBinder {
       Map<String, String> options,
       TableDefinition source,
       boolean copiesKeys) {
+    // LIKE copies no row, and a temporary table's record describes only its rows.
     setCopyOptions(
         builder,
         options,
         DomainBinder.findDomainOf(source, catalog) == null
-            ? Map.of()
-            : Map.of(
-                builder.resolveField(EraseBinder.requireEraseKey(source).name()).id(),
-                Set.of(EraseDomains.getDomainName(source))));
+                || TableDefinition.isTemporarySchema(builder.build().schemaName())
+            ? ColumnOrigins.NONE
+            : new ColumnOrigins(
+                Map.of(
+                    builder.resolveField(EraseBinder.requireEraseKey(source).name()).id(),
+                    Set.of(EraseDomains.getDomainName(source))),
+                CopiedKeys.getDeadlineDays(source)));
     TableDefinition table = builder.build();
     if (copiesKeys && EraseDomains.isMember(table) && EraseDomains.isMember(source)) {
       joinDomain(builder, source, EraseDomains.isCopy(table));
@@ -93,29 +99,29 @@ final class MembershipBinder {
     setCopyOptions(
         builder,
         options,
-        KeyOrigins.findKeyFields(
+        KeyOrigins.findOrigins(
             query.plan(),
             builder.build().fields(),
             NamedValue.getValues(query.columns()),
             true,
             Map.of(),
+            _ -> false,
             catalog));
   }
 
   /**
-   * {@code originsByFieldId} has the columns that may hold a member's keys: see {@link KeyOrigins}.
    * An ambiguous table stays undecided, so that a later statement of its transaction can set the
    * options.
    */
   private void setCopyOptions(
-      TableDefinitionBuilder builder,
-      Map<String, String> options,
-      Map<Integer, Set<String>> originsByFieldId) {
+      TableDefinitionBuilder builder, Map<String, String> options, ColumnOrigins origins) {
     setOptions(builder, options);
+    Map<Integer, Set<String>> originsByFieldId = origins.selectKeyFields();
     if (originsByFieldId.isEmpty() || options.containsKey(EraseDomains.OPTION)) {
       return;
     }
-    builder.putProperties(CopiedKeys.describeOrigins(originsByFieldId));
+    builder.putProperties(
+        CopiedKeys.replaceOrigins(builder.build(), originsByFieldId, origins.deadlineDays()));
     if (!TableDefinition.isTemporarySchema(builder.build().schemaName())) {
       joinIfUnambiguous(builder);
     }
@@ -128,10 +134,17 @@ final class MembershipBinder {
     Field key = TableKeys.findEraseKey(table);
     int fieldId = key == null ? origins.keySet().iterator().next() : key.id();
     Set<String> domainNames = origins.getOrDefault(fieldId, Set.of());
-    if (domainNames.size() != 1 || (key == null && origins.size() > 1)) {
+    if (domainNames.size() != 1
+        || domainNames.contains(KeyOrigins.OTHER)
+        || (key == null && origins.size() > 1)) {
       return;
     }
     builder.setEraseKey(List.of(fieldId));
+    TableProperty<Integer> deadline = TableProperty.PURGE_DEADLINE_DAYS;
+    int days = CopiedKeys.getDeadlineDays(table);
+    if (!table.properties().containsKey(deadline.name()) && days < table.getProperty(deadline)) {
+      builder.setOption(deadline.name(), Integer.toString(days));
+    }
     // The name of a table with erasures of its own stays protected.
     joinDomain(
         builder,

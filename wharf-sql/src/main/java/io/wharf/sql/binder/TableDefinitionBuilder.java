@@ -86,6 +86,9 @@ final class TableDefinitionBuilder {
   }
 
   TableDefinition build() {
+    if (previous.schemaVersion() == 0) {
+      ReplacedFields.recordInitialFields(properties, lastFieldId);
+    }
     return new TableDefinition(
         previous.id(),
         previous.schemaName(),

@@ -75,7 +75,11 @@ final class UnkeyedRows {
         predecessor != null
             ? predecessors
             : past.fields().stream()
-                .filter(field -> precedesOption && !precedesKey)
+                .filter(
+                    field ->
+                        precedesOption
+                            && !precedesKey
+                            && ReplacedFields.mayHaveBeenAdded(table, key))
                 .filter(field -> field.id() < key.id() && !table.hasField(field.id()))
                 .toList();
     scan = PastColumn.addMissingFields(pastScan, candidates, state);

@@ -2,7 +2,11 @@ package io.wharf.tests.guarantees;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -139,6 +143,139 @@ class KeyCopyTest extends InProcessClusterTest {
     first.execute("COMMIT");
 
     assertDurableResult("SELECT * FROM t ORDER BY 1", "44, 45");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO t SELECT id, id FROM member; INSERT INTO t TABLE member",
+        "INSERT INTO t TABLE member; INSERT INTO t VALUES (3, 1)",
+        "INSERT INTO t TABLE member; UPDATE t SET customer = customer - 41",
+        "WITH added AS (INSERT INTO t VALUES (3, 1)) INSERT INTO t TABLE member",
+        "CREATE TEMP TABLE staged AS TABLE member; UPDATE staged SET customer = customer - 41; INSERT INTO t TABLE staged",
+        "CREATE TEMP TABLE staged AS SELECT id, id AS customer FROM member; INSERT INTO staged TABLE member; INSERT INTO t TABLE staged"
+      })
+  void columnWithOtherValuesNeedsDecision(String statements) {
+    createMember();
+    first.execute(formatErasure(1), "BEGIN", CREATE_TARGET);
+    execute(statements);
+
+    assertThat(first.tryExecute("COMMIT")).isEqualTo("55000");
+  }
+
+  @Test
+  void columnWithValuesFromFileNeedsDecision(@TempDir Path files) throws IOException {
+    createMember();
+    Path file = Files.writeString(files.resolve("rows.csv"), "3,1\n");
+    first.execute(formatErasure(1), "BEGIN", CREATE_TARGET, "INSERT INTO t TABLE member");
+    first.execute("COPY t FROM '%s' (FORMAT csv)".formatted(file));
+
+    assertThat(first.tryExecute("COMMIT")).isEqualTo("55000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TEMP TABLE staged AS TABLE member; TRUNCATE staged",
+        "CREATE TEMP TABLE staged (LIKE member)"
+      })
+  void temporaryTableWithOnlyOtherValuesCopiesNoKey(String statements) {
+    createMember();
+    execute(statements);
+    first.execute(
+        formatErasure(1), "INSERT INTO staged VALUES (3, 1)", "CREATE TABLE t AS TABLE staged");
+
+    assertDurableResult("SELECT * FROM t", "3 1");
+  }
+
+  @Test
+  void concurrentRowPreventsJoin() {
+    createMember();
+    first.execute(formatErasure(1), CREATE_TARGET, "BEGIN", "INSERT INTO t TABLE member");
+    second.execute("INSERT INTO t VALUES (3, 1)");
+
+    assertThat(first.tryExecute("COMMIT")).isEqualTo("55000");
+    assertDurableResult("SELECT * FROM t", "3 1");
+  }
+
+  @Test
+  void firstMergeJoinsAndCanBeReverted() {
+    createMember();
+    first.execute(
+        CREATE_TARGET,
+        "MERGE INTO t USING member m ON t.customer = m.customer WHEN MATCHED THEN UPDATE SET id = m.id WHEN NOT MATCHED THEN INSERT VALUES (m.id, m.customer)");
+    long version = cluster.getCommits().getFreshSnapshot().getSequence();
+
+    first.execute(
+        "REVERT TABLE t VERSION " + version, formatErasure(42), "INSERT INTO t VALUES (1, 42)");
+
+    assertDurableResult("SELECT count(*) FROM t", "0");
+  }
+
+  @Test
+  void rebuildKeepsDeclaredKeyBesideCopiedOne() {
+    createMember();
+    String query = "SELECT id + 41 AS customer, customer AS referrer FROM member";
+    String swap = "; DROP TABLE t; ALTER TABLE staged RENAME TO t";
+    first.execute(
+        CREATE_TARGET, formatJoin("t"), "INSERT INTO member VALUES (1, 44)", formatErasure(42));
+    execute("BEGIN; CREATE TABLE staged AS " + query + swap);
+    assertThat(first.tryExecute("COMMIT")).isEqualTo("55000");
+
+    execute(
+        "BEGIN; CREATE TABLE staged (customer bigint, referrer bigint); INSERT INTO staged "
+            + query
+            + swap
+            + "; COMMIT");
+
+    assertDurableResult("SELECT * FROM t", "43 43");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE t AS TABLE member",
+        "CREATE TABLE t (LIKE member)",
+        CREATE_TARGET + "; INSERT INTO t TABLE member",
+        "CREATE TEMP TABLE staged AS TABLE member; CREATE TABLE t AS TABLE staged"
+      })
+  void copyInheritsShorterDeadline(String statements) {
+    createMember();
+    first.execute("ALTER TABLE member SET (purge_deadline_days = 3)");
+    execute(statements);
+
+    assertThat(first.query("SELECT reloptions::text FROM pg_class WHERE oid = 't'::regclass"))
+        .contains("purge_deadline_days=3")
+        .doesNotContain("purge_deadline_days=30");
+  }
+
+  @Test
+  void droppedColumnDoesNotBlockHistoryOfInitialKey() {
+    first.execute(
+        "CREATE TABLE t (id bigint, note text, customer bigint)",
+        "INSERT INTO t VALUES (1, 'guest', NULL), (2, 'b', 7), (3, 'c', 8)");
+    long version = cluster.getCommits().getFreshSnapshot().getSequence();
+    execute(
+        "ALTER TABLE t DROP note; ALTER TABLE t SET (erase_key = 'customer'); DELETE FROM t WHERE id = 1; ERASE FROM t WHERE customer = 7");
+
+    assertThat(first.query("SELECT id FROM t FOR VERSION AS OF %d ORDER BY 1".formatted(version)))
+        .isEqualTo("1, 3");
+  }
+
+  @Test
+  void laterStatementOfJoiningMessageSeesNoErasedKey() {
+    createMember();
+    first.execute(
+        formatErasure(42), "CREATE TABLE t AS SELECT generate_series(42, 43) AS customer");
+    String options = "user=%s&preferQueryMode=simple".formatted(first.query("SELECT current_user"));
+
+    try (SqlClient client = cluster.connect(0, options)) {
+      client.execute(
+          "SET search_path = " + getSchemaName(),
+          formatJoin("t") + "; CREATE TABLE counted AS SELECT count(*) FROM t");
+    }
+
+    assertDurableResult("TABLE counted", "1");
   }
 
   private void createMember() {

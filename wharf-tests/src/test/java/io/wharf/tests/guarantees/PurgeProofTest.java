@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -90,6 +91,43 @@ class PurgeProofTest {
     assertThat(getStates()).isEqualTo("purged");
     assertThat(listFiles()).containsAll(fileNames);
     assertThat(client.queryLong("SELECT count(DISTINCT name) FROM other")).isEqualTo(20000);
+  }
+
+  @Test
+  void purgeWaitsForRunningOptimizeOfAnotherTable() {
+    client.execute(
+        "INSERT INTO other " + ROWS,
+        "INSERT INTO other " + ROWS,
+        "DELETE FROM other WHERE id % 2 = 0");
+    CompletableFuture<Void> stored = new CompletableFuture<>();
+    CompletableFuture<Void> resumed = new CompletableFuture<>();
+    AtomicBoolean isFirstOutput = new AtomicBoolean(true);
+    cluster.setInterceptor(
+        call -> {
+          Object result = call.action().call();
+          if (call.methodName().equals("put")
+              && call.objectName().endsWith(".parquet")
+              && isFirstOutput.getAndSet(false)) {
+            stored.complete(null);
+            resumed.join();
+          }
+          return result;
+        });
+    CompletableFuture<String> optimize = cluster.connect(1).startExecution("OPTIMIZE other");
+    stored.join();
+
+    try {
+      client.execute(ERASE);
+      client.execute(PURGE);
+      assertThat(getStates()).isEqualTo("rewritten");
+    } finally {
+      resumed.complete(null);
+    }
+
+    assertThat(optimize.join()).isEqualTo(SqlClient.SUCCESS);
+    client.execute("VACUUM t");
+    assertThat(getStates()).isEqualTo("purged");
+    assertThat(client.queryLong("SELECT count(name) FROM other")).isEqualTo(20000);
   }
 
   @Test

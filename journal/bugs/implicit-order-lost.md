@@ -10,6 +10,12 @@
   An upsert no longer numbers all its rows on one task, but ranks them within each key.
 - **Rejected:** `row_number() OVER ()` above the source. It gathers all rows on the coordinator, and the first attempt with it still permuted a recursion's rows,
   because several threads read the exchange. Sorting `FROM t, unnest(a)` by the element's index alone interleaves the arrays of one group, so the row's file and position precede it.
+- **Found in the first version,** by a second independent test:
+  - `TieBreaker` ran first for a repeated subquery, and sorted by value. It now starts from the keys.
+  - A shared WITH entry lost a file's order, and a lateral subquery its own after a left input without unique keys. Both now get keys.
+  - Each branch of a union had its own key columns, so 500 sorted branches gave 54001. The branches now share them.
+  - A global `string_agg` held its keys in memory, and failed with 53200 at 6 million rows. It now reads a sort, which spills.
 - **Not ordered:** a result that streams a table's rows, and an uncorrelated LIMIT over a join, a file or a table's arrays. A sort would read all rows where the first few suffice.
 - **Cost:** sort keys for these consumers. One thread parses each CSV file whose order is observed. Ordered RETURNING rows pass through the coordinator's sort. Not measured.
+  A LIMIT over a series that a subquery filters, or that has several input rows, now produces the whole series: over 5 s for 2 billion values, where an arbitrary row took under 0.4 s.
 - **Tests:** `implicit-order.sql`, whose cases also run on PostgreSQL, and `FileRowOrderTest`.

@@ -60,3 +60,17 @@ INSERT INTO parcels SELECT id, 3 FROM unnest(ARRAY[29, 2, 27, 21, 29]) id ON CON
 INSERT INTO parcels SELECT id + 100, 4 FROM parcels WHERE id < 10 ORDER BY id DESC RETURNING id; -- rows: 109 107 104 102 101
 INSERT INTO parcels SELECT id + 200, 4 FROM parcels ORDER BY id * interval '1 day' DESC LIMIT 3 RETURNING id; -- rows: 309 307 304
 WITH added AS (INSERT INTO parcels SELECT id, 5 FROM generate_series(90000, 1000, -1) id RETURNING id) SELECT count(*) FROM (SELECT id, row_number() OVER () AS n FROM added) a WHERE id + n <> 90001; -- rows: 0
+
+-- case: a subquery that is evaluated twice keeps its order
+CREATE TABLE routes AS SELECT 1 AS id, ARRAY['30', '10', '20'] AS hubs;
+SELECT nullif((SELECT hub::integer FROM unnest(hubs) hub LIMIT 1), 0) FROM routes; -- rows: 30
+SELECT nullif((SELECT string_agg((hub::integer * 2)::text, ',') FROM unnest(hubs) hub), '') FROM routes; -- rows: 60,20,40
+SELECT nullif((SELECT string_agg((60 / n)::text, ',') FROM (VALUES (2), (3), (1)) v(n)), '') FROM routes; -- rows: 30,20,60
+SELECT (WITH v AS (SELECT n FROM (VALUES (5), (2), (id)) v(n) LIMIT 1) SELECT a.n + b.n FROM v a, v b) FROM routes; -- rows: 10
+
+-- case: a lateral subquery keeps its order after a recursion or a sorted subquery
+CREATE TABLE scans AS SELECT id, id % 5 AS hub FROM generate_series(1, 40) id;
+CREATE TABLE latest (hub integer PRIMARY KEY, id integer);
+WITH RECURSIVE h(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM h WHERE n < 3) INSERT INTO latest SELECT n, id FROM h, LATERAL (SELECT id FROM scans WHERE hub = n ORDER BY id DESC LIMIT 3) s ON CONFLICT DO NOTHING RETURNING id; -- rows: 36 37 38
+SELECT s.id FROM (SELECT id FROM scans ORDER BY id LIMIT 2) h(n), LATERAL (SELECT id FROM scans WHERE hub = n ORDER BY id % 7, id) s LIMIT 2; -- rows: 21 1
+SELECT string_agg(id::text, ',') FROM ((SELECT id FROM scans ORDER BY hub DESC, id LIMIT 2) UNION ALL (SELECT id FROM scans ORDER BY id DESC LIMIT 2) UNION ALL (SELECT id FROM scans ORDER BY id / 2, hub DESC LIMIT 3)) u; -- rows: 4,9,40,39,1,3,2

@@ -45,7 +45,9 @@ final class SharedOperands {
     }
     // A subquery that stays in its expression is evaluated only for the rows that reach it.
     Subquery repeatable =
-        operand instanceof Subquery subquery ? TieBreaker.findRepeatableForm(subquery) : null;
+        operand instanceof Subquery subquery
+            ? TieBreaker.findRepeatableForm(subquery, variables)
+            : null;
     if (repeatable != null) {
       countRepeatedTree(repeatable, useCount);
       return repeatable;

@@ -91,7 +91,9 @@ final class CteResolver {
     if (isCheap(plan)) {
       return Plans.containsSubquery(plan) ? Plans.addBarrier(plan) : plan;
     }
-    return isCorrelated(plan) ? Plans.addBarrier(TieBreaker.rewrite(plan)) : shareInOrder(plan);
+    return isCorrelated(plan)
+        ? Plans.addBarrier(TieBreaker.rewriteInOrder(plan, context.getOrderContext()))
+        : shareInOrder(plan);
   }
 
   /** Returns the rows of {@code recursion} in the order of its iterations. */
@@ -111,10 +113,19 @@ final class CteResolver {
         recursion.outputs());
   }
 
+  /** An order that would need a sort of a table or a file is left to the consumers that need it. */
   private PlanNode shareInOrder(PlanNode plan) {
-    OrderedPlan ordered = OrderedPlan.exposeKeys(new OrderEnforcer(context).sortSharedRows(plan));
-    return Plans.selectColumns(
-        ordered.restoreOrder(context.share(normalizer.apply(ordered.plan()))), plan.outputs());
+    OrderKeys.Context orderContext = context.getOrderContext();
+    OrderedPlan sorted =
+        OrderedPlan.exposeKeys(
+            new OrderEnforcer(orderContext, /* sortsStreams= */ false).sortSharedRows(plan));
+    OrderedPlan keyed =
+        sorted.keys().isEmpty() ? OrderKeys.derive(plan, true, orderContext) : sorted;
+    CteReference reference = context.share(normalizer.apply(keyed.plan()));
+    if (!keyed.keys().isEmpty()) {
+      orderContext.sharedOrders().put(reference.cteId(), keyed);
+    }
+    return Plans.selectColumns(sorted.restoreOrder(reference), plan.outputs());
   }
 
   private static boolean isCorrelated(PlanNode plan) {

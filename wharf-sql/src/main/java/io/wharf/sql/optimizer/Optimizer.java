@@ -16,7 +16,7 @@ public final class Optimizer {
 
   private Optimizer(OptimizerContext context) {
     this.context = context;
-    this.order = new OrderEnforcer(context);
+    this.order = new OrderEnforcer(context.getOrderContext(), /* sortsStreams= */ false);
   }
 
   /**
@@ -45,12 +45,12 @@ public final class Optimizer {
   private PlanNode runPasses(
       LogicalStatement statement, PlanNode boundRoot, List<Variable> outputs) {
     ComparisonKeyRewriter.checkGroupings(boundRoot);
-    PlanNode resolved = CteResolver.rewrite(boundRoot, context, this::normalize);
+    PlanNode resolved = order.rewrite(CteResolver.rewrite(boundRoot, context, this::normalize));
     boolean returnsChanges =
         statement instanceof Modification modification && !modification.returning().isEmpty();
     boolean isQuery = statement instanceof LogicalStatement.Query;
     PlanNode root =
-        normalize(
+        removeSubqueries(
             returnsChanges
                 ? order.sortRows(resolved, true)
                 : isQuery ? order.sortResult(resolved) : resolved);
@@ -79,12 +79,14 @@ public final class Optimizer {
     if (root instanceof PlanNode.Recursion) {
       return PlanNodes.mapChildren(root, this::normalize);
     }
+    return removeSubqueries(order.rewrite(root));
+  }
+
+  private PlanNode removeSubqueries(PlanNode root) {
     return runPass(
         "SubqueryRemover",
         root,
-        plan ->
-            SubqueryRemover.rewrite(
-                context.getSimplifier().simplifyPlan(order.rewrite(plan), true), context));
+        plan -> SubqueryRemover.rewrite(context.getSimplifier().simplifyPlan(plan, true), context));
   }
 
   private PlanNode restructure(PlanNode normalized, boolean ordered, OptionalInt targetScanId) {

@@ -17,7 +17,9 @@ import io.wharf.sql.plan.VariableAllocator;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 
 /** The state that the passes over one statement share. Not thread-safe. */
@@ -28,6 +30,7 @@ public final class OptimizerContext {
   private final VariableAllocator variables;
   private final ExpressionSimplifier simplifier;
   private final List<PlanNode> sharedPlans = new ArrayList<>();
+  private final Map<Integer, OrderedPlan> sharedOrders = new HashMap<>();
   private final Statistics statistics;
   private final CardinalityEstimator estimator;
   private final KeptJoinTables keptJoinTables;
@@ -94,6 +97,10 @@ public final class OptimizerContext {
 
   int allocateScanId() {
     return nextScanId++;
+  }
+
+  OrderKeys.Context getOrderContext() {
+    return new OrderKeys.Context(variables, sharedOrders);
   }
 
   public ExpressionSimplifier getSimplifier() {

@@ -18,14 +18,16 @@ import io.wharf.sql.plan.WindowCall;
  * streams its rows from their source. Decorrelation, joins and exchanges may reorder all others.
  */
 final class OrderEnforcer {
-  private final OptimizerContext context;
+  private final OrderKeys.Context context;
+  private final boolean sortsStreams;
 
-  OrderEnforcer(OptimizerContext context) {
+  /** With {@code sortsStreams}, even rows that arrive in order get keys, for {@link TieBreaker}. */
+  OrderEnforcer(OrderKeys.Context context, boolean sortsStreams) {
     this.context = context;
+    this.sortsStreams = sortsStreams;
   }
 
   PlanNode rewrite(PlanNode original) {
-    context.checkCancellation();
     return switch (PlanVariables.mapSubplans(original, this::rewrite)) {
       case Limit limit when !arrivesInOrder(limit.input(), true) ->
           new Limit(
@@ -33,6 +35,10 @@ final class OrderEnforcer {
       case Aggregate aggregate
           when aggregate.calls().stream().anyMatch(OrderEnforcer::observesOrder)
               && !arrivesInOrder(aggregate.input(), aggregate.keys().isEmpty()) -> {
+        // A sort can spill, unlike the keys in the state of a group.
+        if (aggregate.keys().isEmpty()) {
+          yield PlanNodes.mapChildren(aggregate, input -> sortRows(input, true));
+        }
         OrderedPlan input = OrderKeys.derive(aggregate.input(), true, context);
         yield new Aggregate(
             input.plan(),
@@ -90,8 +96,9 @@ final class OrderEnforcer {
   }
 
   /** {@code isOneStream} says whether the consumer leaves its input undivided. */
-  private static boolean arrivesInOrder(PlanNode input, boolean isOneStream) {
-    return isSorted(input) || (isOneStream && isStreamedInOrder(input) && !isCorrelated(input));
+  private boolean arrivesInOrder(PlanNode input, boolean isOneStream) {
+    return isSorted(input)
+        || (isOneStream && !sortsStreams && isStreamedInOrder(input) && !isCorrelated(input));
   }
 
   /** The later passes keep the order of a Sort, through {@link OrderedPlan#exposeKeys}. */

@@ -2,6 +2,7 @@ package io.wharf.sql.optimizer;
 
 import static io.wharf.sql.collection.Lists.concatenate;
 import static io.wharf.sql.collection.Lists.mapAll;
+import static java.util.Objects.requireNonNull;
 
 import io.wharf.schema.Field;
 import io.wharf.sql.plan.Assignment;
@@ -21,18 +22,35 @@ import io.wharf.sql.plan.PlanNode.Values;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.Variable;
+import io.wharf.sql.plan.VariableAllocator;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Expresses as columns the order in which a serial engine would produce the rows of a plan: that of
  * VALUES, series, arrays, files, RETURNING, sorts and the branches of UNION ALL.
  */
 final class OrderKeys {
-  private final OptimizerContext context;
+  private final Context context;
   private final boolean readsAllRows;
+
+  /**
+   * What the derivation needs of the binder or the optimizer.
+   *
+   * @param sharedOrders by id, the shared plans whose outputs have the keys of an order
+   */
+  record Context(VariableAllocator variables, Map<Integer, OrderedPlan> sharedOrders) {
+    Variable allocate(String name, Type type) {
+      return variables.allocate(name, type);
+    }
+
+    Variable duplicate(Variable variable) {
+      return allocate(variable.name(), variable.type());
+    }
+  }
 
   /**
    * @param orderCount the leading keys that state the order. Later ones only tell rows apart
@@ -59,7 +77,7 @@ final class OrderKeys {
     }
   }
 
-  private OrderKeys(OptimizerContext context, boolean readsAllRows) {
+  private OrderKeys(Context context, boolean readsAllRows) {
     this.context = context;
     this.readsAllRows = readsAllRows;
   }
@@ -70,7 +88,7 @@ final class OrderKeys {
    * @param readsAllRows whether the consumer reads all rows anyway. If not, files, joins and the
    *     series of a table's rows count as unordered, since sorting would read all of them
    */
-  static OrderedPlan derive(PlanNode node, boolean readsAllRows, OptimizerContext context) {
+  static OrderedPlan derive(PlanNode node, boolean readsAllRows, Context context) {
     Keyed keyed = new OrderKeys(context, readsAllRows).addKeys(node, false);
     return keyed.orderCount == 0
         ? new OrderedPlan(node, List.of())
@@ -118,6 +136,9 @@ final class OrderKeys {
       case ExternalInput input
           when input.isReturning() || (input.isFileFunction() && readsAllRows) ->
           addSourcePosition(input);
+      case CteReference reference
+          when readsAllRows && context.sharedOrders().containsKey(reference.cteId()) ->
+          readSharedKeys(reference);
       case Scan _,
           ExternalInput _,
           CteReference _,
@@ -129,6 +150,19 @@ final class OrderKeys {
           PlanNode.ExchangeInput _ ->
           createUnordered(node);
     };
+  }
+
+  private Keyed readSharedKeys(CteReference reference) {
+    OrderedPlan shared = requireNonNull(context.sharedOrders().get(reference.cteId()));
+    List<SortKey> keys =
+        mapAll(
+            shared.keys(),
+            key ->
+                new SortKey(
+                    reference.outputs().get(shared.plan().outputs().indexOf(key.variable())),
+                    key.descending(),
+                    key.nullsFirst()));
+    return new Keyed(reference, keys, keys.size(), false);
   }
 
   private Keyed keepKeys(PlanNode node, boolean needsUnique) {
@@ -174,32 +208,27 @@ final class OrderKeys {
         && step > 0;
   }
 
-  /** The keys are the branch's index, and those of each branch, which are NULL in the others. */
+  /** The keys are the branch's index, and then columns that the branches' own keys share. */
   private Keyed addBranchKeys(UnionAll union, boolean needsUnique) {
     List<Keyed> branches = mapAll(union.inputs(), input -> addKeys(input, needsUnique));
     List<SortKey> keys =
         new ArrayList<>(toSortKeys(List.of(context.allocate("branch", Type.BIGINT))));
-    int orderCount = 1;
-    for (Keyed branch : branches) {
-      orderCount = branch.orderCount > 0 ? keys.size() + branch.orderCount : orderCount;
-      for (SortKey key : branch.keys) {
-        keys.add(
-            new SortKey(context.duplicate(key.variable()), key.descending(), key.nullsFirst()));
-      }
-    }
+    List<List<Integer>> keyIndexes = mapAll(branches, branch -> assignColumns(branch.keys, keys));
     List<Variable> outputs = concatenate(union.outputs(), mapAll(keys, SortKey::variable));
     List<PlanNode> inputs = new ArrayList<>();
+    int orderCount = 1;
     for (Keyed branch : branches) {
-      int index = inputs.size();
-      List<Expression> row = new ArrayList<>(union.inputs().get(index).outputs());
-      row.add(createOrdinal(index));
-      for (int otherIndex = 0; otherIndex < branches.size(); otherIndex++) {
-        for (SortKey key : branches.get(otherIndex).keys) {
-          row.add(
-              otherIndex == index
-                  ? key.variable()
-                  : new Constant(key.variable().type(), Value.NULL));
-        }
+      List<Integer> indexes = keyIndexes.get(inputs.size());
+      List<Expression> row = new ArrayList<>(union.inputs().get(inputs.size()).outputs());
+      row.add(createOrdinal(inputs.size()));
+      for (int index = 1; index < keys.size(); index++) {
+        row.add(
+            indexes.contains(index)
+                ? branch.keys.get(indexes.indexOf(index)).variable()
+                : new Constant(keys.get(index).variable().type(), Value.NULL));
+      }
+      if (branch.orderCount > 0) {
+        orderCount = Math.max(orderCount, indexes.get(branch.orderCount - 1) + 1);
       }
       inputs.add(
           new Project(branch.plan, Plans.assignAll(mapAll(outputs, context::duplicate), row)));
@@ -209,6 +238,31 @@ final class OrderKeys {
         keys,
         orderCount,
         branches.stream().allMatch(Keyed::isUnique));
+  }
+
+  /**
+   * Returns ascending indexes of {@code unionKeys} for {@code keys}, and adds those that it lacks.
+   */
+  private List<Integer> assignColumns(List<SortKey> keys, List<SortKey> unionKeys) {
+    List<Integer> indexes = new ArrayList<>();
+    int index = 1;
+    for (SortKey key : keys) {
+      while (index < unionKeys.size() && !sortAlike(unionKeys.get(index), key)) {
+        index++;
+      }
+      if (index == unionKeys.size()) {
+        unionKeys.add(
+            new SortKey(context.duplicate(key.variable()), key.descending(), key.nullsFirst()));
+      }
+      indexes.add(index++);
+    }
+    return indexes;
+  }
+
+  private static boolean sortAlike(SortKey first, SortKey second) {
+    return first.variable().type().equals(second.variable().type())
+        && first.descending() == second.descending()
+        && first.nullsFirst() == second.nullsFirst();
   }
 
   /** The order is that of a nested loop, whose outer input is the preserved or the left one. */
@@ -225,17 +279,34 @@ final class OrderKeys {
   }
 
   private Keyed addLoopKeys(Join join, boolean needsUnique) {
-    boolean isLateral = !DependentJoin.findCorrelatedVariables(join.left(), join.right()).isEmpty();
+    List<Variable> correlated = DependentJoin.findCorrelatedVariables(join.left(), join.right());
+    boolean isLateral = !correlated.isEmpty();
     Keyed right = addKeys(join.right(), needsUnique);
     Keyed left = addKeys(join.left(), needsUnique || (isLateral && right.orderCount > 0));
     if (!isLateral && !readsAllRows && !left.hasOneRow() && !right.hasOneRow()) {
       return createUnordered(join);
     }
     if (isLateral && !left.isUnique) {
-      right = createUnordered(join.right());
+      if (right.orderCount > 0 && (readsAllRows || left.orderCount > 0)) {
+        left = numberDuplicates(left, correlated);
+      } else {
+        right = createUnordered(join.right());
+      }
     }
     return left.append(
         right, replaceInputs(join, left.plan, right.plan, concatenate(left.keys, right.keys)));
+  }
+
+  /**
+   * Makes the keys unique: they get {@code columns}, and a number for the rows that agree in those.
+   */
+  private Keyed numberDuplicates(Keyed input, List<Variable> columns) {
+    Variable number = context.allocate("row_number", Type.BIGINT);
+    return new Keyed(
+        Plans.numberRows(input.plan, columns, List.of(), number),
+        concatenate(input.keys, toSortKeys(concatenate(columns, List.of(number)))),
+        input.orderCount,
+        true);
   }
 
   private static Join replaceInputs(Join join, PlanNode left, PlanNode right, List<SortKey> keys) {

@@ -18,8 +18,10 @@ import io.wharf.sql.plan.PlanNode.Window;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.Variable;
+import io.wharf.sql.plan.VariableAllocator;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +36,8 @@ public final class TieBreaker {
    * computed once, ahead of the expression. Ties are broken only to keep a partial expression
    * behind its guards.
    */
-  public static @Nullable Subquery findRepeatableForm(Subquery subquery) {
+  public static @Nullable Subquery findRepeatableForm(
+      Subquery subquery, VariableAllocator variables) {
     PlanNode plan = subquery.plan();
     // Repetitions of nested subqueries would multiply.
     if (subquery.test() != null || Plans.containsSubquery(plan)) {
@@ -44,7 +47,11 @@ public final class TieBreaker {
       return subquery;
     }
     return isApplicable(plan) && Plans.containsPartialExpression(plan)
-        ? new Subquery(subquery.kind(), rewrite(plan), null, subquery.type())
+        ? new Subquery(
+            subquery.kind(),
+            rewriteInOrder(plan, new OrderKeys.Context(variables, Map.of())),
+            null,
+            subquery.type())
         : null;
   }
 
@@ -61,6 +68,11 @@ public final class TieBreaker {
     return Plans.isOrderIndependent(call)
         || call.function() == AggregateFunction.STRING_AGG
         || call.function() == AggregateFunction.FIRST_ELEMENT;
+  }
+
+  /** Like {@link #rewrite}, for a plan that {@link OrderEnforcer} has not seen. */
+  static PlanNode rewriteInOrder(PlanNode plan, OrderKeys.Context context) {
+    return rewrite(new OrderEnforcer(context, /* sortsStreams= */ true).rewrite(plan));
   }
 
   /** Throws 0A000 if no order would make the copies of {@code original} agree. */
@@ -80,8 +92,11 @@ public final class TieBreaker {
               extendOrdering(tieBreakers, input.outputs()),
               calls,
               rankLimit);
-      case Aggregate(var input, var keys, var calls, var step) ->
-          new Aggregate(input, keys, mapAll(calls, TieBreaker::rewriteCall), step);
+      case Aggregate(var input, var keys, var calls, var step) -> {
+        OrderedPlan ordered = OrderedPlan.exposeKeys(input);
+        yield new Aggregate(
+            ordered.plan(), keys, mapAll(calls, call -> rewriteCall(call, ordered.keys())), step);
+      }
       case PlanNode node -> node;
     };
   }
@@ -115,7 +130,7 @@ public final class TieBreaker {
         : new Sort(input, extendOrdering(Plans.findOrdering(input), input.outputs()));
   }
 
-  private static AggregateCall rewriteCall(AggregateCall call) {
+  private static AggregateCall rewriteCall(AggregateCall call, List<SortKey> inputOrder) {
     if (Plans.isOrderIndependent(call)) {
       return call;
     }
@@ -131,7 +146,9 @@ public final class TieBreaker {
         call.argumentTypes(),
         call.distinct(),
         call.filter(),
-        extendOrdering(call.ordering(), call.arguments()));
+        extendOrdering(
+            call.ordering().isEmpty() && !call.distinct() ? inputOrder : call.ordering(),
+            call.arguments()));
   }
 
   private static List<SortKey> extendOrdering(List<SortKey> keys, List<Variable> columns) {

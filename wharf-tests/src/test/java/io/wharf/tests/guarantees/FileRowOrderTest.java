@@ -8,7 +8,7 @@ import java.nio.file.Files;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** A consumer that depends on order sees the rows of file functions as they are in the files. */
+/** A consumer that depends on order sees files and long unions in their order. */
 class FileRowOrderTest extends ExternalFileTestBase {
   /** Several threads parse a file of this many rows. */
   private static final int ROWS_PER_FILE = 900_000;
@@ -29,6 +29,10 @@ class FileRowOrderTest extends ExternalFileTestBase {
 
     assertThat(client.query("SELECT count(*), count(*) FILTER (WHERE line <> id) FROM events"))
         .isEqualTo("1000 0");
+    assertThat(
+            countMisnumberedRows(
+                "(WITH f AS (SELECT * FROM read_csv('%s/*.csv')) SELECT line FROM f WHERE line < (SELECT count(*) FROM f)) shared"))
+        .isZero();
     assertThat(countMisnumberedRows("read_csv('%s/*.csv')")).isZero();
   }
 
@@ -41,6 +45,18 @@ class FileRowOrderTest extends ExternalFileTestBase {
     }
 
     assertThat(countMisnumberedRows("read_parquet('%s/*.parquet')")).isZero();
+  }
+
+  @Test
+  void branchesOfLongUnionShareTheirKeyColumns() {
+    String branch = "(SELECT n FROM generate_series(%1$d, %1$d + 1) n ORDER BY -n LIMIT 1)";
+
+    assertThat(
+            client.queryRows(
+                IntStream.range(0, 500)
+                    .mapToObj(branch::formatted)
+                    .collect(joining(" UNION ALL "))))
+        .isEqualTo(IntStream.rangeClosed(1, 500).mapToObj(Integer::toString).toList());
   }
 
   private long countMisnumberedRows(String source) {

@@ -10,14 +10,27 @@ import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /** Decides which writes a {@link io.wharf.coordinator.transaction.RedoLog} accepts. */
 final class RedoRules {
+  /** The system tables that depend only on the snapshot, and that the access functions read. */
+  private static final Set<String> CATALOG_TABLE_NAMES =
+      Set.of(
+          "system.roles",
+          "system.role_members",
+          "system.privileges",
+          "system.column_privileges",
+          "system.schemas",
+          "system.relations",
+          "system.columns");
+
   private RedoRules() {}
 
   /**
    * Returns whether {@code statement} is an upsert or insert that returns no rows, and reads no
-   * file or system table. Random values may change, because the client has not seen them.
+   * file, and no system table beyond the catalog. Random values may change, because the client has
+   * not seen them.
    *
    * @param isExplicit whether the client gets the result before the commit, so that a later {@code
    *     clock_timestamp()} would lie outside the statement
@@ -37,7 +50,8 @@ final class RedoRules {
     return nodes.stream()
         .noneMatch(
             node ->
-                node instanceof PlanNode.ExternalInput
+                (node instanceof PlanNode.ExternalInput input
+                        && !CATALOG_TABLE_NAMES.contains(input.sourceName()))
                     || (isExplicit && readsClock(PlanNodes.getRepresentativeExpressions(node))));
   }
 

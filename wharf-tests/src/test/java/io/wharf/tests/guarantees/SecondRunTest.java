@@ -143,6 +143,16 @@ class SecondRunTest extends WireProtocolTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"pg_has_role('wharf', 'member')", "has_table_privilege('t', 'select')"})
+  void upsertThatReadsAccessRunsAgain(String condition) {
+    first.execute("BEGIN", OVERWRITE.formatted("1, CASE WHEN %s THEN 5 END".formatted(condition)));
+    second.execute("INSERT INTO t VALUES (1, 9)");
+
+    first.execute("COMMIT");
+    assertDurableResult(CONTENT, "1 5");
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void upsertDoesNotRunAgainOnOtherColumns(boolean isDeferred) throws IOException {
     first.execute("ALTER TABLE t ADD w integer", "ALTER TABLE t ADD x integer");

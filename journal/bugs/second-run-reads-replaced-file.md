@@ -8,3 +8,6 @@
 - **Rejected:** excluding `random()` and `gen_random_uuid()`. The client cannot have seen their values, and upserts with such defaults must succeed.
 - **Cost:** an upsert from a file gets 40001 after a conflict, as COPY does.
 - **Tests:** `SecondRunTest.writeWithExternalInputDoesNotRunAgain`.
+
+The first version refused a second run after a read of any system table. A policy with `pg_has_role` reads one, so 30 of 60 concurrent upserts got 40001 in a second independent test.
+The catalog's tables depend only on the snapshot, and are now allowed (`SecondRunTest.upsertThatReadsAccessRunsAgain`).

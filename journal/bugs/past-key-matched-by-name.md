@@ -14,6 +14,9 @@ column brought an erased row back. (3) So did an earlier column that printed the
 
 **First attempt.** It read only the latest predecessor. Seeds 10 and 49 of `SequenceTest` found versions within the first of two replacements, where that one is still empty.
 
+**Later find.** An independent model-run test renamed both columns under the fourth release, which recorded nothing, and saw an erased row. In a table of an earlier release, any column
+that has lost its name now counts as a possible former key (`ReleasedRestoreTest`).
+
 **Cost.** After an ERASE, a version from before the key's column was filled is refused if it has a row that was deleted or renumbered by then. Such a read also scans the table's present row ids.
 
 **Test.** `ReplacedColumnTest`.

@@ -29,6 +29,11 @@ public final class ReplacedFields {
     properties.put(LAST_INITIAL_FIELD_ID, Integer.toString(lastFieldId));
   }
 
+  /** Returns whether {@code table} has a record of every replacement since its creation. */
+  public static boolean hasCompleteRecord(TableDefinition table) {
+    return table.properties().containsKey(LAST_INITIAL_FIELD_ID);
+  }
+
   /** Returns false only if {@code table} is recorded to have been created with {@code field}. */
   public static boolean mayHaveBeenAdded(TableDefinition table, Field field) {
     return field.id()

@@ -99,14 +99,7 @@ final class OrphanCollector {
       Set<Long> tableIds =
           orphans.values().stream().map(ParsedName::tableId).collect(Collectors.toSet());
       if (!tableIds.isEmpty()) {
-        try {
-          boolean _ = sweeper.sweepTables(tableIds, false);
-        } catch (WharfException e) {
-          if (!selectOrphans(sweeper, scope, store.list(ObjectNames.DATA_PREFIX)).values().stream()
-              .allMatch(name -> mayBeHistoryOfLiveTable(snapshot, name))) {
-            throw e;
-          }
-        }
+        boolean _ = sweeper.sweepTables(tableIds, false);
         store.deleteNoncurrentVersions(ObjectNames.DATA_PREFIX, orphans::containsKey);
       }
       return orphans.values().stream()
@@ -182,13 +175,6 @@ final class OrphanCollector {
         (tableId, sequence) ->
             changes.add(new Change.RaiseWatermark(tableId, new GcWatermark(sequence, 0))));
     committer.accept(changes.toArray(Change[]::new));
-  }
-
-  /** A purge does not reach other live tables, so their expired files must not obstruct it. */
-  private static boolean mayBeHistoryOfLiveTable(Snapshot snapshot, ParsedName name) {
-    return name.kind() != Kind.KEYS
-        && snapshot.findTable(name.tableId()) != null
-        && name.startSequence() < snapshot.getWatermark(name.tableId()).snapshotSequence();
   }
 
   private static boolean canCommit(Snapshot snapshot, ParsedName name) {

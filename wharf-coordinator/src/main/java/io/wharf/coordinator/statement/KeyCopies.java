@@ -4,9 +4,13 @@ import io.wharf.coordinator.access.StatementPrivileges;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.CopiedKeys;
+import io.wharf.schema.EraseDomains;
 import io.wharf.schema.TableDefinition;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.binder.KeyCopyBinder;
+import io.wharf.sql.plan.LogicalStatement;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
 import io.wharf.table.ErasureObligation;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
@@ -45,10 +49,40 @@ final class KeyCopies {
             .stream()
             .<Change>map(Change.AlterTable::new)
             .toList();
+    if (changes.isEmpty()
+        && statement instanceof BoundStatement.Modify modify
+        && isFirstWrite(scope, modify.modification().table())) {
+      reportOutsideCopy(scope, modify.modification());
+    }
     // All writes of the statement have the definitions that it was bound with.
     Results results = action.get();
     changes.forEach(change -> EraseRunner.recordChange(scope, change));
     return results;
+  }
+
+  private static boolean isFirstWrite(StatementScope scope, TableDefinition table) {
+    return !CopiedKeys.isDecided(table)
+        && CopiedKeys.getOrigins(table).isEmpty()
+        && !TableDefinition.isTemporarySchema(table.schemaName())
+        && isEmpty(scope, table);
+  }
+
+  /** Sends a notice if {@code write}, whose table stays outside the domains, reads a member. */
+  static void reportOutsideCopy(StatementScope scope, LogicalStatement.Modification write) {
+    PlanNodes.collect(write.root(), PlanNode.Scan.class).stream()
+        .map(scan -> scope.catalog().findDefinition(scan.tableId()))
+        .filter(source -> source != null && EraseDomains.isMember(source))
+        .findFirst()
+        .ifPresent(
+            source ->
+                scope
+                    .binding()
+                    .sendNotice(
+                        "table \"%s\" has data of table \"%s\", but is not a member of its erase domain \"%s\""
+                            .formatted(
+                                write.table().name(),
+                                source.name(),
+                                EraseDomains.getDomainName(source))));
   }
 
   private static boolean isEmpty(StatementScope scope, TableDefinition table) {

@@ -10,8 +10,6 @@ import io.wharf.schema.EraseDomains;
 import io.wharf.schema.TableDefinition;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.plan.LogicalStatement.Modification;
-import io.wharf.sql.plan.PlanNode;
-import io.wharf.sql.plan.PlanNodes;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.ScanRead;
 import java.util.List;
@@ -143,24 +141,9 @@ interface ModificationKind {
 
     @Override
     public void recordEffects(StatementScope scope) {
-      TableDefinition table = modification.table();
-      if (EraseDomains.isMember(table)) {
-        return;
+      if (!EraseDomains.isMember(modification.table())) {
+        KeyCopies.reportOutsideCopy(scope, modification);
       }
-      PlanNodes.collect(modification.root(), PlanNode.Scan.class).stream()
-          .map(scan -> scope.catalog().findDefinition(scan.tableId()))
-          .filter(source -> source != null && EraseDomains.isMember(source))
-          .findFirst()
-          .ifPresent(
-              source ->
-                  scope
-                      .binding()
-                      .sendNotice(
-                          "table \"%s\" has data of table \"%s\", but is not a member of its erase domain \"%s\""
-                              .formatted(
-                                  table.name(),
-                                  source.name(),
-                                  EraseDomains.getDomainName(source))));
     }
   }
 }

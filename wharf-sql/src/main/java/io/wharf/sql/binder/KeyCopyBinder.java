@@ -110,18 +110,14 @@ public final class KeyCopyBinder {
       return ColumnOrigins.ofOtherValues(table.fields());
     }
     Modification write = modify.modification();
-    // The join of an UPDATE or a MERGE equates the target's own values, which it does not copy.
     return KeyOrigins.findOrigins(
         write.root(),
         table.fields(),
         requireNonNull(write.newRows()).values(),
-        write.positionDeletes() == null,
         partsBySourceName,
-        scan ->
-            hasNoRows
-                && write.positionDeletes() != null
-                && scan.tableId() == table.id()
-                && scan.scanId() == write.positionDeletes().targetScanId(),
+        write.positionDeletes() == null
+            ? KeyOrigins.Target.NONE
+            : new KeyOrigins.Target(table.id(), write.positionDeletes().targetScanId(), hasNoRows),
         catalog);
   }
 

@@ -13,12 +13,12 @@ import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.ScanVersion;
 import io.wharf.sql.plan.Variable;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -34,8 +34,14 @@ final class KeyOrigins {
   private final boolean followsEqualities;
   private final Map<Variable, Set<String>> originsByVariable = new HashMap<>();
   private final Set<Integer> visitedCteIds = new HashSet<>();
-  private final Predicate<PlanNode.Scan> isEmpty;
+  private final Target target;
+  private final Set<Variable> targetColumns = new HashSet<>();
   private int deadlineDays = Integer.MAX_VALUE;
+
+  /** The scan of the rows that a write may change, and whether its table has no rows. */
+  record Target(long tableId, int scanId, boolean isEmpty) {
+    static final Target NONE = new Target(0, -1, false);
+  }
 
   /**
    * The origins of each column's values, which are empty if all are NULL.
@@ -69,24 +75,23 @@ final class KeyOrigins {
   }
 
   /**
-   * Returns the origins of the {@code values} of {@code fields}. If none holds a member's keys and
-   * {@code mayFollowEqualities}, a value that is equated with a key counts.
+   * Returns the origins of the {@code values} of {@code fields}. If none holds a member's keys, a
+   * value that is equated with a key counts.
    *
-   * @param isEmpty whether a scan is known to return no row
+   * @param target the rows that the statement may update
    */
   static ColumnOrigins findOrigins(
       PlanNode plan,
       List<Field> fields,
       List<? extends Expression> values,
-      boolean mayFollowEqualities,
       Map<String, Modification> partsBySourceName,
-      Predicate<PlanNode.Scan> isEmpty,
+      Target target,
       Catalog catalog) {
     ColumnOrigins copies =
-        new KeyOrigins(plan, partsBySourceName, isEmpty, catalog, false)
+        new KeyOrigins(plan, partsBySourceName, target, catalog, false)
             .collectColumns(fields, values);
-    return copies.selectKeyFields().isEmpty() && mayFollowEqualities
-        ? new KeyOrigins(plan, partsBySourceName, isEmpty, catalog, true)
+    return copies.selectKeyFields().isEmpty()
+        ? new KeyOrigins(plan, partsBySourceName, target, catalog, true)
             .collectColumns(fields, values)
         : copies;
   }
@@ -106,11 +111,11 @@ final class KeyOrigins {
   private KeyOrigins(
       PlanNode plan,
       Map<String, Modification> partsBySourceName,
-      Predicate<PlanNode.Scan> isEmpty,
+      Target target,
       Catalog catalog,
       boolean followsEqualities) {
     this.partsBySourceName = partsBySourceName;
-    this.isEmpty = isEmpty;
+    this.target = target;
     this.followsEqualities = followsEqualities;
     this.catalog = catalog;
     visitPlan(plan);
@@ -205,17 +210,19 @@ final class KeyOrigins {
       if (conjunct
               instanceof
               Expression.Comparison(ComparisonOperator operator, Expression left, Expression right)
-          && operator == ComparisonOperator.EQUAL) {
+          && operator == ComparisonOperator.EQUAL
+          // The join of an UPDATE or a MERGE equates the target's values, which it does not copy.
+          && Collections.disjoint(Expressions.collectVariables(conjunct), targetColumns)) {
         copyOrigins(left, right);
         copyOrigins(right, left);
       }
     }
   }
 
-  private void copyOrigins(Expression source, Expression target) {
-    if (target instanceof Expression.Cast cast && keepsValues(cast)) {
+  private void copyOrigins(Expression source, Expression destination) {
+    if (destination instanceof Expression.Cast cast && keepsValues(cast)) {
       copyOrigins(source, cast.operand());
-    } else if (target instanceof Variable variable
+    } else if (destination instanceof Variable variable
         && collectOrigins(variable).equals(Set.of(OTHER))
         && !collectOrigins(source).contains(OTHER)
         && EraseDomains.areCompatible(source.type(), variable.type())) {
@@ -225,9 +232,12 @@ final class KeyOrigins {
 
   /** A past version has the membership that its table has now, or else the one that it had then. */
   private void visitScan(PlanNode.Scan scan) {
-    if (isEmpty.test(scan)) {
-      scan.outputs().forEach(column -> originsByVariable.put(column, Set.of()));
-      return;
+    if (scan.tableId() == target.tableId() && scan.scanId() == target.scanId()) {
+      targetColumns.addAll(scan.outputs());
+      if (target.isEmpty()) {
+        scan.outputs().forEach(column -> originsByVariable.put(column, Set.of()));
+        return;
+      }
     }
     TableDefinition table = catalog.findDefinition(scan.tableId());
     if (table == null && scan.version() instanceof ScanVersion.Past(long sequence)) {

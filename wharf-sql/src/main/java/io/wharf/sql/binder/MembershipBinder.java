@@ -90,6 +90,11 @@ final class MembershipBinder {
     TableDefinition table = builder.build();
     if (copiesKeys && EraseDomains.isMember(table) && EraseDomains.isMember(source)) {
       joinDomain(builder, source, EraseDomains.isCopy(table));
+    } else if (copiesKeys
+        && CopiedKeys.isDecided(source)
+        && !EraseDomains.isMember(source)
+        && !EraseDomains.isMember(table)) {
+      builder.putProperties(CopiedKeys.DECLINED);
     }
   }
 
@@ -103,9 +108,8 @@ final class MembershipBinder {
             query.plan(),
             builder.build().fields(),
             NamedValue.getValues(query.columns()),
-            true,
             Map.of(),
-            _ -> false,
+            KeyOrigins.Target.NONE,
             catalog));
   }
 

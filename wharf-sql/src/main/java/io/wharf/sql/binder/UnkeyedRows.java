@@ -80,9 +80,19 @@ final class UnkeyedRows {
                         precedesOption
                             && !precedesKey
                             && ReplacedFields.mayHaveBeenAdded(table, key))
-                .filter(field -> field.id() < key.id() && !table.hasField(field.id()))
+                .filter(field -> field.id() != key.id() && mayBeFormerKey(field, table, key))
                 .toList();
     scan = PastColumn.addMissingFields(pastScan, candidates, state);
+  }
+
+  /** Log formats 1 to 4 recorded no replacement, so any column that has lost its name counts. */
+  private static boolean mayBeFormerKey(Field pastField, TableDefinition table, Field key) {
+    boolean isDropped = !table.hasField(pastField.id());
+    return ReplacedFields.hasCompleteRecord(table)
+        ? isDropped && pastField.id() < key.id()
+        : pastField.name().equals(key.name())
+            || (pastField.id() < key.id()
+                && (isDropped || !table.getField(pastField.id()).name().equals(pastField.name())));
   }
 
   /** Returns the scan of the past version, with the columns that the other methods use. */

@@ -188,6 +188,45 @@ class KeyCopyTest extends InProcessClusterTest {
     assertDurableResult("SELECT * FROM t", "3 1");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MERGE INTO t USING (%s) s ON t.customer = s.customer WHEN MATCHED THEN UPDATE SET id = s.id WHEN NOT MATCHED THEN INSERT VALUES (s.id, s.customer)",
+        "INSERT INTO t %s ON CONFLICT (customer) DO UPDATE SET id = excluded.id",
+        "INSERT INTO t %s ON CONFLICT DO NOTHING"
+      })
+  void mergeOfEquatedKeyJoins(String statement) {
+    createMember();
+    first.execute(
+        CREATE_TARGET + " WITH (unique_key = 'customer')",
+        "CREATE TABLE raw AS SELECT id, customer + 0 AS customer FROM member",
+        statement.formatted("SELECT raw.* FROM raw JOIN member ON raw.customer = member.customer"));
+
+    second.execute(formatErasure(42));
+
+    assertDurableResult("SELECT * FROM t", "2 43");
+  }
+
+  @Test
+  void firstWriteOfComputedKeySendsNotice() {
+    createMember();
+    first.execute(CREATE_TARGET);
+
+    assertThat(first.collectNotices("INSERT INTO t SELECT id, customer + 0 FROM member"))
+        .anyMatch(notice -> notice.contains("is not a member"));
+  }
+
+  @Test
+  void rebuildWithAllOptionsStaysOutside() {
+    createMember();
+    execute(
+        "CREATE TABLE old WITH (erase_domain = '') AS TABLE member; CREATE TABLE t (LIKE old INCLUDING ALL); INSERT INTO t TABLE old; INSERT INTO t TABLE member");
+
+    second.execute(formatErasure(42));
+
+    assertDurableResult("SELECT count(*) FROM t", "4");
+  }
+
   @Test
   void concurrentRowPreventsJoin() {
     createMember();

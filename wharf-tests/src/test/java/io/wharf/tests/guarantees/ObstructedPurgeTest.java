@@ -93,6 +93,38 @@ class ObstructedPurgeTest {
   }
 
   @Test
+  void refusedDeletionOfRolledBackCopyBlocksPurge() throws IOException {
+    client.execute("VACUUM t", "CREATE TABLE other (id int) WITH (auto_compaction = false)");
+    List<String> earlierNames = listNames("");
+    client.execute(
+        "BEGIN", "INSERT INTO other SELECT id + n FROM t, generate_series(0, 9999) n", "ROLLBACK");
+    String refusedName =
+        listNames("").stream()
+            .filter(name -> name.endsWith(".parquet") && !earlierNames.contains(name))
+            .findFirst()
+            .orElseThrow();
+    cluster.setInterceptor(
+        call -> {
+          if (call.methodName().equals("delete") && call.objectName().equals(refusedName)) {
+            throw new IOException("access denied");
+          }
+          return call.action().call();
+        });
+    client.execute("INSERT INTO other VALUES (1)", "TRUNCATE other");
+    String _ = client.tryExecute("VACUUM other RETAIN '0 seconds'");
+    client.execute("ERASE FROM t WHERE id = 0", "OPTIMIZE t PURGE");
+
+    assertThat(client.tryExecute("VACUUM t")).isEqualTo("58030");
+
+    assertThat(client.query("SELECT state FROM system.erasures ORDER BY first_sequence"))
+        .isEqualTo("purged, rewritten");
+    cluster.removeInterceptor();
+    client.execute("VACUUM t");
+    assertThat(client.query("SELECT DISTINCT state FROM system.erasures")).isEqualTo("purged");
+    assertThat(listNames("")).doesNotContain(refusedName);
+  }
+
+  @Test
   void silentNodeKeepsNoCopyInStore() throws IOException {
     cluster.killNode("worker-0");
 

@@ -7,8 +7,23 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** REVERT on the store that {@code released/restored-row.sql} wrote, whose RESTORE has no mark. */
+/** Undo on the stores of earlier releases, which recorded no RESTORE and no replaced column. */
 class ReleasedRestoreTest {
+  @Test
+  void refusesUnkeyedRowBesideRenamedFormerKey(@TempDir Path directory) throws Exception {
+    try (ObjectStore store = ReleasedStoreTest.unpackStore("renamed-key.tar.gz", directory);
+        InProcessCluster cluster = new InProcessCluster(directory, store)) {
+      SqlClient client = cluster.connect(0);
+
+      client.execute("ERASE FROM t WHERE customer = 42");
+
+      assertThat(client.tryExecute("SELECT id FROM t FOR VERSION AS OF 4")).isEqualTo("72000");
+      assertThat(client.tryExecute("RESTORE TABLE t TO VERSION AS OF 4")).isEqualTo("72000");
+      assertThat(client.query("SELECT id FROM t FOR VERSION AS OF 5")).isEqualTo("3");
+      assertThat(client.query("SELECT id FROM t")).isEqualTo("3");
+    }
+  }
+
   @Test
   void revertSkipsRowThatWasRestoredAndDeletedAgain(@TempDir Path directory) throws Exception {
     try (ObjectStore store = ReleasedStoreTest.unpackStore("restored-row.tar.gz", directory);

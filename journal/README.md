@@ -46,6 +46,7 @@ The reviews and independent tests that the entries mention were run by models.
 - [running-time](running-time.md): measuring retention without trusting the clock.
 - [vacuum-on-a-full-store](vacuum-on-a-full-store.md): freeing space when the store accepts no write.
 - [backup](backup.md): backup, restore and verification.
+- [table-lineage](table-lineage.md): following a table's rows for a restore.
 - [revert](revert.md): undoing one commit.
 
 ## Erasure

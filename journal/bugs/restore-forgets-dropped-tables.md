@@ -15,7 +15,7 @@ The same test found the rebuild into a table that the backup already had.
 
 **Rejected.** A record for each dropped table grows with every dbt run. Replaying the source's log is exact, but a backup has no log, and a week can have millions of entries.
 
-**Limit.** Nothing records where rows came from. Those that are inserted into an unrelated table of the backup, and erased only there, are not traced.
+**Limit.** Nothing recorded where rows came from. A [lineage](../table-lineage.md) has since replaced these inferences.
 
 **Cost.** One checkpoint entry for each live table with such an event. One key reassignment in any dropped table makes all rebuilt members unproven, if their domain has later erasures.
 

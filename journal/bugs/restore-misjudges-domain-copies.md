@@ -8,6 +8,6 @@
 
 **Fix.** The batches of dropped tables count, as does a new copy that shares a column with a rotated table, once the domain has later tombstones. A table without a key records each update, and forgets it at its drop. A member under another name passes no deadline on.
 
-**Cost.** Each update of a table without a key changes one entry of a map in the snapshot. Successors are still inferred from names and columns.
+**Cost.** Each update of a table without a key changes one entry of a map in the snapshot. A [recorded lineage](../table-lineage.md) has since replaced the inferences from names and columns.
 
 **Test.** `RestoreAccountingTest`.

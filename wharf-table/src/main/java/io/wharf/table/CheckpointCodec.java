@@ -82,6 +82,7 @@ public final class CheckpointCodec {
                 .setTableId(tableId)
                 .addAllBounds(ranges.bounds()));
     checkpoint.setErasureActivity(ErasureActivityCodec.encode(snapshot.erasureActivity));
+    checkpoint.setLineage(TableLineageCodec.encode(snapshot.lineage));
     checkpoint.setDroppedTables(DroppedTablesCodec.encode(snapshot.droppedTables));
     return checkpoint;
   }
@@ -140,6 +141,7 @@ public final class CheckpointCodec {
     }
     editor.droppedTables = DroppedTablesCodec.decode(checkpoint, envelopeVersion, editor);
     editor.erasureActivity = ErasureActivityCodec.decode(checkpoint, editor);
+    editor.lineage = TableLineageCodec.decode(checkpoint);
     editor.idempotencyKeys = IdempotencyCodec.decodeKeys(checkpoint);
     return editor.build();
   }

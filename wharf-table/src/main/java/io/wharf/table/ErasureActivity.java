@@ -24,7 +24,7 @@ public record ErasureActivity(PMap<Long, LastEvents> eventsByTableId) {
    * The sequences of a table's last events, each 0 if there was none.
    *
    * @param erasureSequence a member's erasures count for its domain, and those that a table takes
-   *     over from the one that it replaces count only for that one
+   *     over from the one that it replaces keep that one's sequence
    * @param reassignmentSequence every update counts while the table has no erase key
    */
   public record LastEvents(long erasureSequence, long reassignmentSequence) {
@@ -51,6 +51,13 @@ public record ErasureActivity(PMap<Long, LastEvents> eventsByTableId) {
         : addEvents(
             EraseDomains.isMember(table) ? EraseDomains.getDomainId(table) : table.id(),
             new LastEvents(sequence, 0));
+  }
+
+  /** Records tombstones that {@code table} has from another table, and not from its domain. */
+  ErasureActivity recordOwnErasure(TableDefinition table, long sequence) {
+    return sequence == 0 || TableDefinition.isTemporarySchema(table.schemaName())
+        ? this
+        : addEvents(table.id(), new LastEvents(sequence, 0));
   }
 
   ErasureActivity recordReassignment(TableDefinition table, long sequence) {

@@ -65,9 +65,12 @@ final class ErasureActivityCodec {
     for (Map.Entry<Long, List<ErasureBatch>> entry : snapshot.getErasures().entrySet()) {
       TableState table = snapshot.findTable(entry.getKey());
       for (ErasureBatch batch : entry.getValue()) {
+        if (isRepetition(batch)) {
+          continue;
+        }
         if (table != null) {
           activity = activity.recordErasure(table.definition, batch.lastSequence());
-        } else if (!isRepetition(batch) && !memberNames.contains(batch.tableName())) {
+        } else if (!memberNames.contains(batch.tableName())) {
           activity = activity.addEvents(DROPPED_TABLES_ID, new LastEvents(batch.lastSequence(), 0));
         }
       }

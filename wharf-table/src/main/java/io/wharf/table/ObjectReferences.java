@@ -91,6 +91,7 @@ public final class ObjectReferences {
           Change.SetErasureGuard _,
           Change.AdvancePurge _,
           Change.LedgerChange _,
+          Change.CopyRows _,
           Change.AddResidualCopies _,
           Change.RemoveResidualCopies _,
           Change.SetCoordinators _ -> {}

@@ -54,6 +54,7 @@ public final class Snapshot {
   final DroppedTables droppedTables;
   final PMap<Long, SequenceRanges> keyReassignments;
   final ErasureActivity erasureActivity;
+  final TableLineage lineage;
   final IdempotencyKeys idempotencyKeys;
 
   /** Returns the state before entry 0. */
@@ -81,6 +82,7 @@ public final class Snapshot {
     droppedTables = DroppedTables.EMPTY;
     keyReassignments = TreePMap.empty();
     erasureActivity = ErasureActivity.EMPTY;
+    lineage = TableLineage.createEmpty(TableLineage.NOT_STARTED);
     idempotencyKeys = IdempotencyKeys.EMPTY;
   }
 
@@ -104,6 +106,7 @@ public final class Snapshot {
     droppedTables = editor.droppedTables;
     keyReassignments = editor.keyReassignments;
     erasureActivity = editor.erasureActivity;
+    lineage = editor.lineage;
     idempotencyKeys = editor.idempotencyKeys;
   }
 
@@ -240,6 +243,10 @@ public final class Snapshot {
 
   public ErasureActivity getErasureActivity() {
     return erasureActivity;
+  }
+
+  public TableLineage getLineage() {
+    return lineage;
   }
 
   public DroppedTables getDroppedTables() {

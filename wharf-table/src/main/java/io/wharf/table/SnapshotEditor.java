@@ -68,6 +68,7 @@ public final class SnapshotEditor {
   DroppedTables droppedTables;
   PMap<Long, SequenceRanges> keyReassignments;
   ErasureActivity erasureActivity;
+  TableLineage lineage;
   IdempotencyKeys idempotencyKeys;
 
   /** The dropped tables of this statement. A later change of it may pass their tombstones on. */
@@ -94,6 +95,7 @@ public final class SnapshotEditor {
     droppedTables = base.droppedTables;
     keyReassignments = base.keyReassignments;
     erasureActivity = base.erasureActivity;
+    lineage = base.lineage;
     idempotencyKeys = base.idempotencyKeys;
   }
 
@@ -150,6 +152,10 @@ public final class SnapshotEditor {
   /** Applies the {@code format_version} of the entry, or throws 0A000 if that is too new. */
   public void recordFormatVersion(int version) {
     format = format.recordVersion(version, sequence);
+    if (format.version() >= TableLineage.FIRST_VERSION
+        && lineage.startSequence() == TableLineage.NOT_STARTED) {
+      lineage = TableLineage.createEmpty(sequence - 1);
+    }
   }
 
   public Snapshot build() {
@@ -164,14 +170,17 @@ public final class SnapshotEditor {
   public CommitRecord applyStatement(int position, StatementSummary summary, List<Change> changes) {
     Map<Long, DataFile> markedFiles = new HashMap<>();
     boolean declaresErasures = changes.stream().anyMatch(Change.Erase.class::isInstance);
+    ErasureActivity initialActivity = erasureActivity;
+    LineageRecorder lineageRecorder = new LineageRecorder(this);
     for (Change change : changes) {
-      recordErasureActivity(change, changes);
+      lineageRecorder.recordChange(change);
+      recordErasureActivity(change, changes, initialActivity);
       applyChange(change, sequence, markedFiles);
       if (!declaresErasures) {
         inferErasure(change);
       }
     }
-
+    lineageRecorder.finishStatement();
     removeUnusedTombstones();
     release(summary.id());
     if (summary.idempotencyKey() != null) {
@@ -192,13 +201,24 @@ public final class SnapshotEditor {
         null);
   }
 
-  /** {@code change} is one of a committed statement's {@code changes}. */
-  private void recordErasureActivity(Change change, List<Change> changes) {
-    if (change instanceof Change.Erase erase
-        && erase.keyCount() > 0
-        && !ErasureActivity.isTakeover(erase, changes)) {
-      erasureActivity =
-          erasureActivity.recordErasure(getTable(erase.tableId()).definition, sequence);
+  /** {@code change} is one of the {@code changes} of a statement that found {@code initial}. */
+  private void recordErasureActivity(Change change, List<Change> changes, ErasureActivity initial) {
+    if (change instanceof Change.Erase erase && (erase.keyCount() > 0 || erase.sourceId() != 0)) {
+      TableDefinition table = getTable(erase.tableId()).definition;
+      TableState source = tables.get(erase.sourceId());
+      if (ErasureActivity.isTakeover(erase, changes)) {
+        // A drop has removed the source's events.
+        ErasureActivity known = source == null ? initial : erasureActivity;
+        erasureActivity =
+            erasureActivity.recordOwnErasure(
+                table, known.getEvents(erase.sourceId()).erasureSequence());
+      } else if (erase.keyCount() > 0) {
+        erasureActivity = erasureActivity.recordErasure(table, sequence);
+      } else if (EraseDomains.isMember(table)
+          && source != null
+          && !EraseDomains.isDomainOrMember(source.definition)) {
+        erasureActivity = erasureActivity.recordOwnErasure(table, sequence);
+      }
     } else if (change instanceof Change.ReassignEraseKey(long tableId)
         && tables.containsKey(tableId)) {
       erasureActivity = erasureActivity.recordReassignment(getTable(tableId).definition, sequence);
@@ -295,7 +315,7 @@ public final class SnapshotEditor {
       }
       case Change.AdvancePurge step -> advancePurge(step);
       case Change.ReassignEraseKey(long tableId) -> addKeyReassignments(tableId, sequence);
-      case Change.LedgerChange _ -> {}
+      case Change.LedgerChange _, Change.CopyRows _ -> {}
       case Change.AddResidualCopies added -> residualCopies = residualCopies.addCopies(added);
       case Change.RemoveResidualCopies removed -> removeResidualCopies(removed);
       case Change.Truncate(long tableId) -> {
@@ -489,7 +509,7 @@ public final class SnapshotEditor {
           Change.Erase.of(
               TableKind.KEY_TOMBSTONES.getOwnerId(write.tableId()),
               write.addedFiles().stream().mapToLong(DataFile::rowCount).sum());
-      recordErasureActivity(erase, List.of());
+      recordErasureActivity(erase, List.of(), erasureActivity);
       addErasure(erase);
     }
   }

@@ -110,6 +110,7 @@ public record Monitoring(
           Change.ArchiveKeys _,
           Change.AdvancePurge _,
           Change.LedgerChange _,
+          Change.CopyRows _,
           Change.AddResidualCopies _,
           Change.RemoveResidualCopies _,
           Change.SetCoordinators _ ->

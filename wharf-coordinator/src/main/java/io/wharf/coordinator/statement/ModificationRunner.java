@@ -295,7 +295,8 @@ public final class ModificationRunner {
         });
     StatementProgress.runInPhase(
         WritePhase.VIEW_DELTAS, () -> preparation.accept(write.scope().cancellation()));
-    recordWrite(write, reads, ledgerChanges);
+    recordWrite(
+        write, reads, Lists.concatenate(ledgerChanges, RowSources.planCopy(planned, write)));
     return write.rows();
   }
 
@@ -309,11 +310,11 @@ public final class ModificationRunner {
   }
 
   private static void recordWrite(
-      ExecutedWrite write, List<ScanRead> reads, List<Change> ledgerChanges) {
+      ExecutedWrite write, List<ScanRead> reads, List<Change> declarations) {
     StatementScope scope = write.scope();
     write.kind().recordEffects(scope);
     List<Change> changes = new ArrayList<>(write.listChanges());
-    changes.addAll(ledgerChanges);
+    changes.addAll(declarations);
     scope.transactions().recordChanges(reads, changes);
   }
 

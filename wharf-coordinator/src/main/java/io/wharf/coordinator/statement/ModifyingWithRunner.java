@@ -29,6 +29,7 @@ final class ModifyingWithRunner {
       List<Batch> batches = List.of();
       String commandTag = "";
       WriteResult write = null;
+      List<Long> modifiedIds = new ArrayList<>();
       for (int index = 0; index < statement.parts().size(); index++) {
         batches = new ArrayList<>();
         Consumer<Batch> sink = createSink(batches, memory);
@@ -43,6 +44,15 @@ final class ModifyingWithRunner {
           commandTag = results.getCommandTag();
           write = results.getWrite();
         }
+        // A part reads the rows of the earlier ones without a scan.
+        TableDefinition table =
+            ((BoundStatement.Modify) statement.parts().get(index)).modification().table();
+        if (write != null && write.rowCount() > 0) {
+          scope
+              .transactions()
+              .recordChanges(List.of(), RowSources.planCopy(scope, table, modifiedIds.stream()));
+        }
+        modifiedIds.add(table.id());
         scope
             .catalog()
             .getLookups()

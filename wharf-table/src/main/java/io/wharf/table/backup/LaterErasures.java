@@ -38,10 +38,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +59,7 @@ final class LaterErasures {
   private final ObjectStore target;
   private final Snapshot saved;
   private final Snapshot newer;
+  private final LineageGraph lineage;
 
   /** False if the first release, which marks no key assignments, may have continued the log. */
   private final boolean declaresReassignments;
@@ -89,6 +92,7 @@ final class LaterErasures {
               throw content.createError("--erasures-from", "a warehouse or a backup");
         };
     newer = sourceLog == null ? StoreContent.readBackupSnapshot(source) : sourceLog.getLatest();
+    lineage = new LineageGraph(saved, newer);
     String divergence = ErasureSources.findDivergence(saved, newer, sourceLog);
     if (divergence != null) {
       unprovenCauses.add("every table may lack erasures, because " + divergence);
@@ -223,21 +227,20 @@ final class LaterErasures {
   }
 
   private void addChanges(TableState table) {
-    TableSuccessors successors = new TableSuccessors(table.getDefinition(), saved, newer);
+    TableSuccessors successors = new TableSuccessors(table.getDefinition(), saved, newer, lineage);
     TableDefinition definition = adoptEraseKey(table.getDefinition());
     long tableId = definition.id();
     boolean isMember = EraseDomains.isMember(definition);
     if (isMember) {
       addDomain(definition);
-    } else {
-      checkDroppedTombstones(definition, successors);
     }
+    checkSuccessors(definition, successors);
     List<RestoredSet> sets =
         TableKeys.listTombstoneSets(definition).stream().map(this::getSet).toList();
     if (isMember) {
       sets.forEach(RestoredSet::addLaterFiles);
     }
-    List<TableDefinition> owners = new ArrayList<>(successors.listLiveTables());
+    List<TableDefinition> owners = new ArrayList<>(successors.listErasedTables());
     TableState present = newer.findTable(tableId);
     if (present != null) {
       owners.addFirst(present.getDefinition());
@@ -248,7 +251,7 @@ final class LaterErasures {
     long addedKeyCount =
         sets.stream().mapToLong(set -> set.countKeysOutside(table.getDefinition())).sum();
     if (addedKeyCount > 0) {
-      definition = adoptEarliestDeadline(definition, owners);
+      definition = adoptEarliestDeadline(definition);
     }
     if (!definition.equals(table.getDefinition()) && (isMember || addedKeyCount > 0)) {
       changes.add(new Change.AlterTable(definition));
@@ -420,21 +423,13 @@ final class LaterErasures {
     return table.withProperties(properties);
   }
 
-  /**
-   * The repeated erasures must not be purged later than in any of their {@code owners}. A member
-   * under another name shares the domain's erasures without being a successor.
-   */
-  private static TableDefinition adoptEarliestDeadline(
-      TableDefinition table, List<TableDefinition> owners) {
+  /** The repeated erasures must not be purged later than in the table or in its replacement. */
+  private TableDefinition adoptEarliestDeadline(TableDefinition table) {
     int savedDays = table.getProperty(TableProperty.PURGE_DEADLINE_DAYS);
     int days =
-        owners.stream()
-            .filter(
-                owner ->
-                    owner.id() == table.id()
-                        || TableSuccessors.hasSameName(owner, table)
-                        || !EraseDomains.isMember(owner))
-            .map(owner -> owner.getProperty(TableProperty.PURGE_DEADLINE_DAYS))
+        Stream.of(newer.findTable(table.id()), newer.findTable(table.schemaName(), table.name()))
+            .filter(Objects::nonNull)
+            .map(owner -> owner.getDefinition().getProperty(TableProperty.PURGE_DEADLINE_DAYS))
             .reduce(savedDays, Math::min);
     if (days == savedDays) {
       return table;
@@ -444,18 +439,16 @@ final class LaterErasures {
     return table.withProperties(properties);
   }
 
-  private void checkDroppedTombstones(TableDefinition table, TableSuccessors successors) {
+  private void checkSuccessors(TableDefinition table, TableSuccessors successors) {
     if (successors.hasDroppedErasures()) {
       addUnprovenCause(
-          table, "was dropped or replaced, and a table was dropped with later tombstones");
+          table,
+          "was dropped with later tombstones, or its rows may have gone to a table that was");
     }
-    if (newer.findTable(table.id()) != null) {
-      return;
-    }
-    if (successors.hasLaterErasures(table.id())) {
-      addUnprovenCause(table, "was dropped, with its tombstones");
-    } else if (successors.mayHaveJoinedDomain() || successors.hasDroppedCopy()) {
-      addUnprovenCause(table, "was dropped, and may have joined an erase domain before that");
+    if (successors.hasForeignDomainErasures(table)) {
+      addUnprovenCause(
+          table,
+          "was dropped or replaced, and its rows may have been in an erase domain with later erasures");
     }
   }
 

@@ -147,6 +147,7 @@ final class PortableSnapshots {
           .setTableId(ErasureActivity.DROPPED_TABLES_ID)
           .setErasureSequence(sequence)
           .setReassignmentSequence(sequence);
+      checkpoint.getLineageBuilder().setStartSequence(sequence);
     }
     return build(
         checkpoint

@@ -61,6 +61,7 @@ final class NameConflicts {
           Change.SetErasureGuard _,
           Change.AdvancePurge _,
           Change.LedgerChange _,
+          Change.CopyRows _,
           Change.AddResidualCopies _,
           Change.RemoveResidualCopies _,
           Change.SetCoordinators _ ->
@@ -100,6 +101,7 @@ final class NameConflicts {
           Change.SetErasureGuard _,
           Change.AdvancePurge _,
           Change.LedgerChange _,
+          Change.CopyRows _,
           Change.AddResidualCopies _,
           Change.RemoveResidualCopies _,
           Change.SetCoordinators _ ->

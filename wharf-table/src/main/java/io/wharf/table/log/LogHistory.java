@@ -127,7 +127,10 @@ final class LogHistory {
   /** Any other kind of change, such as a reservation or a view, may hold a value of any table. */
   private static boolean changesOnly(CommitRecord commit, LongPredicate tableFilter) {
     List<Change> changes =
-        commit.changes().stream().filter(change -> !(change instanceof Change.Release)).toList();
+        commit.changes().stream()
+            .filter(
+                change -> !(change instanceof Change.Release || change instanceof Change.CopyRows))
+            .toList();
     return !changes.isEmpty()
         && changes.stream()
             .allMatch(

@@ -408,6 +408,7 @@ public final class LogRedactor {
           IDEMPOTENCY,
           ARCHIVE_KEYS,
           REASSIGN_ERASE_KEY,
+          COPY_ROWS,
           SET_ERASURE_GUARD,
           RESET_CLOCK,
           RECORD_ADOPTION,

@@ -256,6 +256,9 @@ public sealed interface Change {
    */
   record ReassignEraseKey(long tableId) implements Change {}
 
+  /** Declares that the statement has read the tables {@code sourceIds} to fill another table. */
+  record CopyRows(long tableId, List<Long> sourceIds) implements Change {}
+
   /** Declares that the clock of the next entry is right, even if it is behind the log. */
   record ResetClock() implements Change {}
 

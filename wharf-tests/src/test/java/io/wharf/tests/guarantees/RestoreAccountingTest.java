@@ -182,15 +182,17 @@ class RestoreAccountingTest {
   @Test
   void acceptsDroppedTableBesideRebuiltCopyAndLaterErasure() throws IOException {
     execute(
-        CREATE_MEMBER + "ERASE FROM DOMAIN d WHERE VALUE = 9; CREATE TABLE model AS TABLE member");
+        "CREATE TABLE unrelated AS VALUES (1), (2), (3); ALTER TABLE unrelated RENAME column1 TO id;"
+            + CREATE_MEMBER
+            + "ERASE FROM DOMAIN d WHERE VALUE = 9; CREATE TABLE model AS TABLE member");
     Backup.run(cluster.store, backup, false);
     rebuildModel("model", "member");
     rebuildModel("model", "member");
-    execute(ERASE_DOMAIN + "DROP TABLE raw");
+    execute(ERASE_DOMAIN + "DROP TABLE unrelated");
 
     Restore.run(backup, restored, cluster.store, false);
 
-    assertThat(queryRestored("raw", "model")).containsExactly("1, 2, 3", "2, 3");
+    assertThat(queryRestored("unrelated", "model")).containsExactly("1, 2, 3", "2, 3");
   }
 
   @Test
@@ -288,7 +290,7 @@ class RestoreAccountingTest {
   @Test
   void acceptsDroppedTableBesideErasuresOfAnother() throws IOException {
     execute(
-        "ALTER TABLE raw SET (erase_key = 'customer'); CREATE TABLE other WITH (erase_key = 'customer') AS SELECT customer FROM raw");
+        "ALTER TABLE raw SET (erase_key = 'customer'); CREATE TABLE other WITH (erase_key = 'customer') AS SELECT 42::bigint AS customer");
     Backup.run(cluster.store, backup, false);
     execute("DROP TABLE raw; ERASE FROM other WHERE customer = 42");
 

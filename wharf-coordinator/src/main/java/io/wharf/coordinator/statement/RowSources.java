@@ -1,0 +1,63 @@
+package io.wharf.coordinator.statement;
+
+import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TableKind;
+import io.wharf.sql.plan.Fragment;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
+import io.wharf.table.Snapshot;
+import io.wharf.table.TableState;
+import io.wharf.table.model.Change;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Logs the tables from which a write takes rows, so that a restore can follow those rows. */
+final class RowSources {
+  private RowSources() {}
+
+  /** The logical plan has the tables that a materialized view replaces in the fragments. */
+  static List<Change> planCopy(PlannedWrite planned, ExecutedWrite write) {
+    if (write.rows().files().isEmpty() && isCommitted(write.scope(), write.table().id())) {
+      return List.of();
+    }
+    return planCopy(
+        write.scope(),
+        write.table(),
+        Stream.concat(
+                Stream.of(planned.modification().root()),
+                planned.plan().fragments().stream().map(Fragment::root))
+            .flatMap(root -> PlanNodes.collect(root, PlanNode.Scan.class).stream())
+            .map(PlanNode.Scan::tableId));
+  }
+
+  /** Returns no change if the lineage has each copy, so that a recurring MERGE logs no more. */
+  static List<Change> planCopy(
+      StatementScope scope, TableDefinition target, Stream<Long> scannedIds) {
+    if (TableKind.of(target) != TableKind.USER) {
+      return List.of();
+    }
+    Snapshot snapshot = scope.catalog().getSnapshot();
+    boolean isCommitted = isCommitted(scope, target.id());
+    List<Long> sourceIds =
+        scannedIds
+            .distinct()
+            .filter(id -> id != target.id())
+            .filter(
+                id -> {
+                  TableState source = snapshot.findTable(id);
+                  if (source == null) {
+                    return snapshot.getDroppedTables().findEntry(id) != null;
+                  }
+                  return TableKind.of(source.getDefinition()) == TableKind.USER
+                      && !(isCommitted
+                          && isCommitted(scope, id)
+                          && snapshot.getLineage().hasCopy(source.getDefinition(), target));
+                })
+            .toList();
+    return sourceIds.isEmpty() ? List.of() : List.of(new Change.CopyRows(target.id(), sourceIds));
+  }
+
+  private static boolean isCommitted(StatementScope scope, long tableId) {
+    return scope.transactions().getTransaction().getBase().findTable(tableId) != null;
+  }
+}

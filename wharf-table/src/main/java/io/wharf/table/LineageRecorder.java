@@ -1,0 +1,118 @@
+package io.wharf.table;
+
+import io.wharf.schema.EraseDomains;
+import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TableKeys;
+import io.wharf.schema.TableKind;
+import io.wharf.table.ErasureActivity.LastEvents;
+import io.wharf.table.TableLineage.Event;
+import io.wharf.table.TableLineage.Kind;
+import io.wharf.table.model.Change;
+import io.wharf.table.model.ErasureGuard.Name;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Adds the events of one committed statement to the {@link TableLineage} of an editor. */
+final class LineageRecorder {
+  private final SnapshotEditor editor;
+  private final TableLineage initial;
+  private final List<Name> lostNames = new ArrayList<>();
+  private final List<Long> filledTableIds = new ArrayList<>();
+
+  LineageRecorder(SnapshotEditor editor) {
+    this.editor = editor;
+    initial = editor.lineage;
+  }
+
+  /** Must be called before the editor applies {@code change}. */
+  void recordChange(Change change) {
+    if (change instanceof Change.CopyRows(long tableId, List<Long> sourceIds)) {
+      filledTableIds.add(tableId);
+      Name target = findName(tableId);
+      for (long sourceId : sourceIds) {
+        Name source = findName(sourceId);
+        if (source != null && target != null) {
+          addEvent(Event.ofCopy(source, target), editor.sequence);
+        }
+      }
+    } else if (change instanceof Change.AlterTable(TableDefinition altered)) {
+      TableDefinition table = findUserTable(altered.id());
+      if (table != null && !Name.of(table).equals(Name.of(altered))) {
+        Name name = TableLineage.getName(table);
+        lostNames.add(name);
+        addEvent(new Event(name, Kind.RENAME, TableLineage.getName(altered), 0), editor.sequence);
+      }
+    } else if (change instanceof Change.DropTable(long tableId)) {
+      TableDefinition table = findUserTable(tableId);
+      if (table != null) {
+        recordDrop(table);
+      }
+    }
+  }
+
+  /** Must be called after the editor has applied all changes. */
+  void finishStatement() {
+    for (Name name : lostNames) {
+      Long holderId =
+          editor
+              .namespace
+              .tableIds()
+              .get(new RelationNames.RelationName(name.schemaName(), name.name()));
+      TableState holder = holderId == null ? null : editor.tables.get(holderId);
+      if (holder == null
+          || (holder.nextRowId == 0 && !filledTableIds.contains(holder.definition.id()))) {
+        addEvent(Event.of(name, Kind.REMOVAL), editor.sequence);
+      }
+    }
+    int eventCount = editor.lineage.sequencesByEvent().size();
+    if (eventCount > Math.max(TableLineage.MAX_EVENT_COUNT, initial.sequencesByEvent().size())) {
+      editor.lineage =
+          editor.lineage.removeOldestEvents(
+              editor.tables.values().stream()
+                  .map(table -> TableLineage.getName(table.definition))
+                  .collect(Collectors.toSet()));
+    }
+  }
+
+  private void recordDrop(TableDefinition table) {
+    Name name = TableLineage.getName(table);
+    lostNames.add(name);
+    if (TableDefinition.isTemporarySchema(table.schemaName())) {
+      return;
+    }
+    LastEvents events = editor.erasureActivity.getEvents(table.id());
+    addEvent(Event.of(name, Kind.ERASURE), events.erasureSequence());
+    if (TableKeys.findEraseKey(table) != null) {
+      addEvent(Event.of(name, Kind.REASSIGNMENT), events.reassignmentSequence());
+    }
+    if (EraseDomains.isMember(table)) {
+      addEvent(
+          new Event(name, Kind.MEMBERSHIP, name, EraseDomains.getDomainId(table)), editor.sequence);
+    }
+  }
+
+  private void addEvent(Event event, long sequence) {
+    if (editor.lineage.startSequence() != TableLineage.NOT_STARTED) {
+      editor.lineage = editor.lineage.addEvent(event, sequence);
+    }
+  }
+
+  /** A statement may read a past version of a dropped table. */
+  private @Nullable Name findName(long tableId) {
+    TableDefinition table = findUserTable(tableId);
+    if (table != null) {
+      return TableLineage.getName(table);
+    }
+    DroppedTables.Entry dropped = editor.droppedTables.findEntry(tableId);
+    return dropped == null ? null : TableLineage.getName(dropped.schemaName(), dropped.name());
+  }
+
+  private @Nullable TableDefinition findUserTable(long tableId) {
+    TableState table = editor.tables.get(tableId);
+    return table != null && TableKind.of(table.definition) == TableKind.USER
+        ? table.definition
+        : null;
+  }
+}

@@ -1,0 +1,130 @@
+package io.wharf.table;
+
+import io.wharf.schema.TableDefinition;
+import io.wharf.table.model.ErasureGuard.Name;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.pcollections.PMap;
+import org.pcollections.TreePMap;
+
+/**
+ * Where the rows under each table name have gone, and what dropped tables had. Immutable. A job
+ * uses the same names in each run, so its rebuilds add no events.
+ *
+ * <p>Invariant: every event after {@code startSequence} is recorded.
+ *
+ * @param sequencesByEvent the last sequence of each event, or for a copy that of any occurrence
+ */
+public record TableLineage(long startSequence, PMap<Event, Long> sequencesByEvent) {
+  static final int MAX_EVENT_COUNT = 32_768;
+
+  /** The first log format whose writers log the copies. */
+  static final int FIRST_VERSION = 5;
+
+  /** The start sequence while the warehouse has one of the log formats 1 to 4. */
+  static final long NOT_STARTED = Long.MAX_VALUE;
+
+  /** The checkpoint stores these names. */
+  public enum Kind {
+    /** The table was renamed to the target. */
+    RENAME,
+    /** A statement read the table, and wrote rows to the target. */
+    COPY,
+    /** The table lost the name, and its transaction did not give that to a filled table. */
+    REMOVAL,
+    /** The last erasure of a table that was dropped under the name. */
+    ERASURE,
+    /** The last key reassignment of a table that was dropped under the name. */
+    REASSIGNMENT,
+    /** A member of the domain was dropped under the name. */
+    MEMBERSHIP
+  }
+
+  /**
+   * An event of the table under {@code name}.
+   *
+   * @param target equals {@code name} except in a rename or a copy
+   * @param domainId 0 except in a membership
+   */
+  public record Event(Name name, Kind kind, Name target, long domainId)
+      implements Comparable<Event> {
+    private static final Comparator<Event> ORDER =
+        Comparator.comparing(Event::name)
+            .thenComparing(Event::kind)
+            .thenComparing(Event::target)
+            .thenComparingLong(Event::domainId);
+
+    static Event of(Name name, Kind kind) {
+      return new Event(name, kind, name, 0);
+    }
+
+    static Event ofCopy(Name source, Name target) {
+      return new Event(source, Kind.COPY, target, 0);
+    }
+
+    @Override
+    public int compareTo(Event other) {
+      return ORDER.compare(this, other);
+    }
+  }
+
+  static TableLineage createEmpty(long startSequence) {
+    return new TableLineage(startSequence, TreePMap.empty());
+  }
+
+  /** Returns the name under which the events of {@code table} are recorded. */
+  public static Name getName(TableDefinition table) {
+    return getName(table.schemaName(), table.name());
+  }
+
+  /** Temporary tables share a name if theirs differ only in a session or a timestamp. */
+  static Name getName(String schemaName, String name) {
+    return TableDefinition.isTemporarySchema(schemaName)
+        ? new Name(TableDefinition.TEMPORARY_SCHEMA_PREFIX, name.replaceAll("[0-9]", ""))
+        : new Name(schemaName, name);
+  }
+
+  public boolean hasCopy(TableDefinition source, TableDefinition target) {
+    return sequencesByEvent.containsKey(Event.ofCopy(getName(source), getName(target)));
+  }
+
+  TableLineage addEvent(Event event, long sequence) {
+    return sequence > sequencesByEvent.getOrDefault(event, 0L)
+        ? new TableLineage(startSequence, sequencesByEvent.plus(event, sequence))
+        : this;
+  }
+
+  /**
+   * Removes the older half of the events other than copies, and the copies of the names that were
+   * last used by then. A copy is logged only once, so it may have recurred until a name was unused.
+   */
+  TableLineage removeOldestEvents(Set<Name> liveNames) {
+    List<Long> sequences =
+        sequencesByEvent.entrySet().stream()
+            .filter(entry -> entry.getKey().kind != Kind.COPY)
+            .map(Map.Entry::getValue)
+            .sorted()
+            .toList();
+    if (sequences.size() < MAX_EVENT_COUNT / 4) {
+      return this;
+    }
+    long cutoff = Math.max(startSequence, sequences.get(sequences.size() / 2));
+    Predicate<Name> isUsed =
+        name ->
+            liveNames.contains(name)
+                || sequencesByEvent.getOrDefault(Event.of(name, Kind.REMOVAL), 0L) > cutoff;
+    List<Event> removed =
+        sequencesByEvent.entrySet().stream()
+            .filter(
+                entry ->
+                    entry.getKey().kind == Kind.COPY
+                        ? !isUsed.test(entry.getKey().name) || !isUsed.test(entry.getKey().target)
+                        : entry.getValue() <= cutoff)
+            .map(Map.Entry::getKey)
+            .toList();
+    return new TableLineage(cutoff, sequencesByEvent.minusAll(removed));
+  }
+}

@@ -1,0 +1,150 @@
+package io.wharf.table.backup;
+
+import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TableKind;
+import io.wharf.table.Snapshot;
+import io.wharf.table.TableLineage;
+import io.wharf.table.TableLineage.Event;
+import io.wharf.table.TableLineage.Kind;
+import io.wharf.table.TableState;
+import io.wharf.table.model.ErasureGuard.Name;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Follows rows through the {@link TableLineage} of {@code newer}, from a backup's names on. */
+final class LineageGraph {
+  /** The events after the backup, and all copies: a backup may interrupt a rebuild. */
+  private final Map<Name, List<Event>> eventsByName = new HashMap<>();
+
+  private final boolean isComplete;
+  private final Set<Name> liveNames;
+
+  /** The backup's names, and those that their tables were renamed to. */
+  private final Set<Name> savedNames;
+
+  /** The new names without a recorded source. A client may have copied any table to them. */
+  private final Set<Name> untracedNames;
+
+  LineageGraph(Snapshot saved, Snapshot newer) {
+    TableLineage lineage = newer.getLineage();
+    isComplete = lineage.startSequence() <= saved.getSequence();
+    liveNames = collectNames(newer);
+    Set<Name> targets = new HashSet<>();
+    lineage
+        .sequencesByEvent()
+        .forEach(
+            (event, sequence) -> {
+              if (event.kind() == Kind.COPY || sequence > saved.getSequence()) {
+                eventsByName.computeIfAbsent(event.name(), _ -> new ArrayList<>()).add(event);
+                if (!event.target().equals(event.name())) {
+                  targets.add(event.target());
+                }
+              }
+            });
+    savedNames = findReachableNames(collectNames(saved), name -> streamTargets(name, Kind.RENAME));
+    untracedNames =
+        Stream.concat(liveNames.stream(), eventsByName.keySet().stream())
+            .filter(name -> liveNames.contains(name) || hasLaterEvent(name, Kind.REMOVAL))
+            .filter(name -> !savedNames.contains(name))
+            .filter(name -> !isComplete || !targets.contains(name))
+            .filter(name -> !isTemporary(name) && !replacesSavedTable(name))
+            .collect(Collectors.toSet());
+  }
+
+  /** Returns whether every event since the backup is recorded. */
+  boolean isComplete() {
+    return isComplete;
+  }
+
+  Set<Name> getLiveNames() {
+    return liveNames;
+  }
+
+  /**
+   * Returns {@code start}, and the names that have continued it: those that its tables were renamed
+   * to and, if it was left without a filled table, those that may have got its rows.
+   */
+  Set<Name> findSuccessorNames(Name start) {
+    Set<Name> names =
+        findReachableNames(
+            List.of(start),
+            name ->
+                Stream.concat(
+                    streamTargets(name, Kind.RENAME),
+                    isTemporary(name) || hasLaterEvent(name, Kind.REMOVAL)
+                        ? streamTargets(name, Kind.COPY)
+                        : Stream.empty()));
+    if (hasLaterEvent(start, Kind.REMOVAL)) {
+      names.addAll(findReachableNames(untracedNames, name -> streamTargets(name, Kind.RENAME)));
+    }
+    return names;
+  }
+
+  /** Returns the names outside the backup that may have got rows of {@code start}. */
+  Set<Name> findNewDerivedNames(Name start) {
+    Set<Name> names =
+        findReachableNames(
+            List.of(start),
+            name ->
+                Stream.concat(streamTargets(name, Kind.RENAME), streamTargets(name, Kind.COPY)));
+    if (!isComplete) {
+      names.addAll(untracedNames);
+    }
+    names.removeAll(savedNames);
+    return names;
+  }
+
+  Stream<Event> streamLaterEvents(Set<Name> names, Kind kind) {
+    return names.stream().flatMap(name -> streamEvents(name, kind));
+  }
+
+  private boolean replacesSavedTable(Name name) {
+    return streamTargets(name, Kind.RENAME).anyMatch(savedNames::contains);
+  }
+
+  private boolean hasLaterEvent(Name name, Kind kind) {
+    return streamEvents(name, kind).findAny().isPresent();
+  }
+
+  private Stream<Name> streamTargets(Name name, Kind kind) {
+    return streamEvents(name, kind).map(Event::target);
+  }
+
+  private Stream<Event> streamEvents(Name name, Kind kind) {
+    return eventsByName.getOrDefault(name, List.of()).stream()
+        .filter(event -> event.kind() == kind);
+  }
+
+  private static Set<Name> findReachableNames(
+      Collection<Name> starts, Function<Name, Stream<Name>> targetFinder) {
+    Set<Name> names = new HashSet<>(starts);
+    Queue<Name> pending = new ArrayDeque<>(starts);
+    while (!pending.isEmpty()) {
+      targetFinder.apply(pending.remove()).filter(names::add).forEach(pending::add);
+    }
+    return names;
+  }
+
+  private static Set<Name> collectNames(Snapshot snapshot) {
+    return snapshot.getTables().stream()
+        .map(TableState::getDefinition)
+        .filter(table -> TableKind.of(table) == TableKind.USER)
+        .map(Name::of)
+        .filter(name -> !isTemporary(name))
+        .collect(Collectors.toSet());
+  }
+
+  private static boolean isTemporary(Name name) {
+    return TableDefinition.isTemporarySchema(name.schemaName());
+  }
+}

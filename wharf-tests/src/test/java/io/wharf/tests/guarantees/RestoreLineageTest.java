@@ -1,0 +1,183 @@
+package io.wharf.tests.guarantees;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.wharf.error.SqlState;
+import io.wharf.storage.MemoryObjectStore;
+import io.wharf.storage.ObjectStore;
+import io.wharf.table.backup.Backup;
+import io.wharf.table.backup.Restore;
+import io.wharf.table.format.Envelope;
+import io.wharf.table.format.Stored;
+import io.wharf.table.log.CommitLog;
+import io.wharf.table.log.LogStore;
+import io.wharf.table.model.Change;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A restore follows the recorded renames and copies of a table, whatever its name or columns. */
+class RestoreLineageTest {
+  private static final String ERASE_DOMAIN = "ERASE FROM DOMAIN d WHERE VALUE = 42;";
+  private static final String ERASE_KEYED = "ERASE FROM keyed WHERE buyer = 42;";
+  private static final String FILL_KEYED = "INSERT INTO keyed SELECT customer FROM raw;";
+  private static final String SWAP_RAW =
+      "BEGIN; CREATE TABLE raw_tmp AS TABLE raw; ALTER TABLE raw RENAME TO raw_old; ALTER TABLE raw_tmp RENAME TO raw; COMMIT; DROP TABLE raw_old;";
+  private static final String SWAP_MEMBER =
+      "BEGIN; CREATE TABLE member_tmp AS SELECT member.* FROM member JOIN raw USING (customer); ALTER TABLE member RENAME TO member_old; ALTER TABLE member_tmp RENAME TO member; COMMIT; DROP TABLE member_old;";
+
+  @TempDir Path directory;
+  private final ObjectStore backup = new MemoryObjectStore();
+  private final ObjectStore restored = new MemoryObjectStore();
+  private InProcessCluster cluster;
+  private SqlClient client;
+
+  @BeforeEach
+  void createTables() throws IOException {
+    cluster = new InProcessCluster(directory.resolve("original"));
+    client = cluster.connect(0);
+    execute(
+        """
+        CREATE ERASE DOMAIN d AS bigint; ERASE FROM DOMAIN d WHERE VALUE = 9;
+        CREATE TABLE raw (customer bigint); INSERT INTO raw VALUES (7), (42);
+        CREATE TABLE keyed (buyer bigint) WITH (erase_key = 'buyer'); INSERT INTO keyed VALUES (1), (42);
+        CREATE TABLE member (customer bigint) WITH (erase_key = 'customer', erase_domain = 'd');
+        INSERT INTO member VALUES (7), (42)""");
+  }
+
+  @AfterEach
+  void stopCluster() throws IOException {
+    cluster.reset();
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "|" + FILL_KEYED + "DROP TABLE raw;" + ERASE_KEYED,
+        FILL_KEYED + "|DROP TABLE raw;" + ERASE_KEYED,
+        "|"
+            + FILL_KEYED
+            + "BEGIN; DROP TABLE raw; CREATE TABLE raw (customer bigint); COMMIT;"
+            + ERASE_KEYED,
+        "|INSERT INTO member TABLE raw; DROP TABLE raw; CREATE TABLE raw AS SELECT 1 AS id;"
+            + ERASE_DOMAIN,
+        "|CREATE TEMP TABLE t1 AS TABLE raw; INSERT INTO keyed TABLE t1; DROP TABLE raw;"
+            + ERASE_KEYED,
+        "|WITH moved AS (DELETE FROM raw RETURNING *) INSERT INTO keyed SELECT * FROM moved; DROP TABLE raw;"
+            + ERASE_KEYED,
+        "|MERGE INTO keyed USING raw ON false WHEN NOT MATCHED THEN INSERT VALUES (customer); DROP TABLE raw;"
+            + ERASE_KEYED,
+        "|CREATE TABLE loaded (id bigint) WITH (erase_key = 'id'); INSERT INTO loaded VALUES (42); DROP TABLE raw; ERASE FROM loaded WHERE id = 42",
+        "|CREATE TABLE archive WITH (erase_key = 'customer') AS TABLE raw;"
+            + SWAP_RAW
+            + "ERASE FROM archive WHERE customer = 42"
+      })
+  void refusesTableWhoseRowsReachedErasedTable(String script) throws IOException {
+    runAroundBackup(script);
+
+    assertRefusal();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "|DROP TABLE raw;" + ERASE_KEYED + ERASE_DOMAIN,
+        "|CREATE TABLE totals AS TABLE member; DROP TABLE raw;" + ERASE_KEYED + ERASE_DOMAIN,
+        "|ALTER TABLE keyed RENAME TO sales; ERASE FROM sales WHERE buyer = 42; DROP TABLE raw;"
+            + ERASE_DOMAIN,
+        "|"
+            + FILL_KEYED
+            + SWAP_RAW
+            + SWAP_MEMBER
+            + ERASE_KEYED
+            + ERASE_DOMAIN
+            + SWAP_RAW
+            + SWAP_MEMBER
+      })
+  void acceptsTableThatNoErasedTableContinues(String script) throws IOException {
+    runAroundBackup(script);
+
+    Restore.run(backup, restored, cluster.store, false);
+
+    try (InProcessCluster copy = new InProcessCluster(directory.resolve("copy"), restored)) {
+      SqlClient session = copy.connect(0);
+      assertThat(session.query("TABLE raw ORDER BY 1")).isEqualTo("7, 42");
+      assertThat(session.query("TABLE keyed")).isEqualTo("1");
+      assertThat(session.query("TABLE member")).isEqualTo("7");
+    }
+  }
+
+  @Test
+  void withoutLineageRefusesDroppedTableOnlyAfterLaterErasure() throws IOException {
+    runAroundBackup(ERASE_KEYED + "|" + FILL_KEYED + SWAP_MEMBER + "DROP TABLE raw");
+    removeLineage();
+    Restore.run(backup, new MemoryObjectStore(), cluster.store, false);
+
+    execute("ERASE FROM keyed WHERE buyer = 7");
+    removeLineage();
+
+    assertRefusal();
+  }
+
+  @Test
+  void logsRecurringCopyOnce() throws IOException {
+    long sequence = cluster.getCommits().getFreshSnapshot().getSequence();
+    execute(FILL_KEYED + FILL_KEYED + FILL_KEYED);
+
+    CommitLog log = StoreAudit.openLog(cluster.store);
+    long copyCount = 0;
+    while (++sequence <= log.getLatest().getSequence()) {
+      copyCount +=
+          log.readChanges(sequence).changes().stream()
+              .filter(Change.CopyRows.class::isInstance)
+              .count();
+    }
+    assertThat(copyCount).isEqualTo(1);
+  }
+
+  /** The backup is made at the bar. The restore then reads the lineage from a checkpoint. */
+  private void runAroundBackup(String script) throws IOException {
+    String[] parts = script.split("\\|", -1);
+    execute(parts[0]);
+    Backup.run(cluster.store, backup, false);
+    execute(parts[1]);
+    writeCheckpoint();
+  }
+
+  private void removeLineage() throws IOException {
+    String name = writeCheckpoint();
+    Stored.Checkpoint checkpoint =
+        Envelope.CHECKPOINT.unwrap(
+            name, cluster.store.getExisting(name), Stored.Checkpoint.parser());
+    cluster.store.put(
+        name,
+        List.of(
+            ByteBuffer.wrap(
+                Envelope.CHECKPOINT.wrap(checkpoint.toBuilder().clearLineage().build()))));
+  }
+
+  private String writeCheckpoint() throws IOException {
+    CommitLog log = StoreAudit.openLog(cluster.store);
+    log.getLogStore().writeCheckpoint(log.getLatest());
+    return LogStore.CHECKPOINT_PREFIX + LogStore.pad(log.getLatest().getSequence());
+  }
+
+  private void execute(String script) {
+    client.execute(script.strip().split(";"));
+  }
+
+  private void assertRefusal() {
+    assertThatThrownBy(() -> Restore.run(backup, restored, cluster.store, false))
+        .hasFieldOrPropertyWithValue("sqlState", SqlState.FEATURE_NOT_SUPPORTED)
+        .hasMessageContaining("\"public.raw\"");
+  }
+}

@@ -128,8 +128,9 @@ class RestoreSequenceTest {
     String name = choose(List.copyOf(originsByName.keySet()));
     String other = choose(NAMES);
     String options = choose(OPTIONS);
+    // The join omits the domain's erased customers, which is an erasure only in a new member.
     String query =
-        random.nextInt(4) == 0
+        random.nextInt(4) == 0 && options.isEmpty()
             ? "SELECT member.customer FROM member JOIN %s USING (customer)".formatted(name)
             : "TABLE " + name;
     switch (random.nextInt(10)) {

@@ -125,7 +125,8 @@ public final class Coordinator implements SessionService, AutoCloseable {
     recordLogPositions(commits, new LogPositionFile(configuration.localDirectory()));
     this.compactor = new Compactor(commits, scheduler);
     this.monitoring = Monitoring.create(node, membership, commits);
-    this.history = new HistoryWriter(commits, node, membership, monitoring);
+    this.history =
+        new HistoryWriter(commits, node, membership, monitoring, configuration.localDirectory());
     this.historyMaintenance = new HistoryMaintenance(commits, compactor, history);
     this.views =
         new MaterializedViews(

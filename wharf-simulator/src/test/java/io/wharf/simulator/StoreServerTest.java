@@ -93,7 +93,7 @@ final class StoreServerTest {
     byte[] content = "1,Oslo".getBytes(UTF_8);
     try (ExternalFiles files = new ExternalFiles(StoreServer.getClientOptions(url))) {
       ExportDirectory export =
-          new ExportDirectory(files, "s3://lake/wharf/a b+%2F/", new UUID(0, 0));
+          new ExportDirectory(files, "s3://lake/wharf/a b+%2F/", null, new UUID(0, 0));
       export.acquire();
       export.publishFile(new ExportDirectory.StagedFile(export.stageFile(content, ".csv"), ""), 0);
       export.release(true);
@@ -177,7 +177,8 @@ final class StoreServerTest {
   void exportsEveryFileDespiteErrorsInSuccessfulReplies() throws IOException {
     int fileCount = 40;
     try (ExternalFiles files = new ExternalFiles(StoreServer.getClientOptions(getFirstUrl()))) {
-      ExportDirectory export = new ExportDirectory(files, "s3://lake/wharf/out/", new UUID(0, 0));
+      ExportDirectory export =
+          new ExportDirectory(files, "s3://lake/wharf/out/", null, new UUID(0, 0));
       export.acquire();
       List<ExportDirectory.StagedFile> staged = new ArrayList<>();
       for (int index = 0; index < fileCount; index++) {

@@ -10,8 +10,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -52,21 +52,26 @@ public final class ExportDirectory {
   /** The directory's path, or its key prefix. */
   private final String prefix;
 
+  /** The local directory below which no symbolic link is followed. */
+  private final String root;
+
   private final Queue<String> publishedNames = new ConcurrentLinkedQueue<>();
 
-  /** {@code location} ends with '/'. */
-  public ExportDirectory(ExternalFiles externalFiles, String location, UUID exportId) {
+  /** {@code location} ends with '/'. {@code grantedPrefix} is null for an administrator. */
+  public ExportDirectory(
+      ExternalFiles externalFiles, String location, @Nullable String grantedPrefix, UUID exportId) {
     this.location = location;
     this.exportId = exportId;
     Matcher s3 = ExternalFiles.S3_LOCATION.matcher(location);
     bucket = s3.matches() ? externalFiles.openBucket(s3.group(1)) : null;
     prefix = s3.matches() ? s3.group(2) : ExternalFiles.removeFileScheme(location);
+    root = grantedPrefix == null ? prefix : grantedPrefix;
   }
 
   /** Takes the directory for this export, or throws 58P02 if it has files or another export. */
   public void acquire() throws IOException {
     if (bucket == null) {
-      Files.createDirectories(Path.of(prefix));
+      createDirectory("").close();
     }
     if (!createFile(LOCK_NAME, exportId.toString().getBytes(UTF_8))) {
       throw WharfException.format(
@@ -84,7 +89,7 @@ public final class ExportDirectory {
       }
       deleteFiles(names.stream().filter(name -> name.startsWith(STAGING_PREFIX)).toList());
       if (bucket == null) {
-        Files.createDirectory(Path.of(prefix + getStagingDirectory()));
+        createDirectory(getStagingDirectory()).close();
       } else {
         boolean _ = createFile(getStagingDirectory() + STAGING_MARKER_NAME, NO_CONTENT);
       }
@@ -148,13 +153,29 @@ public final class ExportDirectory {
       bucket.copyObject(source, prefix + name);
       return;
     }
-    Path directory = Files.createDirectories(Path.of(prefix + file.subdirectory()));
-    Files.createLink(Path.of(prefix + name), Path.of(source));
+    try (LinkFreeDirectory staging = openDirectory(Path.of(prefix + getStagingDirectory()));
+        LinkFreeDirectory directory = createDirectory(file.subdirectory())) {
+      staging.moveFile(Path.of(source).getFileName(), directory, Path.of(name).getFileName());
+    }
     publishedNames.add(name);
-    for (Path parent = directory;
+    for (Path parent = Path.of(prefix + file.subdirectory());
         parent != null && parent.startsWith(prefix);
         parent = parent.getParent()) {
-      LocalFiles.syncDirectory(parent);
+      syncDirectory(parent);
+    }
+  }
+
+  private LinkFreeDirectory createDirectory(String subdirectory) throws IOException {
+    return LinkFreeDirectory.create(Path.of(root), Path.of(prefix + subdirectory));
+  }
+
+  private LinkFreeDirectory openDirectory(Path path) throws IOException {
+    return LinkFreeDirectory.open(Path.of(root), path);
+  }
+
+  private void syncDirectory(Path path) throws IOException {
+    try (LinkFreeDirectory directory = openDirectory(path)) {
+      directory.syncEntries();
     }
   }
 
@@ -182,10 +203,10 @@ public final class ExportDirectory {
   /** After a failure the marker may still appear, so the published files must stay. */
   private void createSuccessMarker() throws IOException {
     if (bucket == null) {
-      LocalFiles.syncDirectory(Path.of(prefix));
+      syncDirectory(Path.of(prefix));
     }
     if (createFile(SUCCESS_NAME, NO_CONTENT) && bucket == null) {
-      LocalFiles.syncDirectory(Path.of(prefix));
+      syncDirectory(Path.of(prefix));
     }
   }
 
@@ -198,7 +219,7 @@ public final class ExportDirectory {
       deleteFiles(listNames(getStagingDirectory(), _ -> true));
       try {
         if (bucket == null) {
-          Files.deleteIfExists(Path.of(prefix + getStagingDirectory()));
+          deleteFiles(List.of(getStagingDirectory()));
         }
         return;
       } catch (DirectoryNotEmptyException _) {
@@ -221,9 +242,9 @@ public final class ExportDirectory {
     if (bucket != null) {
       return bucket.createObject(prefix + name, content);
     }
-    try (FileChannel channel =
-        FileChannel.open(
-            Path.of(prefix + name), StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+    Path path = Path.of(prefix + name);
+    try (LinkFreeDirectory directory = openDirectory(LinkFreeDirectory.getParent(path));
+        FileChannel channel = directory.createFile(path.getFileName())) {
       Channels.newOutputStream(channel).write(content);
       channel.force(false);
       return true;
@@ -253,11 +274,11 @@ public final class ExportDirectory {
                   || collector.test(object.name().substring(prefix.length())));
       return names;
     }
-    Path root = Path.of(prefix).toRealPath();
+    Path directory = Path.of(prefix).toRealPath();
     try (Stream<Path> paths =
         Files.find(
-            root.resolve(subdirectory), Integer.MAX_VALUE, (_, file) -> !file.isDirectory())) {
-      boolean _ = paths.map(path -> root.relativize(path).toString()).allMatch(collector);
+            directory.resolve(subdirectory), Integer.MAX_VALUE, (_, file) -> !file.isDirectory())) {
+      boolean _ = paths.map(path -> directory.relativize(path).toString()).allMatch(collector);
       return names;
     }
   }
@@ -268,7 +289,12 @@ public final class ExportDirectory {
       return;
     }
     for (String name : names) {
-      Files.deleteIfExists(Path.of(prefix + name));
+      Path path = Path.of(prefix + name);
+      try (LinkFreeDirectory directory = openDirectory(LinkFreeDirectory.getParent(path))) {
+        directory.deleteIfExists(path.getFileName());
+      } catch (NoSuchFileException _) {
+        // The file was deleted with its directory.
+      }
     }
   }
 }

@@ -13,12 +13,12 @@ import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Creates the files that COPY TO names. Thread-safe.
@@ -47,9 +47,11 @@ public final class ExportFiles {
   }
 
   /**
-   * Creates the file at an absolute path or an S3 URI. {@code memory} covers an object's buffer.
+   * Creates the file at an absolute path or an S3 URI. {@code memory} covers an object's buffer. No
+   * symbolic link is followed below {@code grantedPrefix}, which is null for an administrator.
    */
-  public void create(String location, MemoryReservation memory, Content content)
+  public void create(
+      String location, @Nullable String grantedPrefix, MemoryReservation memory, Content content)
       throws IOException {
     if (!FILE_NAME.matcher(location).matches()) {
       throw createNameError(
@@ -59,12 +61,13 @@ public final class ExportFiles {
     if (s3.matches()) {
       createObject(location, s3.group(1), s3.group(2), memory, content);
     } else {
-      createLocalFile(location, content);
+      createLocalFile(location, grantedPrefix, content);
     }
   }
 
   /** Returns the acquired directory at {@code location}, which ends with '/'. */
-  public ExportDirectory acquireDirectory(String location, UUID exportId) throws IOException {
+  public ExportDirectory acquireDirectory(
+      String location, @Nullable String grantedPrefix, UUID exportId) throws IOException {
     Matcher s3 = ExternalFiles.S3_LOCATION.matcher(location);
     if (s3.matches()) {
       checkKey(location, s3.group(1), s3.group(2) + exportId);
@@ -76,7 +79,8 @@ public final class ExportFiles {
       }
       checkDirectory(location, LocalFiles.resolveExistingPart(path));
     }
-    ExportDirectory directory = new ExportDirectory(externalFiles, location, exportId);
+    ExportDirectory directory =
+        new ExportDirectory(externalFiles, location, grantedPrefix, exportId);
     directory.acquire();
     return directory;
   }
@@ -99,32 +103,37 @@ public final class ExportFiles {
     }
   }
 
-  private void createLocalFile(String location, Content content) throws IOException {
+  private void createLocalFile(String location, @Nullable String grantedPrefix, Content content)
+      throws IOException {
     Path path = Path.of(ExternalFiles.removeFileScheme(location));
     Path parent = path.getParent();
     if (parent == null || !path.isAbsolute() || !Files.isDirectory(parent)) {
       throw createNameError(
           location, "it must be an s3:// URI, or an absolute path in a directory that exists");
     }
-    Path directory = parent.toRealPath();
-    checkDirectory(location, directory);
+    checkDirectory(location, parent.toRealPath());
     if (Files.exists(path)) {
       throw createExistsError(location);
     }
-    Path partial = directory.resolve(".wharf-export-" + UUID.randomUUID());
-    try (FileChannel channel =
-        FileChannel.open(partial, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-      OutputStream output = new BufferedOutputStream(Channels.newOutputStream(channel), 1 << 16);
-      content.writeTo(output);
-      output.flush();
-      channel.force(false);
-      Files.createLink(path, partial); // Unlike a rename, it fails if the name is taken.
-    } catch (FileAlreadyExistsException _) {
-      throw createExistsError(location);
-    } finally {
-      Files.deleteIfExists(partial);
+    Path root = grantedPrefix == null ? parent : Path.of(grantedPrefix);
+    Path partial = Path.of(".wharf-export-" + UUID.randomUUID());
+    try (LinkFreeDirectory directory = LinkFreeDirectory.open(root, parent)) {
+      try (FileChannel channel = directory.createFile(partial)) {
+        OutputStream output = new BufferedOutputStream(Channels.newOutputStream(channel), 1 << 16);
+        content.writeTo(output);
+        output.flush();
+        channel.force(false);
+        // Unlike a rename, it fails if the name is taken. The JDK lacks linkat, so the path is
+        // checked again.
+        LinkFreeDirectory.open(root, parent).close();
+        Files.createLink(path, parent.resolve(partial));
+      } catch (FileAlreadyExistsException _) {
+        throw createExistsError(location);
+      } finally {
+        directory.deleteIfExists(partial);
+      }
+      directory.syncEntries();
     }
-    LocalFiles.syncDirectory(directory);
   }
 
   private void createObject(

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -77,6 +78,11 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   @Override
   public boolean isRemote() {
     return delegate.isRemote();
+  }
+
+  @Override
+  public OptionalLong estimateClockMillis() {
+    return delegate.estimateClockMillis();
   }
 
   @Override

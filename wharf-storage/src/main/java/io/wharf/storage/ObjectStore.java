@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -113,6 +114,11 @@ public interface ObjectStore extends AutoCloseable {
   /** Returns whether the service has throttled a request in the last few seconds. Never blocks. */
   default boolean isThrottled() {
     return false;
+  }
+
+  /** Returns the time by the service's own clock, if it has reported one. Never blocks. */
+  default OptionalLong estimateClockMillis() {
+    return OptionalLong.empty();
   }
 
   @Override

@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
@@ -81,6 +82,7 @@ public final class S3ObjectStore implements ObjectStore {
   private final S3Uploads uploads;
   private final S3Deletions deletions;
   private final S3RetryStrategy retryStrategy;
+  private final S3Clock clock = new S3Clock();
   private final String bucket;
   private final String keyPrefix;
 
@@ -107,6 +109,7 @@ public final class S3ObjectStore implements ObjectStore {
                     configuration
                         .apiCallTimeout(CALL_TIMEOUT)
                         .retryStrategy(retryStrategy)
+                        .addExecutionInterceptor(clock)
                         .addExecutionInterceptor(new S3ResponseValidator()))
             .httpClientBuilder(
                 Apache5HttpClient.builder()
@@ -393,6 +396,11 @@ public final class S3ObjectStore implements ObjectStore {
   @Override
   public boolean isRemote() {
     return true;
+  }
+
+  @Override
+  public OptionalLong estimateClockMillis() {
+    return clock.estimateMillis();
   }
 
   @Override

@@ -99,7 +99,7 @@ class S3ObjectStoreTest extends ObjectStoreContract {
     try (ExternalFiles files = new ExternalFiles(options);
         MemoryReservation memory = new MemoryPool("test", 1 << 20).createReservation()) {
       ExportFiles exports = new ExportFiles(files, URI.create(location));
-      exports.create(location + "-export/a.csv", memory, output -> output.write(new byte[3]));
+      exports.create(location + "-export/a.csv", null, memory, output -> output.write(new byte[3]));
 
       Map.of(
               "-export/a.csv",
@@ -113,7 +113,10 @@ class S3ObjectStoreTest extends ObjectStoreContract {
                   assertThatThrownBy(
                           () ->
                               exports.create(
-                                  location + suffix, memory, output -> output.write(new byte[5])))
+                                  location + suffix,
+                                  null,
+                                  memory,
+                                  output -> output.write(new byte[5])))
                       .isInstanceOfSatisfying(
                           WharfException.class,
                           e -> assertThat(e.getSqlState()).isEqualTo(expected)));
@@ -330,7 +333,7 @@ class S3ObjectStoreTest extends ObjectStoreContract {
                     assertThat(observer.expand(prefix + "**")).hasSize(2);
                   }
                 })) {
-      ExportDirectory directory = new ExportDirectory(coordinator, prefix, exportId);
+      ExportDirectory directory = new ExportDirectory(coordinator, prefix, null, exportId);
       directory.acquire();
       directory.publishFile(
           new ExportDirectory.StagedFile(directory.stageFile(new byte[5], ".csv"), ""), 0);
@@ -343,7 +346,9 @@ class S3ObjectStoreTest extends ObjectStoreContract {
                 }
               })) {
         assertThatThrownBy(
-                () -> new ExportDirectory(worker, prefix, exportId).stageFile(new byte[3], ".csv"))
+                () ->
+                    new ExportDirectory(worker, prefix, null, exportId)
+                        .stageFile(new byte[3], ".csv"))
             .hasMessageContaining("no longer accepts files");
       }
 
@@ -380,16 +385,16 @@ class S3ObjectStoreTest extends ObjectStoreContract {
       ExportFiles exports = new ExportFiles(files, URI.create(location));
       String prefix = location + "-export/";
       UUID exportId = UUID.randomUUID();
-      ExportDirectory directory = exports.acquireDirectory(prefix, exportId);
+      ExportDirectory directory = exports.acquireDirectory(prefix, null, exportId);
       String _ = directory.stageFile(new byte[3], ".csv");
-      assertThatThrownBy(() -> exports.acquireDirectory(prefix, UUID.randomUUID()))
+      assertThatThrownBy(() -> exports.acquireDirectory(prefix, null, UUID.randomUUID()))
           .hasMessageContaining("another COPY TO");
       directory.publishFile(
           new ExportDirectory.StagedFile(directory.stageFile(new byte[5], ".csv"), "hub=a%20b/"),
           0);
       directory.release(true);
 
-      assertThatThrownBy(() -> exports.acquireDirectory(prefix, UUID.randomUUID()))
+      assertThatThrownBy(() -> exports.acquireDirectory(prefix, null, UUID.randomUUID()))
           .hasMessageContaining("not empty");
       assertThat(files.expand(prefix + "**"))
           .usingRecursiveFieldByFieldElementComparatorIgnoringFields("versionTag")

@@ -66,6 +66,18 @@ class S3ResponsesTest {
   }
 
   @Test
+  void learnsTheClockFromAResponse() throws IOException {
+    assertThat(store.estimateClockMillis()).isEmpty();
+    long startMillis = System.currentTimeMillis();
+
+    store.put("object", List.of());
+
+    // The header has whole seconds.
+    assertThat(store.estimateClockMillis().orElseThrow())
+        .isBetween(startMillis - 1000, System.currentTimeMillis() + 1000);
+  }
+
+  @Test
   void retriesAConflictUntilThereIsAWinner() throws IOException {
     statusCodes.addAll(List.of(409, 409, 200, 409, 412));
 
@@ -121,15 +133,16 @@ class S3ResponsesTest {
 
       // Every object that this server returns is empty.
       statusCodes.addAll(List.of(500, 412, 200));
-      exports.create(location, memory, _ -> {});
+      exports.create(location, null, memory, _ -> {});
       assertThat(statusCodes).isEmpty();
 
       statusCodes.addAll(List.of(500, 412, 200));
       assertFailsWith(
           SqlState.DUPLICATE_FILE,
-          () -> exports.create(location, memory, output -> output.write(1)));
+          () -> exports.create(location, null, memory, output -> output.write(1)));
       statusCodes.add(412);
-      assertFailsWith(SqlState.DUPLICATE_FILE, () -> exports.create(location, memory, _ -> {}));
+      assertFailsWith(
+          SqlState.DUPLICATE_FILE, () -> exports.create(location, null, memory, _ -> {}));
     }
   }
 

@@ -115,12 +115,14 @@ public final class LocationGuard {
 
   /**
    * Throws 42501 unless {@code user} may create the file or fill the directory {@code location}.
+   * Returns the granted prefix, or null for an administrator.
    */
-  public void requireWritable(Authorizer user, String location) {
+  public @Nullable String requireWritable(Authorizer user, String location) {
     String root = user.requireOnLocation(location, Privilege.WRITE);
     if (root != null) {
       checkLocations(user, root, location, List.of(requireNormalized(location)));
     }
+    return root;
   }
 
   public List<RangeReader> openFiles(Listing listing) {

@@ -43,7 +43,6 @@ public final class CatalogLookups {
   private final Set<String> settingNames = ConcurrentHashMap.newKeySet();
   private final Map<String, FileImport> fileImports = new ConcurrentHashMap<>();
   private final Map<String, BatchSource> localInputs = new ConcurrentHashMap<>();
-  private volatile boolean requiresFreshSnapshot;
   private volatile boolean listsDefinitions;
   private volatile boolean listsSchemas;
   private volatile boolean ignoresErasures;
@@ -117,11 +116,6 @@ public final class CatalogLookups {
     List<TombstoneSet> sets =
         table == null ? List.of() : TableKeys.listTombstoneSets(table.getDefinition());
     return sets.isEmpty() ? tableId : sets.getFirst().id();
-  }
-
-  /** Returns whether the statement's past versions depend on the newest one. */
-  public boolean requiresFreshSnapshot() {
-    return requiresFreshSnapshot;
   }
 
   /** Returns the names of the settings that the statement reads, in ascending order. */
@@ -206,14 +200,5 @@ public final class CatalogLookups {
                 change instanceof Change.Erase erase && erase.keyCount() > 0
                     ? Stream.of(erase.tableId())
                     : Stream.empty());
-  }
-
-  void requireFreshSnapshot() {
-    requiresFreshSnapshot = true;
-  }
-
-  Snapshot selectNewestVersion() {
-    requireFreshSnapshot();
-    return committed;
   }
 }

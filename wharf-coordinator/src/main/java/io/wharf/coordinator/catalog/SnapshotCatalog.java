@@ -39,7 +39,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One statement's snapshot, as the binder, the optimizer and the scheduler read it. */
@@ -175,17 +174,6 @@ public final class SnapshotCatalog implements Catalog, Statistics {
             table.name());
       }
       lookups.addRead(new CatalogRead.NoErasure(tableId, table.name()));
-      if (newest.getTables().stream()
-          .anyMatch(other -> TableKeys.findEraseKey(other.getDefinition()) != null)) {
-        lookups.requireFreshSnapshot();
-      }
-    }
-    // Only a fresh snapshot has every tombstone.
-    if (Stream.of(
-            state, newest.findTable(tableId), newest.findTable(table.schemaName(), table.name()))
-        .anyMatch(
-            known -> known != null && TableKeys.findEraseKey(known.getDefinition()) != null)) {
-      lookups.requireFreshSnapshot();
     }
   }
 
@@ -341,11 +329,11 @@ public final class SnapshotCatalog implements Catalog, Statistics {
     // Later entries can still get such a timestamp, so only the statement's snapshot is stable.
     Snapshot past =
         epochMillis >= lastMillis
-            ? lookups.selectNewestVersion()
+            ? lookups.committed
             : services.commits().getHistory().getSnapshot(time);
     // ALTER SYSTEM RESET CLOCK may have given later entries lower timestamps.
     if (past.getSequence() > committed.getSequence()) {
-      past = lookups.selectNewestVersion();
+      past = lookups.committed;
     }
     pastSnapshots.put(past.getSequence(), past);
     return past.getSequence();

@@ -18,6 +18,7 @@ import io.wharf.rpc.Membership;
 import io.wharf.rpc.PeriodicTask;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKind;
+import io.wharf.storage.ObjectStore;
 import io.wharf.storage.file.DeletionVector;
 import io.wharf.storage.file.FileVersion;
 import io.wharf.table.DroppedTables;
@@ -74,6 +75,7 @@ public final class Purger {
   private static final Duration EVICTION_INTERVAL = Duration.ofSeconds(1);
 
   private final CommitService commits;
+  private final ObjectStore store;
   private final Compactor compactor;
   private final Indexer indexer;
   private final PurgeAuditor auditor;
@@ -97,6 +99,7 @@ public final class Purger {
     this.compactor = compactor;
     this.indexer = indexer;
     auditor = new PurgeAuditor(commits, node.store());
+    store = node.store();
     evictor = new CacheEvictor(commits, node.rpc(), membership);
     orphans = new OrphanCollector(commits, node.store(), evictor, this::commit);
     node.rpc().register(GetOldestWrite.class, _ -> commits.getOpenWrites().findOldestSequence());
@@ -164,6 +167,12 @@ public final class Purger {
     return hasOpenDeadline ? nowMillis : Math.min(nowMillis, gap.startMillis());
   }
 
+  /** Returns the store's time if {@code nowMillis} is ahead of it, which a stop cannot explain. */
+  private long limitToStoreClock(long nowMillis) {
+    long storeMillis = store.estimateClockMillis().orElse(nowMillis);
+    return nowMillis - storeMillis > LogTime.MAX_SKEW.toMillis() ? storeMillis : nowMillis;
+  }
+
   private PeriodicTask startTask(String name, Duration interval, Runnable action) {
     return PeriodicTask.start(
         name,
@@ -207,7 +216,7 @@ public final class Purger {
     purgeFiles(
         tableId,
         commits.getFreshSnapshot().getSequence(),
-        System.currentTimeMillis(),
+        limitToStoreClock(System.currentTimeMillis()),
         cancellation);
   }
 
@@ -239,7 +248,8 @@ public final class Purger {
     if (dryRun) {
       return commits.getMaintenance().collectGarbage(tableId, retention, true);
     }
-    CollectionReport report = completePurges(tableId, retention, System.currentTimeMillis());
+    CollectionReport report =
+        completePurges(tableId, retention, limitToStoreClock(System.currentTimeMillis()));
     // Log entries hold the rows of inline files, and expire only with the warehouse's history.
     if (tableId.isPresent()
         && retention.compareTo(GarbageCollector.DEFAULT_RETENTION) < 0
@@ -518,7 +528,7 @@ public final class Purger {
         .forEach(
             (tableId, batches) -> {
               TableState table = snapshot.findTable(tableId);
-              long purgeMillis = choosePurgeTime(snapshot, tableId, nowMillis);
+              long purgeMillis = choosePurgeTime(snapshot, tableId, limitToStoreClock(nowMillis));
               String tableName =
                   table == null
                       ? batches.getLast().tableName()

@@ -1,7 +1,5 @@
 package io.wharf.coordinator.history;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.coordinator.commit.CommitService;
 import io.wharf.coordinator.monitoring.Monitoring;
@@ -19,20 +17,19 @@ import io.wharf.table.commit.CommitRequest;
 import io.wharf.table.log.AppliedEntry;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.CommitRecord;
+import io.wharf.table.model.StatementSummary;
 import io.wharf.type.Value;
 import io.wharf.worker.Node;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.UUID;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -57,9 +54,6 @@ public final class HistoryWriter {
   private static final long MAX_QUEUED_BYTES =
       Math.min(Runtime.getRuntime().maxMemory() / 64, 256 << 20);
 
-  /** Each category has its own limit, so that failed logins displace no other event. */
-  private static final int MAX_QUEUED_EVENT_COUNT = 10_000;
-
   private static final long MAX_INLINE_FILE_BYTES = 16 << 10;
 
   /** An HTTP client logs in with each request. */
@@ -71,8 +65,7 @@ public final class HistoryWriter {
   private final CpuTimes cpuTimes;
   private final Queue<EndedStatement> statements = new ConcurrentLinkedQueue<>();
   private final AtomicLong queuedBytes = new AtomicLong();
-  private final Map<AuditEvent.Category, BlockingQueue<AuditEvent>> events =
-      new EnumMap<>(AuditEvent.Category.class);
+  private final AuditSpool auditSpool;
   private final Map<String, Long> httpLoginMillisByClient = new ConcurrentHashMap<>();
   private final AtomicLong droppedRowCount = new AtomicLong();
   private final Semaphore flushRequests = new Semaphore(0);
@@ -85,17 +78,32 @@ public final class HistoryWriter {
   @GuardedBy("this")
   private @Nullable CommitRequest unresolvedRequest;
 
+  /** Null unless the pending rows are those of an earlier process's request. */
+  @GuardedBy("this")
+  private AuditSpool.@Nullable RequestId recoveredId;
+
   /** The statement id of the latest request. Null before the first, and once the log refuses it. */
   private final AtomicReference<@Nullable UUID> unrefusedId = new AtomicReference<>();
 
   public HistoryWriter(
-      CommitService commits, Node node, Membership membership, Monitoring monitoring) {
+      CommitService commits,
+      Node node,
+      Membership membership,
+      Monitoring monitoring,
+      Path localDirectory) {
     this.commits = commits;
     this.store = node.store();
     this.address = node.rpc().getAddress();
     this.cpuTimes = new CpuTimes(address, membership, monitoring);
-    for (AuditEvent.Category category : AuditEvent.Category.values()) {
-      events.put(category, new LinkedBlockingQueue<>(MAX_QUEUED_EVENT_COUNT));
+    this.auditSpool =
+        new AuditSpool(
+            localDirectory.resolve("audit-" + commits.getLastKnownSnapshot().getWarehouseId()));
+    AuditSpool.RecoveredBatch batch = auditSpool.recoverRows();
+    if (batch != null && batch.rows().isEmpty()) {
+      auditSpool.deleteBatch();
+    } else if (batch != null) {
+      pendingRows.put(HistoryTables.AUDIT_LOG, batch.rows());
+      recoveredId = batch.requestId();
     }
     monitoring
         .metrics()
@@ -130,9 +138,10 @@ public final class HistoryWriter {
     }
   }
 
-  /** Records an event that no commit carries, with the next flush. */
+  /** Records an event that no commit carries, with the next flush of this process or the next. */
   public void recordEvent(AuditEvent event) {
-    if (!requireNonNull(events.get(event.category())).offer(event)) {
+    HistoryRows rows = new HistoryRows(address, commits.getLastKnownSnapshot().getTime());
+    if (!auditSpool.offerRow(event.category(), rows.createRow(event))) {
       droppedRowCount.incrementAndGet();
     }
   }
@@ -223,10 +232,9 @@ public final class HistoryWriter {
       cpuTimes.retainTimes(statements.stream().map(EndedStatement::progress));
     }
 
-    List<AuditEvent> auditEvents = new ArrayList<>();
-    events.values().forEach(queue -> queue.drainTo(auditEvents));
-    if (!auditEvents.isEmpty()) {
-      pendingRows.put(HistoryTables.AUDIT_LOG, Lists.mapAll(auditEvents, rows::createRow));
+    List<List<Value>> auditRows = auditSpool.startBatch();
+    if (!auditRows.isEmpty()) {
+      pendingRows.put(HistoryTables.AUDIT_LOG, auditRows);
     }
   }
 
@@ -239,6 +247,8 @@ public final class HistoryWriter {
     CommitRequest request = unresolvedRequest;
     if (request == null || unrefusedId.get() == null) {
       request = createRequest();
+      auditSpool.recordRequest(
+          new AuditSpool.RequestId(request.summary().id(), request.snapshotSequence()));
       unrefusedId.set(request.summary().id());
     }
     try {
@@ -246,12 +256,21 @@ public final class HistoryWriter {
     } catch (WharfException e) {
       boolean isRefused =
           e.getSqlState() == SqlState.SERIALIZATION_FAILURE
-              || e.getSqlState() == SqlState.SNAPSHOT_TOO_OLD;
+              || e.getSqlState() == SqlState.SNAPSHOT_TOO_OLD
+              // The log may hold a refusal from before this process, which has seen none.
+              || (recoveredId != null
+                  && e.getSqlState() != SqlState.TRANSACTION_RESOLUTION_UNKNOWN
+                  && e.getSqlState() != SqlState.CANNOT_CONNECT_NOW);
+      if (isRefused || unrefusedId.get() == null) {
+        recoveredId = null;
+      }
       unresolvedRequest = isRefused ? null : request;
       throw e;
     }
     unresolvedRequest = null;
+    recoveredId = null;
     pendingRows.clear();
+    auditSpool.deleteBatch();
   }
 
   @GuardedBy("this")
@@ -271,6 +290,13 @@ public final class HistoryWriter {
                                 ? HistoryFiles.storeFile(file, store)
                                 : file),
                     Map.of())));
-    return CommitRequest.of(snapshot.getSequence(), COMMAND_TAG, changes.toArray(Change[]::new));
+    AuditSpool.RequestId id =
+        recoveredId != null
+            ? recoveredId
+            : new AuditSpool.RequestId(UUID.randomUUID(), snapshot.getSequence());
+    return CommitRequest.of(
+        new StatementSummary(id.statementId(), COMMAND_TAG, 0, null),
+        Math.min(id.snapshotSequence(), snapshot.getSequence()),
+        changes);
   }
 }

@@ -17,16 +17,19 @@ import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 
 /** Runs COPY TO a directory or an S3 prefix, whose files the workers write. */
 record DirectoryExport(StatementExecutor executor, ExportFiles exportFiles) {
   private static final int MAX_PARALLEL_PUBLICATION_COUNT = 32;
 
-  Results run(StatementScope scope, BoundStatement.CopyTo copy, String location) {
+  Results run(
+      StatementScope scope, BoundStatement.CopyTo copy, String location, @Nullable String root) {
     LogicalStatement.Query query = copy.select().query();
     Fragment.ToExport export =
         new Fragment.ToExport(
             location,
+            root,
             UUID.randomUUID(),
             scope.catalog().getSnapshot().getWarehouseId(),
             query.columnNames(),
@@ -41,7 +44,7 @@ record DirectoryExport(StatementExecutor executor, ExportFiles exportFiles) {
           .record(executor.describeReads(scope, plan, null), List.of());
     }
     try {
-      ExportDirectory directory = exportFiles.acquireDirectory(location, export.exportId());
+      ExportDirectory directory = exportFiles.acquireDirectory(location, root, export.exportId());
       boolean isComplete = false;
       try (Execution execution = executor.executeQuery(scope, plan)) {
         List<TaskOutput.Exported> outputs = execution.getOutputs(TaskOutput.Exported.class);

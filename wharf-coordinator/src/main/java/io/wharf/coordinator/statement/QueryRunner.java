@@ -83,12 +83,16 @@ public final class QueryRunner {
   }
 
   Results runSelect(StatementScope scope, BoundStatement.Select select) {
-    Execution execution = startQuery(scope, select).execution();
+    DistributedPlan plan = planQuery(scope, select);
+    CursorErasureCheck erasureCheck = CursorErasureCheck.of(scope, plan);
+    Execution execution = startQuery(scope, select.query(), plan).execution();
     return Results.ofCursor(
-        select.resultColumns(),
-        execution,
-        execution.openSpoolingCursor(() -> createSpoolOptions(scope.transactions().getSettings())),
-        rowCount -> "SELECT " + rowCount);
+            select.resultColumns(),
+            execution,
+            execution.openSpoolingCursor(
+                () -> createSpoolOptions(scope.transactions().getSettings())),
+            rowCount -> "SELECT " + rowCount)
+        .onResume(erasureCheck::requireNoErasure);
   }
 
   private SpoolOptions createSpoolOptions(Settings settings) {
@@ -210,14 +214,15 @@ public final class QueryRunner {
       return runBinaryCopyTo(scope, copy.select());
     }
     CopyOptions options = CopyOptions.parse(copy.options());
-    if (copy.location() != null) {
-      scope
-          .catalog()
-          .getLocations()
-          .requireWritable(scope.binding().getAccessPolicy(), copy.location());
-      if (copy.location().endsWith("/")) {
-        return new DirectoryExport(executor, exportFiles).run(scope, copy, copy.location());
-      }
+    String root =
+        copy.location() == null
+            ? null
+            : scope
+                .catalog()
+                .getLocations()
+                .requireWritable(scope.binding().getAccessPolicy(), copy.location());
+    if (copy.location() != null && copy.location().endsWith("/")) {
+      return new DirectoryExport(executor, exportFiles).run(scope, copy, copy.location(), root);
     }
     AtomicLong rowCount = new AtomicLong();
     try (Results rows = runSelect(scope, copy.select());
@@ -246,7 +251,7 @@ public final class QueryRunner {
         content.writeTo(output);
         output.close();
       } else {
-        exportFiles.create(copy.location(), fileMemory, content);
+        exportFiles.create(copy.location(), root, fileMemory, content);
       }
       return Results.ofTag("COPY " + rowCount);
     } catch (IOException e) {

@@ -128,8 +128,12 @@ public final class Results implements StatementResult {
 
   @Override
   public void suspend() {
+    runOrClose(suspendActions);
+  }
+
+  private void runOrClose(List<Runnable> actions) {
     try {
-      suspendActions.forEach(Runnable::run);
+      actions.forEach(Runnable::run);
     } catch (RuntimeException e) {
       failure = e;
       close();
@@ -139,7 +143,10 @@ public final class Results implements StatementResult {
 
   @Override
   public void resume() {
-    resumeActions.forEach(Runnable::run);
+    if (failure != null) {
+      throw failure;
+    }
+    runOrClose(resumeActions);
   }
 
   /** Passes the remaining rows to {@code consumer}, and returns the number of all rows. */

@@ -8,7 +8,6 @@ import io.wharf.coordinator.scheduler.Cancellation;
 import io.wharf.coordinator.settings.Setting;
 import io.wharf.coordinator.transaction.TransactionController;
 import io.wharf.error.CancellationScope;
-import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.sql.binder.Binder;
 import io.wharf.sql.binder.BoundStatement;
@@ -17,7 +16,6 @@ import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
-import io.wharf.sql.plan.ScanVersion;
 import io.wharf.table.Snapshot;
 import io.wharf.table.commit.Transaction;
 import io.wharf.type.Type;
@@ -74,45 +72,26 @@ final class StatementBinder {
         CancellationScope.callWithCheck(cancellation::throwIfRequested, this::beginFreshStatement));
   }
 
-  /**
-   * Without a read barrier, only a query that reads no current snapshot of a table can be answered.
-   */
+  /** A query of past versions needs the read barrier too, since any table may have had an ERASE. */
   Bound bindStatement(
       SourceStatement source,
       List<Type> parameterTypes,
       long startMicroseconds,
       Cancellation cancellation) {
-    Snapshot snapshot;
-    WharfException freshnessFailure = null;
-    try {
-      snapshot =
-          CancellationScope.callWithCheck(
-              cancellation::throwIfRequested, this::beginFreshStatement);
-    } catch (WharfException e) {
-      if (e.getSqlState() != SqlState.CANNOT_CONNECT_NOW
-          || transactions.getTransaction().pinsSnapshot()) {
-        throw e;
-      }
-      freshnessFailure = e;
-      snapshot = transactions.beginStatement(false);
-    }
+    Snapshot snapshot =
+        CancellationScope.callWithCheck(cancellation::throwIfRequested, this::beginFreshStatement);
     BindScope scope = createScope(source, startMicroseconds, snapshot);
-    CatalogLookups lookups = scope.catalog().getLookups();
     try {
       BoundStatement bound =
           session
               .objects()
               .getViewMemory()
               .callBinder(() -> Binder.bind(source.statement(), parameterTypes, scope));
-      if (freshnessFailure != null
-          && (lookups.requiresFreshSnapshot() || !readsOnlyExplicitVersions(bound))) {
-        throw freshnessFailure;
-      }
       StatementProgress.publishBinding();
       return new Bound(scope, bound);
     } catch (WharfException e) {
       recordBinding(scope, false);
-      throw freshnessFailure == null ? e : freshnessFailure;
+      throw e;
     }
   }
 
@@ -171,21 +150,6 @@ final class StatementBinder {
     isMessagePastReadBarrier =
         transactions.getSettings().readsFreshSnapshots() ? precedesBarrier : null;
     return snapshot;
-  }
-
-  /** A statement that names no table is refused too, so that a driver's health check fails over. */
-  private static boolean readsOnlyExplicitVersions(BoundStatement bound) {
-    if (!(bound instanceof BoundStatement.Select select)) {
-      return false;
-    }
-    List<PlanNode> leaves = new ArrayList<>();
-    collectLeaves(select.query().root(), leaves);
-    return !leaves.isEmpty()
-        && leaves.stream()
-            .allMatch(
-                leaf ->
-                    leaf instanceof PlanNode.Scan scan
-                        && !(scan.version() instanceof ScanVersion.Current));
   }
 
   private static void collectLeaves(PlanNode root, List<PlanNode> leaves) {

@@ -165,8 +165,13 @@ public final class Cursor {
 
     @Override
     public void resume() {
-      if (isRunning()) {
-        result.resume();
+      try {
+        if (isRunning()) {
+          result.resume();
+        }
+      } catch (RuntimeException e) {
+        Cursor.this.close();
+        throw e;
       }
     }
 

@@ -84,7 +84,9 @@ public final class ExportWriter implements AutoCloseable {
     this.inputs = inputs;
     this.context = context;
     options = CopyOptions.parse(export.options());
-    directory = new ExportDirectory(externalFiles, export.location(), export.exportId());
+    directory =
+        new ExportDirectory(
+            externalFiles, export.location(), export.grantedPrefix(), export.exportId());
     columnIndexes = IntStream.range(0, inputs.size()).filter(this::isStored).toArray();
     long leafCount = 0;
     for (int index = 0; index < inputs.size(); index++) {

@@ -4,6 +4,7 @@ import io.wharf.schema.TableDefinition;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a plan that one set of tasks runs. Tasks start when the fragments that produce their
@@ -69,12 +70,14 @@ public record Fragment(int id, PlanNode root, Distribution distribution, Destina
   /**
    * To staged files of the directory {@code location}, which COPY TO fills.
    *
+   * @param grantedPrefix below which no symbolic link is followed; null for an administrator
    * @param columnNames those of the root's outputs
    * @param partitionKeys the outputs whose values name a file's subdirectories
    * @param options those of COPY
    */
   public record ToExport(
       String location,
+      @Nullable String grantedPrefix,
       UUID exportId,
       UUID warehouseId,
       List<String> columnNames,

@@ -1,6 +1,7 @@
 package io.wharf.table.format;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
@@ -8,13 +9,21 @@ import io.wharf.storage.file.DeletionVector;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /** The stored form of scalars, types and bitmaps. */
@@ -30,6 +39,39 @@ public final class ValueCodec {
 
   public static UUID decodeUuid(Stored.Uuid id) {
     return new UUID(id.getHigh(), id.getLow());
+  }
+
+  /** Returns the length-prefixed values of {@code row}, followed by their CRC-32C. */
+  public static byte[] serializeRow(List<Value> row) throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    for (Value value : row) {
+      encodeValue(value).writeDelimitedTo(output);
+    }
+    CRC32C checksum = new CRC32C();
+    checksum.update(output.toByteArray());
+    new DataOutputStream(output).writeInt((int) checksum.getValue());
+    return output.toByteArray();
+  }
+
+  /** The inverse of {@link #serializeRow}. Returns null unless an intact row follows. */
+  public static @Nullable List<Value> tryReadRow(InputStream input, int valueCount)
+      throws IOException {
+    CheckedInputStream checked = new CheckedInputStream(input, new CRC32C());
+    List<Stored.Value> values = new ArrayList<>();
+    try {
+      while (values.size() < valueCount) {
+        Stored.Value value = Stored.Value.parseDelimitedFrom(checked);
+        if (value == null) {
+          return null;
+        }
+        values.add(value);
+      }
+      return new DataInputStream(input).readInt() == (int) checked.getChecksum().getValue()
+          ? convertAll(values, ValueCodec::decodeValue)
+          : null;
+    } catch (InvalidProtocolBufferException | EOFException _) {
+      return null;
+    }
   }
 
   static Stored.Value encodeValue(Value value) {

@@ -427,6 +427,9 @@ public final class InProcessCluster implements AutoCloseable {
               if (method.getName().equals("isThrottled")) {
                 return target.isThrottled();
               }
+              if (method.getName().equals("estimateClockMillis")) {
+                return target.estimateClockMillis();
+              }
               if (method.getName().equals("isRemote")) {
                 return target.isRemote();
               }

@@ -49,8 +49,10 @@ class LostCoordinatorsTest {
       client = cluster.connect(1);
       assertThat(client.tryExecute("INSERT INTO t VALUES (2)")).isEqualTo("57P03");
       assertThat(client.tryExecute("SELECT count(*) FROM t")).isEqualTo("57P03");
-      assertThat(client.queryLong("SELECT count(*) FROM t FOR VERSION AS OF " + sequence)).isOne();
+      String pastCount = "SELECT count(*) FROM t FOR VERSION AS OF " + sequence;
+      assertThat(client.tryExecute(pastCount)).isEqualTo("57P03");
       client.execute("SET wharf.read_mode = 'last_known'");
+      assertThat(client.queryLong(pastCount)).isOne();
       assertThat(client.queryLong("SELECT count(*) FROM t")).isOne();
       assertThat(client.tryExecute("INSERT INTO t VALUES (2)")).isEqualTo("25006");
       assertThat(client.tryExecute(KEYED_INSERT)).isEqualTo("25006");

@@ -207,7 +207,7 @@ class TransactionTest extends InProcessClusterTest {
 
   /** P7. */
   @Test
-  void coordinatorWithoutPeerAndStoreServesOnlyExplicitSnapshots() {
+  void coordinatorWithoutPeerAndStoreServesOnlyLastKnownReads() {
     String pastRows =
         "SELECT id, v FROM t FOR VERSION AS OF %d ORDER BY id".formatted(getSequence());
     assertThat(first.query(ROWS)).isEqualTo("1 0, 2 0, 3 0");
@@ -215,8 +215,9 @@ class TransactionTest extends InProcessClusterTest {
     assertThat(first.query(ROWS)).as("with the store's proof").isEqualTo("1 0, 2 0, 3 0");
     disconnectFirstCoordinatorFromStore();
     assertThat(first.tryExecute(ROWS)).isEqualTo("57P03");
-    assertThat(first.query(pastRows)).isEqualTo("1 0, 2 0, 3 0");
+    assertThat(first.tryExecute(pastRows)).isEqualTo("57P03");
     first.execute("SET wharf.read_mode = 'last_known'");
+    assertThat(first.query(pastRows)).isEqualTo("1 0, 2 0, 3 0");
     assertThat(first.query(ROWS)).isEqualTo("1 0, 2 0, 3 0");
     assertThat(first.tryExecute(INCREMENT)).isEqualTo("25006");
   }

@@ -24,6 +24,8 @@ A clock that was behind passes for a correction, which moves pending deadlines b
 A `VACUUM` statement under the wrong clock completes a batch that was already rewritten. `clock_stays_wrong_purges_early.py` is expected to fail in each of these cases.
 
 **Considered later, not built.** An operator's confirmation after each long gap would prevent the early purge, but an unattended warehouse would then miss its deadline after a real stop, which is the stronger promise.
-On S3, the store's `Date` header is an independent clock, and could tell the two apart. The store's interface does not expose it yet, and a directory has no such clock.
+
+**Fixed on S3.** `S3Clock` follows the `Date` headers of the store's responses, at no extra request. If the leader's clock is over 15 minutes ahead of it, purges use the store's time (`PurgeByStoreClockTest`).
+A store whose clock is behind leaves only the running time to make a purge due. A directory has no such clock, so the cases above remain there.
 
 **Test.** `PurgeAfterClockStepTest`, `clock_ahead_purges_early.py` and `idle_warehouse_never_purges.py`.

@@ -51,6 +51,7 @@ import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -729,6 +730,16 @@ class PurgeTest {
     }
     try (Stream<Path> files = Files.walk(directory)) {
       for (Path file : files.filter(Files::isRegularFile).toList()) {
+        if (directory.relativize(file).toString().contains("/audit-")) {
+          try {
+            if (containsValue(Files.readAllBytes(file))) {
+              traces.add(file.toString());
+            }
+          } catch (NoSuchFileException _) {
+            // A flush has moved these audit records to the store.
+          }
+          continue;
+        }
         // A cached range cannot be decoded by itself, so it must be part of a clean object.
         if (containsValue(Files.readAllBytes(file))
             || (!file.endsWith("log-position")

@@ -87,3 +87,33 @@ These are all the runs of `LongHistoryTest` and of the changed `bench overload` 
 `mixed` at `standard` scale also passed, at 02374c69: none of 14,559 answers was wrong, and no statement failed.
 
 The passing run had both its own cores and [a faster catch-up](bugs/slow-catch-up.md), so it does not show which of them ended the P7 reports.
+
+## After the fourth release
+
+This is a second model-run reading, of every changed or removed line of an existing test or checker from f031c429 to 071d846e.
+
+| Test and change | Verdict |
+|---|---|
+| `UpsertTest`: the transaction that runs again has an INSERT instead of a DELETE | **Narrower, as is the promise:** a second run hid the DELETE's conflict. `SecondRunTest` requires 40001 for it, and the other session's row |
+| `UpsertTest`: 40001 instead of 42703 after a concurrent RENAME | Corrected: the 42703 came from binding the text again. The table must still be empty |
+| `RequiredStatements`: INSERT ... SELECT from a possible member into a non-member may be refused | **Narrower, as is the promise,** with an upgrade step. The model is stricter: a target that commits must be a member |
+| `ReplacedTableHistoryTest`: a RESTORE is refused beside the former key column | Corrected: the restored row would have escaped every ERASE. It must succeed after the column is dropped, and the erased row must stay absent |
+| `RestoreAccountingTest`: two accepted restores drop a table whose rows did not reach the erased one | Corrected: the former inputs are now successors, whose erasures [a restore refuses](../docs/backup.md#successors-of-a-table). The refusal of a branch has two more sources |
+| `RowSecurityTest`: a notice about the policy instead of none | As strict: the whole reason is fixed text, and the hidden row's error is forbidden |
+| `PurgeDerivedDataTest`: another table's INSERT loses its literal | Stricter for the erased value. Other literals are no longer required to survive a purge |
+| `DurableHistoryTest`: one more GRANT | As strict: the expected records are the same |
+| `LostTailMaintenanceTest`: one case deletes the tail marker | As strict: the summary alone must still reveal the loss, and a new case covers the marker |
+| `predecessor_names_are_ambiguous.py`: `VACUUM DROPPED` may follow a `residual` state | Corrected: the bug was a `purged` state beside the copy, which still fails. No file may keep the key at the end |
+| `changed_file_is_not_recognized.py`: only the rewritten file remains | As strict: `ChangedFilesTest` requires the refusal of the overwritten one |
+| `StoreServerTest`: a raw client checks the limit of 1,000 keys. The simulated store also puts errors in 200 replies, and enforces more of S3's limits | Stricter |
+| `S3ObjectStoreTest` ignores the new `versionTag`. `ChangeEncodingTest` and `FormatUpgradeTest` have the new field and format | As strict |
+| History checker: `ContentionWorkload`, and four more required mechanisms. `SequenceTest`: undo sequences | Stricter |
+| `TestCluster` keeps only its last 48 port reservations. Other changes move helpers, follow constructors or add cases | No assertion changed |
+
+Three changes from before that release had no second reading:
+
+| Test and change | Commit | Verdict | Now |
+|---|---|---|---|
+| `predecessor_names_are_ambiguous.py`: the history of an unrelated dropped table may be hidden | 634f2b6c | Narrower, as is the documented rule: names do not tell that table from a copy. But any error counted as hidden | **Only 72000 or no row counts.** The row must still be readable with `wharf.ignore_erasures` |
+| `CombinationTest`: file loads no longer rename the erase key | 68457ce5 | Loosened for a fault of the model | Unchanged |
+| History checker: any 55000 of `VACUUM DROPPED` is ignored, and any table's purge counts | 930e5329 | The refusal beside an older reservation is intended. Accepting every 55000 and every table is loosened | Unchanged |

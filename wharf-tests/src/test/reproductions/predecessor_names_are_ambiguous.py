@@ -63,7 +63,8 @@ def check_history() -> None:
                 if statement.startswith("RESTORE"):
                     version = fetch_rows(connection, "SELECT max(sequence) FROM system.commits")[0][0]
             query = f"SELECT id FROM t FOR VERSION AS OF {version}"
-            is_hidden = fetch_rows_or_error(connection, query) != [(42,)]
+            result = fetch_rows_or_error(connection, query)
+            is_hidden = result == [] or result[:5] == "72000"
             connection.execute("SET wharf.ignore_erasures = on")
             is_retained = fetch_rows_or_error(connection, query) == [(42,)]
             connection.execute("RESET wharf.ignore_erasures")

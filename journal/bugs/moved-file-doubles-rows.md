@@ -10,8 +10,8 @@ with its deleted rows.
 **Fix.** A file is suspect unless its directories contradict the earlier ones. The ledger also gets the fingerprint of the present
 names and parsed values, and a marker of how many columns the directories supplied. A lookup tries every subset of the directories,
 former names, and the markers of deeper paths, so it also matches the ledgers of log format 4, except for a removed directory.
-Recording the content alone was rejected, since equal small files in different partitions are ordinary. The commit repeats only the
-lookups of the recorded digests.
+Recording the content alone was rejected, since equal small files in different partitions are ordinary. The commit
+[repeats the lookups](concurrent-adoptions-of-moved-file.md).
 
 **Cost.** One more digest for each file in a partition directory. A file that another engine rewrote, or whose rows came as CSV or by
 INSERT, still counts as new: it shares no bytes with the earlier input, and equal rows may be legitimate duplicates, so no rule can

@@ -8,7 +8,7 @@ truncated silently.
 **Cause.** The inferred type was the decoder's type, which ignores what INT96 and the Arrow schema mean.
 
 **Fix.** `ImportedTypes.inferType` gives `timestamptz` and `interval`, and every file is compared by that type. An inferred column
-refuses nanoseconds (22008). Durations within lists and structs remain integers, as in COPY.
+refuses nanoseconds (22008). Durations within lists and structs are [refused](nested-durations-mix-units.md).
 
 **Cost.** The types of such columns change. A column that is listed with its type behaves as before.
 

@@ -157,7 +157,10 @@ final class PublishedSchema {
       if (column.nullCount() >= 0) {
         nullCounts.put(column.fieldId(), column.nullCount());
       }
-      if (column.nanCount() >= 0 && type.getPhysicalType() == PhysicalType.DOUBLE) {
+      // Iceberg skips a file of only NaN for > and >=, although Spark orders NaN above all numbers.
+      if (column.nanCount() >= 0
+          && column.nanCount() < rowCount
+          && type.getPhysicalType() == PhysicalType.DOUBLE) {
         nanCounts.put(column.fieldId(), column.nanCount());
       }
       // Readers disagree about the order of UUIDs, and about whether NaN exceeds an upper bound.

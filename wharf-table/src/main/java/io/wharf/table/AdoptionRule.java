@@ -171,6 +171,7 @@ public final class AdoptionRule {
 
   /**
    * Throws 40001 unless the files that {@code changes} adopt are still added after {@code base}.
+   * Their variants are not recorded, so {@code CatalogRead.AbsentDigests} validates those.
    */
   public static void requireSameDecisions(Snapshot base, List<Change> changes) {
     FileLedger ledger = base.fileLedger;

@@ -54,6 +54,12 @@ public final class FileLedger {
     return digests.contains(digest);
   }
 
+  /** Returns whether the rows of a file with {@code digest} can have reached the table. */
+  public boolean mayHaveLoaded(long tableId, UUID digest) {
+    TableLoads loads = getLoads(tableId);
+    return loads.digests().contains(digest) || (loads.hasWrittenRows() && contains(digest));
+  }
+
   /** Returns whether {@code location} is in the table's set, whether or not its file is live. */
   public boolean hasAdopted(long tableId, String location) {
     return getLoads(tableId).digests().contains(LocationAliases.computeDigest(location));

@@ -36,6 +36,7 @@ import io.wharf.table.model.ResidualCopy;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -52,8 +53,13 @@ import java.util.stream.Stream;
 public final class AdoptionService {
   /**
    * The changes of one statement, which adds {@code rowCount} live rows in {@code fileCount} files.
+   *
+   * @param absentDigests those that the added files would have left under other paths
    */
-  public record AdoptionPlan(List<Change> changes, int fileCount, long rowCount) {}
+  public record AdoptionPlan(
+      List<Change> changes, int fileCount, long rowCount, List<UUID> absentDigests) {}
+
+  private static final int DIGEST_HEAP_BYTES = 48;
 
   private final Scheduler scheduler;
   private final ExternalFiles externalFiles;
@@ -105,8 +111,9 @@ public final class AdoptionService {
             snapshot,
             definition,
             selectNewPaths(snapshot, table, files, aliases, changes),
+            zone,
             cancellation);
-    changes.addAll(planKnownPaths(snapshot, definition, files, option, cancellation));
+    changes.addAll(planKnownPaths(snapshot, definition, files, option, zone, cancellation));
     FieldNames names = new FieldNames(definition);
     AdoptionRule.Decision decision =
         AdoptionRule.decideFiles(
@@ -117,11 +124,17 @@ public final class AdoptionService {
             file -> requireNonNull(candidates.get(file)).location(),
             file ->
                 FileFingerprints.listVariants(
-                    file, requireNonNull(candidates.get(file)).location(), names));
+                    file, requireNonNull(candidates.get(file)).location(), names, zone));
     changes.addAll(decision.changes());
     List<SourceFile> sources = new ArrayList<>();
+    List<UUID> absentDigests = new ArrayList<>();
     for (LoadedFile added : decision.addedFiles()) {
       ExternalFile file = requireNonNull(candidates.get(added));
+      if (option != AdoptionRule.CopiedFiles.ADD) {
+        List<UUID> variants = FileFingerprints.listVariants(added, file.location(), names, zone);
+        memoryReserver.accept((long) DIGEST_HEAP_BYTES * variants.size());
+        absentDigests.addAll(variants);
+      }
       String matchedPart = ExternalFiles.getMatchedPart(pattern, file.location());
       sources.add(
           new SourceFile(
@@ -136,7 +149,8 @@ public final class AdoptionService {
     changes.addAll(
         Change.EditAdoptions.planAddition(
             tableId, aliases.stream().map(LocationAliases::computeDigest).toList()));
-    return planAdoption(changes, definition, sources, snapshot.getSequence(), cancellation);
+    return planAdoption(
+        changes, definition, sources, absentDigests, snapshot.getSequence(), cancellation);
   }
 
   /**
@@ -148,23 +162,32 @@ public final class AdoptionService {
       TableDefinition table,
       List<ExternalFile> files,
       AdoptionRule.CopiedFiles option,
+      ZoneId zone,
       Cancellation cancellation) {
     FileLedger ledger = snapshot.getFileLedger();
     List<ExternalFile> unconfirmed = new ArrayList<>();
+    List<UUID> digests = new ArrayList<>();
     for (ExternalFile file : files) {
       String realPath = ExternalFiles.resolveLinks(file.location());
-      if (ledger.hasAdopted(table.id(), realPath)
-          && !ledger.hasAdopted(table.id(), FileFingerprints.formatVersion(file, realPath))) {
+      String version = FileFingerprints.formatVersion(file, realPath);
+      if (!ledger.hasAdopted(table.id(), realPath)
+          || ledger.hasAdopted(table.id(), version)
+          || file.size() == 0) {
+        continue;
+      }
+      if (option == AdoptionRule.CopiedFiles.SKIP && file.versionTag() != null) {
+        // The content does not matter, and may be unreadable.
+        digests.add(LocationAliases.computeDigest(version));
+      } else {
         unconfirmed.add(file);
       }
     }
     if (unconfirmed.isEmpty()) {
-      return List.of();
+      return Change.EditAdoptions.planAddition(table.id(), digests);
     }
     FieldNames names = new FieldNames(table);
     Set<String> originals = listOriginals(snapshot, table.id());
-    List<UUID> digests = new ArrayList<>();
-    new FileFingerprints(snapshot, table)
+    new FileFingerprints(snapshot, table, zone)
         .readFiles(unconfirmed, scheduler, cancellation)
         .forEach(
             (loaded, file) -> {
@@ -177,7 +200,7 @@ public final class AdoptionService {
                     ledger,
                     table,
                     loaded,
-                    FileFingerprints.listVariants(loaded, file.location(), names),
+                    FileFingerprints.listVariants(loaded, file.location(), names, zone),
                     file.location());
               }
               digests.addAll(loaded.fingerprints());
@@ -293,6 +316,7 @@ public final class AdoptionService {
                 snapshot,
                 source.definition(),
                 source.files().stream().map(SourceFile::file).toList(),
+                ZoneOffset.UTC,
                 cancellation)
             .keySet();
     return planAdoption(
@@ -301,6 +325,7 @@ public final class AdoptionService {
             new Change.RecordAdoption(target.id(), List.copyOf(files), /* addsCopies= */ true)),
         source.definition(),
         source.files(),
+        List.of(),
         snapshot.getSequence(),
         cancellation);
   }
@@ -309,6 +334,7 @@ public final class AdoptionService {
       Snapshot snapshot,
       TableDefinition table,
       List<ExternalFile> files,
+      ZoneId zone,
       Cancellation cancellation) {
     List<String> collectedDirectories =
         Stream.of(ObjectNames.DATA_PREFIX, PublicationLease.LOCATION_PREFIX)
@@ -328,13 +354,14 @@ public final class AdoptionService {
             location);
       }
     }
-    return new FileFingerprints(snapshot, table).readFiles(files, scheduler, cancellation);
+    return new FileFingerprints(snapshot, table, zone).readFiles(files, scheduler, cancellation);
   }
 
   private AdoptionPlan planAdoption(
       List<Change> earlierChanges,
       TableDefinition table,
       List<SourceFile> sources,
+      List<UUID> absentDigests,
       long startSequence,
       Cancellation cancellation) {
     List<SourceFile> realSources = sources.stream().map(SourceFile::withRealPath).toList();
@@ -373,6 +400,7 @@ public final class AdoptionService {
         changes,
         files.size(),
         files.stream().mapToLong(DataFile::rowCount).sum()
-            - positionDeletes.values().stream().mapToLong(DeletionVector::cardinality).sum());
+            - positionDeletes.values().stream().mapToLong(DeletionVector::cardinality).sum(),
+        absentDigests);
   }
 }

@@ -6,6 +6,7 @@ import io.wharf.schema.FieldNames;
 import io.wharf.storage.HiveLayout;
 import io.wharf.text.TextCodec;
 import io.wharf.type.Type;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -26,10 +27,12 @@ final class DirectoryValues {
   private record Assignment(Field field, String name, String text) {}
 
   private final FieldNames names;
+  private final ZoneId zone;
   private final List<Assignment> assignments = new ArrayList<>();
 
-  DirectoryValues(String location, FieldNames names) {
+  DirectoryValues(String location, FieldNames names, ZoneId zone) {
     this.names = names;
+    this.zone = zone;
     HiveLayout.parseAssignments(location)
         .forEach(
             (name, text) -> {
@@ -87,24 +90,29 @@ final class DirectoryValues {
     return spellings;
   }
 
-  /** Log format 4 recorded only the text as it was spelled, often without escapes. */
-  private static List<String> listTexts(Assignment assignment) {
+  /**
+   * Log format 4 recorded only the text as it was spelled, often without escapes, or with two
+   * digits for a month, day or hour.
+   */
+  private List<String> listTexts(Assignment assignment) {
+    String normalized = normalizeText(assignment);
+    boolean isSingleDigit = assignment.field().type().isInteger() && normalized.length() == 1;
     return Stream.concat(
-            Stream.of(normalizeText(assignment), assignment.text()),
+            Stream.of(normalized, assignment.text(), isSingleDigit ? "0" + normalized : normalized),
             Stream.ofNullable(HiveLayout.decodeValue(assignment.text())))
         .distinct()
         .toList();
   }
 
-  private static String normalizeText(Assignment assignment) {
+  private String normalizeText(Assignment assignment) {
     String text = HiveLayout.decodeValue(assignment.text());
     if (text == null) {
       return assignment.text();
     }
     try {
       Type type = assignment.field().type();
-      TextCodec codec = new TextCodec(ZoneOffset.UTC);
-      return HiveLayout.encodeEscapes(codec.format(type, codec.parse(type, text)));
+      return HiveLayout.encodeEscapes(
+          new TextCodec(ZoneOffset.UTC).format(type, new TextCodec(zone).parse(type, text)));
     } catch (WharfException _) {
       // The load reports an invalid value if it reads that column.
       return assignment.text();

@@ -14,6 +14,7 @@ import io.wharf.storage.parquet.ParquetIdentity;
 import io.wharf.table.Snapshot;
 import io.wharf.table.model.LoadedFile;
 import io.wharf.table.model.LocationAliases;
+import java.time.ZoneId;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -26,8 +27,11 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Computes the digests of the Parquet files that are loaded into {@code table}. */
-public record FileFingerprints(Snapshot snapshot, TableDefinition table) {
+/**
+ * Computes the digests of the Parquet files that are loaded into {@code table}. Their directories
+ * name instants in {@code zone}.
+ */
+public record FileFingerprints(Snapshot snapshot, TableDefinition table, ZoneId zone) {
   private static final int MAX_REMOVED_DIRECTORY_COUNT = 8;
 
   /** Reads the ends of {@code files} on the workers, and returns those that have rows, in order. */
@@ -61,9 +65,9 @@ public record FileFingerprints(Snapshot snapshot, TableDefinition table) {
   }
 
   /** The first digest has no directory values unless those supply a column. */
-  private static List<UUID> listRecordedDigests(
+  private List<UUID> listRecordedDigests(
       ParquetIdentity identity, ExternalFile file, String realPath, FieldNames names) {
-    DirectoryValues directories = new DirectoryValues(file.location(), names);
+    DirectoryValues directories = new DirectoryValues(file.location(), names, zone);
     UUID content = identity.contentDigest();
     Set<UUID> digests =
         new LinkedHashSet<>(
@@ -90,8 +94,8 @@ public record FileFingerprints(Snapshot snapshot, TableDefinition table) {
    * that do not contradict those of {@code location}: with other spellings, or with fewer or more
    * columns.
    */
-  static List<UUID> listVariants(LoadedFile file, String location, FieldNames names) {
-    DirectoryValues directories = new DirectoryValues(location, names);
+  static List<UUID> listVariants(LoadedFile file, String location, FieldNames names, ZoneId zone) {
+    DirectoryValues directories = new DirectoryValues(location, names, zone);
     UUID content = file.getContentDigest();
     return Stream.concat(
             directories.listSpellings().stream().map(values -> computeFingerprint(content, values)),

@@ -173,7 +173,10 @@ final class CopyModification implements ModificationKind {
             scope,
             table,
             LoadedFile.listDigests(
-                new FileFingerprints(scope.catalog().getSnapshot(), table)
+                new FileFingerprints(
+                        scope.catalog().getSnapshot(),
+                        table,
+                        scope.session().getSettings().timeZone)
                     .readFiles(files.files(), scheduler, scope.cancellation())
                     .keySet()));
   }

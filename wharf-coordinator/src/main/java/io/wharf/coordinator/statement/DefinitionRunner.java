@@ -10,6 +10,8 @@ import io.wharf.schema.ViewDefinition;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.table.AdoptionRule;
 import io.wharf.table.Snapshot;
+import io.wharf.table.commit.CatalogRead;
+import io.wharf.table.commit.Transaction;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.ScanRead;
 import java.util.ArrayList;
@@ -42,15 +44,23 @@ public final class DefinitionRunner {
     return runAdoption(
         scope,
         "ALTER TABLE",
-        snapshot ->
-            adoptions.planAddFiles(
-                snapshot,
-                add.table().id(),
-                add.pattern(),
-                option,
-                scope.session().getSettings().timeZone,
-                scope.binding()::reservePlanMemory,
-                scope.cancellation()));
+        snapshot -> {
+          AdoptionService.AdoptionPlan plan =
+              adoptions.planAddFiles(
+                  snapshot,
+                  add.table().id(),
+                  add.pattern(),
+                  option,
+                  scope.session().getSettings().timeZone,
+                  scope.binding()::reservePlanMemory,
+                  scope.cancellation());
+          Transaction transaction = scope.transactions().getTransaction();
+          transaction.recordCatalogReads(
+              List.of(
+                  CatalogRead.AbsentDigests.of(
+                      add.table().id(), plan.absentDigests(), transaction.getBase())));
+          return plan;
+        });
   }
 
   private StatementScope awaitUpgradedLedger(StatementScope scope) {

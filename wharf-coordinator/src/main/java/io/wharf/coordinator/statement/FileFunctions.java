@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** Lists the files of {@code read_parquet} and {@code read_csv}, and infers their columns. */
 final class FileFunctions {
@@ -47,7 +48,11 @@ final class FileFunctions {
             FileSchema.infer(
                 locations.openFiles(listing),
                 options,
-                byteCount -> memory.awaitBytes(byteCount, CancellationScope::throwIfCanceled));
+                byteCount -> {
+                  // An account waits only while it holds nothing.
+                  memory.close();
+                  memory.awaitBytes(byteCount, CancellationScope::throwIfCanceled);
+                });
       }
       Optional.ofNullable(schema.notice()).ifPresent(scope::sendNotice);
     } else {
@@ -55,7 +60,7 @@ final class FileFunctions {
       if (parsed.format() == CopyOptions.Format.CSV) {
         resolved.putIfAbsent("header", "match");
       }
-      schema = new FileSchema(declaredColumns, resolved, 1.0 / ESTIMATED_ROW_BYTES, null);
+      schema = new FileSchema(declaredColumns, resolved, 1.0 / ESTIMATED_ROW_BYTES, null, Set.of());
     }
     List<Field> fields = new ArrayList<>();
     int nextFieldId = 1;
@@ -82,6 +87,7 @@ final class FileFunctions {
             1,
             (long)
                 (schema.rowsPerByte()
-                    * listing.files().stream().mapToLong(ExternalFiles.ExternalFile::size).sum())));
+                    * listing.files().stream().mapToLong(ExternalFiles.ExternalFile::size).sum())),
+        schema.int96ColumnNames());
   }
 }

@@ -7,6 +7,7 @@ import io.wharf.type.Value;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSource;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -80,7 +81,8 @@ public record SystemTable<T>(
     return new Catalog.External(
         qualifiedName,
         columns.stream().map(column -> new ResultColumn(column.name(), column.type())).toList(),
-        ESTIMATED_ROW_COUNT);
+        ESTIMATED_ROW_COUNT,
+        Set.of());
   }
 
   public BatchSource open(SessionView session) {

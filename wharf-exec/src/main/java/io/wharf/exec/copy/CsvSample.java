@@ -13,9 +13,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -32,21 +33,19 @@ record CsvSample(char delimiter, List<List<String>> records) {
   /** An upper estimate of the heap for each byte of the samples of all candidate delimiters. */
   private static final int HEAP_BYTES_PER_BYTE = 24;
 
+  /** The words that programs write among numbers, which therefore prove no header. */
+  private static final Pattern MISSING_VALUE =
+      Pattern.compile("(?i)n/?a|nan|nat|null|none|inf(inity)?");
+
   /**
    * Finds the delimiter, the header and the types in the first of {@code files} that has a row, or
    * throws an error that names the option to set.
    */
   static FileSchema inferSchema(
       List<RangeReader> files, Map<String, String> optionTexts, LongConsumer memoryReserver) {
-    AtomicLong reservedLength = new AtomicLong();
-    LongConsumer sampleReserver =
-        length -> {
-          long addedLength = length - reservedLength.getAndAccumulate(length, Math::max);
-          memoryReserver.accept(HEAP_BYTES_PER_BYTE * Math.max(0, addedLength));
-        };
     FileSchema rowless = null;
     for (RangeReader file : files) {
-      FileSchema schema = tryInferSchema(file, optionTexts, sampleReserver);
+      FileSchema schema = tryInferSchema(file, optionTexts, memoryReserver);
       if (schema != null && schema.rowsPerByte() > 0) {
         return schema;
       }
@@ -62,16 +61,10 @@ record CsvSample(char delimiter, List<List<String>> records) {
 
   /** Returns null if {@code file} has no value. */
   private static @Nullable FileSchema tryInferSchema(
-      RangeReader file, Map<String, String> optionTexts, LongConsumer sampleReserver) {
+      RangeReader file, Map<String, String> optionTexts, LongConsumer memoryReserver) {
     CopyOptions options = CopyOptions.parse(optionTexts);
-    sampleReserver.accept(Math.min(file.getSize(), MAX_SAMPLE_BYTES));
     try {
-      byte[] prefix =
-          InputStreams.convertToUtf8(
-                  InputStreams.decompressIfGzip(InputStreams.open(file)), options.getCharset())
-              .readNBytes(MAX_SAMPLE_BYTES);
-      // A compressed file is shorter than its sample.
-      sampleReserver.accept(prefix.length);
+      byte[] prefix = readPrefix(file, options, memoryReserver);
       CsvSample sample = selectDelimiter(prefix, options);
       int first = sample.findValues(0);
       if (first < 0) {
@@ -91,7 +84,8 @@ record CsvSample(char delimiter, List<List<String>> records) {
           columns,
           resolved,
           sample.findValues(firstRow) < 0 ? 0 : (double) sample.records.size() / prefix.length,
-          header > first ? file.getName() + ": skipped the title above the header" : null);
+          header > first ? file.getName() + ": skipped the title above the header" : null,
+          Set.of());
     } catch (IOException | WharfException e) {
       WharfException error = WharfException.from(e);
       boolean isEncodingError =
@@ -104,6 +98,25 @@ record CsvSample(char delimiter, List<List<String>> records) {
               + error.getMessage()
               + (isEncodingError ? "; check the option encoding" : ""),
           error);
+    }
+  }
+
+  /**
+   * Starts again if the text is longer than the file, so that it holds no memory while it waits.
+   */
+  private static byte[] readPrefix(
+      RangeReader file, CopyOptions options, LongConsumer memoryReserver) throws IOException {
+    int length = (int) Math.min(file.getSize() + 1, MAX_SAMPLE_BYTES);
+    while (true) {
+      memoryReserver.accept((long) HEAP_BYTES_PER_BYTE * length);
+      byte[] prefix =
+          InputStreams.convertToUtf8(
+                  InputStreams.decompressIfGzip(InputStreams.open(file)), options.getCharset())
+              .readNBytes(length);
+      if (prefix.length < length || length == MAX_SAMPLE_BYTES) {
+        return prefix;
+      }
+      length = MAX_SAMPLE_BYTES;
     }
   }
 
@@ -182,15 +195,19 @@ record CsvSample(char delimiter, List<List<String>> records) {
         .orElse(-1);
   }
 
-  /** pandas and R leave the first column unnamed, so a header of two columns has one name. */
+  /** pandas and R leave the columns of the index unnamed, so a header may have only one name. */
   private boolean hasIndexHeader(int index) {
     List<String> names = records.get(index);
-    return RecordLayout.countValues(names) == 1
-        && names.size() > 1
-        && !names.get(1).isBlank()
+    if (RecordLayout.countValues(names) != 1) {
+      return false;
+    }
+    long nameIndex = names.stream().takeWhile(String::isBlank).count();
+    return nameIndex > 0
         && IntStream.range(0, names.size())
             .allMatch(
-                field -> field == 1 || hasValues(field, names.size(), index + 1) == (field == 0));
+                field ->
+                    field == nameIndex
+                        || hasValues(field, names.size(), index + 1) == (field < nameIndex));
   }
 
   private boolean hasValues(int field, int fieldCount, int firstRow) {
@@ -278,6 +295,7 @@ record CsvSample(char delimiter, List<List<String>> records) {
         .anyMatch(
             field ->
                 names.get(field).strip().codePoints().limit(1).anyMatch(Character::isLetter)
+                    && !MISSING_VALUE.matcher(names.get(field).strip()).matches()
                     && !InferredTypes.isExact(
                         inferType(field, names.size(), index + 1), names.get(field)));
   }

@@ -50,7 +50,7 @@ public final class ExportWriter implements AutoCloseable {
   private static final long MAX_IDLE_BYTES = 256L << 20;
   private static final int FILE_OVERHEAD_BYTES = 16 << 10;
 
-  /** The objects of a column's encoder, without the buffers that its writer reserves. */
+  /** The objects of a Parquet column's encoder, without the buffers that its writer reserves. */
   private static final int COLUMN_OVERHEAD_BYTES = 2 << 10;
 
   private static final int MAX_FILE_COUNT = 100_000;
@@ -93,7 +93,11 @@ public final class ExportWriter implements AutoCloseable {
       columns.add(new ResultColumn(export.columnNames().get(index), inputs.get(index).type()));
       leafCount += 1 + inputs.get(index).type().countDescendants();
     }
-    fileOverheadBytes = FILE_OVERHEAD_BYTES + COLUMN_OVERHEAD_BYTES * leafCount;
+    fileOverheadBytes =
+        FILE_OVERHEAD_BYTES
+            + (options.format() == CopyOptions.Format.PARQUET
+                ? COLUMN_OVERHEAD_BYTES * leafCount
+                : 0);
   }
 
   private boolean isStored(int columnIndex) {

@@ -7,9 +7,11 @@ import io.wharf.storage.RangeReader;
 import io.wharf.storage.parquet.ParquetColumn;
 import io.wharf.storage.parquet.ParquetFooter;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,11 +27,13 @@ public record FileSchema(
     List<ResultColumn> columns,
     Map<String, String> options,
     double rowsPerByte,
-    @Nullable String notice) {
+    @Nullable String notice,
+    Set<String> int96ColumnNames) {
   /**
    * The directory names of all {@code files} supply further Parquet columns.
    *
-   * @param memoryReserver is called with the bytes that the inference needs until it returns
+   * @param memoryReserver is called with the bytes that the inference needs until its next call or
+   *     return
    */
   public static FileSchema infer(
       List<RangeReader> files, Map<String, String> options, LongConsumer memoryReserver) {
@@ -39,10 +43,13 @@ public record FileSchema(
     RangeReader file = files.getFirst();
     ParquetFooter footer = ParquetFooter.read(file);
     List<ResultColumn> columns = new ArrayList<>();
+    Set<String> int96Names = new HashSet<>();
     for (ParquetColumn column : footer.getColumns()) {
-      columns.add(
-          new ResultColumn(
-              column.getName().toLowerCase(Locale.ROOT), ImportedTypes.inferType(footer, column)));
+      String name = column.getName().toLowerCase(Locale.ROOT);
+      columns.add(new ResultColumn(name, ImportedTypes.inferType(footer, column)));
+      if (!column.hasNullType() && ImportedTypes.hasInt96(column)) {
+        int96Names.add(name);
+      }
     }
     List<Map<String, String>> directories =
         files.stream().map(reader -> HiveLayout.parseAssignments(reader.getName())).toList();
@@ -61,6 +68,7 @@ public record FileSchema(
                 name.toLowerCase(Locale.ROOT), InferredTypes.inferType(values::stream)));
       }
     }
-    return new FileSchema(columns, options, (double) footer.getRowCount() / file.getSize(), null);
+    return new FileSchema(
+        columns, options, (double) footer.getRowCount() / file.getSize(), null, int96Names);
   }
 }

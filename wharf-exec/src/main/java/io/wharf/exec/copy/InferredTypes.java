@@ -37,8 +37,12 @@ final class InferredTypes {
   private static final String TIME = "([ T]\\d\\d?:\\d\\d(:[0-5]\\d(\\.\\d{1,6}0*)?)?( ?[AP]M)?";
   private static final Pattern BOOLEAN = Pattern.compile("(?i)true|false|t|f");
   private static final Pattern INTEGER = Pattern.compile("-?(0|[1-9]\\d{0,17})");
+
+  /** An exponent lacks a sign only in Java's notation, since a text such as 12E3 may be a code. */
   private static final Pattern NUMBER =
-      Pattern.compile("-?(0|[1-9]\\d{0,27})(\\.\\d{1,40})?([eE][-+]\\d{1,3})?");
+      Pattern.compile(
+          "-?(0|[1-9]\\d{0,27})(\\.\\d{1,40})?([eE][-+]\\d{1,3})?|-?[1-9]\\.\\d{1,40}E\\d{1,3}");
+
   private static final Pattern NON_FINITE = Pattern.compile("(?i)nan|-?inf(inity)?");
   private static final Pattern DATE = Pattern.compile(DAY);
   private static final Pattern TIMESTAMP = Pattern.compile(DAY + TIME + ")?");
@@ -101,6 +105,11 @@ final class InferredTypes {
     return Double.isFinite(value) && BigDecimal.valueOf(value).compareTo(new BigDecimal(text)) == 0;
   }
 
+  private static boolean isExactDecimal(String text, int scale) {
+    return NUMBER.matcher(text).matches()
+        && new BigDecimal(text).stripTrailingZeros().scale() <= scale;
+  }
+
   /** Returns whether {@code text} could be a value of a column whose inferred type is given. */
   static boolean isExact(Type type, String text) {
     byte[] data = text.getBytes(UTF_8);
@@ -117,7 +126,9 @@ final class InferredTypes {
     int length = end - start;
     return switch (type.kind()) {
       case BIGINT -> isPlainNumber(data, start, end, 0);
-      case DECIMAL -> isPlainNumber(data, start, end, type.scale());
+      case DECIMAL ->
+          isPlainNumber(data, start, end, type.scale())
+              || isExactDecimal(new String(data, start, length, UTF_8), type.scale());
       case DOUBLE ->
           (length <= EXACT_DOUBLE_DIGIT_COUNT && isPlainNumber(data, start, end, length))
               || isExactDouble(new String(data, start, length, UTF_8));

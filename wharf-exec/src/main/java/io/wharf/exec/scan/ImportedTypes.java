@@ -30,10 +30,16 @@ public final class ImportedTypes {
     if (footer.findDurationUnit(column) != null) {
       return Type.INTERVAL;
     }
+    if (footer.hasNestedDuration(column)) {
+      throw WharfException.format(
+          SqlState.DATATYPE_MISMATCH,
+          "column \"%s\" has a nested duration, which can be read only as a bigint in each file's own unit: list the columns with their types, as in AS s (id bigint, ...)",
+          column.getName());
+    }
     return hasInt96(column) ? inferInstants(column) : column.getType();
   }
 
-  private static boolean hasInt96(ParquetColumn column) {
+  public static boolean hasInt96(ParquetColumn column) {
     return column.getType().isNested()
         ? column.getChildren().stream().anyMatch(ImportedTypes::hasInt96)
         : column.getType().kind() == TypeKind.TIMESTAMP && column.isReadableAs(Type.TIMESTAMPTZ);

@@ -46,6 +46,7 @@ final class BindState {
   private boolean allowsUnsetSettings;
   private boolean hasInlinedFunction;
   private boolean needsRowPresence;
+  private final Int96Columns int96Columns = new Int96Columns();
   private Map<Expr.Literal, String> literalTexts = Map.of();
 
   /**
@@ -87,6 +88,10 @@ final class BindState {
 
   boolean needsRowPresence() {
     return needsRowPresence;
+  }
+
+  Int96Columns getInt96Columns() {
+    return int96Columns;
   }
 
   /** Replaces {@link BindContext#requireViewMemory}. */

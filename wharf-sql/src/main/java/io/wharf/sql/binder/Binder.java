@@ -74,14 +74,24 @@ public final class Binder {
     BindState firstPass = stateFactory.apply(declaredTypes);
     BoundStatement bound = bindStatement(statement, firstPass);
     List<Type> types = bound.parameterTypes();
-    if ((types.isEmpty() || types.equals(declaredTypes)) && !firstPass.needsRowPresence()) {
+    boolean shiftsInt96 = firstPass.getInt96Columns().isShiftedBy(bound, context);
+    if ((types.isEmpty() || types.equals(declaredTypes))
+        && !firstPass.needsRowPresence()
+        && !shiftsInt96) {
       return bound;
     }
     BindState secondPass = stateFactory.apply(types);
     if (firstPass.needsRowPresence()) {
       secondPass.requireRowPresence();
     }
-    return bindStatement(statement, secondPass);
+    if (shiftsInt96) {
+      secondPass.getInt96Columns().omitZone();
+    }
+    BoundStatement rebound = bindStatement(statement, secondPass);
+    if (secondPass.getInt96Columns().isShiftedBy(rebound, context)) {
+      throw Int96Columns.createAmbiguityError();
+    }
+    return rebound;
   }
 
   private static Map<Expr.Literal, String> evaluateLiterals(

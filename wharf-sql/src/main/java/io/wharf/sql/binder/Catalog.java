@@ -5,6 +5,7 @@ import io.wharf.schema.TombstoneSet;
 import io.wharf.schema.ViewDefinition;
 import io.wharf.sql.plan.ScanVersion;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +20,16 @@ public interface Catalog {
   /** A view, stored or built in. */
   record View(ViewDefinition definition) implements Relation {}
 
-  /** A read-only table whose rows the coordinator supplies under {@code sourceName}. */
-  record External(String sourceName, List<ResultColumn> columns, long estimatedRowCount)
+  /**
+   * A read-only table whose rows the coordinator supplies under {@code sourceName}.
+   *
+   * @param int96ColumnNames those that {@code read_parquet} has inferred: see {@link Int96Columns}
+   */
+  record External(
+      String sourceName,
+      List<ResultColumn> columns,
+      long estimatedRowCount,
+      Set<String> int96ColumnNames)
       implements Relation {}
 
   /** A table of {@code pg_catalog} for a kind of object that Wharf does not have. */

@@ -9,6 +9,7 @@ import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.Variable;
 import io.wharf.type.Type;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -46,7 +47,8 @@ public final class ErasureRequestsView {
                   BATCH_COLUMNS)
               .flatMap(List::stream)
               .toList(),
-          ESTIMATED_ROW_COUNT);
+          ESTIMATED_ROW_COUNT,
+          Set.of());
 
   private ErasureRequestsView() {}
 

@@ -9,6 +9,7 @@ import io.wharf.sql.ast.FromItem;
 import io.wharf.sql.ast.TypeName;
 import io.wharf.sql.collection.Lists;
 import io.wharf.sql.parser.Parser;
+import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.Variable;
@@ -54,10 +55,14 @@ final class FilesBinder {
     PlanNode input =
         RelationBinder.createExternalInput(
             source.sourceName(), source.columns(), true, source.estimatedRowCount(), state);
+    List<Expression> values =
+        state.getInt96Columns().bindColumns(input.outputs(), source.int96ColumnNames());
+    BoundQuery rows = new BoundQuery(input, NamedValue.zip(names, values));
+    if (!values.equals(input.outputs())) {
+      rows = rows.project(state);
+    }
     return new FromBinder.Source(
-        input,
-        Namespace.of(
-            null, files.functionName(), NamedValue.zip(names, input.outputs()), files.alias()));
+        rows.plan(), Namespace.of(null, files.functionName(), rows.columns(), files.alias()));
   }
 
   static BoundStatement bindCopyTo(Command.CopyTo copy, BindState state) {

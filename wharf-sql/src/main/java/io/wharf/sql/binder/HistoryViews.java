@@ -92,6 +92,7 @@ public final class HistoryViews {
             Lists.mapAll(
                 listVisibleFields(table), field -> new ResultColumn(field.name(), field.type())),
             List.of(SEQUENCE)),
-        ESTIMATED_ROW_COUNT);
+        ESTIMATED_ROW_COUNT,
+        Set.of());
   }
 }

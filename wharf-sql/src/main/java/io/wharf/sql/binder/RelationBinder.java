@@ -69,7 +69,11 @@ final class RelationBinder {
               ErasureRequestsView.bindRows(state);
           case Catalog.External external when HistoryViews.listRelations().contains(external) ->
               HistoryViews.bindRows(external, state);
-          case Catalog.External(String sourceName, List<ResultColumn> columns, long rowCount) -> {
+          case Catalog.External(
+                  String sourceName,
+                  List<ResultColumn> columns,
+                  long rowCount,
+                  _) -> {
             state.getAccess().recordSystemRead(sourceName);
             yield exposeOutputs(createExternalInput(sourceName, columns, false, rowCount, state));
           }

@@ -42,7 +42,8 @@ public final class FakeSession implements BindContext, Catalog {
     List<ResultColumn> nodeColumns =
         List.of(
             new ResultColumn("node_id", Type.TEXT), new ResultColumn("core_count", Type.INTEGER));
-    relations.put(List.of("system", "nodes"), new External("system.nodes", nodeColumns, 10));
+    relations.put(
+        List.of("system", "nodes"), new External("system.nodes", nodeColumns, 10, Set.of()));
     execute(definitions);
   }
 

@@ -5,7 +5,9 @@ import io.wharf.error.WharfException;
 import io.wharf.vector.Int128Column;
 import io.wharf.vector.LongColumn;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.Base64;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +39,7 @@ public final class ArrowDurations {
         .orElse(null);
   }
 
-  /** Returns the units of the top-level durations, by column name. */
+  /** Returns the unit of the first duration at any depth of each column, by column name. */
   static Map<String, TimeUnit> decodeUnits(String encodedSchema) {
     Map<String, TimeUnit> units = new HashMap<>();
     try {
@@ -46,13 +48,25 @@ public final class ArrowDurations {
       message.position(
           message.getInt(0) == CONTINUATION_MARKER ? 2 * Integer.BYTES : Integer.BYTES);
       if (Message.getRootAsMessage(message).header(new Schema()) instanceof Schema schema) {
+        // The offsets of an invalid schema may form a cycle, but a valid field takes several bytes.
+        int remainingCount = message.capacity();
         for (int index = 0; index < schema.fieldsLength(); index++) {
-          Field field = schema.fields(index);
-          if (field.typeType() == Type.Duration
-              && field.type(new Duration()) instanceof Duration duration) {
-            units.put(
-                String.valueOf(field.name()),
-                TimeUnit.valueOf(org.apache.arrow.flatbuf.TimeUnit.name(duration.unit()) + "S"));
+          String name = String.valueOf(schema.fields(index).name());
+          Deque<Field> fields = new ArrayDeque<>(List.of(schema.fields(index)));
+          while (!fields.isEmpty()) {
+            Field field = fields.removeFirst();
+            if (field.typeType() == Type.Duration
+                && field.type(new Duration()) instanceof Duration duration) {
+              units.putIfAbsent(
+                  name,
+                  TimeUnit.valueOf(org.apache.arrow.flatbuf.TimeUnit.name(duration.unit()) + "S"));
+            }
+            for (int child = 0; child < field.childrenLength(); child++) {
+              if (--remainingCount < 0) {
+                throw new IllegalArgumentException("more fields than bytes");
+              }
+              fields.addLast(field.children(child));
+            }
           }
         }
       }

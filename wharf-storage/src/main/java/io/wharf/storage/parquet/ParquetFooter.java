@@ -326,7 +326,16 @@ public final class ParquetFooter {
    * Returns the unit of a top-level column of a file to load, or null if it is no Arrow duration.
    */
   public @Nullable TimeUnit findDurationUnit(ParquetColumn column) {
-    if (arrowSchema == null || !column.getType().equals(Type.BIGINT)) {
+    return column.getType().equals(Type.BIGINT) ? findFirstDurationUnit(column) : null;
+  }
+
+  /** Returns whether the top-level {@code column} has an Arrow duration within it. */
+  public boolean hasNestedDuration(ParquetColumn column) {
+    return column.getType().isNested() && findFirstDurationUnit(column) != null;
+  }
+
+  private @Nullable TimeUnit findFirstDurationUnit(ParquetColumn column) {
+    if (arrowSchema == null) {
       return null;
     }
     Map<String, TimeUnit> units = durationUnits;

@@ -23,6 +23,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -204,6 +205,29 @@ public sealed interface CatalogRead {
     @Override
     public String describeViolation() {
       return "keys were erased from a table that joins an erase domain";
+    }
+  }
+
+  /** None of {@code digests} shows that the table may have the rows of a file. */
+  record AbsentDigests(long tableId, List<UUID> digests) implements CatalogRead {
+    /** Omits the digests that {@code snapshot} has, which the transaction itself has removed. */
+    public static AbsentDigests of(long tableId, List<UUID> digests, Snapshot snapshot) {
+      return new AbsentDigests(
+          tableId,
+          digests.stream()
+              .filter(digest -> !snapshot.getFileLedger().mayHaveLoaded(tableId, digest))
+              .toList());
+    }
+
+    @Override
+    public boolean holdsIn(Snapshot snapshot) {
+      return digests.stream()
+          .noneMatch(digest -> snapshot.getFileLedger().mayHaveLoaded(tableId, digest));
+    }
+
+    @Override
+    public String describeViolation() {
+      return "a file that ADD FILES adopts was loaded from another directory";
     }
   }
 

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -30,6 +31,7 @@ class ChangedFilesTest extends ExternalFileTestBase {
         "hub=1 | plain | SELECT 1",
         "hub=a b | hub=a%20b | SELECT 1",
         "hub=a%20b | HUB=a b | SELECT 1",
+        "day=1 | day=01 | SELECT 1",
         "day=01 | day=1 | SELECT 1"
       })
   void refusesFileThatMovedWithinItsPartition(String oldName, String newName, String alteration)
@@ -45,6 +47,88 @@ class ChangedFilesTest extends ExternalFileTestBase {
         file, Files.createDirectories(directory.resolve("new/" + newName)).resolve("a.parquet"));
 
     assertOptionDecides("new/", "1", "1, 1, 2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "hub=1/day=2, hub=1, 40001, 1",
+    "hub=1, hub=1/day=2, 40001, 1",
+    "plain, hub=1, 40001, 1",
+    "hub=1/day=1, hub=1/day=2, , 2"
+  })
+  void conflictsWithConcurrentAdoptionOfMovedFile(
+      String ownName, String otherName, @Nullable String expectedState, String expectedCount)
+      throws IOException {
+    // The first adoption alters the table, which would conflict by itself.
+    writeFile("initial/hub=9/day=9/a.parquet", "SELECT 0 AS id");
+    writeFile("own/" + ownName + "/a.parquet", "SELECT 1 AS id");
+    writeFile("other/" + otherName + "/a.parquet", "SELECT 1 AS id");
+    client.execute(
+        "CREATE TABLE t (id int, hub text, day int) WITH (partitioning = 'hub, day')",
+        formatAddFiles("initial/"),
+        "BEGIN",
+        formatAddFiles("own/"));
+    try (SqlClient other = cluster.connect(1)) {
+      other.execute(formatAddFiles("other/"));
+    }
+
+    assertThat(client.tryExecute("COMMIT"))
+        .isEqualTo(expectedState == null ? SqlClient.SUCCESS : expectedState);
+    assertThat(client.query("SELECT count(*) FROM t WHERE id = 1")).isEqualTo(expectedCount);
+  }
+
+  @Test
+  void adoptsMovedFileAfterTruncateInTheSameTransaction() throws IOException {
+    writeFile("old/hub=1/a.parquet", "SELECT 1 AS id");
+    writeFile("new/a.parquet", "SELECT 1 AS id");
+    client.execute(
+        "CREATE TABLE t (id int, hub text) WITH (partitioning = 'hub')", formatAddFiles("old/"));
+
+    client.execute("BEGIN", "TRUNCATE t", formatAddFiles("new/"), "COMMIT");
+
+    assertThat(client.query(IDS)).isEqualTo("1");
+  }
+
+  @Test
+  void refusesCopyOfFileThatWasRecordedOnlyWithPaddedInteger() throws IOException {
+    writeFile("old/day=01/a.parquet", "SELECT 1 AS id");
+    writeFile("new/day=1/a.parquet", "SELECT 1 AS id");
+    // A text column records only the spelled value, as log format 4 did for every type.
+    client.execute(
+        "CREATE TABLE t (id int, day text)",
+        formatCopy("old/day=01/a.parquet"),
+        "DROP TABLE t",
+        "CREATE TABLE t (id int, day int) WITH (partitioning = 'day')",
+        "INSERT INTO t VALUES (1, 1)");
+
+    assertThat(client.tryExecute(formatAddFiles("new/"))).isEqualTo("55000");
+  }
+
+  @Test
+  void refusesCopyUnderAnotherSpellingOfAnInstant() throws IOException {
+    writeFile("old/hour=2024-01-01 00:00:00/a.parquet", "SELECT 1 AS id");
+    writeFile("new/hour=2024-01-01 05:00:00+00/a.parquet", "SELECT 1 AS id");
+    client.execute(
+        "CREATE TABLE t (id int, hour timestamptz) WITH (partitioning = 'hour')",
+        "BEGIN",
+        "SET LOCAL TimeZone = 'America/New_York'",
+        formatAddFiles("old/"),
+        "COMMIT");
+
+    assertOptionDecides("new/", "1", "1, 1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', refuse", "not Parquet, skip"})
+  void skipsKnownPathThatIsNoLongerReadable(String content, String option) throws IOException {
+    Path file = writeFile("a.parquet", "SELECT 1 AS id");
+    client.execute("CREATE TABLE t (id int)", formatAddFiles(""), "OPTIMIZE t");
+    Files.writeString(file, content);
+    writeFile("b.parquet", "SELECT 2 AS id");
+
+    client.execute(formatAddFiles("", option), formatAddFiles(""));
+
+    assertThat(client.query(IDS)).isEqualTo("1, 2");
   }
 
   @Test

@@ -1,9 +1,11 @@
 package io.wharf.tests.guarantees;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.tests.TestCluster;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -12,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -71,6 +74,44 @@ final class FileMemoryTest {
           .isSubsetOf(SqlClient.SUCCESS, "53200");
     } finally {
       clients.forEach(SqlClient::close);
+    }
+  }
+
+  @Test
+  void sessionsWaitForTheSampleOfCompressedCsv() throws IOException {
+    Path file = directory.resolve("a.csv.gz");
+    try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file))) {
+      output.write("id,name\n".getBytes(UTF_8));
+      for (int id = 0; id < 60_000; id++) {
+        output.write((id + ",customer " + id % 100 + "\n").getBytes(UTF_8));
+      }
+    }
+    List<SqlClient> clients = Stream.generate(FileMemoryTest::connect).limit(12).toList();
+    try {
+      List<CompletableFuture<String>> results =
+          clients.stream()
+              .map(
+                  client -> client.startExecution("EXPLAIN SELECT * FROM read_csv('" + file + "')"))
+              .toList();
+
+      assertThat(results).map(CompletableFuture::join).containsOnly(SqlClient.SUCCESS);
+    } finally {
+      clients.forEach(SqlClient::close);
+    }
+  }
+
+  @Test
+  void exportsFewCsvFilesForEachWidePartition() throws IOException {
+    try (SqlClient client = connect()) {
+      client.execute(
+          "COPY (SELECT id %% 1000 AS part, %s FROM generate_series(1, 60000) id) TO '%s/' (FORMAT csv, PARTITION_BY (part))"
+              .formatted(formatColumns("id % 7"), directory));
+    }
+
+    try (Stream<Path> paths = Files.walk(directory)) {
+      // Each of the 4 threads may open a file in each partition.
+      assertThat(paths.filter(path -> path.toString().endsWith(".csv")).count())
+          .isBetween(1000L, 4000L);
     }
   }
 

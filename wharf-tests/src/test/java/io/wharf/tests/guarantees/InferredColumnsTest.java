@@ -52,6 +52,8 @@ class InferredColumnsTest extends ExternalFileTestBase {
   @CsvSource({
     "59.9138688123, 12345678901234567890123",
     "59.9138688123, 0x10",
+    "59.9138688123, 12E3",
+    "1.5, 1.234567891E7",
     "true, N",
     "true, 1",
     "1, 0x1F",
@@ -77,6 +79,9 @@ class InferredColumnsTest extends ExternalFileTestBase {
     "1.25, 7.500, 7.50",
     "59.9138688123, 0.30000000000000004, 0.30000000000000004",
     "59.9138688123, NaN, NaN",
+    "59.9138688123, 1.2345678E7, 12345678",
+    "1.25, 1.23456785E7, 12345678.50",
+    "1.2345678E7, 1.50, 1.5",
     "true, F, false",
     "2026-01-01, 31/01/2026, 2026-01-31",
     "2026-01-01 10:00, 2026-01-01T10:00:00.1234560, 2026-01-01 10:00:00.123456"
@@ -97,6 +102,7 @@ class InferredColumnsTest extends ExternalFileTestBase {
         "',v\nOslo,True\nBergen,False\n' | Bergen f, Oslo t",
         "',v\n0,12.5\n1,7.2\n' | 0 12.5, 1 7.2",
         "'\"\";\"v\"\n\"1\";\"Oslo\"\n\"2\";\"Bergen\"\n' | 1 Oslo, 2 Bergen",
+        "',,v\na,x,1\nb,y,2\n' | a 1, b 2",
         "',id,v\n0,1001,Oslo\n1,1002,Bergen\n' | 0 Oslo, 1 Bergen"
       })
   void readsUnnamedIndexColumn(String content, String expectedRows) throws IOException {
@@ -114,6 +120,7 @@ class InferredColumnsTest extends ExternalFileTestBase {
         "'Report\n\ncity\nOslo\n' | list the columns",
         "',Report\nid,city\n1,Oslo\n2,Bergen\n' | list the columns",
         "'keys,,values\nid,city,charge\n1,Oslo,5\n' | list the columns",
+        "'charge,\nNA,Oslo\n7.2,Bergen\n' | name each column",
         "'charge,\n12.5,0\n7.2,1\n' | name each column",
         "'city,\nOslo,True\nBergen,False\n' | name each column"
       })
@@ -123,6 +130,17 @@ class InferredColumnsTest extends ExternalFileTestBase {
 
     assertThat(client.tryExecute(query)).isEqualTo("22P04");
     assertThatThrownBy(() -> client.query(query)).hasMessageContaining(expectedRemedy);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"NA", "unknown"})
+  void keepsFirstRowBelowSeveralUnnamedColumns(String word) throws IOException {
+    Files.writeString(directory.resolve("a.csv"), ",,v\nnorth,x,%s\nnorth,y,2\n".formatted(word));
+
+    assertThat(
+            client.query(
+                resolve("SELECT v FROM read_csv('$/a.csv', header => true) ORDER BY column2")))
+        .isEqualTo(word + ", 2");
   }
 
   @Test
@@ -142,8 +160,46 @@ class InferredColumnsTest extends ExternalFileTestBase {
     assertThat(client.query(resolve("SELECT max(v) FROM read_csv('$/')"))).isEqualTo("10");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO t SELECT * FROM read_parquet('$/a.parquet')",
+        "INSERT INTO t SELECT (SELECT max(v) FROM read_parquet('$/a.parquet'))",
+        "INSERT INTO t SELECT v AT TIME ZONE 'UTC' FROM read_parquet('$/a.parquet')",
+        "WITH s (w) AS (SELECT v FROM read_parquet('$/a.parquet')) INSERT INTO t SELECT w FROM s",
+        "WITH i AS (INSERT INTO t SELECT v FROM read_parquet('$/a.parquet') RETURNING v) SELECT count(*) FROM i",
+        "INSERT INTO t VALUES ('2026-01-15 12:00'); MERGE INTO t USING read_parquet('$/a.parquet') s ON t.v = s.v WHEN NOT MATCHED THEN INSERT VALUES (s.v)",
+        "INSERT INTO t VALUES ('2026-01-15 12:00'), ('2026-01-15 13:00'); DELETE FROM t WHERE v NOT IN (SELECT v FROM read_parquet('$/a.parquet'))"
+      })
+  void storesInt96InTimestampColumnAsCopyDoes(String script) throws IOException {
+    writeInt96();
+
+    client.execute(
+        "CREATE TABLE t (v timestamp)",
+        "BEGIN",
+        "SET LOCAL TimeZone = 'Europe/Oslo'",
+        resolve(script));
+
+    assertThat(client.query("SELECT v::text FROM t")).isEqualTo("2026-01-15 12:00:00");
+  }
+
   @Test
-  void readsInt96AsInstant() throws IOException {
+  void refusesInt96ThatEitherTypeWouldShift() throws IOException {
+    writeInt96();
+    client.execute(
+        "CREATE TABLE t (v timestamp, w timestamptz)",
+        "BEGIN",
+        "SET LOCAL TimeZone = 'Europe/Oslo'");
+
+    client.execute(resolve("INSERT INTO t SELECT now(), v FROM read_parquet('$/a.parquet')"));
+    assertThat(client.query("SELECT w = '2026-01-15 12:00+00' FROM t")).isEqualTo("t");
+    assertThat(
+            client.tryExecute(
+                resolve("INSERT INTO t SELECT v, v FROM read_parquet('$/a.parquet')")))
+        .isEqualTo("42804");
+  }
+
+  private void writeInt96() throws IOException {
     // The 12 bytes of noon on Julian day 2461056, which is January 15, 2026.
     ByteBuffer noon = ByteBuffer.allocate(12).order(ByteOrder.LITTLE_ENDIAN);
     noon.putLong(12 * 3_600_000_000_000L).putInt(2_461_056);
@@ -159,6 +215,11 @@ class InferredColumnsTest extends ExternalFileTestBase {
           column.unsetLogicalType();
           getFirstChunk(footer).setType(Type.INT96).unsetStatistics();
         });
+  }
+
+  @Test
+  void readsInt96AsInstant() throws IOException {
+    writeInt96();
 
     client.execute(
         "CREATE TABLE t (v timestamptz)",
@@ -184,6 +245,16 @@ class InferredColumnsTest extends ExternalFileTestBase {
   }
 
   @Test
+  void readsNestedDurationsOnlyAsDeclaredColumn() throws IOException {
+    writeDurations("a.parquet", "[5::bigint]", TimeUnit.SECOND);
+
+    assertThat(client.tryExecute(resolve("SELECT v FROM read_parquet('$/a.parquet')")))
+        .isEqualTo("42804");
+    assertThat(client.query(resolve("SELECT v[1] FROM read_parquet('$/a.parquet') s (v bigint[])")))
+        .isEqualTo("5");
+  }
+
+  @Test
   void truncatesNanosecondsOnlyForDeclaredColumn() throws IOException {
     writeFile("a.parquet", "SELECT TIMESTAMP_NS '2026-01-01 10:00:00.123456789' AS v");
     writeFile("b.parquet", "SELECT TIMESTAMP_NS '2026-01-01 10:00:00.123456' AS v");
@@ -197,19 +268,30 @@ class InferredColumnsTest extends ExternalFileTestBase {
   }
 
   private void writeDurations(String name, long value, short unit) throws IOException {
+    writeDurations(name, value + "::bigint", unit);
+  }
+
+  /** {@code expression} is a bigint, or a list of them. */
+  private void writeDurations(String name, String expression, short unit) throws IOException {
     FlatBufferBuilder builder = new FlatBufferBuilder();
     int fieldName = builder.createString("v");
     int type = Duration.createDuration(builder, unit);
     int field =
         Field.createField(
             builder, fieldName, true, org.apache.arrow.flatbuf.Type.Duration, type, 0, 0, 0);
+    if (expression.startsWith("[")) {
+      int children = Field.createChildrenVector(builder, new int[] {field});
+      field =
+          Field.createField(
+              builder, fieldName, true, org.apache.arrow.flatbuf.Type.List, 0, 0, children, 0);
+    }
     int fields = Schema.createFieldsVector(builder, new int[] {field});
     int schema = Schema.createSchema(builder, (short) 0, fields, 0, 0);
     builder.finishSizePrefixed(
         Message.createMessage(builder, (short) 0, MessageHeader.Schema, schema, 0, 0));
     String encoded = Base64.getEncoder().encodeToString(builder.sizedByteArray());
     editFooter(
-        writeFile(name, "SELECT %d::bigint AS v".formatted(value)),
+        writeFile(name, "SELECT %s AS v".formatted(expression)),
         footer -> footer.addToKey_value_metadata(new KeyValue("ARROW:schema").setValue(encoded)));
   }
 

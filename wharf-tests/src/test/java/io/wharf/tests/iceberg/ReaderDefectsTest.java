@@ -44,6 +44,15 @@ class ReaderDefectsTest extends IcebergTestBase {
   }
 
   @Test
+  void javaReaderFindsFileOfOnlyNan() throws Exception {
+    warehouse.execute("CREATE TABLE undefined AS SELECT 'NaN'::float8 AS ratio");
+    Table table = warehouse.loadTable("undefined");
+
+    warehouse.assertSameRows(
+        table, table.schema(), Expressions.greaterThan("ratio", 5.0), "undefined WHERE ratio > 5");
+  }
+
+  @Test
   void refusesUuidBoundsOfOtherWriterExceptForPyIceberg() throws Exception {
     Path file = directory.resolve("a.parquet");
     Warehouse.executeInDuckDb("COPY (%s) TO '%s'".formatted(TOKENS, file));

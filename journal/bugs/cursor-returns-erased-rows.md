@@ -1,18 +1,17 @@
-# An open cursor returned erased rows
+# An open cursor returns erased rows (open)
 
 **Found by** the project's list of known limits.
 
-**Symptom.** A cursor, or a driver's portal with a fetch size, returned a customer's rows after the ERASE was acknowledged. A cursor `WITH HOLD` could do so for as long as its session lived.
+**Symptom.** A cursor, or a driver's portal with a fetch size, returns a customer's rows after the ERASE was acknowledged. A cursor `WITH HOLD` can do so for as long as its session lives.
 
-**Cause.** Only the start of a query looked at erasures.
+**Cause.** Only the start of a query looks at erasures.
 
-**Fix.** Before each fetch, `CursorErasureCheck` takes the newest snapshot. The fetch fails with 72000 if one of the query's tables, or the table that now has its name, has had an ERASE since.
-An open `REPEATABLE READ` transaction is exempt, because its other queries read the same snapshot.
+**Failed attempt.** Commit bc59dd31 took the newest snapshot before each fetch, and failed the fetch with 72000 if one of the query's tables had had an ERASE since. Its tests passed, but a review of the diff undid it.
+Any ERASE, whatever its key, ended every JDBC read with a fetch size outside `REPEATABLE READ`. On a table with steady privacy requests, a long extract would never finish.
+Each fetch also needed a read barrier, so it failed on a coordinator that was cut off. Both break the promise that a cursor streams the snapshot of its `DECLARE`.
 
 **Rejected, not built.** Filtering the remaining rows: they may be aggregates, or lack the key.
 
-**Cost.** A read barrier for each fetch, not measured. Any ERASE of the table ends the cursor, whatever its key. A coordinator that cannot prove freshness refuses fetches outside `last_known` mode.
+**Left to try.** Fail the fetch only if the ERASE removed a row that the query's scans can match.
 
-**Left.** A result that is sent without a pause between fetches is one query that began before the ERASE, and completes.
-
-**Test.** `ErasedCursorTest`.
+**Test.** `cursor_returns_erased_rows.py` is expected to fail.

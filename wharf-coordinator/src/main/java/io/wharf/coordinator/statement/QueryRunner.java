@@ -83,16 +83,12 @@ public final class QueryRunner {
   }
 
   Results runSelect(StatementScope scope, BoundStatement.Select select) {
-    DistributedPlan plan = planQuery(scope, select);
-    CursorErasureCheck erasureCheck = CursorErasureCheck.of(scope, plan);
-    Execution execution = startQuery(scope, select.query(), plan).execution();
+    Execution execution = startQuery(scope, select).execution();
     return Results.ofCursor(
-            select.resultColumns(),
-            execution,
-            execution.openSpoolingCursor(
-                () -> createSpoolOptions(scope.transactions().getSettings())),
-            rowCount -> "SELECT " + rowCount)
-        .onResume(erasureCheck::requireNoErasure);
+        select.resultColumns(),
+        execution,
+        execution.openSpoolingCursor(() -> createSpoolOptions(scope.transactions().getSettings())),
+        rowCount -> "SELECT " + rowCount);
   }
 
   private SpoolOptions createSpoolOptions(Settings settings) {

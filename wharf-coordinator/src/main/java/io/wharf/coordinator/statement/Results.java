@@ -128,12 +128,8 @@ public final class Results implements StatementResult {
 
   @Override
   public void suspend() {
-    runOrClose(suspendActions);
-  }
-
-  private void runOrClose(List<Runnable> actions) {
     try {
-      actions.forEach(Runnable::run);
+      suspendActions.forEach(Runnable::run);
     } catch (RuntimeException e) {
       failure = e;
       close();
@@ -143,10 +139,7 @@ public final class Results implements StatementResult {
 
   @Override
   public void resume() {
-    if (failure != null) {
-      throw failure;
-    }
-    runOrClose(resumeActions);
+    resumeActions.forEach(Runnable::run);
   }
 
   /** Passes the remaining rows to {@code consumer}, and returns the number of all rows. */

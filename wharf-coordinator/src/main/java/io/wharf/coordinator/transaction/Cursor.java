@@ -165,13 +165,8 @@ public final class Cursor {
 
     @Override
     public void resume() {
-      try {
-        if (isRunning()) {
-          result.resume();
-        }
-      } catch (RuntimeException e) {
-        Cursor.this.close();
-        throw e;
+      if (isRunning()) {
+        result.resume();
       }
     }
 

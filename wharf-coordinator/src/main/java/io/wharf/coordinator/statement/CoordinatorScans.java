@@ -6,12 +6,15 @@ import io.wharf.coordinator.scheduler.PlanInputs;
 import io.wharf.coordinator.view.PlanRunner;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
@@ -19,16 +22,16 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * trip. Thread-safe.
  *
  * <p>Invariant: such a plan needs the store only if the workers do. If the coordinator cannot read
- * a table in time, the workers that cache it send the rows.
+ * a table in time, the workers that cache it send the rows. It fails only after both have tried.
  */
 final class CoordinatorScans {
   private static final Duration LOCAL_TIMEOUT = Duration.ofSeconds(2);
 
-  /** After a failure, this long all scans run on the workers. */
+  /** After a failure, this long the scans of the same tables start on the workers. */
   private static final Duration SUSPENSION_TIME = Duration.ofSeconds(10);
 
   private final StatementExecutor executor;
-  private volatile long suspensionEndNanos = System.nanoTime();
+  private final Map<Long, Long> suspensionEndNanosByTableId = new ConcurrentHashMap<>();
 
   CoordinatorScans(StatementExecutor executor) {
     this.executor = executor;
@@ -41,16 +44,37 @@ final class CoordinatorScans {
     if (fragments.size() > 1 || fragment.distribution() != Fragment.Distribution.SINGLE) {
       return executor.execute(scope, fragments, inputs);
     }
-    if (System.nanoTime() - suspensionEndNanos >= 0) {
+    List<Long> tableIds =
+        Lists.mapAll(
+            PlanNodes.collect(fragment.root(), PlanNode.Scan.class), PlanNode.Scan::tableId);
+    suspensionEndNanosByTableId.values().removeIf(endNanos -> System.nanoTime() - endNanos >= 0);
+    if (tableIds.stream().anyMatch(suspensionEndNanosByTableId::containsKey)) {
       try {
-        return executeLocally(scope, fragment, inputs);
+        return executeOnWorkers(scope, fragment, inputs);
       } catch (WharfException e) {
-        if (e.getSqlState() != SqlState.IO_ERROR) {
-          throw e;
-        }
-        suspensionEndNanos = System.nanoTime() + SUSPENSION_TIME.toNanos();
+        rethrowUnlessIoError(e);
+        tableIds.forEach(suspensionEndNanosByTableId::remove);
+        return executeLocally(scope, fragment, inputs);
       }
     }
+    try {
+      return executeLocally(scope, fragment, inputs);
+    } catch (WharfException e) {
+      rethrowUnlessIoError(e);
+    }
+    Execution execution = executeOnWorkers(scope, fragment, inputs);
+    long endNanos = System.nanoTime() + SUSPENSION_TIME.toNanos();
+    tableIds.forEach(tableId -> suspensionEndNanosByTableId.put(tableId, endNanos));
+    return execution;
+  }
+
+  private static void rethrowUnlessIoError(WharfException failure) {
+    if (failure.getSqlState() != SqlState.IO_ERROR) {
+      throw failure;
+    }
+  }
+
+  private Execution executeOnWorkers(StatementScope scope, Fragment fragment, PlanInputs inputs) {
     List<Fragment> distributed = new ArrayList<>();
     PlanNode root = moveScansToWorkers(fragment.root(), distributed);
     distributed.add(

@@ -19,8 +19,14 @@ final class StateMemory implements AutoCloseable {
 
   private final MemoryReservation initial;
   private final MemoryReservation remainder;
+  private final boolean reservesCopies;
 
   StateMemory(MemoryPool initialPool, MemoryPool remainderPool) {
+    this(initialPool, remainderPool, /* reservesCopies= */ true);
+  }
+
+  StateMemory(MemoryPool initialPool, MemoryPool remainderPool, boolean reservesCopies) {
+    this.reservesCopies = reservesCopies;
     initial = initialPool.createReservation();
     remainder = remainderPool.createReservation();
   }
@@ -47,14 +53,14 @@ final class StateMemory implements AutoCloseable {
 
   /**
    * Merges {@code states} into {@code aggregator}, and returns its growth in bytes. It reserves
-   * that twice, because the groups are copied at the end.
+   * that twice if {@code reservesCopies}, because the groups are copied at the end.
    */
   long addStates(GroupedAggregator aggregator, Batch states) {
     long previousBytes = aggregator.getRetainedBytes();
     aggregator.addStates(states);
     long growthBytes = aggregator.getRetainedBytes() - previousBytes;
     if (growthBytes > 0) {
-      addBytes(2 * growthBytes);
+      addBytes(reservesCopies ? 2 * growthBytes : growthBytes);
     }
     return growthBytes;
   }

@@ -35,6 +35,11 @@ final class StatePools {
     return new StateMemory(maintenance, maintenance);
   }
 
+  /** The copies of a build's groups become segments, which count toward the views' own limit. */
+  StateMemory createBuildMemory() {
+    return new StateMemory(maintenance, maintenance, /* reservesCopies= */ false);
+  }
+
   /** Like a small task, its consumer may overdraw the node's pool. */
   private MemoryPool createTaskPool() {
     return node.createChild("materialized view", node.getLimitBytes());

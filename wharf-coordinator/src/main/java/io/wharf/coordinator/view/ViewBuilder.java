@@ -152,7 +152,7 @@ final class ViewBuilder {
               Math.min(
                   MAX_BATCH_BYTES,
                   runtime.pools().getMaintenanceLimitBytes() / BATCH_MEMORY_RATIO));
-      try (StateMemory memory = runtime.pools().createBulkMemory()) {
+      try (StateMemory memory = runtime.pools().createBuildMemory()) {
         if (freeBytes <= 0) {
           view.failure = "the views exceed their limit of %d bytes".formatted(maxBytes);
           evictAutomaticView(view);

@@ -83,6 +83,16 @@ class ViewLimitsTest {
   }
 
   @Test
+  void buildMayTakeMostOfTheMaintenanceMemory() {
+    client.execute(
+        "CREATE TABLE shipments AS SELECT i % 200000 AS hub, i::bigint AS charge, i * 0.25 AS weight FROM generate_series(1, 400000) i",
+        "CREATE MATERIALIZED VIEW v AS SELECT hub, sum(charge) AS charge, sum(weight) AS weight FROM shipments GROUP BY 1");
+    refreshOnBothCoordinators();
+    assertThat(client.queryLong("SELECT row_count FROM system.materialized_views"))
+        .isEqualTo(200_000);
+  }
+
+  @Test
   void startLoadsOnlyTheStoredObjectsThatFit() throws IOException {
     client.execute(
         "CREATE TABLE shipments WITH (partitioning = 'day') AS SELECT i % 30 AS day, md5(i::text) || md5('a' || i) AS label FROM generate_series(1, 240000) i",
@@ -221,6 +231,42 @@ class ViewLimitsTest {
     } finally {
       recovery.complete(null);
     }
+  }
+
+  @Test
+  void uncachedTableFailsNoQueryOfACachedOne() throws IOException {
+    String template =
+        "SELECT region, sum(charge) FROM shipments JOIN %s USING (hub) GROUP BY 1 ORDER BY 1";
+    client.execute(
+        "CREATE TABLE shipments AS SELECT i % 5000 AS hub, i % 7 AS charge FROM generate_series(1, 300000) i",
+        "CREATE TABLE hubs AS SELECT i AS hub, 'r' || i % 5 AS region, md5(i::text) AS name FROM generate_series(0, 4999) i",
+        "CREATE TABLE depots AS SELECT * FROM hubs",
+        "CREATE MATERIALIZED VIEW v AS SELECT hub, sum(charge) FROM shipments GROUP BY 1");
+    SqlClient other = cluster.connect(1);
+    other.execute("REFRESH MATERIALIZED VIEW v");
+    List<String> expected = other.queryRows(template.formatted("hubs"));
+    // Another aggregation with the same rows, which the result cache cannot answer.
+    String cachedQuery = template.formatted("hubs").replace("region", "lower(region)");
+    cluster.setInterceptor(
+        call -> {
+          if (call.objectName().endsWith(".parquet")) {
+            throw new IOException("connection refused");
+          }
+          return call.action().call();
+        });
+    IntStream.range(0, InProcessCluster.WORKER_COUNT)
+        .forEach(index -> cluster.killNode("worker-" + index));
+    cluster.restartNodes();
+    assertThat(other.tryExecute(template.formatted("depots"))).isEqualTo("58030");
+    // After an IOException, a worker would read the coordinator's cache.
+    cluster.setInterceptor(
+        call -> {
+          if (call.objectName().endsWith(".parquet")) {
+            throw new IllegalStateException(call.nodeName() + " read " + call.objectName());
+          }
+          return call.action().call();
+        });
+    assertThat(other.queryRows(cachedQuery)).isEqualTo(expected);
   }
 
   private void refreshOnBothCoordinators() {

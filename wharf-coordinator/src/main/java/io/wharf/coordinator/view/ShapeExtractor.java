@@ -5,6 +5,7 @@ import io.wharf.protocol.view.ViewShape;
 import io.wharf.schema.Field;
 import io.wharf.sql.collection.Lists;
 import io.wharf.sql.function.AggregateFunction;
+import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.optimizer.ExpressionAnalysis;
 import io.wharf.sql.plan.Assignment;
 import io.wharf.sql.plan.EvaluationContext;
@@ -41,6 +42,13 @@ final class ShapeExtractor {
           PlanNode.JoinKind.SEMI,
           PlanNode.JoinKind.ANTI);
 
+  private static final Set<ScalarFunction> KEY_ROUNDINGS =
+      Set.of(
+          ScalarFunction.ROUND,
+          ScalarFunction.ROUND_UNLESS_UNDERFLOW,
+          ScalarFunction.ROUND_SIGNIFICANT,
+          ScalarFunction.ROUND_DIFFERENCE);
+
   private final Map<Variable, Expression> definitions = new HashMap<>();
   private final Map<Variable, Integer> nodeCounts = new HashMap<>();
   private final List<ViewShape.Table> tables = new ArrayList<>();
@@ -74,7 +82,7 @@ final class ShapeExtractor {
     List<Field> partitionFields = table.partitioning.listIdentityFields();
     List<Expression> keys =
         Stream.of(
-                query.keys(),
+                Lists.mapAll(query.keys(), key -> toStoredKey(key, query.calls())),
                 extraKeys,
                 Lists.mapAll(partitionFields, field -> ViewShape.createColumn(0, field)))
             .<Expression>flatMap(List::stream)
@@ -83,6 +91,7 @@ final class ShapeExtractor {
     List<ViewShape.Call> calls =
         query.calls().stream()
             .filter(call -> !call.countsRows())
+            .filter(call -> !(isInexactMinimum(call) && keys.containsAll(call.arguments())))
             .map(ShapeExtractor::toStoredCall)
             .distinct()
             .toList();
@@ -117,6 +126,30 @@ final class ShapeExtractor {
     Set<Variable> columns = new LinkedHashSet<>();
     expressions.forEach(expression -> columns.addAll(Expressions.collectVariables(expression)));
     return columns;
+  }
+
+  /** Returns whether {@code call} has the form of the call that selects an unrounded key. */
+  static boolean isInexactMinimum(ViewShape.Call call) {
+    return call.function() == AggregateFunction.MIN
+        && call.filter() == null
+        && call.argumentTypes().getFirst().isDecimalFloat();
+  }
+
+  /**
+   * A query groups by a rounded inexact key, and returns the minimum of the unrounded ones. A view
+   * groups by the unrounded key instead, because rows cannot be subtracted from a minimum.
+   */
+  private static Expression toStoredKey(Expression key, List<ViewShape.Call> calls) {
+    return key instanceof Expression.Call(var function, var arguments, var type)
+            && KEY_ROUNDINGS.contains(function)
+            && type.isDecimalFloat()
+            && arguments.getLast() instanceof Expression.Constant
+            && calls.stream()
+                .anyMatch(
+                    call ->
+                        isInexactMinimum(call) && call.arguments().contains(arguments.getFirst()))
+        ? arguments.getFirst()
+        : key;
   }
 
   /** A view keeps an exact sum as an average, whose state also tells when no value is left. */

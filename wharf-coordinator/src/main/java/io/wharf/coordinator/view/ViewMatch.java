@@ -3,6 +3,7 @@ package io.wharf.coordinator.view;
 import io.wharf.protocol.view.ViewShape;
 import io.wharf.sql.collection.Lists;
 import io.wharf.sql.optimizer.ExpressionAnalysis;
+import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param unprovenConjuncts those of the view that the query lacks. The match holds only for the
  *     partitions whose values prove them.
  * @param conjuncts the query's remaining ones, on the view's keys and the further tables
+ * @param states for each of the query's calls, a state of the view or an expression on its keys
  */
 record ViewMatch(
     View view,
@@ -28,7 +30,7 @@ record ViewMatch(
     List<Expression> conjuncts,
     List<ViewShape.Join> joins,
     List<Expression> keys,
-    List<Variable> states) {
+    List<Expression> states) {
 
   /** Rewrites expressions on columns to expressions on the keys of a view. */
   private static final class KeyRewriter {
@@ -73,16 +75,18 @@ record ViewMatch(
     if (shape.conventions() != null && !shape.conventions().equals(query.conventions())) {
       return refuse("it has another time zone or date order", mismatchListener);
     }
-    List<Variable> states = new ArrayList<>();
+    List<Expression> states = new ArrayList<>();
     for (ViewShape.Call call : query.calls()) {
       int index =
           call.countsRows()
               ? shape.calls().size()
               : shape.calls().indexOf(ShapeExtractor.toStoredCall(call));
-      if (index < 0) {
+      Expression state =
+          index < 0 ? tryDeriveState(view, call) : view.states.calls().get(index).output();
+      if (state == null) {
         return refuse("it lacks an aggregate", mismatchListener);
       }
-      states.add(view.states.calls().get(index).output());
+      states.add(state);
     }
     KeyRewriter rewriter = new KeyRewriter(view);
     List<Expression> keys = Lists.mapAll(query.keys(), key -> rewriter.rewrite(key, true));
@@ -119,6 +123,24 @@ record ViewMatch(
     return unproven.stream().allMatch(conjunct -> ViewShape.readsOnly(conjunct, 0))
         ? new ViewMatch(view, unproven, conjuncts, joins, keys, states)
         : refuse("it has a filter that the query lacks", mismatchListener);
+  }
+
+  /** Returns null unless {@code call} is the minimum of an expression on the view's keys. */
+  private static @Nullable Expression tryDeriveState(View view, ViewShape.Call call) {
+    if (!ShapeExtractor.isInexactMinimum(call)
+        || ShapeExtractor.collectColumns(call.arguments()).stream()
+            .anyMatch(column -> ViewShape.getTableIndex(column) > view.shape.joins().size())) {
+      return null;
+    }
+    KeyRewriter rewriter = new KeyRewriter(view);
+    Expression value = rewriter.rewrite(call.arguments().getFirst(), false);
+    return rewriter.hasFailed ? null : value;
+  }
+
+  /** Returns whether a state is computed from the view's keys. Such a state has no inverse. */
+  boolean hasDerivedState() {
+    return !Lists.<AggregateCall, Expression>mapAll(view.states.calls(), AggregateCall::output)
+        .containsAll(states);
   }
 
   /** Returns the conjuncts that can be checked before the further joins. */

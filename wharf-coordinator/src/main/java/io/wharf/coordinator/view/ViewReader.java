@@ -30,7 +30,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -237,6 +236,17 @@ final class ViewReader {
           if (parts != null && parts.stream().allMatch(part -> part.removed().groupCount() == 0)) {
             parts.forEach(part -> viewGroups.add(part.added()));
             servedPartitions.add(partition);
+          } else if (parts != null && match.hasDerivedState()) {
+            GroupStates sum =
+                StateDelta.sum(
+                    view.states,
+                    parts,
+                    (states, sink) -> states.batches().forEach(sink::accept),
+                    this::mergeStates);
+            if (sum != null) {
+              viewGroups.add(sum);
+              servedPartitions.add(partition);
+            }
           } else if (parts != null) {
             partsByPartition.put(partition, parts);
           }
@@ -277,17 +287,12 @@ final class ViewReader {
     if (partsByPartition.isEmpty()) {
       return List.of();
     }
-    // A minimum or maximum is verified on further copies of the groups.
-    int copyCount = view.isInvertible ? 0 : 2;
-    BiConsumer<GroupedAggregator, Batch> merger =
-        (aggregator, batch) ->
-            getMemory().addBytes(copyCount * getMemory().addStates(aggregator, batch));
     GroupStates total =
         StateDelta.sum(
             extended,
             partsByPartition.values().stream().flatMap(List::stream).toList(),
             selector,
-            merger);
+            this::mergeStates);
     if (total != null) {
       servedPartitions.addAll(partsByPartition.keySet());
       return List.of(total);
@@ -295,13 +300,19 @@ final class ViewReader {
     List<GroupStates> sums = new ArrayList<>();
     partsByPartition.forEach(
         (partition, parts) -> {
-          GroupStates states = StateDelta.sum(extended, parts, selector, merger);
+          GroupStates states = StateDelta.sum(extended, parts, selector, this::mergeStates);
           if (states != null) {
             sums.add(states);
             servedPartitions.add(partition);
           }
         });
     return sums;
+  }
+
+  private void mergeStates(GroupedAggregator aggregator, Batch states) {
+    // A minimum or maximum is verified on further copies of the groups.
+    int copyCount = view.isInvertible ? 0 : 2;
+    getMemory().addBytes(copyCount * getMemory().addStates(aggregator, states));
   }
 
   /** Returns the keys of the view that the further joins, or the expressions above them, read. */

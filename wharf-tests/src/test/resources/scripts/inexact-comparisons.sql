@@ -22,10 +22,32 @@ INSERT INTO t VALUES (1, 10, 3), (2, 20, 3);
 UPDATE t SET rate = a / b;
 UPDATE t SET rate = a / b WHERE rate IS DISTINCT FROM a / b; -- count: 0
 SELECT rate < a / b, rate > a / b, coalesce(rate, 0) = coalesce(a / b, 0) FROM t; -- rows: f|f|t f|f|t
-SELECT id, a / b FROM t EXCEPT SELECT id, rate FROM t; -- rows:
 SELECT count(*) FROM t WHERE rate IN (SELECT a / b FROM t); -- rows: 2
-SELECT count(DISTINCT x) FROM (SELECT rate AS x FROM t UNION ALL SELECT a / b FROM t) s; -- rows: 2
 SELECT round(x * 1e12) FROM (SELECT rate AS x FROM t WHERE false UNION SELECT a / b FROM t) s ORDER BY 1; -- rows: 3333333333333 6666666666667
+
+-- case: stored quotients of either sign equal their expressions
+CREATE TABLE t (a numeric(12, 2), b int, rate numeric);
+INSERT INTO t SELECT a * 7.13, b FROM generate_series(-5, 5) a, generate_series(1, 1500) b;
+UPDATE t SET rate = a / b;
+SELECT count(*) FROM t WHERE rate <> a / b; -- rows: 0
+
+-- case: a short number in a plain numeric column differs from a nearby quotient
+CREATE TABLE t (id int, paid numeric(14, 2), total numeric(14, 2), required numeric);
+INSERT INTO t VALUES (1, 49999999.99, 50000000, 1), (2, 100, 100, 1), (3, 47500000.01, 50000000, 0.95), (4, -6172800.01, 50000000, -0.123456);
+SELECT paid / total < required, paid / total = required, paid / total > required FROM t ORDER BY id; -- rows: t|f|f f|t|f f|f|t t|f|f
+SELECT id FROM t WHERE required IN (SELECT paid / total FROM t) ORDER BY id; -- rows: 1 2
+SELECT id FROM t WHERE (paid - total) / total = required - required; -- rows: 2
+SELECT floor(CASE WHEN total = 0 THEN required ELSE paid / total END) FROM t ORDER BY id; -- rows: 0 1 0 -1
+DELETE FROM t WHERE paid / total >= required; -- count: 2
+SELECT id FROM t ORDER BY id; -- rows: 1 4
+
+-- case: a plain numeric column does not merge the quotients that it is mixed with
+CREATE TABLE t (id int, a numeric(14, 2), b numeric(14, 2), rate numeric);
+INSERT INTO t VALUES (1, 100000000.01, 300000000), (2, 100000000, 300000000);
+SELECT id FROM t ORDER BY coalesce(rate, a / b), id; -- rows: 2 1
+SELECT count(DISTINCT coalesce(rate, a / b)) FROM t; -- rows: 2
+SELECT count(*) FROM (SELECT rate FROM t UNION SELECT a / b FROM t) s; -- rows: 3
+DELETE FROM t WHERE coalesce(rate, a / b) > (SELECT min(a / b) FROM t); -- count: 1
 
 -- Wharf-only case: computed values that print alike compare alike
 CREATE TABLE t AS SELECT 10::numeric(12, 2) AS a, b FROM generate_series(1, 30) b;

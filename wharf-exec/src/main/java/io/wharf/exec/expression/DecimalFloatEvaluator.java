@@ -32,11 +32,15 @@ final class DecimalFloatEvaluator implements Evaluator {
     CEIL,
     ROUND_UNLESS_UNDERFLOW,
     ROUND_SIGNIFICANT,
-    ROUND_DIFFERENCE
+    ROUND_DIFFERENCE,
+    ROUND_AS_STORED
   }
 
   /** The significant digits that PostgreSQL gives a quotient at least. */
   private static final int COMPARED_DIGIT_COUNT = 16;
+
+  /** A number that ends in this many zeros at its column's scale counts as exact. */
+  private static final int EXACT_ZERO_COUNT = 3;
 
   private final Operation operation;
   private final Evaluator[] operands;
@@ -58,7 +62,11 @@ final class DecimalFloatEvaluator implements Evaluator {
     this.resultType = resultType;
     this.roundsComparedValue =
         switch (operation) {
-          case ROUND, ROUND_UNLESS_UNDERFLOW, ROUND_SIGNIFICANT, ROUND_DIFFERENCE ->
+          case ROUND,
+              ROUND_UNLESS_UNDERFLOW,
+              ROUND_SIGNIFICANT,
+              ROUND_DIFFERENCE,
+              ROUND_AS_STORED ->
               resultType.isDecimalFloat();
           case CAST, ADD, SUBTRACT, MULTIPLY, DIVIDE, TRUNC, FLOOR, CEIL -> false;
         };
@@ -79,6 +87,7 @@ final class DecimalFloatEvaluator implements Evaluator {
           case ROUND_UNLESS_UNDERFLOW -> Operation.ROUND_UNLESS_UNDERFLOW;
           case ROUND_SIGNIFICANT -> Operation.ROUND_SIGNIFICANT;
           case ROUND_DIFFERENCE -> Operation.ROUND_DIFFERENCE;
+          case ROUND_AS_STORED -> Operation.ROUND_AS_STORED;
           default -> null;
         };
     if (operation == null
@@ -165,7 +174,19 @@ final class DecimalFloatEvaluator implements Evaluator {
             ? operand
             : roundSignificant(first, scale);
       }
+      case ROUND_AS_STORED -> roundAsStored(left, row, getScale(right, row));
     };
+  }
+
+  /** Requires that {@code value} holds the {@code row} of {@code numbers}. */
+  private DecimalFloat roundAsStored(ColumnVector numbers, int row, int scale) {
+    if (value.mayUnderflow(scale)) {
+      return value;
+    }
+    loadRow(numbers, leftType, row, operand).round(scale - EXACT_ZERO_COUNT, RoundingMode.HALF_UP);
+    boolean endsInZeros = value.round(scale, RoundingMode.HALF_UP).add(operand.negate()).isZero();
+    DecimalFloat number = loadRow(numbers, leftType, row, value);
+    return endsInZeros ? number : number.round(scale, RoundingMode.HALF_UP);
   }
 
   private static DecimalFloat roundSignificant(DecimalFloat number, int scale) {

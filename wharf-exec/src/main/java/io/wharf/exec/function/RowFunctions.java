@@ -62,7 +62,7 @@ final class RowFunctions {
               type, value -> value < 0 ? Math.ceil(value) : Math.floor(value), RoundingMode.DOWN);
       case CEIL -> MathFunctions.createRounding(type, Math::ceil, RoundingMode.CEILING);
       case FLOOR -> MathFunctions.createRounding(type, Math::floor, RoundingMode.FLOOR);
-      case ROUND_UNLESS_UNDERFLOW, ROUND_SIGNIFICANT, ROUND_DIFFERENCE ->
+      case ROUND_UNLESS_UNDERFLOW, ROUND_SIGNIFICANT, ROUND_DIFFERENCE, ROUND_AS_STORED ->
           throw new IllegalArgumentException("DecimalFloatEvaluator evaluates " + expression);
       case DIV ->
           call ->

@@ -53,6 +53,8 @@ public enum ScalarFunction {
   ROUND_SIGNIFICANT("round_significant", ""),
   /** Like {@link #ROUND_SIGNIFICANT}, but zero for a value that rounds to zero at the scale. */
   ROUND_DIFFERENCE("round_difference", ""),
+  /** Rounds a DECFLOAT to a column's scale, unless the last three digits would be zeros. */
+  ROUND_AS_STORED("round_as_stored", ""),
   DIV("div", "numeric numeric -> numeric"),
   GCD("gcd", "int4 int4 -> int4; int8 int8 -> int8"),
   POWER("^ power pow", "float8 float8 -> float8; numeric numeric -> numeric"),

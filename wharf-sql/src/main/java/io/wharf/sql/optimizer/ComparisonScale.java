@@ -30,13 +30,17 @@ record ComparisonScale(int inexactScale, int exactScale, boolean hasPlainNumeric
 
   /** Returns the scales of a column that has the values of both, and prints the larger scale. */
   ComparisonScale mergeColumn(ComparisonScale other) {
-    return merge(other, Math.max(inexactScale, other.inexactScale));
+    ComparisonScale merged = merge(other, Math.max(inexactScale, other.inexactScale));
+    // The inexact values of one column must not be rounded to fewer digits than they print.
+    return merged.inexactScale < 0
+        ? merged
+        : new ComparisonScale(merged.inexactScale, merged.exactScale, false);
   }
 
   /** Returns the scales of a comparison, which has only the digits that both operands print. */
   ComparisonScale mergeOperand(ComparisonScale other) {
     return inexactScale < 0 || other.inexactScale < 0
-        ? mergeColumn(other)
+        ? merge(other, Math.max(inexactScale, other.inexactScale))
         : merge(other, Math.min(inexactScale, other.inexactScale));
   }
 
@@ -51,9 +55,12 @@ record ComparisonScale(int inexactScale, int exactScale, boolean hasPlainNumeric
    * Returns the form in which the DECFLOAT {@code value} is compared. Beside an exact number that
    * may be a stored copy, it is rounded as that copy was. Otherwise a small value keeps the
    * significant digits by which PostgreSQL would distinguish it.
+   *
+   * <p>A plain {@code numeric} column has fewer digits, and does not record whether it rounded.
+   * Only a number that uses its last digits counts as a copy, so that 1 or 0.95 compares exactly.
    */
   Expression roundValue(Expression value, TermSign sign) {
-    boolean mayHaveCopy = hasPlainNumeric || exactScale >= inexactScale;
+    boolean mayHaveCopy = exactScale >= inexactScale;
     ScalarFunction function;
     if (sign == TermSign.CANCELING) {
       function = mayHaveCopy ? ScalarFunction.ROUND : ScalarFunction.ROUND_DIFFERENCE;
@@ -61,8 +68,16 @@ record ComparisonScale(int inexactScale, int exactScale, boolean hasPlainNumeric
       function =
           mayHaveCopy ? ScalarFunction.ROUND_UNLESS_UNDERFLOW : ScalarFunction.ROUND_SIGNIFICANT;
     }
-    Expression scale =
-        new Expression.Constant(Type.INTEGER, Value.of(mayHaveCopy ? exactScale : inexactScale));
-    return new Expression.Call(function, List.of(value, scale), Type.DECFLOAT);
+    Expression rounded = createRounding(function, value, Math.max(exactScale, inexactScale));
+    return hasPlainNumeric && !mayHaveCopy
+        ? createRounding(ScalarFunction.ROUND_AS_STORED, rounded, exactScale)
+        : rounded;
+  }
+
+  private static Expression createRounding(ScalarFunction function, Expression value, int scale) {
+    return new Expression.Call(
+        function,
+        List.of(value, new Expression.Constant(Type.INTEGER, Value.of(scale))),
+        Type.DECFLOAT);
   }
 }

@@ -60,4 +60,5 @@ each value to the operator that compares it, and `RoundedKeys` gives groups, sor
   remain, unless an exact number may be the stored copy. Values can then print alike and differ only where PostgreSQL prints them differently.
 - Rounding to about 30 digits would only remove noise. It was rejected, because it equates neither a stored quotient nor `1 - sum(share)` and 0.
 - The price is that `1 - exp(-40.0) < 1` is false, and that a difference which prints as zero is zero.
+- A plain `numeric` column has [a rule of its own](bugs/quotient-compared-at-nine-digits.md).
 - The duplicate elimination of a recursive UNION still compares all digits.

@@ -229,6 +229,9 @@ At df163e5d, `HistoryTest` **failed** in a full test run that shared its 32 vCPU
 Of 12 attempts, five met a killed coordinator, five got 40001 and two 72000. The three that were logged took 11 to 17 s, had no reservation, and spent 5 to 7 s waiting for their views' deltas.
 So that wait lengthens the time in which a write of this size can lose a conflict. Neither the test nor the engine was changed. Skipping the wait for a write without a reservation was not tried.
 
+At 357dec6d, it **failed** again beside other test runs, at a load average of about 200: no audit found an automatic view that covered a partition. The view existed, but its deltas took up to 44 s,
+and some lacked a data file that had been deleted meanwhile. That the load was the cause is likely, but not proven. One further run on later code, at a load average of 239, passed with 57 such audits. The test was not changed.
+
 ## Contended upserts
 
 Each upserted key had one writer, so no second run ever failed, and the checker missed [partial commits](bugs/failed-second-run-commits-part.md). `ContentionWorkload` commits a conflicting

@@ -8,7 +8,7 @@
 
 **Failed attempt.** Commit bc59dd31 took the newest snapshot before each fetch, and failed the fetch with 72000 if one of the query's tables had had an ERASE since. Its tests passed, but a review of the diff undid it.
 Any ERASE, whatever its key, ended every JDBC read with a fetch size outside `REPEATABLE READ`. On a table with steady privacy requests, a long extract would never finish.
-Each fetch also needed a read barrier, so it failed on a coordinator that was cut off. Both break the promise that a cursor streams the snapshot of its `DECLARE`.
+Each fetch also needed a read barrier, so it failed on a coordinator that was cut off. An independent model-run test of the erasure fixes found that a dbt rebuild also ended cursors, without any new ERASE. All three break the promise that a cursor streams the snapshot of its `DECLARE`.
 
 **Rejected, not built.** Filtering the remaining rows: they may be aggregates, or lack the key.
 

@@ -16,6 +16,8 @@ SELECT max(draw) < 0.5 FROM (SELECT random() AS draw FROM t QUALIFY row_number()
 SELECT count(*) FILTER (WHERE pick > 200) FROM (SELECT (SELECT id FROM t i WHERE i.id <> t.id ORDER BY random() LIMIT 1) AS pick, rank() OVER () FROM t QUALIFY pick <= 200) s; -- rows: 0
 SELECT count(*) FILTER (WHERE draw >= 0.5) FROM (SELECT random() + id * 0 AS draw, rank() OVER () FROM t GROUP BY 1 QUALIFY draw < 0.5 ORDER BY draw) s; -- rows: 0
 SELECT count(*) FILTER (WHERE draw >= 0.5) FROM (SELECT DISTINCT random() * count(*) * rank() OVER () AS draw FROM t GROUP BY id QUALIFY draw < 0.5) s; -- rows: 0
+SELECT count(*) FROM (SELECT DISTINCT random() + id AS draw FROM t QUALIFY rank() OVER (ORDER BY draw) <= 20 ORDER BY random() + id) s; -- rows: 20
+SELECT count(*) FROM (SELECT DISTINCT ON (random()) random() AS draw FROM t QUALIFY rank() OVER (ORDER BY draw) <= 20 ORDER BY draw) s; -- rows: 20
 
 -- case: a key that names one of two equal volatile outputs reads that one
 SELECT max(b) < 0.5 FROM (SELECT random() AS a, random() AS b FROM generate_series(1, 400) ORDER BY b LIMIT 40) s; -- rows: t

@@ -97,18 +97,22 @@ final class SelectBinder {
     List<NamedValue> outputs = separateVolatileOutputs(bindItems(select.items(), scope));
     Expression where = scope.withClause(Clause.WHERE).bindCondition(select.where(), "WHERE");
     Expression having = scope.withClause(Clause.HAVING).bindCondition(select.having(), "HAVING");
+    List<Expression> unsharedValues = List.copyOf(NamedValue.getValues(outputs));
     Expression qualify = bindQualify(outputs);
+    UnaryOperator<Expression> sharer =
+        createSharer(unsharedValues, List.copyOf(NamedValue.getValues(outputs)));
     checkColumnCount(Math.max(query.orderBy().size(), select.distinctOn().size()));
     separateEqualGroupingKeys(outputs);
     calls.reuseVolatileCalls();
     List<SortExpression> ordering =
         SortExpression.bindAll(
-            query.orderBy(), key -> OutputReferences.bindSortKey(key, outputs, scope, "ORDER BY"));
+            query.orderBy(),
+            key -> sharer.apply(OutputReferences.bindSortKey(key, outputs, scope, "ORDER BY")));
     List<List<Expression>> groupingSets = bindGroupingSets(outputs);
     List<Expression> distinctOn =
         Lists.mapAll(
             select.distinctOn(),
-            key -> OutputReferences.bindSortKey(key, outputs, scope, "DISTINCT ON"));
+            key -> sharer.apply(OutputReferences.bindSortKey(key, outputs, scope, "DISTINCT ON")));
     checkDistinctOrdering(NamedValue.getValues(outputs), distinctOn, ordering);
 
     PlanNode plan = PlanBuilders.createFilter(source, where, state);
@@ -163,6 +167,15 @@ final class SelectBinder {
                     PlanBuilders.createVariant(
                         output.value(), counts.merge(output.value(), 1, Integer::sum) - 1))
                 : output);
+  }
+
+  /** Makes a sort key that repeats an output read the value that QUALIFY has evaluated. */
+  private static UnaryOperator<Expression> createSharer(
+      List<Expression> unsharedValues, List<Expression> sharedValues) {
+    return key -> {
+      int index = unsharedValues.indexOf(key);
+      return index < 0 ? key : sharedValues.get(index);
+    };
   }
 
   /** Returns {@code output} as a shared operand if two evaluations of it can differ. */

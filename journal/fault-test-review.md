@@ -90,7 +90,7 @@ The passing run had both its own cores and [a faster catch-up](bugs/slow-catch-u
 
 ## After the fourth release
 
-This is a second model-run reading, of every changed or removed line of an existing test or checker from f031c429 to 071d846e.
+This is a second model-run reading, of every changed or removed line of an existing test or checker from f031c429 to df8d447e.
 
 | Test and change | Verdict |
 |---|---|
@@ -108,6 +108,9 @@ This is a second model-run reading, of every changed or removed line of an exist
 | `StoreServerTest`: a raw client checks the limit of 1,000 keys. The simulated store also puts errors in 200 replies, and enforces more of S3's limits | Stricter |
 | `S3ObjectStoreTest` ignores the new `versionTag`. `ChangeEncodingTest` and `FormatUpgradeTest` have the new field and format | As strict |
 | History checker: `ContentionWorkload`, and four more required mechanisms. `SequenceTest`: undo sequences | Stricter |
+| `TransactionTest`, `LostCoordinatorsTest`: a coordinator that is cut off serves past versions only in `last_known` mode | **Narrower, as is P7,** since those reads could return erased rows. The refusal and the rows are both required. The history checker already probed in that mode |
+| `ErasedCursorTest` is removed | Its fix was undone, and `cursor_returns_erased_rows.py` is expected to fail |
+| `inexact-comparisons.sql`: a quotient need not equal its copy in a plain `numeric` column under EXCEPT and DISTINCT | **Loosened:** both removed assertions had PostgreSQL's answers. The rounding of such a column is a known issue |
 | `TestCluster` keeps only its last 48 port reservations. Other changes move helpers, follow constructors or add cases | No assertion changed |
 
 Three changes from before that release had no second reading:

@@ -22,13 +22,16 @@ import java.util.Set;
  * The inferred INT96 columns of one statement. INT96 does not say whether it is an instant, so COPY
  * loads it into {@code timestamptz} and into {@code timestamp} without the session's time zone.
  *
- * <p>Invariant: no implicit cast of a data change moves such a value by that zone, or compares it
+ * <p>Invariant: no cast of a data change moves such a value by that zone, or compares it
  * with a column that it has moved. {@link Binder} tries {@code timestamptz}, then {@code
  * timestamp}, and otherwise refuses the statement.
  */
 final class Int96Columns {
   /** The columns, and the dates and times that are computed from them. */
   private final Set<Variable> variables = new HashSet<>();
+
+  /** The columns of other sources that an implicit cast has moved by the session's time zone. */
+  private final Set<Variable> movedVariables = new HashSet<>();
 
   private boolean omitsZone;
 
@@ -84,12 +87,18 @@ final class Int96Columns {
         || PlanNodes.getRepresentativeExpressions(node).stream().anyMatch(this::containsShift)) {
       return true;
     }
+    if (node instanceof PlanNode.UnionAll union && mixesMovedColumn(union)) {
+      return true;
+    }
     Set<Variable> inputColumns = new HashSet<>();
     inputs.forEach(input -> inputColumns.addAll(input.outputs()));
     if (node instanceof PlanNode.Project project) {
       project.assignments().stream()
           .filter(assignment -> isDerived(assignment.expression()))
           .forEach(assignment -> variables.add(assignment.variable()));
+      project.assignments().stream()
+          .filter(assignment -> isMoved(assignment.expression()))
+          .forEach(assignment -> movedVariables.add(assignment.variable()));
     } else if (inputColumns.stream().anyMatch(variables::contains)
         || PlanNodes.getRepresentativeExpressions(node).stream().anyMatch(this::isDerived)) {
       node.outputs().stream()
@@ -99,13 +108,36 @@ final class Int96Columns {
     return false;
   }
 
+  /** Every set operation is planned as a union, whose inputs are cast separately. */
+  private boolean mixesMovedColumn(PlanNode.UnionAll union) {
+    for (int index = 0; index < union.outputs().size(); index++) {
+      List<Variable> columns = new ArrayList<>();
+      for (PlanNode input : union.inputs()) {
+        columns.add(input.outputs().get(index));
+      }
+      if (columns.stream().anyMatch(movedVariables::contains)) {
+        if (columns.stream().anyMatch(variables::contains)) {
+          return true;
+        }
+        movedVariables.add(union.outputs().get(index));
+      }
+    }
+    return false;
+  }
+
+  private boolean isMoved(Expression expression) {
+    return isZoneCastOfColumn(expression)
+        || (expression instanceof Variable variable && movedVariables.contains(variable));
+  }
+
   private boolean containsShift(Expression expression) {
     List<Expression> operands = Expressions.getChildren(expression);
     if ((expression instanceof Expression.Subquery subquery && containsShift(subquery.plan()))
         || operands.stream().anyMatch(this::containsShift)) {
       return true;
     }
-    return (isZoneCast(expression) || operands.stream().anyMatch(Int96Columns::isZoneCastOfColumn))
+    return ((expression instanceof Expression.Cast cast && changesZone(cast))
+            || operands.stream().anyMatch(Int96Columns::isZoneCastOfColumn))
         && operands.stream().anyMatch(this::isDerived);
   }
 
@@ -115,18 +147,15 @@ final class Int96Columns {
           case Variable variable -> variables.contains(variable);
           case Expression.Subquery subquery ->
               subquery.plan().outputs().stream().anyMatch(variables::contains);
-          // The user has chosen the zone of an explicit conversion.
-          case Expression.Cast cast when cast.explicit() && changesZone(cast) -> false;
           default -> Expressions.getChildren(expression).stream().anyMatch(this::isDerived);
         };
   }
 
   private static boolean isZoneCastOfColumn(Expression expression) {
-    return isZoneCast(expression) && !Expressions.collectVariables(expression).isEmpty();
-  }
-
-  private static boolean isZoneCast(Expression expression) {
-    return expression instanceof Expression.Cast cast && !cast.explicit() && changesZone(cast);
+    return expression instanceof Expression.Cast cast
+        && !cast.explicit()
+        && changesZone(cast)
+        && !Expressions.collectVariables(cast).isEmpty();
   }
 
   private static boolean changesZone(Expression.Cast cast) {

@@ -165,6 +165,8 @@ class InferredColumnsTest extends ExternalFileTestBase {
       strings = {
         "INSERT INTO t SELECT * FROM read_parquet('$/a.parquet')",
         "INSERT INTO t SELECT (SELECT max(v) FROM read_parquet('$/a.parquet'))",
+        "INSERT INTO t SELECT v::timestamp FROM read_parquet('$/a.parquet')",
+        "INSERT INTO t VALUES ('2026-01-15 12:00'); DELETE FROM t WHERE EXISTS (TABLE t EXCEPT SELECT v FROM read_parquet('$/a.parquet'))",
         "INSERT INTO t SELECT v AT TIME ZONE 'UTC' FROM read_parquet('$/a.parquet')",
         "WITH s (w) AS (SELECT v FROM read_parquet('$/a.parquet')) INSERT INTO t SELECT w FROM s",
         "WITH i AS (INSERT INTO t SELECT v FROM read_parquet('$/a.parquet') RETURNING v) SELECT count(*) FROM i",

@@ -118,5 +118,5 @@ Three changes from before that release had no second reading:
 | Test and change | Commit | Verdict | Now |
 |---|---|---|---|
 | `predecessor_names_are_ambiguous.py`: the history of an unrelated dropped table may be hidden | 634f2b6c | Narrower, as is the documented rule: names do not tell that table from a copy. But any error counted as hidden | **Only 72000 or no row counts.** The row must still be readable with `wharf.ignore_erasures` |
-| `CombinationTest`: file loads no longer rename the erase key | 68457ce5 | Loosened for a fault of the model | Unchanged |
-| History checker: any 55000 of `VACUUM DROPPED` is ignored, and any table's purge counts | 930e5329 | The refusal beside an older reservation is intended. Accepting every 55000 and every table is loosened | Unchanged |
+| `CombinationTest`: file loads no longer rename the erase key | 68457ce5 | Loosened for a fault of the model | Restored: only Wharf runs that rename |
+| History checker: any 55000 of `VACUUM DROPPED` is ignored, and any table's purge counts | 930e5329 | The refusal beside an older reservation is intended. Accepting every 55000 and every table is loosened | Restored: only that refusal, and only a purge of `history_orders` |

@@ -211,8 +211,8 @@ final class DomainWorkload implements Workload {
           try {
             session.execute("VACUUM DROPPED");
           } catch (SQLException error) {
-            // A running write's reservation is older than a drop.
-            if (!"55000".equals(error.getSQLState())) {
+            if (!"55000".equals(error.getSQLState())
+                || !String.valueOf(error.getMessage()).contains("an older reservation")) {
               throw error;
             }
           }
@@ -229,7 +229,8 @@ final class DomainWorkload implements Workload {
             recorder.recordUseIf(
                 Mechanism.PURGED_BATCH,
                 !session
-                    .query("SELECT 1 FROM system.erasures WHERE state = 'purged' LIMIT 1")
+                    .query(
+                        "SELECT 1 FROM system.erasures WHERE table_name = 'history_orders' AND state = 'purged'")
                     .isEmpty()));
   }
 

@@ -22,9 +22,9 @@ import java.util.Set;
  * The inferred INT96 columns of one statement. INT96 does not say whether it is an instant, so COPY
  * loads it into {@code timestamptz} and into {@code timestamp} without the session's time zone.
  *
- * <p>Invariant: no cast of a data change moves such a value by that zone, or compares it
- * with a column that it has moved. {@link Binder} tries {@code timestamptz}, then {@code
- * timestamp}, and otherwise refuses the statement.
+ * <p>Invariant: no cast of a data change moves such a value by that zone, or compares it with a
+ * column that it has moved. {@link Binder} tries {@code timestamptz}, then {@code timestamp}, and
+ * otherwise refuses the statement.
  */
 final class Int96Columns {
   /** The columns, and the dates and times that are computed from them. */

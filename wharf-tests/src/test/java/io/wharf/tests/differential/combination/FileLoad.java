@@ -4,6 +4,7 @@ import io.wharf.tests.differential.Choices;
 import io.wharf.tests.differential.Column;
 import io.wharf.tests.differential.Table;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Writes a Parquet file as another engine would, and loads it with ADD FILES or COPY. */
 final class FileLoad implements Operation {
@@ -56,15 +57,17 @@ final class FileLoad implements Operation {
       script.addForWharf("ALTER TABLE " + table.name + " SET (unknown_former_names = false)");
       // A file can be older than a rename.
       String column = choices.pickElement(Table.COLUMNS).sql();
-      // The model's trigger knows the erase key by name.
-      boolean isRenamed = choices.nextChance(30) && !column.equals(table.eraseKey.sql());
+      boolean isRenamed = choices.nextChance(30);
+      // The model's trigger knows the erase key by name, and no file has the temporary name.
+      Consumer<String> renamer =
+          column.equals(table.eraseKey.sql()) ? script::addForWharf : script::add;
       if (isRenamed) {
-        script.add(
+        renamer.accept(
             "ALTER TABLE %s RENAME %s TO %s_%s".formatted(table.name, column, column, fileName));
       }
       script.add(createAdoption(script, table, fileName));
       if (isRenamed) {
-        script.add(
+        renamer.accept(
             "ALTER TABLE %s RENAME %s_%s TO %s".formatted(table.name, column, fileName, column));
       }
     }

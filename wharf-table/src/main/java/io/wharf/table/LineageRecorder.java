@@ -21,6 +21,9 @@ final class LineageRecorder {
   private final List<Name> lostNames = new ArrayList<>();
   private final List<Long> filledTableIds = new ArrayList<>();
 
+  /** The tables that get their first rows. */
+  private final List<Long> initializedTableIds = new ArrayList<>();
+
   LineageRecorder(SnapshotEditor editor) {
     this.editor = editor;
     initial = editor.lineage;
@@ -36,6 +39,11 @@ final class LineageRecorder {
         if (source != null && target != null) {
           addEvent(Event.ofCopy(source, target), editor.sequence);
         }
+      }
+    } else if (change instanceof Change.WriteRows write) {
+      TableState table = editor.tables.get(write.tableId());
+      if (table != null && table.nextRowId == 0 && !write.addedFiles().isEmpty()) {
+        initializedTableIds.add(write.tableId());
       }
     } else if (change instanceof Change.AlterTable(TableDefinition altered)) {
       TableDefinition table = findUserTable(altered.id());
@@ -54,6 +62,12 @@ final class LineageRecorder {
 
   /** Must be called after the editor has applied all changes. */
   void finishStatement() {
+    for (long tableId : initializedTableIds) {
+      TableDefinition table = findUserTable(tableId);
+      if (table != null && !filledTableIds.contains(tableId)) {
+        addEvent(Event.of(TableLineage.getName(table), Kind.LOAD), editor.sequence);
+      }
+    }
     for (Name name : lostNames) {
       Long holderId =
           editor

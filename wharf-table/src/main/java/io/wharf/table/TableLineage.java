@@ -40,7 +40,9 @@ public record TableLineage(long startSequence, PMap<Event, Long> sequencesByEven
     /** The last key reassignment of a table that was dropped under the name. */
     REASSIGNMENT,
     /** A member of the domain was dropped under the name. */
-    MEMBERSHIP
+    MEMBERSHIP,
+    /** The table got its first rows from a statement without a recorded source. */
+    LOAD
   }
 
   /**

@@ -46,7 +46,11 @@ final class ErasedRowFinder {
   private final Map<Long, Value> lastKeysByRowId = new HashMap<>();
 
   ErasedRowFinder(TableDefinition table, List<RestoredSet> sets) {
-    keyField = requireNonNull(TableKeys.findEraseKey(table));
+    this(requireNonNull(TableKeys.findEraseKey(table)), sets);
+  }
+
+  ErasedRowFinder(Field keyField, List<RestoredSet> sets) {
+    this.keyField = keyField;
     this.sets = sets;
   }
 

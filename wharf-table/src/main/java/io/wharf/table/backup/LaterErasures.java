@@ -43,6 +43,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -234,19 +235,21 @@ final class LaterErasures {
     if (isMember) {
       addDomain(definition);
     }
-    checkSuccessors(definition, successors);
     List<RestoredSet> sets =
         TableKeys.listTombstoneSets(definition).stream().map(this::getSet).toList();
     if (isMember) {
       sets.forEach(RestoredSet::addLaterFiles);
     }
-    List<TableDefinition> owners = new ArrayList<>(successors.listErasedTables());
     TableState present = newer.findTable(tableId);
     if (present != null) {
-      owners.addFirst(present.getDefinition());
+      addTombstones(definition, sets, present.getDefinition());
     }
-    for (TableDefinition owner : owners) {
-      addTombstones(definition, sets, owner);
+    Field key = TableKeys.findEraseKey(definition);
+    checkSuccessors(definition, successors, member -> mayKeepErasedRows(table, key, sets, member));
+    for (TableDefinition owner : successors.listErasedTables()) {
+      if (!successors.isPlainCopy(owner) || mayKeepErasedRows(table, key, sets, owner)) {
+        addTombstones(definition, sets, owner);
+      }
     }
     long addedKeyCount =
         sets.stream().mapToLong(set -> set.countKeysOutside(table.getDefinition())).sum();
@@ -263,6 +266,9 @@ final class LaterErasures {
     ErasedRowFinder finder = new ErasedRowFinder(definition, sets);
     if (addedKeyCount > 0) {
       checkKeyColumn(definition);
+      if (key != null && successors.hasMovedKey(key)) {
+        addUnprovenCause(definition, "was replaced by a table with another erase key column");
+      }
       readReassignments(definition, finder);
       if (successors.hasUntrackedReassignments()) {
         addUnprovenCause(
@@ -280,6 +286,31 @@ final class LaterErasures {
       // The restored warehouse lacks that history, which it must report as a source of erasures.
       changes.add(new Change.ReassignEraseKey(tableId));
     }
+  }
+
+  /**
+   * Returns false if {@code table} has a column like the erase key of {@code owner}, and the
+   * restore leaves no row with one of the erased keys of {@code owner} there.
+   *
+   * @param key the column from which the restore erases the keys of {@code sets}, if any
+   */
+  private boolean mayKeepErasedRows(
+      TableState table, @Nullable Field key, List<RestoredSet> sets, TableDefinition owner) {
+    Field ownerKey = requireNonNull(TableKeys.findEraseKey(owner));
+    Field column = table.getDefinition().findField(ownerKey.name());
+    if (column == null || !column.type().equals(ownerKey.type())) {
+      return true;
+    }
+    List<RestoredSet> repeatedSets = key != null && key.id() == column.id() ? sets : List.of();
+    List<RestoredSet> allSets = new ArrayList<>(repeatedSets);
+    for (TombstoneSet set : TableKeys.listTombstoneSets(owner)) {
+      RestoredSet ownerSet = new RestoredSet(set, saved, target, newer, source);
+      ownerSet.addLaterFiles();
+      allSets.add(ownerSet);
+    }
+    return !new ErasedRowFinder(column, allSets)
+        .findRows(target, table)
+        .equals(new ErasedRowFinder(column, repeatedSets).findRows(target, table));
   }
 
   /**
@@ -439,13 +470,16 @@ final class LaterErasures {
     return table.withProperties(properties);
   }
 
-  private void checkSuccessors(TableDefinition table, TableSuccessors successors) {
+  private void checkSuccessors(
+      TableDefinition table,
+      TableSuccessors successors,
+      Predicate<TableDefinition> mayKeepErasedRows) {
     if (successors.hasDroppedErasures()) {
       addUnprovenCause(
           table,
           "was dropped with later tombstones, or its rows may have gone to a table that was");
     }
-    if (successors.hasForeignDomainErasures(table)) {
+    if (successors.hasForeignDomainErasures(table, mayKeepErasedRows)) {
       addUnprovenCause(
           table,
           "was dropped or replaced, and its rows may have been in an erase domain with later erasures");

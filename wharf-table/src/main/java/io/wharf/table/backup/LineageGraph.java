@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -26,20 +27,22 @@ final class LineageGraph {
   /** The events after the backup, and all copies: a backup may interrupt a rebuild. */
   private final Map<Name, List<Event>> eventsByName = new HashMap<>();
 
+  /** By target, the names that were renamed or copied to it. */
+  private final Map<Name, List<Name>> sourcesByName = new HashMap<>();
+
   private final boolean isComplete;
   private final Set<Name> liveNames;
 
   /** The backup's names, and those that their tables were renamed to. */
   private final Set<Name> savedNames;
 
-  /** The new names without a recorded source. A client may have copied any table to them. */
+  /** The new names with rows of no recorded source. A client may have copied any table to them. */
   private final Set<Name> untracedNames;
 
   LineageGraph(Snapshot saved, Snapshot newer) {
     TableLineage lineage = newer.getLineage();
     isComplete = lineage.startSequence() <= saved.getSequence();
     liveNames = collectNames(newer);
-    Set<Name> targets = new HashSet<>();
     lineage
         .sequencesByEvent()
         .forEach(
@@ -47,18 +50,35 @@ final class LineageGraph {
               if (event.kind() == Kind.COPY || sequence > saved.getSequence()) {
                 eventsByName.computeIfAbsent(event.name(), _ -> new ArrayList<>()).add(event);
                 if (!event.target().equals(event.name())) {
-                  targets.add(event.target());
+                  sourcesByName
+                      .computeIfAbsent(event.target(), _ -> new ArrayList<>())
+                      .add(event.name());
                 }
               }
             });
     savedNames = findReachableNames(collectNames(saved), name -> streamTargets(name, Kind.RENAME));
-    untracedNames =
+    List<Name> loadedNames =
         Stream.concat(liveNames.stream(), eventsByName.keySet().stream())
-            .filter(name -> liveNames.contains(name) || hasLaterEvent(name, Kind.REMOVAL))
+            .filter(
+                name ->
+                    liveNames.contains(name)
+                        || isTemporary(name)
+                        || hasLaterEvent(name, Kind.REMOVAL))
             .filter(name -> !savedNames.contains(name))
-            .filter(name -> !isComplete || !targets.contains(name))
-            .filter(name -> !isTemporary(name) && !replacesSavedTable(name))
-            .collect(Collectors.toSet());
+            .filter(
+                name ->
+                    !isComplete
+                        || !sourcesByName.containsKey(name)
+                        || hasLaterEvent(name, Kind.LOAD))
+            .filter(name -> !replacesSavedTable(name))
+            .toList();
+    untracedNames =
+        findReachableNames(
+            loadedNames,
+            name ->
+                streamAllTargets(name)
+                    .filter(target -> !savedNames.contains(target) && !replacesSavedTable(target)));
+    untracedNames.removeIf(LineageGraph::isTemporary);
   }
 
   /** Returns whether every event since the backup is recorded. */
@@ -73,35 +93,48 @@ final class LineageGraph {
   /**
    * Returns {@code start}, and the names that have continued it: those that its tables were renamed
    * to and, if it was left without a filled table, those that may have got its rows.
+   *
+   * @param followsCopy accepts the targets of the copies that count
    */
-  Set<Name> findSuccessorNames(Name start) {
-    Set<Name> names =
-        findReachableNames(
-            List.of(start),
-            name ->
-                Stream.concat(
-                    streamTargets(name, Kind.RENAME),
-                    isTemporary(name) || hasLaterEvent(name, Kind.REMOVAL)
-                        ? streamTargets(name, Kind.COPY)
-                        : Stream.empty()));
+  Set<Name> findSuccessorNames(Name start, Predicate<Name> followsCopy) {
+    Set<Name> names = findTracedSuccessorNames(start, followsCopy);
     if (hasLaterEvent(start, Kind.REMOVAL)) {
       names.addAll(findReachableNames(untracedNames, name -> streamTargets(name, Kind.RENAME)));
     }
     return names;
   }
 
+  /** Returns those of {@link #findSuccessorNames} that recorded renames and copies reach. */
+  Set<Name> findTracedSuccessorNames(Name start, Predicate<Name> followsCopy) {
+    return findReachableNames(
+        List.of(start),
+        name ->
+            Stream.concat(
+                streamTargets(name, Kind.RENAME),
+                isTemporary(name) || hasLaterEvent(name, Kind.REMOVAL)
+                    ? streamTargets(name, Kind.COPY).filter(followsCopy)
+                    : Stream.empty()));
+  }
+
   /** Returns the names outside the backup that may have got rows of {@code start}. */
   Set<Name> findNewDerivedNames(Name start) {
-    Set<Name> names =
-        findReachableNames(
-            List.of(start),
-            name ->
-                Stream.concat(streamTargets(name, Kind.RENAME), streamTargets(name, Kind.COPY)));
+    Set<Name> names = findReachableNames(List.of(start), this::streamAllTargets);
     if (!isComplete) {
       names.addAll(untracedNames);
     }
     names.removeAll(savedNames);
     return names;
+  }
+
+  /** Returns {@code start}, and the names that its tables were renamed to. */
+  Set<Name> findLaterNames(Name start) {
+    return findReachableNames(List.of(start), name -> streamTargets(name, Kind.RENAME));
+  }
+
+  /** Returns {@code start}, and the names whose rows may have reached it. */
+  Set<Name> findSourceNames(Name start) {
+    return findReachableNames(
+        List.of(start), name -> sourcesByName.getOrDefault(name, List.of()).stream());
   }
 
   Stream<Event> streamLaterEvents(Set<Name> names, Kind kind) {
@@ -114,6 +147,10 @@ final class LineageGraph {
 
   private boolean hasLaterEvent(Name name, Kind kind) {
     return streamEvents(name, kind).findAny().isPresent();
+  }
+
+  private Stream<Name> streamAllTargets(Name name) {
+    return Stream.concat(streamTargets(name, Kind.RENAME), streamTargets(name, Kind.COPY));
   }
 
   private Stream<Name> streamTargets(Name name, Kind kind) {

@@ -1,8 +1,10 @@
 package io.wharf.table.backup;
 
 import static io.wharf.table.ErasureActivity.DROPPED_TABLES_ID;
+import static java.util.Objects.requireNonNull;
 
 import io.wharf.schema.EraseDomains;
+import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
 import io.wharf.table.DomainIndex;
@@ -15,6 +17,7 @@ import io.wharf.table.model.ErasureGuard.Name;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -39,6 +42,9 @@ final class TableSuccessors {
   /** Those of {@link #names} whose domains count. */
   private final Set<Name> memberNames;
 
+  /** The successors' names, without those that follow a copy to a member of the backup. */
+  private final Set<Name> replacementNames;
+
   TableSuccessors(TableDefinition table, Snapshot saved, Snapshot newer, LineageGraph graph) {
     this.table = table;
     this.saved = saved;
@@ -49,13 +55,13 @@ final class TableSuccessors {
     isUnrecorded = !hasKeptName && !graph.isComplete();
     boolean hasOwnKey = TableKeys.findEraseKey(table) != null && !EraseDomains.isMember(table);
     Set<Name> successorNames =
-        isUnrecorded ? graph.getLiveNames() : graph.findSuccessorNames(Name.of(table));
+        isUnrecorded ? graph.getLiveNames() : graph.findSuccessorNames(Name.of(table), _ -> true);
     names = new HashSet<>(successorNames);
     if (hasOwnKey || !hasKeptName) {
       names.addAll(graph.findNewDerivedNames(Name.of(table)));
     }
-    // A job derives new members of a domain from the tables that it rebuilds.
-    memberNames = hasOwnKey && !hasKeptName ? names : successorNames;
+    memberNames = hasKeptName ? successorNames : names;
+    replacementNames = graph.findSuccessorNames(Name.of(table), name -> !isSavedMember(name));
   }
 
   /**
@@ -80,37 +86,91 @@ final class TableSuccessors {
 
   /**
    * Returns whether {@code table} or a successor has been a member of a domain with later erasures,
-   * other than that of {@code restored}.
+   * other than that of {@code restored}. For a replacement, all erasures of its domain are later.
    *
    * @param restored the definition that the restore gives {@code table}
+   * @param mayKeepErasedRows accepts the members whose erased keys {@code restored} may have
    */
-  boolean hasForeignDomainErasures(TableDefinition restored) {
-    Stream<Long> domainIds =
-        isUnrecorded
-            ? new DomainIndex(newer).listDomains().stream().map(TableDefinition::id)
-            : Stream.concat(
-                graph.streamLaterEvents(memberNames, Kind.MEMBERSHIP).map(Event::domainId),
-                streamLiveTables(memberNames)
-                    .filter(EraseDomains::isMember)
-                    .map(EraseDomains::getDomainId));
-    return domainIds
-        .filter(id -> !EraseDomains.isMember(restored) || id != EraseDomains.getDomainId(restored))
-        .anyMatch(this::hasLaterTombstones);
+  boolean hasForeignDomainErasures(
+      TableDefinition restored, Predicate<TableDefinition> mayKeepErasedRows) {
+    Predicate<Long> isForeign =
+        id -> !EraseDomains.isMember(restored) || id != EraseDomains.getDomainId(restored);
+    Predicate<Long> hasLaterErasures = isForeign.and(this::hasLaterTombstones);
+    return (isUnrecorded
+            ? new DomainIndex(newer)
+                .listDomains().stream().map(TableDefinition::id).anyMatch(hasLaterErasures)
+            : hasMember(
+                memberNames,
+                hasLaterErasures,
+                member -> !isPlainCopy(member) || mayKeepErasedRows.test(member)))
+        || hasMember(
+            replacementNames,
+            isForeign.and(id -> countTombstones(newer, id) > 0),
+            mayKeepErasedRows);
+  }
+
+  private boolean hasMember(
+      Set<Name> tableNames, Predicate<Long> acceptsDomain, Predicate<TableDefinition> isRelevant) {
+    return graph
+            .streamLaterEvents(tableNames, Kind.MEMBERSHIP)
+            .map(Event::domainId)
+            .anyMatch(acceptsDomain)
+        || streamLiveTables(tableNames)
+            .filter(EraseDomains::isMember)
+            .filter(member -> acceptsDomain.test(EraseDomains.getDomainId(member)))
+            .anyMatch(isRelevant);
+  }
+
+  /**
+   * Returns whether the erasures of {@code other} concern {@code table} only if it has rows with
+   * their keys: {@code table} needs none of its tombstones, and the copied rows kept their keys.
+   */
+  boolean isPlainCopy(TableDefinition other) {
+    return !isUnrecorded
+        && (hasKeptName || TableKeys.findEraseKey(table) == null)
+        && !graph.findLaterNames(Name.of(table)).contains(Name.of(other))
+        && !hasLaterReassignments(names);
+  }
+
+  /** Returns whether a member that replaced {@code table} has its erase key in another column. */
+  boolean hasMovedKey(Field key) {
+    return streamLiveTables(
+            graph.findTracedSuccessorNames(Name.of(table), name -> !isSavedMember(name)))
+        .filter(EraseDomains::isMember)
+        .anyMatch(
+            member -> {
+              String keyName = requireNonNull(TableKeys.findEraseKey(member)).name();
+              // Otherwise the column was only renamed.
+              return !keyName.equals(key.name())
+                  && (table.findField(keyName) != null || member.findField(key.name()) != null);
+            });
   }
 
   /**
    * Returns whether a row of {@code table} may have got another erase key where its row id is
-   * unknown: in a successor, or in the table itself if that has been dropped.
+   * unknown: in a successor, in the table itself if that has been dropped, or in a source of its
+   * rebuild.
    */
   boolean hasUntrackedReassignments() {
     if (hasKeptName) {
       return false;
     }
-    return Stream.concat(
-                streamLiveTables(names).map(TableDefinition::id),
-                isUnrecorded ? Stream.of(DROPPED_TABLES_ID) : Stream.empty())
-            .anyMatch(id -> getEvents(id).reassignmentSequence() > saved.getSequence())
-        || graph.streamLaterEvents(names, Kind.REASSIGNMENT).findAny().isPresent();
+    boolean isRebuilt = newer.findTable(table.schemaName(), table.name()) != null;
+    return hasLaterReassignments(names)
+        || (isUnrecorded
+            && getEvents(DROPPED_TABLES_ID).reassignmentSequence() > saved.getSequence())
+        || (isRebuilt && hasLaterReassignments(graph.findSourceNames(Name.of(table))));
+  }
+
+  private boolean hasLaterReassignments(Set<Name> tableNames) {
+    return streamLiveTables(tableNames)
+            .anyMatch(other -> getEvents(other.id()).reassignmentSequence() > saved.getSequence())
+        || graph.streamLaterEvents(tableNames, Kind.REASSIGNMENT).findAny().isPresent();
+  }
+
+  private boolean isSavedMember(Name name) {
+    TableState holder = saved.findTable(name.schemaName(), name.name());
+    return holder != null && EraseDomains.isMember(holder.getDefinition());
   }
 
   /** A domain can get tombstones without an ERASE, from one of its members. */

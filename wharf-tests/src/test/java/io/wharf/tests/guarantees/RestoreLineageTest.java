@@ -29,6 +29,9 @@ class RestoreLineageTest {
   private static final String ERASE_DOMAIN = "ERASE FROM DOMAIN d WHERE VALUE = 42;";
   private static final String ERASE_KEYED = "ERASE FROM keyed WHERE buyer = 42;";
   private static final String FILL_KEYED = "INSERT INTO keyed SELECT customer FROM raw;";
+  private static final String MEMBERSHIP = "(erase_key = 'customer', erase_domain = 'd')";
+  private static final String DERIVE_TOTALS =
+      "CREATE TABLE totals WITH (erase_key = 'customer') AS TABLE raw;";
   private static final String SWAP_RAW =
       "BEGIN; CREATE TABLE raw_tmp AS TABLE raw; ALTER TABLE raw RENAME TO raw_old; ALTER TABLE raw_tmp RENAME TO raw; COMMIT; DROP TABLE raw_old;";
   private static final String SWAP_MEMBER =
@@ -113,6 +116,59 @@ class RestoreLineageTest {
       assertThat(session.query("TABLE raw ORDER BY 1")).isEqualTo("7, 42");
       assertThat(session.query("TABLE keyed")).isEqualTo("1");
       assertThat(session.query("TABLE member")).isEqualTo("7");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO raw VALUES (9)|ALTER TABLE raw SET " + MEMBERSHIP + ";" + SWAP_RAW,
+        "|CREATE TABLE archive WITH " + MEMBERSHIP + " AS TABLE raw;" + SWAP_RAW + ERASE_DOMAIN,
+        "|CREATE TABLE loaded (id bigint) WITH (erase_key = 'id'); INSERT INTO loaded VALUES (42); DROP TABLE raw;"
+            + "INSERT INTO loaded SELECT buyer FROM keyed WHERE buyer = 1; ERASE FROM loaded WHERE id = 42",
+        "|CREATE TEMP TABLE staged (id bigint); INSERT INTO staged VALUES (42); DROP TABLE raw;"
+            + "CREATE TABLE loaded WITH (erase_key = 'id') AS TABLE staged; ERASE FROM loaded WHERE id = 42",
+        "ALTER TABLE raw ADD seller bigint; ALTER TABLE raw SET "
+            + MEMBERSHIP
+            + "|BEGIN; CREATE TABLE rebuilt WITH (erase_key = 'seller', erase_domain = 'd') AS TABLE raw;"
+            + "DROP TABLE raw; ALTER TABLE rebuilt RENAME TO raw; COMMIT;"
+            + ERASE_DOMAIN,
+        "ALTER TABLE raw SET "
+            + MEMBERSHIP
+            + "|UPDATE member SET customer = 42 WHERE customer = 7;"
+            + "BEGIN; CREATE TABLE rebuilt AS TABLE member; DROP TABLE raw; ALTER TABLE rebuilt RENAME TO raw; COMMIT;"
+            + ERASE_DOMAIN,
+        "ALTER TABLE raw SET (erase_key = 'customer')|"
+            + DERIVE_TOTALS
+            + "ERASE FROM raw WHERE customer = 7; ERASE FROM totals WHERE customer = 42",
+        "ALTER TABLE raw RENAME customer TO buyer|INSERT INTO keyed TABLE raw; DROP TABLE raw;"
+            + "UPDATE keyed SET buyer = 1 WHERE buyer = 7; ERASE FROM keyed WHERE buyer = 1"
+      })
+  void refusesTableThatMayKeepErasedRows(String script) throws IOException {
+    runAroundBackup(script);
+
+    assertRefusal();
+  }
+
+  /** The expected rows of {@code raw} follow the second bar. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE raw RENAME customer TO buyer|MERGE INTO keyed USING raw ON false WHEN NOT MATCHED THEN INSERT VALUES (raw.buyer);"
+            + "DROP TABLE raw; ERASE FROM keyed WHERE buyer = 1|7, 42",
+        "|INSERT INTO member TABLE raw; DROP TABLE raw; ERASE FROM DOMAIN d WHERE VALUE = 1|7, 42",
+        "ALTER TABLE raw SET (erase_key = 'customer')|"
+            + DERIVE_TOTALS
+            + "ERASE FROM raw WHERE customer = 42; ERASE FROM totals WHERE customer = 42|7"
+      })
+  void acceptsTableThatKeepsNoErasedKeyOfItsCopy(String script) throws IOException {
+    runAroundBackup(script);
+
+    Restore.run(backup, restored, cluster.store, false);
+
+    try (InProcessCluster copy = new InProcessCluster(directory.resolve("copy"), restored)) {
+      assertThat(copy.connect(0).query("TABLE raw ORDER BY 1"))
+          .isEqualTo(script.substring(script.lastIndexOf('|') + 1));
     }
   }
 

@@ -26,7 +26,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 /**
  * Draws rebuilds, moves, renames, drops and erasures around a backup, and restores it after each
  * step. A restore that succeeds lacks every customer whom a table's continuation has lost, and has
- * all who were never erased. Without a later ERASE it succeeds.
+ * all who were never erased. Without a later erasure, by an ERASE or by joining the domain, it
+ * succeeds.
  */
 class RestoreSequenceTest {
   private static final List<String> NAMES = List.of("a", "b", "c", "d", "e");
@@ -79,6 +80,7 @@ class RestoreSequenceTest {
 
       for (int step = 0; step < 8; step++) {
         runStep();
+        addKeysErasedByJoins(savedKeys);
         originsByName.forEach(
             (name, origin) -> {
               Set<String> lostKeys = new HashSet<>(laterKeys);
@@ -88,6 +90,18 @@ class RestoreSequenceTest {
         checkRestore(backup, cluster.store, savedKeys, directory.resolve("copy" + step));
       }
     }
+  }
+
+  /** A table that joins the domain loses the keys that were erased there before the backup. */
+  private void addKeysErasedByJoins(Map<String, Set<String>> savedKeys) {
+    Set<String> memberKeys = readKeys(client, "member");
+    originsByName.forEach(
+        (name, origin) -> {
+          Set<String> lostKeys = new HashSet<>(savedKeys.getOrDefault(origin, Set.of()));
+          lostKeys.removeAll(memberKeys);
+          lostKeys.removeAll(readKeys(client, name));
+          laterKeys.addAll(lostKeys);
+        });
   }
 
   private void checkRestore(

@@ -120,3 +120,9 @@ Three changes from before that release had no second reading:
 | `predecessor_names_are_ambiguous.py`: the history of an unrelated dropped table may be hidden | 634f2b6c | Narrower, as is the documented rule: names do not tell that table from a copy. But any error counted as hidden | **Only 72000 or no row counts.** The row must still be readable with `wharf.ignore_erasures` |
 | `CombinationTest`: file loads no longer rename the erase key | 68457ce5 | Loosened for a fault of the model | Restored: only Wharf runs that rename |
 | History checker: any 55000 of `VACUUM DROPPED` is ignored, and any table's purge counts | 930e5329 | The refusal beside an older reservation is intended. Accepting every 55000 and every table is loosened | Restored: only that refusal, and only a purge of `history_orders` |
+
+A last change was read separately:
+
+| Test and change | Commit | Verdict | Now |
+|---|---|---|---|
+| `RestoreSequenceTest`: a key that a table loses to the domain's earlier erasures counts as a later erasure | 5759dd7d | Corrected: seed 19 required a restore that revived a customer. A refusal is now allowed in those steps, also after a rebuild by a join with a member, and a success must omit the key | Kept |

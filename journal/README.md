@@ -152,6 +152,7 @@ The reviews and independent tests that the entries mention were run by models.
 - [soak](soak.md): one hour under load.
 - [baseline](baseline.md): the first measured version.
 - [final-measurements](final-measurements.md): the runs behind the performance pages, including the failed ones.
+- [format-5-cost](format-5-cost.md): what the fixes of log format 5 cost the main job.
 - [oracle](oracle.md): the cost of checking a benchmark's answers.
 - [trino](trino.md): setting up a fair comparison with Trino.
 

@@ -12,6 +12,7 @@ public final class RoundTripCounter {
 
   private final AtomicInteger runningCount = new AtomicInteger();
   private final AtomicInteger roundTripCount = new AtomicInteger();
+  private final BusyTimer waitTimer = new BusyTimer();
 
   /** Outside {@link #bindAndCall}, returns a counter that nobody reads. */
   public static RoundTripCounter getCurrent() {
@@ -27,6 +28,7 @@ public final class RoundTripCounter {
   }
 
   public void beginRequest() {
+    waitTimer.addActivities(1);
     if (runningCount.getAndIncrement() == 0) {
       roundTripCount.incrementAndGet();
     }
@@ -34,6 +36,12 @@ public final class RoundTripCounter {
 
   public void endRequest() {
     runningCount.decrementAndGet();
+    waitTimer.addActivities(-1);
+  }
+
+  /** Returns the time in which a request was in flight, or 0 unless {@link Tracing#IS_ENABLED}. */
+  public long getWaitNanos() {
+    return waitTimer.getBusyNanos();
   }
 
   /** Adds round trips that another thread or node made while the caller waited. */

@@ -13,6 +13,7 @@ import io.wharf.protocol.task.RunTask;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
+import io.wharf.tuning.BusyTimer;
 import io.wharf.vector.BatchCodec;
 import io.wharf.vector.BatchSource;
 import java.io.Reader;
@@ -75,6 +76,7 @@ final class ExchangeSource implements BatchSource {
   private final ExchangeClient client;
   private final ProducerLosses losses;
   private final FetchBudget budget;
+  private final BusyTimer waitTimer;
   private final int maxReadAheadBytes;
 
   /** The first morsels are fetched, and the others are inline. */
@@ -97,7 +99,9 @@ final class ExchangeSource implements BatchSource {
       int exchangeId,
       ExchangeClient client,
       ProducerLosses losses,
-      FetchBudget budget) {
+      FetchBudget budget,
+      BusyTimer waitTimer) {
+    this.waitTimer = waitTimer;
     this.budget = budget;
     this.client = client;
     this.losses = losses;
@@ -156,7 +160,7 @@ final class ExchangeSource implements BatchSource {
     return (morselIndex, sink) -> {
       List<byte[]> pages =
           morselIndex < fetches.size()
-              ? fetchPages(morselIndex)
+              ? waitTimer.measure(() -> fetchPages(morselIndex))
               : inlineMorsels.get(morselIndex - fetches.size());
       for (byte[] page : pages) {
         if (!sink.accept(codec.decodeTransient(page))) {

@@ -178,8 +178,9 @@ public final class TaskService implements AutoCloseable {
         RunTask.class,
         task -> {
           CpuAccount account = getCpuAccount(task.statement());
+          AttemptTrace trace = new AttemptTrace(task, account);
           return admission.runTask(
-              task, account, mayContinue -> runTask(task, LocalInputs.NONE, account, mayContinue));
+              task, account, mayContinue -> runTask(task, LocalInputs.NONE, trace, mayContinue));
         });
     rpc.register(
         AbandonProducer.class,
@@ -293,17 +294,19 @@ public final class TaskService implements AutoCloseable {
    * @param localInputs opens an ExternalInput that is not distributed
    */
   public TaskReply runTask(RunTask task, LocalInputs localInputs) {
-    return runTask(task, localInputs, getCpuAccount(task.statement()), () -> true);
+    return runTask(
+        task, localInputs, new AttemptTrace(task, getCpuAccount(task.statement())), () -> true);
   }
 
   private TaskReply runTask(
-      RunTask task, LocalInputs localInputs, CpuAccount account, BooleanSupplier mayContinue) {
-    return caches.callTask(() -> runAttempt(task, localInputs, account, mayContinue));
+      RunTask task, LocalInputs localInputs, AttemptTrace trace, BooleanSupplier mayContinue) {
+    return caches.callTask(() -> runAttempt(task, localInputs, trace, mayContinue));
   }
 
   private TaskReply runAttempt(
-      RunTask task, LocalInputs localInputs, CpuAccount account, BooleanSupplier mayContinue) {
+      RunTask task, LocalInputs localInputs, AttemptTrace trace, BooleanSupplier mayContinue) {
     long startNanos = System.nanoTime();
+    trace.recordAdmission();
     caches.getHistory().recordPosition(task.statement().logPosition());
     Map<Integer, List<FileVersion>> files = new HashMap<>();
     task.files().forEach((scanId, list) -> files.put(scanId, resolveFiles(task, scanId, list)));
@@ -334,7 +337,8 @@ public final class TaskService implements AutoCloseable {
                           input.exchangeId(),
                           exchangeClient,
                           context.getProducerLosses(),
-                          fetchBudget);
+                          fetchBudget,
+                          trace.inputTimer);
                   case PlanNode.ExternalInput input ->
                       openExternalInput(task, input, localInputs, rejectedRows, context);
                   default ->
@@ -342,14 +346,20 @@ public final class TaskService implements AutoCloseable {
                           leaf.getClass().getSimpleName() + " is not a leaf");
                 });
     attempt.allowPreemption(mayContinue);
+    trace.recordPreparation();
     boolean retainsOutput = false;
     try {
       TaskOutput output =
           new FragmentRunner(
                   task,
                   attempt,
-                  sinks -> executor.execute(task.fragment().root(), attempt, sinks, account))
+                  sinks ->
+                      trace.callerTimer.measure(
+                          () ->
+                              executor.execute(
+                                  task.fragment().root(), attempt, sinks, trace.getAccount())))
               .run(createWriteContext(attempt), externalFiles);
+      trace.recordOutput(output);
       if (!attempt.tryForbidPreemption()) {
         throw new TaskPreemptedException();
       }
@@ -372,6 +382,7 @@ public final class TaskService implements AutoCloseable {
       }
       throw e;
     } finally {
+      trace.logEnd(attempt);
       attempt.closeInputs();
       if (!retainsOutput) {
         attempts.release(task.getAttemptId());

@@ -280,6 +280,7 @@ final class QueryStateMachine {
     cancelHedges(task);
     task.state =
         new Task.Result(attempt.node, attempt.getId(), reply, endNanos - attempt.startNanos);
+    task.resultStartNanos = attempt.startNanos;
     task.resultProcess = nodes.findWorker(attempt.node);
     task.rejectedRows = reply.rejectedRows();
     task.lastAttempt =
@@ -300,6 +301,7 @@ final class QueryStateMachine {
     if (task.stage.isComplete() && !task.stage.isDelivering) {
       hedging.recordEnd(task.stage);
       StageReport.logIfSlow(task.stage, attempt.getId().statementId(), endNanos);
+      StageTrace.logStage(task.stage, stages, attempt.getId().statementId(), endNanos);
     }
   }
 

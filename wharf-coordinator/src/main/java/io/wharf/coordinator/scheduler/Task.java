@@ -72,6 +72,9 @@ final class Task {
   /** The accepted attempt if it has further rows for the client, and otherwise null. */
   @Nullable Attempt lastAttempt;
 
+  /** When the accepted attempt started. */
+  long resultStartNanos;
+
   int attemptCount;
   int hedgeCount;
 

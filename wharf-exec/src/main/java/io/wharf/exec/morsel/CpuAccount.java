@@ -1,5 +1,6 @@
 package io.wharf.exec.morsel;
 
+import io.wharf.tuning.BusyTimer;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
@@ -21,6 +22,12 @@ public final class CpuAccount {
 
   /** The threads that are blocked or preempted in a job of this account. */
   final AtomicInteger suspendedThreadCount = new AtomicInteger();
+
+  /** The time in which a job of this account holds a slot and is not paused. */
+  public final BusyTimer runningTimer = new BusyTimer();
+
+  /** The time in which a job of this account holds a slot or waits for one. */
+  public final BusyTimer runnableTimer = new BusyTimer();
 
   private final String userName;
   private volatile int firstLevel;
@@ -60,6 +67,10 @@ public final class CpuAccount {
    */
   boolean isBulk() {
     return firstLevel > 0 || usedNanos.get() >= MIN_BULK_NANOS;
+  }
+
+  public long getUsedNanos() {
+    return usedNanos.get();
   }
 
   public void charge(long nanos) {

@@ -304,7 +304,7 @@ public final class MorselScheduler implements AutoCloseable {
   }
 
   private void enqueue(Job job, @Nullable PoolThread thread, boolean goesFirst) {
-
+    job.account().runnableTimer.addActivities(1);
     int level = job.account().getLevel();
     Lane lane = getLane(job.account(), level);
     PoolThread assignee;
@@ -471,7 +471,9 @@ public final class MorselScheduler implements AutoCloseable {
       } else if (isDisplaced(current, nowNanos - startNanos)) {
         resume(suspend(), true);
       } else if (level > 0 && countExcessJobs(lane) > 0 && nowNanos - nextPauseNanos >= 0) {
+        current.account().runningTimer.addActivities(-1);
         pause(nowNanos);
+        current.account().runningTimer.addActivities(1);
       } else if (level > 0) {
         Thread.yield();
       }
@@ -549,6 +551,7 @@ public final class MorselScheduler implements AutoCloseable {
     }
 
     private void startSlice() {
+      requireNonNull(job).account().runningTimer.addActivities(1);
       if (level > 0) {
         BackgroundThreads.lowerCurrentThread();
       }
@@ -561,6 +564,8 @@ public final class MorselScheduler implements AutoCloseable {
       long nowNanos = System.nanoTime();
       Job current = requireNonNull(job);
       chargeAccount(current, nowNanos);
+      current.account().runningTimer.addActivities(-1);
+      current.account().runnableTimer.addActivities(-1);
       job = null;
       Lane releasedLane = lane;
       PoolThread assignee;

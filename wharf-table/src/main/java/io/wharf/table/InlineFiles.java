@@ -1,5 +1,6 @@
 package io.wharf.table;
 
+import io.wharf.memory.HeapShare;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKind;
 import io.wharf.schema.TableProperty;
@@ -21,8 +22,7 @@ public final class InlineFiles {
   private static final int MAX_TRANSACTION_CHANGE_COUNT = 512;
 
   /** Each open transaction can exceed this by its own limit. */
-  private static final long MAX_WAREHOUSE_BYTES =
-      Math.min(Runtime.getRuntime().maxMemory() / 64, 64 << 20);
+  private static final long MAX_WAREHOUSE_BYTES = HeapShare.INLINE_FILES.getBytes();
 
   /** Every checkpoint repeats the live inline files, and there is one for each 1,000 entries. */
   private static final long MAX_AGE_ENTRIES = 5000;

@@ -22,7 +22,7 @@ import java.util.stream.LongStream;
  * node. See journal/memory.md. Thread-safe.
  */
 public final class HeapGuard {
-  private static final long MAX_BYTES = Runtime.getRuntime().maxMemory();
+  private static final long MAX_BYTES = HeapShare.HEAP_BYTES;
   private static final long PERCENT = MAX_BYTES / 100;
   private static final long COLLECTION_USED_BYTES = 90 * PERCENT;
   private static final long ALLOCATION_LIVE_BYTES = 85 * PERCENT;

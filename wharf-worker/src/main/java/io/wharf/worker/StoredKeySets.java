@@ -9,6 +9,7 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.scan.KeySet;
 import io.wharf.exec.scan.KeySetStore;
+import io.wharf.memory.HeapShare;
 import io.wharf.memory.ManagedCache;
 import io.wharf.protocol.maintenance.MergeKeyRuns;
 import io.wharf.storage.ObjectNames;
@@ -27,9 +28,6 @@ import java.util.List;
 public final class StoredKeySets implements ManagedCache {
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(10);
 
-  /** A stored set may decode one in this many bytes of the heap: see {@link KeySetStore#open}. */
-  private static final int HEAP_RATIO = 16;
-
   private final KeySetStore keySetStore;
   private final LoadingCache<String, KeySet> keySetsByName;
 
@@ -42,8 +40,7 @@ public final class StoredKeySets implements ManagedCache {
             .scheduler(Scheduler.systemScheduler())
             .build(
                 name ->
-                    keySetStore.open(
-                        readKeySet(store, name), Runtime.getRuntime().maxMemory() / HEAP_RATIO));
+                    keySetStore.open(readKeySet(store, name), HeapShare.STORED_KEY_SET.getBytes()));
   }
 
   /** Stores a serialized key set, and returns the object's name. */

@@ -5,6 +5,7 @@ import io.wharf.exec.morsel.CpuAccount;
 import io.wharf.exec.morsel.MorselScheduler;
 import io.wharf.exec.scan.KeySet;
 import io.wharf.memory.HeapGuard;
+import io.wharf.memory.HeapShare;
 import io.wharf.protocol.task.ExchangePages;
 import io.wharf.protocol.task.RunTask;
 import io.wharf.protocol.task.StatementContext;
@@ -70,7 +71,7 @@ final class TaskAdmission {
   TaskAdmission(AttemptRegistry attempts, MorselScheduler scheduler, long operatorMemoryBytes) {
     this.attempts = attempts;
     this.scheduler = scheduler;
-    long heapBytes = Runtime.getRuntime().maxMemory();
+    long heapBytes = HeapShare.HEAP_BYTES;
     longStatements =
         new LongStatementSlots(
             Math.clamp(

@@ -3,6 +3,7 @@ package io.wharf.coordinator.commit;
 import io.wharf.error.Completions;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.memory.HeapShare;
 import io.wharf.protocol.commit.CommitMessages.CancelCommit;
 import io.wharf.protocol.commit.CommitMessages.SubmitCommit;
 import io.wharf.protocol.commit.CommitMessages.SubmitReply;
@@ -49,7 +50,7 @@ final class CommitRouter {
   private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** A submission is copied several times, here and on every other coordinator. */
-  private static final long MIN_LARGE_SUBMISSION_BYTES = Runtime.getRuntime().maxMemory() / 256;
+  private static final long MIN_LARGE_SUBMISSION_BYTES = HeapShare.HEAP_BYTES / 256;
 
   /** The only unknown outcome that a slow validation causes. */
   private static final CommitOutcome.Unknown STALLED =

@@ -2,6 +2,7 @@ package io.wharf.coordinator.commit;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.wharf.memory.HeapShare;
 import io.wharf.memory.ManagedCache;
 import io.wharf.storage.file.DataFile;
 import io.wharf.table.HeapSizes;
@@ -41,7 +42,7 @@ public final class PastVersions implements ManagedCache {
             .build(log::loadSnapshot);
     pastSnapshots =
         new PastSnapshotMemory(
-            Runtime.getRuntime().maxMemory() / 4, log::getLatest, oldSnapshots::invalidateAll);
+            HeapShare.PAST_VERSIONS.getBytes(), log::getLatest, oldSnapshots::invalidateAll);
   }
 
   /**

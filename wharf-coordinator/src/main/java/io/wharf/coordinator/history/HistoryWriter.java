@@ -6,6 +6,7 @@ import io.wharf.coordinator.monitoring.Monitoring;
 import io.wharf.coordinator.progress.StatementProgress;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.memory.HeapShare;
 import io.wharf.rpc.Membership;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.schema.HistoryTables;
@@ -51,8 +52,7 @@ public final class HistoryWriter {
    * Statements beyond this are dropped, while the store is down. The pending rows have the same
    * limit.
    */
-  private static final long MAX_QUEUED_BYTES =
-      Math.min(Runtime.getRuntime().maxMemory() / 64, 256 << 20);
+  private static final long MAX_QUEUED_BYTES = HeapShare.QUERY_HISTORY.getBytes() / 2;
 
   private static final long MAX_INLINE_FILE_BYTES = 16 << 10;
 

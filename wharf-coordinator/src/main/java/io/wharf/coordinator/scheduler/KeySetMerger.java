@@ -4,6 +4,7 @@ import io.wharf.error.Completions;
 import io.wharf.exec.scan.KeyRuns;
 import io.wharf.exec.scan.KeySet;
 import io.wharf.exec.scan.KeySetStore;
+import io.wharf.memory.HeapShare;
 import io.wharf.protocol.maintenance.MergeKeyRuns;
 import io.wharf.protocol.task.StatementContext;
 import io.wharf.sql.plan.Fragment;
@@ -30,7 +31,7 @@ final class KeySetMerger {
 
   /** The unions of all statements share an eighth of the heap, and a larger one runs alone. */
   private static final int UNION_PERMIT_COUNT =
-      (int) (Runtime.getRuntime().maxMemory() / 8 / 32 / SERIALIZED_BYTES_PER_PERMIT);
+      (int) (HeapShare.KEY_SET_UNIONS.getBytes() / 32 / SERIALIZED_BYTES_PER_PERMIT);
 
   private static final Semaphore UNION_PERMITS = new Semaphore(UNION_PERMIT_COUNT, true);
 
@@ -75,7 +76,7 @@ final class KeySetMerger {
       Completions.acquirePermits(UNION_PERMITS, permitCount, cancellation::throwIfRequested);
     }
     try {
-      return KeySet.unionSerialized(parts, Runtime.getRuntime().maxMemory() / 2);
+      return KeySet.unionSerialized(parts, HeapShare.MERGED_KEY_SET.getBytes());
     } finally {
       UNION_PERMITS.release(permitCount);
     }

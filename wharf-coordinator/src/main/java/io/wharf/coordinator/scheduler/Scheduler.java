@@ -3,6 +3,7 @@ package io.wharf.coordinator.scheduler;
 import io.wharf.error.WharfException;
 import io.wharf.exec.morsel.CpuAccount;
 import io.wharf.exec.morsel.Priority;
+import io.wharf.memory.HeapShare;
 import io.wharf.protocol.task.FindEndedStatements;
 import io.wharf.protocol.task.RunTask;
 import io.wharf.protocol.task.StatementContext;
@@ -71,8 +72,7 @@ public final class Scheduler implements AutoCloseable {
   private final CacheWarmer warmer;
   private final Set<UUID> liveStatementIds = ConcurrentHashMap.newKeySet();
   private final ScanAdmission admission =
-      new ScanAdmission(
-          Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_SCANNED_FILE, ADMISSION_TIMEOUT);
+      new ScanAdmission(HeapShare.HEAP_BYTES / HEAP_BYTES_PER_SCANNED_FILE, ADMISSION_TIMEOUT);
 
   /**
    * Creates a scheduler.

@@ -5,6 +5,7 @@ import io.wharf.coordinator.monitoring.Metrics;
 import io.wharf.coordinator.scheduler.Cancellation;
 import io.wharf.coordinator.scheduler.Scheduler;
 import io.wharf.exec.result.GroupStates;
+import io.wharf.memory.HeapShare;
 import io.wharf.memory.ManagedCache;
 import io.wharf.memory.MemoryPool;
 import io.wharf.protocol.view.ViewMessages;
@@ -40,11 +41,6 @@ import org.slf4j.LoggerFactory;
 /** A coordinator's incremental materialized views, both declared and automatic. Thread-safe. */
 public final class MaterializedViews implements ManagedCache, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(MaterializedViews.class);
-
-  /** The segments may take one in this many bytes of the heap. */
-  private static final int SEGMENT_HEAP_RATIO = 8;
-
-  private static final int DELTA_HEAP_RATIO = 16;
 
   /** Cached selections may take a further one in this many bytes of the segments' limit. */
   private static final int SELECTION_RATIO = 4;
@@ -118,15 +114,17 @@ public final class MaterializedViews implements ManagedCache, AutoCloseable {
     this(
         ViewRuntime.createSystem(commits, scheduler, transport, store, memory),
         commits::addListener,
-        Runtime.getRuntime().maxMemory());
+        HeapShare.HEAP_BYTES);
     addMetrics(metrics);
   }
 
   /** {@code log} registers a listener of the applied entries. */
   MaterializedViews(ViewRuntime runtime, Consumer<Consumer<AppliedEntry>> log, long heapBytes) {
     this.runtime = runtime;
-    maxBytes = heapBytes / SEGMENT_HEAP_RATIO;
-    deltas = new DeltaService(runtime, heapBytes / DELTA_HEAP_RATIO, this::recordGrowth);
+    maxBytes = HeapShare.VIEW_SEGMENTS.computeBytes(heapBytes);
+    deltas =
+        new DeltaService(
+            runtime, HeapShare.VIEW_DELTAS.computeBytes(heapBytes), this::recordGrowth);
     registry = new ViewRegistry(runtime.clock(), deltas);
     advisor = new ViewAdvisor(registry, runtime.clock());
     builder = new ViewBuilder(runtime, registry, advisor, maxBytes);

@@ -2,6 +2,7 @@ package io.wharf.coordinator.workload;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.memory.HeapShare;
 import java.time.Duration;
 
 /**
@@ -15,7 +16,7 @@ public record AdmissionLimits(int maxRunningCount, int maxQueuedCount, Duration 
 
   public static final AdmissionLimits DEFAULT =
       new AdmissionLimits(
-          Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_STATEMENT, 32, 256),
+          Math.clamp(HeapShare.HEAP_BYTES / HEAP_BYTES_PER_STATEMENT, 32, 256),
           1000,
           Duration.ofSeconds(30));
 

@@ -2,6 +2,7 @@ package io.wharf.exec.copy;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.memory.HeapShare;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +21,7 @@ public record RejectedRow(
     String message,
     String fields) {
   private static final int OVERHEAD_BYTES = 160;
-  private static final long MAX_STATEMENT_BYTES = Runtime.getRuntime().maxMemory() / 4;
+  private static final long MAX_STATEMENT_BYTES = HeapShare.REJECTED_ROWS.getBytes();
 
   /** Returns the heap size of {@code rows}, if their text takes two bytes for each character. */
   public static long estimateHeapBytes(List<RejectedRow> rows) {

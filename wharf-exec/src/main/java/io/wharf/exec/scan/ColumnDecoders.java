@@ -4,6 +4,7 @@ import io.wharf.exec.cache.CachedFile;
 import io.wharf.exec.cache.ColumnCodec;
 import io.wharf.exec.cache.ColumnPacker;
 import io.wharf.exec.cache.PackedColumn;
+import io.wharf.memory.HeapShare;
 import io.wharf.schema.Field;
 import io.wharf.storage.RangeReader;
 import io.wharf.storage.parquet.ColumnChunk;
@@ -27,7 +28,7 @@ final class ColumnDecoders {
   private static final Deque<ColumnDecoders> POOL =
       new LinkedBlockingDeque<>(
           Math.clamp(
-              Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_INSTANCE,
+              HeapShare.HEAP_BYTES / HEAP_BYTES_PER_INSTANCE,
               1,
               2 * Runtime.getRuntime().availableProcessors() + 1));
 

@@ -5,6 +5,7 @@ import io.wharf.error.WharfException;
 import io.wharf.exec.morsel.MorselScheduler;
 import io.wharf.exec.pipeline.TaskContext;
 import io.wharf.memory.HeapGuard;
+import io.wharf.memory.HeapShare;
 import io.wharf.storage.parquet.ColumnChunk;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,11 +22,11 @@ import java.util.concurrent.locks.LockSupport;
  * whether it fails.
  */
 final class DecoderMemory {
-  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
-  private static final long LIMIT_BYTES = HEAP_BYTES / 2;
+  private static final long HEAP_BYTES = HeapShare.HEAP_BYTES;
+  private static final long LIMIT_BYTES = HeapShare.PARQUET_DECODERS.getBytes();
 
   /** The limit for a source that has a lease, so that one idle cursor leaves room for others. */
-  private static final long PARALLEL_LIMIT_BYTES = HEAP_BYTES / 4;
+  private static final long PARALLEL_LIMIT_BYTES = LIMIT_BYTES / 2;
 
   /** What must be free for an overdraft, so that it fails before {@link HeapGuard} fails others. */
   private static final long HEADROOM_BYTES = HEAP_BYTES / 16;

@@ -4,6 +4,7 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.morsel.MorselScheduler;
 import io.wharf.exec.pipeline.TaskContext;
+import io.wharf.memory.HeapShare;
 import io.wharf.schema.Field;
 import io.wharf.storage.RangeReader;
 import io.wharf.storage.parquet.ColumnChunk;
@@ -36,8 +37,7 @@ public final class ParquetImportSource implements BatchSource {
   private static final long MIN_MORSEL_BYTES = 8L << 20;
 
   /** A remote row group's chunks are fetched at once, as far as they fit into this many bytes. */
-  private static final long MAX_PREFETCHED_BYTES =
-      Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 64);
+  private static final long MAX_PREFETCHED_BYTES = HeapShare.PREFETCHED_CHUNKS.getBytes();
 
   private static final int MAX_PREFETCH_COUNT = 64;
 

@@ -3,6 +3,7 @@ package io.wharf.server.cli;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.memory.HeapGuard;
+import io.wharf.memory.HeapShare;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.tuning.FastPath;
 import io.wharf.worker.NodeConfiguration;
@@ -92,7 +93,7 @@ abstract class NodeCommand implements Callable<Integer> {
           SqlState.CONFIG_FILE_ERROR, "cannot resolve host \"%s\"", bindAddress.getHostString());
     }
     options.disabledFastPaths.forEach(FastPath::disable);
-    long heapBytes = Runtime.getRuntime().maxMemory();
+    long heapBytes = HeapShare.HEAP_BYTES;
     return new NodeConfiguration(
         address,
         bindAddress,

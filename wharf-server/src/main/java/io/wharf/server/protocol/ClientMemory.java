@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.wharf.coordinator.client.ClientChannel.MemoryCharge;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.memory.HeapShare;
 import io.wharf.memory.MemoryPool;
 import io.wharf.memory.MemoryReservation;
 import java.time.Duration;
@@ -21,7 +22,7 @@ import java.util.concurrent.locks.LockSupport;
  */
 final class ClientMemory implements AutoCloseable {
   private static final MemoryPool PROCESS_POOL =
-      new MemoryPool("clients", Runtime.getRuntime().maxMemory() / 4);
+      new MemoryPool("clients", HeapShare.CLIENTS.getBytes());
   private static final long USER_LIMIT_BYTES = PROCESS_POOL.getLimitBytes() / 8 * 7;
   private static final LoadingCache<String, MemoryPool> POOLS_BY_USER =
       Caffeine.newBuilder()

@@ -5,6 +5,7 @@ import io.netty.channel.ChannelConfig;
 import io.wharf.coordinator.client.ClientChannel.MemoryCharge;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.memory.HeapShare;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -23,7 +24,7 @@ final class InboundQueue {
   /** The capacity of a queue while all together hold more than {@link #MAX_TOTAL_BYTES}. */
   private static final int MIN_CAPACITY_BYTES = 8 << 10;
 
-  private static final long MAX_TOTAL_BYTES = Runtime.getRuntime().maxMemory() / 16;
+  private static final long MAX_TOTAL_BYTES = HeapShare.PIPELINED_MESSAGES.getBytes();
   private static final AtomicLong TOTAL_BYTES = new AtomicLong();
 
   private final ChannelConfig channelConfig;

@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.wharf.coordinator.client.ClientChannel.MemoryCharge;
 import io.wharf.coordinator.client.ClientSession;
 import io.wharf.coordinator.client.ClientSession.Prepared;
+import io.wharf.memory.HeapShare;
 import io.wharf.sql.ast.Command;
 import io.wharf.sql.ast.Statement;
 import io.wharf.sql.binder.BatchBinder;
@@ -30,7 +31,7 @@ final class ParsedStatement implements AutoCloseable {
   private static final Cache<ParsedStatement, SourceStatement> SYNTAX_TREES =
       Caffeine.newBuilder()
           .executor(Runnable::run)
-          .maximumWeight(Runtime.getRuntime().maxMemory() / 16)
+          .maximumWeight(HeapShare.SYNTAX_TREES.getBytes())
           .<ParsedStatement, SourceStatement>weigher(
               (_, source) -> Math.clamp(source.estimateHeapBytes(), 0, Integer.MAX_VALUE))
           .build();

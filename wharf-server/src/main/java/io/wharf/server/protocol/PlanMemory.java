@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.wharf.error.Completions;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.memory.HeapShare;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,17 +19,17 @@ import java.util.function.Supplier;
 final class PlanMemory {
   private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(30);
   private static final PlanMemory LONG_STATEMENTS =
-      new PlanMemory(Runtime.getRuntime().maxMemory() / 4, WAIT_TIMEOUT);
+      new PlanMemory(HeapShare.LONG_PLANS.getBytes(), WAIT_TIMEOUT);
   private static final PlanMemory ORDINARY_STATEMENTS =
-      new PlanMemory(Runtime.getRuntime().maxMemory() / 8, WAIT_TIMEOUT);
+      new PlanMemory(HeapShare.ORDINARY_PLANS.getBytes(), WAIT_TIMEOUT);
 
   /** Separate, because a statement waits for it while it holds the memory of its own text. */
   private static final PlanMemory VIEWS =
-      new PlanMemory(Runtime.getRuntime().maxMemory() / 8, WAIT_TIMEOUT);
+      new PlanMemory(HeapShare.VIEW_PLANS.getBytes(), WAIT_TIMEOUT);
 
   /** Separate for the same reason: deferred upserts and second runs precede another statement. */
   private static final PlanMemory EARLIER_WRITES =
-      new PlanMemory(Runtime.getRuntime().maxMemory() / 8, WAIT_TIMEOUT);
+      new PlanMemory(HeapShare.EARLIER_WRITE_PLANS.getBytes(), WAIT_TIMEOUT);
 
   /** Bound while a session holds {@link #EARLIER_WRITES}, for which it must not wait again. */
   private static final ScopedValue<Boolean> HOLDS_EARLIER_WRITES = ScopedValue.newInstance();

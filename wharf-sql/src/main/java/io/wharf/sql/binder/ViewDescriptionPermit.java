@@ -3,6 +3,7 @@ package io.wharf.sql.binder;
 import io.wharf.error.Completions;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.memory.HeapShare;
 import io.wharf.sql.plan.PlanningCancellation;
 import java.util.concurrent.Semaphore;
 
@@ -14,7 +15,7 @@ import java.util.concurrent.Semaphore;
 final class ViewDescriptionPermit implements AutoCloseable {
   private static final Semaphore PERMITS = new Semaphore(1, true);
   private static final int FREE_TEXT_LENGTH = 32 << 10;
-  private static final long MAX_TEXT_LENGTH = Runtime.getRuntime().maxMemory() / 100;
+  private static final long MAX_TEXT_LENGTH = HeapShare.HEAP_BYTES / 100;
 
   private boolean isAcquired;
 

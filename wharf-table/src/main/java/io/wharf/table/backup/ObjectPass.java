@@ -2,6 +2,7 @@ package io.wharf.table.backup;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.memory.HeapShare;
 import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
 import io.wharf.storage.RangeReader;
@@ -44,7 +45,7 @@ final class ObjectPass {
 
   /** A store's writes take whole objects, so those in flight share a third of the heap. */
   private final int maxChunkCount =
-      (int) Math.max(1, Runtime.getRuntime().maxMemory() / 3 / CHUNK_BYTES);
+      (int) Math.max(1, HeapShare.BACKUP_CHUNKS.getBytes() / CHUNK_BYTES);
 
   private final Semaphore chunkPermits = new Semaphore(maxChunkCount, true);
 

@@ -2,6 +2,7 @@ package io.wharf.table.commit;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.memory.HeapShare;
 import io.wharf.schema.Field;
 import io.wharf.schema.RowPolicy;
 import io.wharf.schema.TableDefinition;
@@ -25,8 +26,7 @@ import java.util.Objects;
  * enlarge the catalog passes however large that is.
  */
 public final class DefinitionLimit {
-  private static final long LIMIT_BYTES =
-      Math.min(Runtime.getRuntime().maxMemory() / 32, 128L << 20);
+  private static final long LIMIT_BYTES = HeapShare.DEFINITIONS.getBytes() / 2;
 
   /** Such changes have twice the limit, so that large definitions cannot block ordinary ones. */
   private static final int MAX_ORDINARY_CHANGE_BYTES = 64 << 10;

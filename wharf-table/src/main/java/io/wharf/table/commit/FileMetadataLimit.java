@@ -2,6 +2,7 @@ package io.wharf.table.commit;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.memory.HeapShare;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKind;
 import io.wharf.table.HeapSizes;
@@ -23,15 +24,14 @@ import java.util.function.Predicate;
  * refused, never the log's replay, a deletion, an erasure or a compaction.
  */
 public final class FileMetadataLimit {
-  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
   /** The limit of one statement's new files, whose change manifest is one message. */
-  public static final long STATEMENT_LIMIT_BYTES = Math.min(HEAP_BYTES / 8, 1280L << 20);
+  public static final long STATEMENT_LIMIT_BYTES = HeapShare.STATEMENT_FILES.getBytes();
 
   /** The limit of all permanent tables together. */
-  private static final long PERMANENT_LIMIT_BYTES = Math.min(HEAP_BYTES / 8, 8L << 30);
+  private static final long PERMANENT_LIMIT_BYTES = HeapShare.PERMANENT_FILES.getBytes();
 
-  private static final long TEMPORARY_LIMIT_BYTES = Math.min(HEAP_BYTES / 8, 256L << 20);
+  private static final long TEMPORARY_LIMIT_BYTES = HeapShare.TEMPORARY_FILES.getBytes();
   private static final long SESSION_LIMIT_BYTES = TEMPORARY_LIMIT_BYTES / 3 * 2;
   private static final Predicate<String> IS_PERMANENT =
       schemaName -> !TableDefinition.isTemporarySchema(schemaName);

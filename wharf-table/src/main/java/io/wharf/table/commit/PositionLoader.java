@@ -3,6 +3,7 @@ package io.wharf.table.commit;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.wharf.error.WharfException;
+import io.wharf.memory.HeapShare;
 import io.wharf.storage.file.DeletionVector;
 import io.wharf.storage.file.DeletionVectorReference;
 import io.wharf.storage.file.PuffinFiles;
@@ -26,8 +27,7 @@ import org.roaringbitmap.RoaringBitmap;
  * bounded view throws {@link DeferredException} instead of reading the store or doing bulk work.
  */
 final class PositionLoader {
-  private static final long CACHE_BYTES =
-      Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 16);
+  private static final long CACHE_BYTES = HeapShare.DELETED_POSITIONS.getBytes();
 
   /** Only a transaction that began before a rewrite needs its map. */
   private static final Duration MAX_IDLE_TIME = Duration.ofMinutes(5);

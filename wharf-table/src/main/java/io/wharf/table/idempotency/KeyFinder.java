@@ -3,6 +3,7 @@ package io.wharf.table.idempotency;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.wharf.error.WharfException;
+import io.wharf.memory.HeapShare;
 import io.wharf.storage.ObjectStore;
 import io.wharf.table.Snapshot;
 import io.wharf.table.format.IdempotencyCodec;
@@ -27,7 +28,7 @@ import org.slf4j.LoggerFactory;
 public final class KeyFinder {
   private static final Logger LOGGER = LoggerFactory.getLogger(KeyFinder.class);
 
-  public static final long DEFAULT_CACHE_BYTES = Runtime.getRuntime().maxMemory() / 10;
+  public static final long DEFAULT_CACHE_BYTES = HeapShare.IDEMPOTENCY_KEYS.getBytes();
 
   private record PartId(KeyRun run, int index) {
     String getObjectName() {

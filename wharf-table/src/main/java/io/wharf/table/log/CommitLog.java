@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.memory.HeapShare;
 import io.wharf.storage.ObjectStore;
 import io.wharf.storage.file.DataFile;
 import io.wharf.table.Environment;
@@ -39,8 +40,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CommitLog {
   /** The heap for past entries and snapshots. Older ones are read from the store. */
-  public static final long DEFAULT_HISTORY_BYTES =
-      Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 8);
+  public static final long DEFAULT_HISTORY_BYTES = HeapShare.LOG_HISTORY.getBytes();
 
   private static final int MIN_LARGE_SNAPSHOT_BYTES = 1 << 20;
 

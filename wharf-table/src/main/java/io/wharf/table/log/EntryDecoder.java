@@ -3,6 +3,7 @@ package io.wharf.table.log;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.wharf.error.SqlState;
+import io.wharf.memory.HeapShare;
 import io.wharf.storage.ObjectStore;
 import io.wharf.table.HeapSizes;
 import io.wharf.table.Snapshot;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class EntryDecoder {
   private static final int PREFETCHED_MANIFESTS = 4;
   private static final int PREFETCHED_BYTES =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 16, 1, Integer.MAX_VALUE);
+      Math.clamp(HeapShare.PREFETCHED_MANIFESTS.getBytes(), 1, Integer.MAX_VALUE);
 
   private final ObjectStore store;
   private final LogSlots slots;

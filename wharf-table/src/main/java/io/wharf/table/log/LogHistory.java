@@ -1,5 +1,6 @@
 package io.wharf.table.log;
 
+import io.wharf.memory.HeapShare;
 import io.wharf.table.HeapSizes;
 import io.wharf.table.Snapshot;
 import io.wharf.table.model.Change;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LogHistory {
   private static final int MIN_ENTRY_COUNT = 4;
-  private static final long MAX_ENTRY_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 8;
+  private static final long MAX_ENTRY_HEAP_BYTES = HeapShare.LOG_ENTRIES.getBytes();
   private static final int REPLAY_STARTS_PER_HISTORY = 8;
 
   private record RetainedEntry(

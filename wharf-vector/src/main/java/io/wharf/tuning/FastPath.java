@@ -147,6 +147,8 @@ public enum FastPath {
   JOIN_TABLE_CACHE(Kind.OPTIONAL, 0),
   /** Packs a cached join table into a few bits for each key, from this many rows. */
   PACKED_JOIN_TABLE(Kind.OPTIONAL, 100_000),
+  /** Packs a join table whose keys are far apart, from this many rows. */
+  SPARSE_JOIN_TABLE(Kind.OPTIONAL, 2_000_001),
   /** Finds groups by dense codes, from this many rows in a batch. */
   DENSE_GROUPING(Kind.OPTIONAL, 16),
   /** Adds groups by their dense codes without hashing them, from this many codes. */

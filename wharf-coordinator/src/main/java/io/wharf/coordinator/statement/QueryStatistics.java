@@ -4,6 +4,8 @@ import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.coordinator.scheduler.ResultCursor;
 import io.wharf.error.WharfException;
 import io.wharf.exec.cache.DataCache;
+import io.wharf.exec.cache.PlanKeys;
+import io.wharf.exec.join.PackedTableSize;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
@@ -83,6 +85,17 @@ final class QueryStatistics implements Statistics {
             && statementCount * WORKERS_PER_EARLIER_JOIN >= getWorkerCount()
         ? DataCache.getMaxJoinTableBytes(executor.getMinWorkerCacheBytes())
         : 0;
+  }
+
+  @Override
+  public boolean canKeepPackedTable(
+      PlanNode build, long scannedRowCount, long keySpan, int payloadCount) {
+    return FastPath.JOIN_TABLE_CACHE.isEnabled()
+        && FastPath.PACKED_JOIN_TABLE.admits(scannedRowCount)
+        && !scope.transactions().getTransaction().hasChanges()
+        && PlanKeys.isReproducible(build)
+        && new PackedTableSize(scannedRowCount, keySpan).estimateIndexBytes(payloadCount)
+            <= DataCache.getMaxJoinTableBytes(executor.getMinWorkerCacheBytes());
   }
 
   /** After a failure the query's own tasks read the rows, and report the error if they meet it. */

@@ -210,14 +210,21 @@ public final class CachedBuild {
   }
 
   private @Nullable JoinTable packTable(TaskRuntime runtime, JoinLayout layout) {
+    PlanNode.ScanColumn keyColumn = Plans.findScanColumn(input, layout.buildColumns.getFirst());
     PackedTableBuilder builder =
         new PackedTableBuilder(
             layout,
             countScannedRows(),
+            keyColumn == null ? null : scan.findBounds(keyColumn.field()),
             runtime.getContext().getMemoryPool().getLimitBytes() / MAX_SHARE_RATIO);
     BatchSink operators =
         prependOperators(
-            input, batch -> builder.accept(batch.selectColumns(layout.buildInputIndexes)), runtime);
+            input,
+            batch -> {
+              runtime.checkpoint();
+              return builder.accept(batch.selectColumns(layout.buildInputIndexes));
+            },
+            runtime);
     List<FileVersion> files = new ArrayList<>(scan.getFiles());
     // All workers build at once. Each starts at another file, so that no object is hot in the
     // store.

@@ -18,7 +18,7 @@ record JoinTable(BuildPages pages, JoinIndex index, BuildColumn[] columns) {
 
   long computeRetainedBytes() {
     long bytes =
-        index instanceof PackedIndex packed
+        index instanceof UniqueKeyIndex packed
             ? packed.getRetainedBytes()
             : (long) JoinIndex.BYTES_PER_ROW * pages.getRowCount();
     bytes += index instanceof HashIndex hashed ? hashed.getMaxProbeCacheBytes() : 0;

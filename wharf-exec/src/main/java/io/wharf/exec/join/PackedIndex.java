@@ -3,13 +3,9 @@ package io.wharf.exec.join;
 import io.wharf.memory.HeapGuard;
 import io.wharf.vector.Batch;
 import io.wharf.vector.LongColumn;
-import java.util.List;
 
-/**
- * An array of row ids by one unique integer key, in as few bits as the greatest id needs. Many keys
- * may have one id. It is filled by one thread, and immutable afterward.
- */
-final class PackedIndex extends JoinIndex {
+/** An array of row ids by keys that are close together, in as few bits as the greatest id needs. */
+final class PackedIndex extends UniqueKeyIndex {
   /** Keys are covered in blocks of 64, so that a block is whole words at every width. */
   private static final int BLOCK_BITS = 6;
 
@@ -29,16 +25,10 @@ final class PackedIndex extends JoinIndex {
 
   /** Creates an index for keys that span at most about {@code maxKeyRange} values. */
   PackedIndex(int maxKeyRange) {
-    super(new BuildPages(List.of()));
     maxBlockCount = maxKeyRange >> BLOCK_BITS;
   }
 
-  /**
-   * Gives each non-null key the id of its row. Returns false, and leaves the index unusable, if a
-   * key repeats or the keys are too far apart.
-   *
-   * @param idLimit a number above every id
-   */
+  @Override
   boolean tryInsert(LongColumn keys, int[] ids, int rowCount, int idLimit) {
     while (idLimit > getSlotMask()) {
       doubleWidth();
@@ -68,13 +58,14 @@ final class PackedIndex extends JoinIndex {
     return ((word >>> bit) & getSlotMask()) == 0;
   }
 
-  /** Frees the blocks that were reserved for further keys. */
+  @Override
   void trim() {
     if (blockCount > 0) {
       resize(0);
     }
   }
 
+  @Override
   long getRetainedBytes() {
     return (long) Long.BYTES * words.length;
   }
@@ -117,11 +108,6 @@ final class PackedIndex extends JoinIndex {
 
   private long getSlotMask() {
     return (1L << (1 << widthShift)) - 1;
-  }
-
-  @Override
-  void insertPage(int pageIndex) {
-    throw new UnsupportedOperationException("a packed index is filled by tryInsert");
   }
 
   @Override

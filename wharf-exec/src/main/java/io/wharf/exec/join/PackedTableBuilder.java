@@ -2,6 +2,7 @@ package io.wharf.exec.join;
 
 import io.wharf.exec.aggregate.GroupTable;
 import io.wharf.exec.pipeline.Batches;
+import io.wharf.exec.scan.TableScan;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.tuning.FastPath;
 import io.wharf.type.PhysicalType;
@@ -15,13 +16,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Builds the join table of a large dimension without holding its rows. It keeps each distinct
- * combination of the columns besides the key once, and a {@link PackedIndex} from keys to those.
+ * combination of the columns besides the key once, and a {@link UniqueKeyIndex} from keys to those.
  * Not thread-safe.
  */
 final class PackedTableBuilder implements BatchSink {
-
-  private static final int MAX_KEY_RANGE_PER_ROW = 8;
-  private static final int MAX_KEY_RANGE = 1 << 28;
   private static final int MAX_PAYLOAD_BYTES = 8 << 20;
 
   /** Replaces the keys in the stored rows, so that rows that differ only in their key are equal. */
@@ -30,16 +28,31 @@ final class PackedTableBuilder implements BatchSink {
 
   private final JoinLayout layout;
   private final GroupTable payloads;
-  private final PackedIndex index;
+  private final UniqueKeyIndex index;
   private final long maxIndexBytes;
   private boolean failed;
 
-  /** {@code scannedRowCount} is the size of the build side before its filters. */
-  PackedTableBuilder(JoinLayout layout, long scannedRowCount, long maxIndexBytes) {
+  /**
+   * Creates a builder.
+   *
+   * @param scannedRowCount the size of the build side before its filters
+   * @param keyBounds null if they are unknown, in which case the keys must be dense
+   */
+  PackedTableBuilder(
+      JoinLayout layout,
+      long scannedRowCount,
+      TableScan.@Nullable Bounds keyBounds,
+      long maxIndexBytes) {
     this.maxIndexBytes = maxIndexBytes;
     this.layout = layout;
     payloads = new GroupTable(Expressions.getTypes(layout.buildColumns));
-    index = new PackedIndex(Math.clamp(scannedRowCount * MAX_KEY_RANGE_PER_ROW, 0, MAX_KEY_RANGE));
+    index =
+        keyBounds != null
+                && new PackedTableSize(scannedRowCount, keyBounds.maximum() - keyBounds.minimum())
+                    .isSparse()
+            ? new SparseIndex(
+                keyBounds.minimum(), keyBounds.maximum(), scannedRowCount, maxIndexBytes)
+            : new PackedIndex(PackedTableSize.computeMaxDenseRange(scannedRowCount));
   }
 
   /** Returns whether the join has one integer key, and never reads it from a build row. */
@@ -68,12 +81,15 @@ final class PackedTableBuilder implements BatchSink {
     return !failed;
   }
 
-  /** Returns null if keys repeat or are sparse, or if the other columns have many values. */
+  /**
+   * Returns null if keys repeat or take too much memory, or if the other columns have many values.
+   */
   @Nullable JoinTable build() {
     if (failed) {
       return null;
     }
     index.trim();
+    boolean _ = FastPath.SPARSE_JOIN_TABLE.recordUseIf(index instanceof SparseIndex);
     BuildPages pages = new BuildPages(List.of(Batches.copy(payloads.getKeys())));
     BuildColumn[] columns = new BuildColumn[layout.buildColumns.size()];
     Arrays.setAll(

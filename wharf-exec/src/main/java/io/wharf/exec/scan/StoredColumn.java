@@ -173,9 +173,10 @@ final class StoredColumn implements ColumnCursor {
     return rowCount >= DataCache.FULL_READ_COST && owner.scan.isCopiedColumn(columnIndex);
   }
 
-  /** A change may scan a column that nothing else reads, such as the join key of a MERGE. */
+  /** The scan may read a column that nothing else does, such as the join key of a MERGE. */
   private boolean mustRecur() {
-    return owner.scan.context.modifiesRows() && !owner.scan.cache.isHalfEmpty();
+    return (owner.scan.context.modifiesRows() || owner.scan.isLargeReplicatedScan)
+        && !owner.scan.cache.isHalfEmpty();
   }
 
   private boolean shouldCache(int rowCount) {

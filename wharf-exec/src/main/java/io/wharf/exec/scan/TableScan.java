@@ -7,15 +7,19 @@ import io.wharf.exec.cache.FileBundler;
 import io.wharf.exec.morsel.MorselSource;
 import io.wharf.exec.pipeline.TaskContext;
 import io.wharf.schema.Field;
+import io.wharf.sql.optimizer.Plans;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.ScanVersion;
+import io.wharf.statistics.ColumnStatistics;
 import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.DeletionVector;
 import io.wharf.storage.file.FileVersion;
 import io.wharf.storage.parquet.ParquetFooter;
+import io.wharf.table.format.PackedStatistics;
 import io.wharf.type.Type;
+import io.wharf.type.Value;
 import io.wharf.vector.BatchSource;
 import io.wharf.vector.ByteRanges;
 import io.wharf.vector.BytesColumn;
@@ -67,6 +71,9 @@ public final class TableScan implements BatchSource {
       long endPosition,
       @Nullable RoaringBitmap positions) {}
 
+  /** The least and the greatest value of a LONG column. */
+  public record Bounds(long minimum, long maximum) {}
+
   final DataCache cache;
   final TaskContext context;
   final DecoderMemory decoderMemory;
@@ -74,6 +81,10 @@ public final class TableScan implements BatchSource {
   final int[] outputIndexes;
   private final boolean admitsColumns;
   private final boolean admitsSmallFiles;
+
+  /** Whether every worker scans all of a large table, usually once, for a cached join table. */
+  final boolean isLargeReplicatedScan;
+
   final LongAdder storeBytes = new LongAdder();
   private final PlanNode.Scan node;
   final HotFields hotFields;
@@ -119,6 +130,11 @@ public final class TableScan implements BatchSource {
     if (readsDeletedRows()) {
       cache.loadVectors(this.files, storeBytes);
     }
+    this.isLargeReplicatedScan =
+        node.replicated()
+            && !node.isReplicatedResidual()
+            && files.stream().mapToLong(FileVersion::getLiveRowCount).sum()
+                > Plans.MAX_REPLICATED_ROW_COUNT;
     this.rowRanges = rowRanges;
     this.morsels = planMorsels(this.files);
     this.claims = new MorselClaims(morsels, System::nanoTime);
@@ -177,6 +193,24 @@ public final class TableScan implements BatchSource {
   /** Returns the files that statistics did not prune. A bundle of small files counts as one. */
   public List<FileVersion> getFiles() {
     return files;
+  }
+
+  /** Returns null unless the statistics of all files bound {@code field}, and one has a value. */
+  public @Nullable Bounds findBounds(Field field) {
+    long minimum = Long.MAX_VALUE;
+    long maximum = Long.MIN_VALUE;
+    for (FileVersion version : files) {
+      ColumnStatistics statistics = PackedStatistics.findAndRetain(version.file(), field);
+      if (statistics != null
+          && statistics.minimum() instanceof Value.LongValue(long low)
+          && statistics.maximum() instanceof Value.LongValue(long high)) {
+        minimum = Math.min(minimum, low);
+        maximum = Math.max(maximum, high);
+      } else if (statistics == null || statistics.nullCount() != version.file().rowCount()) {
+        return null;
+      }
+    }
+    return minimum <= maximum ? new Bounds(minimum, maximum) : null;
   }
 
   public boolean readsWholeFile(DataFile file) {

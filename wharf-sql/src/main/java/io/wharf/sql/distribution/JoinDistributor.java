@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class JoinDistributor {
 
   private static final double MAX_PACKED_ROW_COUNT = 1 << 27;
-  private static final double MIN_PROBE_ROWS_PER_PACKED_ROW = 32;
+  static final double MIN_PROBE_ROWS_PER_PACKED_ROW = 32;
 
   /** Packing this many build rows takes less time than sending one probe row to another node. */
   private static final double PACKED_ROWS_PER_SHUFFLED_ROW = 16;
@@ -50,6 +50,7 @@ final class JoinDistributor {
   private final DynamicFilterPlanner dynamicFilters;
   private final CardinalityEstimator estimator;
   private final KeptJoinTables keptJoinTables;
+  private final SampledDimensions sampledDimensions;
   private final int workerCount;
 
   JoinDistributor(
@@ -65,6 +66,7 @@ final class JoinDistributor {
     this.dynamicFilters = dynamicFilters;
     this.estimator = context.getEstimator();
     this.keptJoinTables = context.getKeptJoinTables();
+    this.sampledDimensions = new SampledDimensions(context, workerCount);
     this.workerCount = workerCount;
   }
 
@@ -82,7 +84,8 @@ final class JoinDistributor {
                 (double)
                     FastPath.EXCHANGED_BUILD_SIDE.scaleLimit(
                         (long) computeMaxReplicatedRowCount(join, probes)))
-            || isKept(join, probes))) {
+            || isKept(join, probes)
+            || isPackableBySample(join, probes))) {
       return attachBuild(join, graph.merge(probes), replicate(join.right()), List.of());
     }
     List<Branch> builds = fragmenter.distribute(join.right());
@@ -266,21 +269,13 @@ final class JoinDistributor {
    * columns into a few bits for each row, and caches it. Such a build side may be much larger.
    */
   private double computeMaxReplicatedRowCount(Join join, List<Branch> probes) {
-    if (join.keys().size() != 1
-        || join.keys().getFirst().nullsEqual()
-        || probes.stream()
-            .anyMatch(probe -> probe.distribution() != Fragment.Distribution.SOURCE)) {
+    List<Variable> payload = findPackedPayload(join, probes);
+    if (payload == null) {
       return MAX_REPLICATED_ROW_COUNT;
     }
     double probeRowCount = estimator.estimateRowCount(join.left());
-    Variable key = join.keys().getFirst().right();
-    Set<Variable> payload = new HashSet<>(join.outputs());
-    payload.addAll(Expressions.collectVariables(join.condition()));
-    payload.retainAll(join.right().outputs());
     if (probeRowCount <= MIN_PROBE_ROWS_PER_PACKED_ROW * MAX_REPLICATED_ROW_COUNT
-        || payload.contains(key)
-        || payload.stream().anyMatch(column -> column.type().hasUnequalEquivalents())
-        || !estimator.isDenseKey(join.right(), key)) {
+        || !estimator.isDenseKey(join.right(), join.keys().getFirst().right())) {
       return MAX_REPLICATED_ROW_COUNT;
     }
     List<Variable> counted = payload.stream().filter(estimator::hasDistinctCount).toList();
@@ -296,6 +291,33 @@ final class JoinDistributor {
             * Math.min(rowsPerShuffledRow / workerCount, 1 / MIN_PROBE_ROWS_PER_PACKED_ROW),
         MAX_REPLICATED_ROW_COUNT,
         MAX_PACKED_ROW_COUNT);
+  }
+
+  /** A probe side in buckets needs no copy: each worker gets only its part of the build side. */
+  private boolean isPackableBySample(Join join, List<Branch> probes) {
+    List<Variable> payload = findPackedPayload(join, probes);
+    return payload != null
+        && isReplicable(join.right(), Double.POSITIVE_INFINITY)
+        && buckets.findBuckets(probes, List.of(join.keys().getFirst().left())) == null
+        && sampledDimensions.shouldPack(join, replicate(join.right()), payload);
+  }
+
+  /** Returns the build columns that {@code join} reads, or null if it allows no packed table. */
+  private static @Nullable List<Variable> findPackedPayload(Join join, List<Branch> probes) {
+    if (join.keys().size() != 1
+        || join.keys().getFirst().nullsEqual()
+        || probes.stream()
+            .anyMatch(probe -> probe.distribution() != Fragment.Distribution.SOURCE)) {
+      return null;
+    }
+    Set<Variable> used = new HashSet<>(join.outputs());
+    used.addAll(Expressions.collectVariables(join.condition()));
+    List<Variable> payload =
+        join.right().outputs().stream().filter(used::contains).distinct().toList();
+    return payload.contains(join.keys().getFirst().right())
+            || payload.stream().anyMatch(column -> column.type().hasUnequalEquivalents())
+        ? null
+        : payload;
   }
 
   /** Returns whether every task can cheaply compute the same rows of {@code node} by itself. */

@@ -211,6 +211,22 @@ public final class Plans {
     return node instanceof Scan scan && scan.filter().equals(Expression.TRUE) ? scan : null;
   }
 
+  /** Returns null unless filters and projections copy {@code output} from a column of a scan. */
+  public static PlanNode.@Nullable ScanColumn findScanColumn(PlanNode node, Variable output) {
+    if (node instanceof Scan scan) {
+      return scan.columns().stream()
+          .filter(column -> column.variable().equals(output))
+          .findFirst()
+          .orElse(null);
+    }
+    if (node instanceof Project project) {
+      return indexByVariable(project.assignments()).get(output) instanceof Variable input
+          ? findScanColumn(project.input(), input)
+          : null;
+    }
+    return node instanceof Filter filter ? findScanColumn(filter.input(), output) : null;
+  }
+
   /** Returns the scan whose tasks compute {@code node}, or null if its rows may be gathered. */
   public static @Nullable Scan findStreamedScan(PlanNode node) {
     if (node instanceof Project || node instanceof Filter || node instanceof Join) {

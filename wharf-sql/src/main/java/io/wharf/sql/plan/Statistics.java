@@ -42,6 +42,18 @@ public interface Statistics {
   }
 
   /**
+   * Returns whether every worker would keep a packed join table of the replicated plan {@code
+   * build}, if its keys are unique.
+   *
+   * @param keySpan the greatest key minus the least, unsigned
+   * @param payloadCount the number of distinct rows without their keys, at most 2,048
+   */
+  default boolean canKeepPackedTable(
+      PlanNode build, long scannedRowCount, long keySpan, int payloadCount) {
+    return false;
+  }
+
+  /**
    * Returns the only column of the rows of {@code plan} in the statement's snapshot, or null if
    * they cannot be computed while planning. Its scans are replicated, and have no dynamic filter.
    */

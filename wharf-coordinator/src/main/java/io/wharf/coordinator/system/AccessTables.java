@@ -1,5 +1,6 @@
 package io.wharf.coordinator.system;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.coordinator.access.Authorizer;
@@ -40,23 +41,28 @@ final class AccessTables {
 
   private AccessTables() {}
 
-  /** {@code accessList} is the text of an {@code aclitem[]}, or null if nothing is granted. */
-  record Ownership(String ownerName, long ownerId, @Nullable String accessList) {
+  /** The owner of an object of {@code kind}, and what is granted on it. */
+  record Ownership(String ownerName, long ownerId, Securable.Kind kind, AccessList accessList) {
     /** The session's user owns its temporary schema, and all in it. */
     static Ownership of(Securable object, String schemaName, Authorizer user) {
       if (schemaName.equals(user.temporarySchemaName())) {
-        return new Ownership(user.role().name(), user.role().id(), null);
+        return new Ownership(user.role().name(), user.role().id(), object.kind(), AccessList.PRIVATE);
       }
       AccessControl access = user.getAccess();
       AccessList list = access.getList(object);
       String ownerName = list.ownerName();
+      return new Ownership(ownerName, access.getRole(ownerName).id(), object.kind(), list);
+    }
+
+    /** Returns the text of an {@code aclitem[]}, or null if nothing is granted. */
+    @Nullable String formatAccessList() {
+      if (accessList.grants().isEmpty()) {
+        return null;
+      }
       List<String> items = new ArrayList<>();
-      items.add(formatItem(ownerName, object.kind().listPrivileges(), ownerName));
-      list.grants().forEach((name, held) -> items.add(formatItem(name, held, ownerName)));
-      return new Ownership(
-          ownerName,
-          access.getRole(ownerName).id(),
-          list.grants().isEmpty() ? null : ArrayText.format(items));
+      items.add(formatItem(ownerName, kind.listPrivileges(), ownerName));
+      accessList.grants().forEach((name, held) -> items.add(formatItem(name, held, ownerName)));
+      return ArrayText.format(items);
     }
 
     /** Returns the text of a column's {@code aclitem[]}, or null if nothing is granted on it. */
@@ -119,7 +125,7 @@ final class AccessTables {
 
   /** Each role is also an indirect member of itself. */
   static SystemTable<?> createMembers() {
-    return new SystemTable<MemberRow>(
+    return SystemTable.<MemberRow>ofStream(
         "system.role_members",
         session -> {
           AccessControl access = session.getAccessPolicy().getAccess();
@@ -132,8 +138,7 @@ final class AccessTables {
                                   new MemberRow(
                                       name,
                                       role,
-                                      access.getRole(name).adminNames().contains(role.name()))))
-              .toList();
+                                      access.getRole(name).adminNames().contains(role.name()))));
         },
         List.of(
             Column.ofText("role_name", MemberRow::groupName),
@@ -143,9 +148,9 @@ final class AccessTables {
   }
 
   static SystemTable<?> createPrivileges() {
-    return new SystemTable<PrivilegeRow>(
+    return SystemTable.<PrivilegeRow>ofStream(
         "system.privileges",
-        session -> listPrivileges(session.getAccessPolicy().snapshot()),
+        session -> streamPrivileges(session.getAccessPolicy().snapshot()),
         List.of(
             Column.ofText("kind", row -> row.kind().name().toLowerCase(Locale.ROOT)),
             Column.ofText(
@@ -157,7 +162,7 @@ final class AccessTables {
   }
 
   /** Includes the privileges that owners have implicitly. */
-  private static List<PrivilegeRow> listPrivileges(Snapshot snapshot) {
+  private static Stream<PrivilegeRow> streamPrivileges(Snapshot snapshot) {
     AccessControl access = snapshot.getAccess();
     List<Securable> objects = new ArrayList<>(List.of(Securable.DATABASE));
     snapshot.getSchemaNames().forEach(name -> objects.add(Securable.ofSchema(name)));
@@ -175,8 +180,10 @@ final class AccessTables {
                 object.kind() == Securable.Kind.FUTURE_RELATIONS
                     || object.kind() == Securable.Kind.LOCATION)
         .forEach(objects::add);
-    List<PrivilegeRow> rows = new ArrayList<>();
-    for (Securable object : objects) {
+    return objects.stream().flatMap(object -> streamPrivileges(snapshot, object));
+  }
+
+  private static Stream<PrivilegeRow> streamPrivileges(Snapshot snapshot, Securable object) {
       TableState table =
           object.kind() == Securable.Kind.TABLE ? snapshot.findTable(object.tableId()) : null;
       String schemaName = table == null ? object.schemaName() : table.getDefinition().schemaName();
@@ -185,20 +192,18 @@ final class AccessTables {
               ? EraseDomains.getDomainName(
                   requireNonNull(snapshot.findTable(object.tableId())).getDefinition())
               : table == null ? object.name() : table.getDefinition().name();
-      AccessList list = access.getList(object);
-      if (object.kind() != Securable.Kind.FUTURE_RELATIONS) {
+      AccessList list = snapshot.getAccess().getList(object);
+ if (object.kind() != Securable.Kind.FUTURE_RELATIONS) {
         list = list.withPrivileges(list.ownerName(), object.kind().listPrivileges(), true);
       }
-      list.grants()
-          .forEach(
-              (granteeName, held) ->
-                  held.forEach(
-                      privilege ->
-                          rows.add(
-                              new PrivilegeRow(
-                                  object.kind(), schemaName, name, granteeName, privilege))));
-    }
-    return rows;
+      return list.grants().entrySet().stream()
+        .flatMap(
+            grant ->
+                grant.getValue().stream()
+                    .map(
+                        privilege ->
+                            new PrivilegeRow(
+                                object.kind(), schemaName, name, grant.getKey(), privilege)));
   }
 
   static SystemTable<SessionMessages.Description> createSessions(SessionDirectory sessions) {

@@ -1,5 +1,6 @@
 package io.wharf.coordinator.system;
 
+import java.util.stream.IntStream;
 import io.wharf.coordinator.access.Authorizer;
 import io.wharf.coordinator.system.AccessTables.Ownership;
 import io.wharf.coordinator.system.SystemTable.Column;
@@ -162,7 +163,7 @@ final class CatalogTables {
                 Column.ofText("name", SchemaRow::name),
                 Column.ofText("owner", row -> row.ownership().ownerName()),
                 Column.ofBigint("owner_oid", row -> row.ownership().ownerId()),
-                Column.ofText("access_list", row -> row.ownership().accessList()),
+                Column.ofText("access_list", row -> row.ownership().formatAccessList()),
                 Column.ofText("comment", row -> row.comments().get("")))),
         new SystemTable<>(
             "system.relations",
@@ -179,7 +180,7 @@ final class CatalogTables {
                 Column.ofBigint("row_count", RelationRow::rowCount),
                 Column.ofText("owner", row -> row.ownership().ownerName()),
                 Column.ofBigint("owner_oid", row -> row.ownership().ownerId()),
-                Column.ofText("access_list", row -> row.ownership().accessList()),
+                Column.ofText("access_list", row -> row.ownership().formatAccessList()),
                 Column.ofText("comment", row -> row.comments().get("")),
                 Column.ofText(
                     "options",
@@ -210,9 +211,7 @@ final class CatalogTables {
                 Column.ofText("role_oids", CatalogTables::formatRoleIds),
                 Column.ofText("using_condition", row -> findText(row.policy().using())),
                 Column.ofText("check_condition", row -> findText(row.policy().check())))),
-        new SystemTable<>(
-            "system.column_privileges",
-            this::listColumnGrants,
+        SystemTable.ofStream("system.column_privileges", this::streamColumnGrants,
             List.of(
                 Column.ofBigint("relation_oid", row -> row.column().relation().oid()),
                 Column.ofText("schema_name", row -> row.column().relation().schema().name()),
@@ -220,9 +219,7 @@ final class CatalogTables {
                 Column.ofText("column_name", row -> row.column().field().name()),
                 Column.ofText("grantee", ColumnGrantRow::granteeName),
                 Column.ofText("privilege", ColumnGrantRow::privilege))),
-        new SystemTable<>(
-            "system.columns",
-            this::listColumns,
+        SystemTable.ofStream("system.columns", this::streamColumns,
             List.of(
                 Column.ofBigint("relation_oid", row -> row.relation().oid()),
                 Column.ofBigint("position", ColumnRow::position),
@@ -366,8 +363,8 @@ final class CatalogTables {
     return rows;
   }
 
-  private List<ColumnRow> listColumns(SessionView session) {
-    List<ColumnRow> rows = new ArrayList<>();
+  private Stream<ColumnRow> streamColumns(SessionView session) {
+    List<Map.Entry<RelationRow, List<Field>>> relations = new ArrayList<>();
     for (RelationRow relation : listRelations(session)) {
       List<Field> fields =
           switch (relation.relation()) {
@@ -381,11 +378,14 @@ final class CatalogTables {
                             view, _ -> Binder.describeView(view, session))
                         : Binder.describeViewIfValid(view, session));
           };
-      for (int index = 0; index < fields.size(); index++) {
-        rows.add(new ColumnRow(relation, index + 1, fields.get(index)));
-      }
+      relations.add(Map.entry(relation, fields));
     }
-    return rows;
+    return relations.stream().flatMap(entry -> streamColumns(entry.getKey(), entry.getValue()));
+  }
+
+  private static Stream<ColumnRow> streamColumns(RelationRow relation, List<Field> fields) {
+    return IntStream.range(0, fields.size())
+        .mapToObj(index -> new ColumnRow(relation, index + 1, fields.get(index)));
   }
 
   private List<PolicyRow> listPolicies(SessionView session) {
@@ -419,23 +419,22 @@ final class CatalogTables {
     return condition == null ? null : condition.text().queryText();
   }
 
-  private List<ColumnGrantRow> listColumnGrants(SessionView session) {
-    List<ColumnGrantRow> rows = new ArrayList<>();
-    for (RelationRow relation : listRelations(session)) {
-      if (relation.relation() instanceof Catalog.Table(TableDefinition table)) {
-        for (int index = 0; index < table.fields().size(); index++) {
-          ColumnRow column = new ColumnRow(relation, index + 1, table.fields().get(index));
-          column
-              .getGrants()
-              .grants()
-              .forEach(
-                  (name, held) ->
-                      held.forEach(
-                          privilege -> rows.add(new ColumnGrantRow(column, name, privilege))));
-        }
-      }
-    }
-    return rows;
+  private Stream<ColumnGrantRow> streamColumnGrants(SessionView session) {
+    return listRelations(session).stream()
+        .flatMap(
+            relation ->
+                relation.relation() instanceof Catalog.Table(TableDefinition table)
+                    ? streamColumns(relation, table.fields())
+                    : Stream.empty())
+        .flatMap(CatalogTables::streamGrants);
+  }
+
+  private static Stream<ColumnGrantRow> streamGrants(ColumnRow column) {
+    return column.getGrants().grants().entrySet().stream()
+        .flatMap(
+            grant ->
+                grant.getValue().stream()
+                    .map(privilege -> new ColumnGrantRow(column, grant.getKey(), privilege)));
   }
 
   private List<IndexColumnRow> listIndexColumns(SessionView session) {

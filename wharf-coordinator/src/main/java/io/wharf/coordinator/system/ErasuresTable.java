@@ -191,9 +191,9 @@ public final class ErasuresTable {
   }
 
   static SystemTable<?> createResidualCopies() {
-    return new SystemTable<CopyRow>(
+    return SystemTable.<CopyRow>ofStream(
         "system.residual_copies",
-        session -> listCopyRows(session.getSnapshot(), session.getAccessPolicy()),
+        session -> streamCopyRows(session.getSnapshot(), session.getAccessPolicy()),
         List.of(
             Column.ofText("schema_name", row -> row.owner().getSchemaName()),
             Column.ofText("table_name", row -> row.owner().getTableName()),
@@ -202,7 +202,7 @@ public final class ErasuresTable {
   }
 
   /** A location can hold partition values, so only administrators see it. */
-  private static List<CopyRow> listCopyRows(Snapshot snapshot, Authorizer user) {
+  private static Stream<CopyRow> streamCopyRows(Snapshot snapshot, Authorizer user) {
     Map<Long, Row> ownersByTable = new TreeMap<>();
     if (user.role().isAdministrator()) {
       listRows(snapshot, user).stream()
@@ -210,8 +210,7 @@ public final class ErasuresTable {
           .forEachOrdered(row -> ownersByTable.put(row.tableId(), row));
     }
     return ownersByTable.values().stream()
-        .flatMap(owner -> streamCopyRows(snapshot, owner))
-        .toList();
+        .flatMap(owner -> streamCopyRows(snapshot, owner));
   }
 
   private static Stream<CopyRow> streamCopyRows(Snapshot snapshot, Row owner) {

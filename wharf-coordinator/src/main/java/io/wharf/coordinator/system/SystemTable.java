@@ -1,5 +1,9 @@
 package io.wharf.coordinator.system;
 
+import io.wharf.error.CancellationScope;
+import io.wharf.vector.BatchBuilder;
+import io.wharf.vector.BatchSink;
+import java.util.stream.Stream;
 import io.wharf.sql.binder.Catalog;
 import io.wharf.sql.binder.ResultColumn;
 import io.wharf.type.Type;
@@ -17,11 +21,41 @@ import org.jspecify.annotations.Nullable;
 /**
  * A table whose rows are computed from objects of type {@code T} when a statement reads it.
  *
- * @param items lists the objects for the statement
+ * <p>Invariant: a scan holds the values of one batch. A table that can have more rows than the
+ * catalog has relations streams its objects too.
  */
-public record SystemTable<T>(
-    String qualifiedName, Function<SessionView, List<T>> items, List<Column<T>> columns) {
+public final class SystemTable<T> {
   private static final int ESTIMATED_ROW_COUNT = 1000;
+
+  private final String qualifiedName;
+  private final List<Column<T>> columns;
+  private final Function<SessionView, Stream<T>> items;
+
+  /** Creates a table whose objects {@code items} lists for the statement. */
+  public SystemTable(
+      String qualifiedName, Function<SessionView, List<T>> items, List<Column<T>> columns) {
+    this(qualifiedName, columns, items.andThen(List::stream));
+  }
+
+  private SystemTable(
+      String qualifiedName, List<Column<T>> columns, Function<SessionView, Stream<T>> items) {
+    this.qualifiedName = qualifiedName;
+    this.columns = columns;
+    this.items = items;
+  }
+
+  /**
+   * Creates a table of many objects. A cursor consumes the stream while its session runs other
+   * statements, so its lazy steps must not use the session.
+   */
+  static <T> SystemTable<T> ofStream(
+      String qualifiedName, Function<SessionView, Stream<T>> items, List<Column<T>> columns) {
+    return new SystemTable<>(qualifiedName, columns, items);
+  }
+
+  public String qualifiedName() {
+    return qualifiedName;
+  }
 
   /** A column, and how to compute it. A getter's null is NULL. */
   public record Column<T>(String name, Type type, Function<T, Value> getter) {
@@ -85,22 +119,44 @@ public record SystemTable<T>(
         Set.of());
   }
 
+  /** Returns a source that can be read once.  */
   public BatchSource open(SessionView session) {
-    List<List<Value>> rows =
-        items.apply(session).stream()
-            .map(item -> columns.stream().map(column -> column.getter().apply(item)).toList())
-            .toList();
-    List<Batch> batches = ValueRows.toBatches(columns.stream().map(Column::type).toList(), rows);
+    return openItems(items.apply(session));
+  }
+
+  BatchSource openItems(Stream<T> rows) {
     return new BatchSource() {
       @Override
       public int getMorselCount() {
-        return batches.size();
+        return 1;
       }
 
       @Override
       public Reader openReader() {
-        return (morselIndex, sink) -> sink.accept(batches.get(morselIndex));
+        return (_, sink) -> writeRows(rows, sink);
       }
     };
+  }
+
+  /** Returns false if {@code sink} needs no more input. */
+  private boolean writeRows(Stream<T> rows, BatchSink sink) {
+    BatchBuilder builder = new BatchBuilder(columns.stream().map(Column::type).toList());
+    boolean needsInput =
+        rows.allMatch(
+            item -> {
+              for (int index = 0; index < columns.size(); index++) {
+                builder.getColumn(index).appendValue(columns.get(index).getter().apply(item));
+              }
+              builder.finishRow();
+              if (builder.getRowCount() < Batch.MAX_ROWS
+                  && builder.getStringBytes() < Batch.MAX_STRING_BYTES) {
+                return true;
+              }
+              CancellationScope.throwIfCanceled();
+              boolean isAccepted = sink.accept(builder.getView());
+              builder.reset();
+              return isAccepted;
+            });
+    return needsInput && (builder.getRowCount() == 0 || sink.accept(builder.getView()));
   }
 }

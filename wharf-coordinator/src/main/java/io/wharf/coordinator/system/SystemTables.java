@@ -139,19 +139,7 @@ public final class SystemTables {
   }
 
   private static SystemTable<FileRow> createFiles() {
-    return new SystemTable<>(
-        "system.files",
-        session ->
-            session.getSnapshot().getTables().stream()
-                .filter(table -> session.getAccessPolicy().canSelect(table.getDefinition()))
-                .flatMap(
-                    table ->
-                        table.getFiles().stream()
-                            .map(
-                                version ->
-                                    new FileRow(
-                                        table.getDefinition(), version, session.isAdministrator())))
-                .toList(),
+    return SystemTable.ofStream("system.files", SystemTables::streamFiles,
         List.of(
             Column.ofText("schema_name", row -> row.table().schemaName()),
             Column.ofText("table_name", row -> row.table().name()),
@@ -166,6 +154,19 @@ public final class SystemTables {
             Column.ofBigint("byte_size", row -> row.version().file().byteSize()),
             Column.ofBigint("added_sequence", row -> row.version().dataSequence()),
             Column.ofBoolean("is_inline", row -> row.version().file().inlineContent() != null)));
+  }
+
+  private static Stream<FileRow> streamFiles(SessionView session) {
+    boolean showsLocation = session.isAdministrator();
+    List<TableState> tables =
+        session.getSnapshot().getTables().stream()
+            .filter(table -> session.getAccessPolicy().canSelect(table.getDefinition()))
+            .toList();
+    return tables.stream()
+        .flatMap(
+            table ->
+                table.getFiles().stream()
+                    .map(version -> new FileRow(table.getDefinition(), version, showsLocation)));
   }
 
   private static SystemTable<RewriteRow> createCompactions(CommitService commits) {

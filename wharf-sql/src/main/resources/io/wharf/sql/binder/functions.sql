@@ -99,7 +99,8 @@ CREATE FUNCTION wharf_has_privilege(login name, object_key text, privileges text
     SELECT m.member_name || '/' || CASE p.kind WHEN 'database' THEN 'database'
       WHEN 'schema' THEN 'schema ' || s.oid ELSE 'relation ' || r.oid END
     FROM system.privileges p
-      JOIN system.role_members m ON p.grantee IN (m.role_name, 'public')
+      JOIN (SELECT role_name, member_name FROM system.role_members
+        UNION ALL SELECT 'public', name FROM system.roles) m ON p.grantee = m.role_name
       LEFT JOIN system.schemas s ON s.name = p.schema_name
       LEFT JOIN system.relations r ON (r.schema_name, r.name) = (p.schema_name, p.name)
     WHERE p.kind <> 'future_relations' AND p.privilege = ANY (string_to_array(
@@ -127,7 +128,9 @@ CREATE FUNCTION wharf_has_column_grant(login name, object oid, attribute text, p
   login || '/' || object || '/' || attribute IN (
     SELECT m.member_name || '/' || p.relation_oid || '/' || CASE WHEN is_named THEN p.column_name ELSE '' END
     FROM system.column_privileges p
-      JOIN system.role_members m ON p.grantee IN (m.role_name, 'public'), (VALUES (true), (false)) v (is_named)
+      JOIN (SELECT role_name, member_name FROM system.role_members
+        UNION ALL SELECT 'public', name FROM system.roles) m ON p.grantee = m.role_name,
+      (VALUES (true), (false)) v (is_named)
     WHERE p.privilege = ANY (string_to_array(replace(upper(privileges), ' ', ''), ',')));
 CREATE FUNCTION has_any_column_privilege(login name, object regclass, privileges text) RETURN
   has_table_privilege(login, object, privileges) OR wharf_has_column_grant(login, object, '', privileges);

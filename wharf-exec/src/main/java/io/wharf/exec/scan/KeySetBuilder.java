@@ -1,5 +1,9 @@
 package io.wharf.exec.scan;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import java.util.LinkedHashSet;
+import java.util.Collections;
+import java.util.Set;
 import io.wharf.exec.pipeline.Batches;
 import io.wharf.memory.HeapGuard;
 import io.wharf.memory.MemoryPool;
@@ -34,11 +38,21 @@ public final class KeySetBuilder implements AutoCloseable {
   /** The most keys that a sink holds if it can pass them to {@link #runConsumer}. */
   private static final int RUN_KEY_COUNT = 1 << 20;
 
+  /** Finished sinks may hold this part of the memory pool before their keys become a run. */
+  private static final int FINISHED_SINKS_RATIO = 8;
+
   private final List<Type> types;
   private final int[] keyColumnIndexes;
   private final MemoryPool memoryPool;
   private final @Nullable Consumer<KeySet> runConsumer;
-  private final Queue<Sink> sinks = new ConcurrentLinkedQueue<>();
+  private final Set<Sink> sinks = Collections.synchronizedSet(new LinkedHashSet<>());
+
+  /** An operator that has spilled uses a new sink for each part, so their number has no bound. */
+  @GuardedBy("this")
+  private final List<Sink> finishedSinks = new ArrayList<>();
+
+  @GuardedBy("this")
+  private long finishedBytes;
 
   /** Creates a builder of the {@code keys} of batches whose columns are {@code inputs}. */
   public KeySetBuilder(List<Variable> keys, List<Variable> inputs, MemoryPool memoryPool) {
@@ -69,8 +83,33 @@ public final class KeySetBuilder implements AutoCloseable {
 
   /** Returns the keys without a NULL. Called after every sink has finished. */
   public KeySet build() {
+    return mergeSinks(List.copyOf(sinks));
+  }
+
+  /** Passes the keys of the finished sinks to {@code consumer} once they take much memory. */
+  private void addFinishedSink(Sink sink, Consumer<KeySet> consumer) {
+    List<Sink> merged;
+    synchronized (this) {
+      finishedSinks.add(sink);
+      finishedBytes += sink.reservation.getBytes();
+      if (finishedBytes <= memoryPool.getLimitBytes() / FINISHED_SINKS_RATIO) {
+        return;
+      }
+      merged = List.copyOf(finishedSinks);
+      finishedSinks.clear();
+      finishedBytes = 0;
+    }
+    consumer.accept(mergeSinks(merged));
+    for (Sink stored : merged) {
+      stored.result = new ResidentKeys(new long[0]);
+      stored.reservation.close();
+      sinks.remove(stored);
+    }
+  }
+
+  private KeySet mergeSinks(List<Sink> merged) {
     List<KeySet> parts = new ArrayList<>();
-    for (Sink sink : sinks) {
+    for (Sink sink : merged) {
       parts.add(new KeySet(types, sink.result, sink.bounds));
     }
     return parts.isEmpty() ? new KeySet(types, new long[0], List.of()) : KeySet.union(parts);
@@ -152,6 +191,11 @@ public final class KeySetBuilder implements AutoCloseable {
       keys = new long[0];
       // The union takes as much again.
       reservation.resize(Math.min(reservation.getBytes(), 2L * Long.BYTES * keyCount));
+      rows = new int[0];
+      hashes = keys;
+      if (runConsumer != null) {
+        addFinishedSink(this, runConsumer);
+      }
     }
 
     /** Removes duplicates before growing, so that memory follows the number of distinct keys. */

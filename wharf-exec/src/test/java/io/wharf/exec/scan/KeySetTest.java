@@ -1,5 +1,6 @@
 package io.wharf.exec.scan;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -52,6 +53,27 @@ final class KeySetTest {
         List.of(NUMBER),
         List.of(NUMBER),
         Arrays.stream(numbers).mapToObj(number -> List.of(Value.of(number))).toList());
+  }
+
+  @Test
+  void manyFinishedSinksPassTheirKeysOnInsteadOfFillingThePool() {
+    MemoryPool pool = new MemoryPool("keys", 1 << 20);
+    List<KeySet> runs = new ArrayList<>();
+    try (KeySetBuilder builder =
+        new KeySetBuilder(List.of(NUMBER), List.of(NUMBER), pool, runs::add)) {
+      for (long start = 0; start < 200_000; start += 1000) {
+        BatchSink sink = builder.createSink();
+        TestWarehouse.feedRows(
+            List.of(Type.BIGINT),
+            LongStream.range(start, start + 1000).mapToObj(key -> List.of(Value.of(key))).toList(),
+            sink);
+        sink.finish();
+      }
+      runs.add(builder.build());
+    }
+
+    assertThat(KeySet.union(runs).getSize()).isEqualTo(200_000);
+    assertThat(pool.getReservedBytes()).isZero();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.wharf.coordinator.maintenance;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.coordinator.commit.CommitService;
@@ -164,9 +165,7 @@ public final class Compactor {
    */
   boolean optimizeGroups(
       long tableId, List<Group> groups, Cancellation cancellation, Runnable progressListener) {
-    return runConcurrently(
-        groups,
-        OPTIMIZE_REWRITES_PER_WORKER,
+    return runConcurrently(groups.stream(), OPTIMIZE_REWRITES_PER_WORKER,
         group ->
             optimizePermits.runTask(
                 tableId, () -> rewriteGroup(tableId, group, cancellation, new LongAdder())),
@@ -246,10 +245,23 @@ public final class Compactor {
             idleSequence,
             overdueFileIds,
             InlineFiles.computeFlushSequence(commits.getLastKnownSnapshot()));
-    compactGroups(
-        table.getDefinition(),
-        removeDelayedGroups(tableId, keepLayout(groups), nowMillis),
-        clockMillis);
+    CompactionRound round =
+        new CompactionRound(
+            removeDelayedGroups(tableId, keepLayout(groups), nowMillis),
+            filter -> removeDelayedGroups(tableId, planCrowdedGroups(tableId, filter), clockMillis.getAsLong()),
+            clockMillis,
+            MaintenanceLoop.INTERVAL.toMillis() * (1 + table.getFileCount() / MaintenanceLoop.FILES_PER_ROUND));
+    compactGroups(table.getDefinition(), round.streamGroups(), clockMillis);
+  }
+
+  /** Returns the crowded tiers of the table's current files that {@code filter} accepts. */
+  private List<Group> planCrowdedGroups(long tableId, Predicate<FileVersion> filter) {
+    TableState table = commits.getLastKnownSnapshot().findTable(tableId);
+    return table == null || !table.getDefinition().getProperty(TableProperty.AUTO_COMPACTION)
+        ? List.of()
+        : keepLayout(
+            CompactionPolicy.chooseCrowdedTiers(
+                table, table.getFiles().stream().filter(filter).toList()));
   }
 
   /** Returns {@code groups} without those whose partition backs off. */
@@ -264,7 +276,7 @@ public final class Compactor {
   }
 
   /** Rewrites {@code groups} in the background, and records the failures for the backoff. */
-  void compactGroups(TableDefinition table, List<Group> groups, LongSupplier clockMillis) {
+  void compactGroups(TableDefinition table, Stream<Group> groups, LongSupplier clockMillis) {
     Map<Job, Boolean> successByPartition = new ConcurrentHashMap<>();
     runConcurrently(
         groups,
@@ -309,9 +321,7 @@ public final class Compactor {
       List<List<FileVersion>> groups, int rewritesPerWorker, Predicate<List<FileVersion>> rewrite) {
     UUID roundId = UUID.randomUUID();
     AtomicInteger finishedCount = new AtomicInteger();
-    return runConcurrently(
-        groups,
-        rewritesPerWorker,
+    return runConcurrently(groups.stream(), rewritesPerWorker,
         rewrite,
         () ->
             StatementProgress.publishStages(
@@ -321,11 +331,9 @@ public final class Compactor {
                         "rewrite files", groups.size(), finishedCount.incrementAndGet()))));
   }
 
-  private <T> boolean runConcurrently(
-      List<T> groups, int rewritesPerWorker, Predicate<T> rewrite, Runnable progressListener) {
+  private <T> boolean runConcurrently(Stream<T> groups, int rewritesPerWorker, Predicate<T> rewrite, Runnable progressListener) {
     List<Boolean> outcomes = new ArrayList<>();
-    groups.stream()
-        .gather(Gatherers.mapConcurrent(getParallelism(rewritesPerWorker), rewrite::test))
+    groups.gather(Gatherers.mapConcurrent(getParallelism(rewritesPerWorker), rewrite::test))
         .forEachOrdered(
             committed -> {
               outcomes.add(committed);

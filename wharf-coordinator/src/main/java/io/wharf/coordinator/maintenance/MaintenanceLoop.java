@@ -16,7 +16,7 @@ import java.util.Objects;
  */
 public final class MaintenanceLoop {
 
-  private static final Duration INTERVAL = Duration.ofSeconds(1);
+  static final Duration INTERVAL = Duration.ofSeconds(1);
 
   /** A partition that gets no file for this many rounds counts as idle. */
   private static final int IDLE_PARTITION_ROUND_COUNT = 3;
@@ -28,7 +28,7 @@ public final class MaintenanceLoop {
    * Examining a table reads its whole file index, so a busy table waits one more round for each
    * this many files.
    */
-  private static final int FILES_PER_ROUND = 50_000;
+  static final int FILES_PER_ROUND = 50_000;
 
   /** The indexer reads only masks, and lookups scan the files of a bulk change until it has run. */
   private static final int FILES_PER_INDEXING_ROUND = 20 * FILES_PER_ROUND;
@@ -43,6 +43,7 @@ public final class MaintenanceLoop {
   private final TableAction action;
   private final TableJobs jobs;
   private final Deque<Long> recentSequences = new ArrayDeque<>();
+  private final TableChanges changes = new TableChanges(IDLE_PARTITION_ROUND_COUNT);
   private int unchangedRoundCount;
   private long roundCount;
 
@@ -107,11 +108,13 @@ public final class MaintenanceLoop {
         recentSequences.size() > IDLE_PARTITION_ROUND_COUNT ? recentSequences.removeFirst() : 0;
     boolean isIdle = unchangedRoundCount % IDLE_ROUND_COUNT > IDLE_PARTITION_ROUND_COUNT;
     roundCount++;
+ changes.beginRound(snapshot);
     for (TableState table : snapshot.getTables()) {
       long tableId = table.getDefinition().id();
       boolean isDue =
           unchangedRoundCount > 0 || roundCount % (1 + table.getFileCount() / filesPerRound) == 0;
-      if ((isDue && !isIdle) || jobs.hasFailed(tableId)) {
+      if (((changes.needsJob(table) && isDue && !isIdle) || jobs.hasFailed(tableId)) && !jobs.isRunning(tableId)) {
+ changes.recordStart(tableId);
         var _ =
             jobs.startJob(
                 tableId,

@@ -30,6 +30,10 @@ public final class TableJobs {
     this.jobName = jobName;
   }
 
+  boolean isRunning(long tableId) {
+    return runningTableIds.contains(tableId);
+  }
+
   /** Returns whether the table's last job failed. */
   boolean hasFailed(long tableId) {
     return backoff.hasFailed(tableId);

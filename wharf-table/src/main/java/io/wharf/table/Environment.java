@@ -1,5 +1,8 @@
 package io.wharf.table;
 
+import java.util.stream.IntStream;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.Map;
 import io.wharf.error.Completions;
 import io.wharf.error.WharfException;
 import io.wharf.storage.ObjectStore;
@@ -38,6 +41,11 @@ public record Environment(
     void run(T item) throws IOException;
   }
 
+  /** A call to the object store that has a result. */
+  public interface StoreFunction<T, R> {
+    R apply(T item) throws IOException;
+  }
+
   /** Creates an environment whose wall clock never steps. */
   public static Environment createSteady(
       ObjectStore store, RandomGenerator random, LongSupplier clockMillis, Executor executor) {
@@ -66,6 +74,30 @@ public record Environment(
         calls.add(startAction(item, action));
       }
       calls.forEach(Completions::join);
+    }
+  }
+
+  /** Returns the results for {@code items} in their order. A single call stays on this thread. */
+  public <T, R> List<R> mapInParallel(List<T> items, StoreFunction<T, R> function)
+      throws IOException {
+    if (items.size() == 1) {
+      return List.of(function.apply(items.getFirst()));
+    }
+    Map<Integer, R> results = new ConcurrentSkipListMap<>();
+    runAllInParallel(
+        IntStream.range(0, items.size()).boxed().toList(),
+        index -> results.put(index, function.apply(items.get(index))));
+    return List.copyOf(results.values());
+  }
+
+  /** Like {@link #runInParallel}, but awaits a whole group, and throws what its action threw. */
+  public <T> void runAllInParallel(List<T> items, StoreAction<T> action) throws IOException {
+    for (int start = 0; start < items.size(); start += PARALLEL_CALLS) {
+      awaitAction(
+          CompletableFuture.allOf(
+              items.subList(start, Math.min(items.size(), start + PARALLEL_CALLS)).stream()
+                  .map(item -> startAction(item, action))
+                  .toArray(CompletableFuture<?>[]::new)));
     }
   }
 

@@ -72,6 +72,12 @@ public final class LogMaintenance {
     return StoreCalls.call(() -> collector.collect(tableId, retention, dryRun));
   }
 
+  /** See {@link GarbageCollector#collectExpiredTables}. */
+  public void collectExpiredTables(List<Long> tableIds) {
+    membership.requireAdmission();
+    StoreCalls.run(() -> collector.collectExpiredTables(tableIds));
+  }
+
   /** See {@link SlotReclaimer#freeSlots}. */
   public void freeSlots(long keptCount) {
     reclaimer.freeSlots(keptCount);

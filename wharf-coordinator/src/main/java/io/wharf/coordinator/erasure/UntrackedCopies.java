@@ -1,5 +1,6 @@
 package io.wharf.coordinator.erasure;
 
+import io.wharf.table.Environment;
 import io.wharf.coordinator.view.SegmentStore;
 import io.wharf.error.DeferredFailure;
 import io.wharf.error.SqlState;
@@ -31,6 +32,8 @@ final class UntrackedCopies {
    */
   static void deleteAll(ObjectStore store, Snapshot snapshot, Set<Long> tableIds) {
     List<String> prefixes = new ArrayList<>();
+ List<String> purgedPrefixes = new ArrayList<>();
+ Environment environment = Environment.createSystem(store, Thread::startVirtualThread);
     DeferredFailure refusal = new DeferredFailure();
     try {
       for (long tableId : tableIds) {
@@ -41,16 +44,14 @@ final class UntrackedCopies {
             List.of(
                 ObjectNames.getTablePrefix(tableId), PublicationLease.getLocation(tableId) + "/")) {
           if (isPurged) {
-            deleteForeignObjects(store, prefix, refusal);
-          }
+            purgedPrefixes.add(prefix); }
           prefixes.add(prefix);
         }
         prefixes.add(PublicationLease.getTablePrefix(tableId));
       }
+      environment.runAllInParallel(purgedPrefixes, prefix -> deleteForeignObjects(store, prefix, refusal));
       store.removeAbandonedWrites(Duration.ZERO);
-      for (String prefix : prefixes) {
-        store.deleteNoncurrentVersions(prefix);
-      }
+      environment.runAllInParallel(prefixes, store::deleteNoncurrentVersions);
       deleteExpiredVersions(store, snapshot);
     } catch (IOException e) {
       throw createError(e);

@@ -1,5 +1,7 @@
 package io.wharf.table.gc;
 
+import java.util.TreeSet;
+import java.util.Collection;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.storage.ObjectNames;
@@ -83,32 +85,14 @@ public final class GarbageCollector {
       throws IOException {
     Snapshot before = log.readToTail();
     Snapshot watermarked = raiseWatermark(before, tableId, retention, dryRun);
-    Candidates candidates = new Candidates(watermarked);
     List<OptionalLong> scopes =
         tableId.isEmpty()
             ? List.of(tableId)
             : PurgedHistory.listCollectedTables(watermarked, tableId.getAsLong()).stream()
                 .map(OptionalLong::of)
                 .toList();
-    for (OptionalLong scope : scopes) {
-      environment
-          .store()
-          .list(
-              scope.isPresent()
-                  ? ObjectNames.getTablePrefix(scope.getAsLong())
-                  : ObjectNames.DATA_PREFIX)
-          .forEach(candidates::add);
-    }
     List<ObjectStore.ObjectInfo> garbage =
-        new ArrayList<>(
-            candidates.listUnreachable(
-                summaries,
-                log::loadSnapshot,
-                (dryRun ? before : watermarked).getSequence(),
-                dryRun));
-    for (OptionalLong scope : scopes) {
-      Publications.adjustGarbage(environment, scope, watermarked, garbage);
-    }
+        findGarbage(watermarked, scopes, (dryRun ? before : watermarked).getSequence(), dryRun);
     if (skipsLiveTables) {
       garbage.removeIf(
           object -> {
@@ -125,6 +109,47 @@ public final class GarbageCollector {
       }
     }
     return new CollectionReport(getWatermark(watermarked, tableId), garbage);
+  }
+
+  /** Deletes in one pass the objects of dropped tables whose logged watermarks have expired them. */
+  public void collectExpiredTables(Collection<Long> tableIds) throws IOException {
+    if (tableIds.isEmpty()) {
+      return;
+    }
+    Snapshot watermarked = log.readToTail();
+    Set<Long> collectedIds = new TreeSet<>(tableIds);
+    tableIds.stream()
+        .filter(watermarked.getErasures()::containsKey)
+        .forEach(id -> collectedIds.addAll(PurgedHistory.listCollectedTables(watermarked, id)));
+    List<OptionalLong> scopes = collectedIds.stream().map(OptionalLong::of).toList();
+    expireAndDelete(
+        watermarked.getWarehouseWatermark().snapshotSequence(),
+        false,
+        findGarbage(watermarked, scopes, watermarked.getSequence(), false));
+    environment.store().removeAbandonedWrites(MAX_STATEMENT_AGE);
+  }
+
+  /** {@code scopes} has table ids, or one empty element for all tables. */
+  private List<ObjectStore.ObjectInfo> findGarbage(
+      Snapshot watermarked, List<OptionalLong> scopes, long tailSequence, boolean dryRun)
+      throws IOException {
+    Candidates candidates = new Candidates(watermarked);
+    environment
+        .mapInParallel(
+            scopes,
+            scope ->
+                environment
+                    .store()
+                    .list(
+                        scope.isPresent()
+                            ? ObjectNames.getTablePrefix(scope.getAsLong())
+                            : ObjectNames.DATA_PREFIX))
+        .forEach(objects -> objects.forEach(candidates::add));
+    List<ObjectStore.ObjectInfo> garbage =
+        new ArrayList<>(
+            candidates.listUnreachable(summaries, log::loadSnapshot, tailSequence, dryRun));
+    Publications.adjustGarbage(environment, scopes, watermarked, garbage);
+    return garbage;
   }
 
   /**
@@ -146,7 +171,7 @@ public final class GarbageCollector {
       garbage.addAll(findExpiredObjects(progress.getCollectedSequence(), watermarked));
       expireLog(horizon, true);
     }
-    Publications.adjustGarbage(environment, OptionalLong.empty(), watermarked, garbage);
+    Publications.adjustGarbage(environment, List.of(OptionalLong.empty()), watermarked, garbage);
     deleteObjects(environment, garbage);
     if (hasExpiredEntries) {
       completeCollection(horizon, progress.getListingMillis());

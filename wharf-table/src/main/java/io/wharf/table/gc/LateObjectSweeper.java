@@ -64,13 +64,12 @@ public final class LateObjectSweeper {
           .forEach(object -> redactedNames.add(object.name()));
     }
     List<ObjectInfo> candidates = new ArrayList<>();
-    for (long tableId : tableIds) {
-      String prefix = ObjectNames.getTablePrefix(tableId);
-      long sequence = snapshot.getWatermark(tableId).statementSequence();
-      Set<ObjectInfo> objects =
-          store.list(prefix).stream()
-              .filter(object -> startedBefore(object, sequence))
-              .collect(Collectors.toSet());
+    List<Long> orderedIds = List.copyOf(tableIds);
+    List<Set<ObjectInfo>> tableListings =
+        log.getEnvironment().mapInParallel(orderedIds, id -> listOldObjects(snapshot, id));
+    for (int index = 0; index < orderedIds.size(); index++) {
+      String prefix = ObjectNames.getTablePrefix(orderedIds.get(index));
+      Set<ObjectInfo> objects = tableListings.get(index);
       List<ObjectInfo> unchecked = selectUnchecked(prefix, objects, skipsChecked);
       candidates.addAll(unchecked);
       unchecked.stream()
@@ -88,6 +87,14 @@ public final class LateObjectSweeper {
         !redactedNames.isEmpty() && LogRedactor.redactAgain(log, summaries, redactedNames);
     checkedObjectsByPrefix.putAll(listings);
     return !deleted.isEmpty() || hasRedacted;
+  }
+
+  /** Returns the table's objects that no future commit can introduce. */
+  private Set<ObjectInfo> listOldObjects(Snapshot snapshot, long tableId) throws IOException {
+    long sequence = snapshot.getWatermark(tableId).statementSequence();
+    return store.list(ObjectNames.getTablePrefix(tableId)).stream()
+        .filter(object -> startedBefore(object, sequence))
+        .collect(Collectors.toSet());
   }
 
   /** Returns by name the table objects among {@code objects} that no retained version names yet. */
@@ -176,9 +183,7 @@ public final class LateObjectSweeper {
         new ArrayList<>(
             candidates.listUnreachable(
                 summaries, log::loadSnapshot, snapshot.getSequence(), false));
-    for (long tableId : tableIds) {
-      Publications.adjustGarbage(log.getEnvironment(), OptionalLong.of(tableId), snapshot, garbage);
-    }
+    Publications.adjustGarbage(log.getEnvironment(), tableIds.stream().map(OptionalLong::of).toList(), snapshot, garbage);
     GarbageCollector.deleteObjects(log.getEnvironment(), garbage);
     return garbage;
   }

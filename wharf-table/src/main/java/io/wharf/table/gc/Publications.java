@@ -74,20 +74,33 @@ record Publications(List<PublicationLease> liveLeases, List<ObjectInfo> expiredL
   /**
    * Adds the series without a live lease to {@code garbage}, and removes the objects of each table
    * whose lease was written too late to limit the watermark.
+   *
+   * @param scopes table ids, or one empty element for all tables
    */
   static void adjustGarbage(
-      Environment environment, OptionalLong tableId, Snapshot watermarked, List<ObjectInfo> garbage)
+      Environment environment, List<OptionalLong> scopes, Snapshot watermarked, List<ObjectInfo> garbage)
       throws IOException {
-    // A series gets its lease before its first object, so the objects are listed first.
-    List<ObjectInfo> published =
-        environment
-            .store()
-            .list(
-                PublicationLease.TABLE_PREFIX
-                    + (tableId.isPresent() ? tableId.getAsLong() + "/" : ""));
-    Publications publications = list(environment, tableId, watermarked);
+    record Listing(List<ObjectInfo> published, Publications publications) {}
+    List<Listing> listings =
+        environment.mapInParallel(
+            scopes,
+            tableId -> {
+              // A series gets its lease before its first object, so the objects are listed first.
+              List<ObjectInfo> published =
+                  environment
+                      .store()
+                      .list(
+                          PublicationLease.TABLE_PREFIX
+                              + (tableId.isPresent() ? tableId.getAsLong() + "/" : ""));
+              return new Listing(published, list(environment, tableId, watermarked));
+            });
+    listings.forEach(
+        listing -> listing.publications().applyLeases(listing.published(), watermarked, garbage));
+  }
+
+  private void applyLeases(List<ObjectInfo> published, Snapshot watermarked, List<ObjectInfo> garbage) {
     Set<String> liveSeries = new HashSet<>();
-    for (PublicationLease lease : publications.liveLeases) {
+    for (PublicationLease lease : liveLeases) {
       liveSeries.add(PublicationLease.getSeriesPrefix(lease.tableId(), lease.seriesId()));
       if (lease.sequence() < watermarked.getWatermark(lease.tableId()).snapshotSequence()) {
         garbage.removeIf(
@@ -100,6 +113,6 @@ record Publications(List<PublicationLease> liveLeases, List<ObjectInfo> expiredL
         garbage.add(object);
       }
     }
-    garbage.addAll(publications.expiredLeases);
+    garbage.addAll(expiredLeases);
   }
 }

@@ -28,7 +28,7 @@ class ForeignObjectsTest {
 
     List<ObjectStore.ObjectInfo> garbage = new ArrayList<>();
     Publications.adjustGarbage(
-        environment, OptionalLong.empty(), Snapshot.createEmpty(environment.createId()), garbage);
+        environment, List.of(OptionalLong.empty()), Snapshot.createEmpty(environment.createId()), garbage);
 
     assertThat(garbage).map(ObjectStore.ObjectInfo::name).containsExactly(ownName);
   }

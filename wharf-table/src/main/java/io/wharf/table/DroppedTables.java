@@ -19,9 +19,22 @@ import org.pcollections.TreePSet;
  *
  * @param idsAfterErasures the tables, live or dropped, since whose creation no other permanent
  *     table has had an ERASE
+ * @param byteCount the estimated heap of all entries
+ * @param bytesByOwner the same for each owner of an entry
  */
-public record DroppedTables(PMap<Long, Entry> entriesById, PSet<Long> idsAfterErasures) {
-  static final DroppedTables EMPTY = new DroppedTables(TreePMap.empty(), TreePSet.empty());
+public record DroppedTables(
+    PMap<Long, Entry> entriesById,
+    PSet<Long> idsAfterErasures,
+    long byteCount,
+    PMap<String, Long> bytesByOwner) {
+  static final DroppedTables EMPTY =
+      new DroppedTables(TreePMap.empty(), TreePSet.empty(), 0, TreePMap.empty());
+
+  /** An entry with its tree nodes, and its residual copy during a purge. */
+  private static final int ENTRY_BYTES = 512;
+
+  /** A node in each of the two trees. */
+  private static final int TREE_NODE_BYTES = 2 * 56;
 
   static final int FIRST_VERSION_WITH_DEADLINES = 5;
 
@@ -65,11 +78,36 @@ public record DroppedTables(PMap<Long, Entry> entriesById, PSet<Long> idsAfterEr
   }
 
   DroppedTables recordCreation(long tableId) {
-    return new DroppedTables(entriesById, idsAfterErasures.plus(tableId));
+    return new DroppedTables(entriesById, idsAfterErasures.plus(tableId), byteCount, bytesByOwner);
   }
 
   DroppedTables recordDrop(Entry entry) {
-    return new DroppedTables(entriesById.plus(entry.tableId(), entry), idsAfterErasures);
+    Entry replaced = entriesById.get(entry.tableId());
+    return (replaced == null ? this : addBytes(replaced, -1, entriesById, idsAfterErasures))
+        .addBytes(entry, 1, entriesById.plus(entry.tableId(), entry), idsAfterErasures);
+  }
+
+  /** Returns about the bytes of the entries and the copied tree paths that {@code newer} lacks. */
+  long estimateUnsharedBytes(DroppedTables newer) {
+    int count = entriesById.size();
+    long changedCount = Math.abs(newer.entriesById.size() - count);
+    int treeDepth = Integer.SIZE - Integer.numberOfLeadingZeros(count);
+    return Math.max(0, byteCount - newer.byteCount)
+        + TREE_NODE_BYTES * Math.min(count, changedCount * treeDepth);
+  }
+
+  private DroppedTables addBytes(
+      Entry entry, int sign, PMap<Long, Entry> nextEntries, PSet<Long> nextIds) {
+    long addedBytes =
+        sign * ((long) ENTRY_BYTES + entry.schemaName().length() + entry.name().length());
+    long ownerBytes = bytesByOwner.getOrDefault(entry.ownerName(), 0L) + addedBytes;
+    return new DroppedTables(
+        nextEntries,
+        nextIds,
+        byteCount + addedBytes,
+        ownerBytes == 0
+            ? bytesByOwner.minus(entry.ownerName())
+            : bytesByOwner.plus(entry.ownerName(), ownerBytes));
   }
 
   DroppedTables recordErasure(TableDefinition table) {
@@ -78,11 +116,16 @@ public record DroppedTables(PMap<Long, Entry> entriesById, PSet<Long> idsAfterEr
     }
     return new DroppedTables(
         entriesById,
-        idsAfterErasures.contains(table.id()) ? TreePSet.singleton(table.id()) : TreePSet.empty());
+        idsAfterErasures.contains(table.id()) ? TreePSet.singleton(table.id()) : TreePSet.empty(),
+        byteCount,
+        bytesByOwner);
   }
 
   /** Passes the entries of a dropped role to the built-in one, so that no namesake gets them. */
   DroppedTables removeOwner(String roleName) {
+    if (!bytesByOwner.containsKey(roleName)) {
+      return this;
+    }
     DroppedTables next = this;
     for (Entry entry : listEntries()) {
       if (entry.ownerName().equals(roleName)) {
@@ -101,7 +144,17 @@ public record DroppedTables(PMap<Long, Entry> entriesById, PSet<Long> idsAfterEr
   }
 
   DroppedTables removeEntries(Predicate<Entry> filter) {
-    Collection<Long> ids = listEntries().stream().filter(filter).map(Entry::tableId).toList();
-    return new DroppedTables(entriesById.minusAll(ids), idsAfterErasures.minusAll(ids));
+    DroppedTables next = this;
+    for (Entry entry : listEntries()) {
+      if (filter.test(entry)) {
+        next =
+            next.addBytes(
+                entry,
+                -1,
+                next.entriesById.minus(entry.tableId()),
+                next.idsAfterErasures.minus(entry.tableId()));
+      }
+    }
+    return next;
   }
 }

@@ -1,8 +1,5 @@
 package io.wharf.table;
 
-import java.util.stream.IntStream;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.Map;
 import io.wharf.error.Completions;
 import io.wharf.error.WharfException;
 import io.wharf.storage.ObjectStore;
@@ -11,13 +8,16 @@ import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
  * Everything outside this module that it depends on.

@@ -28,9 +28,14 @@ public final class HeapSizes {
   private static final int PACKED_STATISTICS_BYTES = 100;
   private static final int TABLE_STATISTICS_BYTES = 320;
   private static final int FIELD_BYTES = 160;
+
+  /** A table's state, and the tree nodes that lead to it. */
+  private static final int TABLE_BYTES = 768;
+
   private static final int DIGEST_BYTES = 17;
   private static final int DECODED_DIGEST_BYTES = 36;
   private static final int LOADED_FILE_BYTES = 128;
+  private static final int DIFFERENCE_FILE_BYTES = 768;
 
   /**
    * An entry of {@link CommitRecord#markedFiles}, and a hash of its {@link PositionDeleteDigest}.
@@ -51,24 +56,39 @@ public final class HeapSizes {
 
   /** Compares only the tables {@code tableIds}, which must include all that differ. */
   public static long estimateUnshared(Snapshot older, Snapshot newer, Collection<Long> tableIds) {
-    long bytes = SNAPSHOT_BYTES + older.fileLedger.estimateUnsharedBytes(newer.fileLedger);
+    long bytes =
+        SNAPSHOT_BYTES
+            + older.fileLedger.estimateUnsharedBytes(newer.fileLedger)
+            + older.droppedTables.estimateUnsharedBytes(newer.droppedTables);
     for (long tableId : tableIds) {
-      bytes += getFiles(older, tableId).estimateUnsharedBytes(getFiles(newer, tableId));
+      bytes +=
+          getFiles(older, tableId).estimateUnsharedBytes(getFiles(newer, tableId))
+              + estimateUnsharedDefinition(older.findTable(tableId), newer.findTable(tableId));
     }
     return bytes;
   }
 
+  @SuppressWarnings("ReferenceEquality") // Only the same instance saves memory.
+  private static long estimateUnsharedDefinition(
+      @Nullable TableState older, @Nullable TableState newer) {
+    return older == null || (newer != null && newer.definition == older.definition)
+        ? 0
+        : estimateDefinition(older.definition);
+  }
+
+  private static long estimateDefinition(TableDefinition table) {
+    return TABLE_BYTES + (long) FIELD_BYTES * table.fields().size();
+  }
+
   /**
-   * Like {@link #estimateUnshared}, with the definitions, which a checkpoint's load also copies.
+   * Like {@link #estimateUnshared}, with the statistics and views that a checkpoint's load copies.
    */
   @SuppressWarnings("ReferenceEquality") // Only the same instance saves memory.
   public static long estimatePastSnapshot(Snapshot past, Snapshot other) {
     long bytes = estimateUnshared(past, other);
     for (TableState table : past.getTables()) {
       TableState otherTable = other.findTable(table.definition.id());
-      if (otherTable == null || otherTable.definition != table.definition) {
-        bytes += (long) FIELD_BYTES * table.definition.fields().size();
-      }
+
       if (otherTable == null || otherTable.columnStatistics != table.columnStatistics) {
         bytes += (long) TABLE_STATISTICS_BYTES * table.columnStatistics.size();
       }
@@ -86,11 +106,33 @@ public final class HeapSizes {
    * from deleted positions, which folds bound.
    */
   public static long estimateFileMetadata(Snapshot snapshot, TableState table) {
+    return estimateLiveFiles(table)
+        + (long) DIGEST_BYTES
+            * snapshot.fileLedger.getLoads(table.definition.id()).digests().getSize();
+  }
+
+  /** Like {@link #estimateFileMetadata(Snapshot, TableState)}, without the table's digests. */
+  static long estimateLiveFiles(TableState table) {
     return table.files.getDescriptorBytes()
         + (long) FILE_VERSION_BYTES * table.getFileCount()
-        + (long) DIGEST_BYTES
-            * snapshot.fileLedger.getLoads(table.definition.id()).digests().getSize()
         + (long) TABLE_STATISTICS_BYTES * table.columnStatistics.size();
+  }
+
+  /**
+   * Returns at least the sum of {@link #estimateFileMetadata(Snapshot, TableState)} for the
+   * temporary or the permanent tables, without visiting them.
+   */
+  public static long boundFileMetadata(Snapshot snapshot, boolean isTemporary) {
+    return (isTemporary
+            ? snapshot.totals.temporaryFileBytes()
+            : snapshot.totals.permanentFileBytes())
+        + DIGEST_BYTES * countTableDigests(snapshot.fileLedger);
+  }
+
+  private static long countTableDigests(FileLedger ledger) {
+    return ledger.digests.getSize() == 0
+        ? 0
+        : ledger.tables.values().stream().mapToLong(loads -> loads.digests().getSize()).sum();
   }
 
   /**
@@ -98,9 +140,8 @@ public final class HeapSizes {
    * bytes of the warehouse's digests.
    */
   public static long estimateFileMetadata(Snapshot snapshot) {
-    return snapshot.getTables().stream()
-            .mapToLong(table -> estimateFileMetadata(snapshot, table))
-            .sum()
+    return boundFileMetadata(snapshot, /* isTemporary= */ false)
+        + snapshot.totals.temporaryFileBytes()
         + (long) DIGEST_BYTES * snapshot.fileLedger.digests.getSize();
   }
 
@@ -109,6 +150,25 @@ public final class HeapSizes {
     return DESCRIPTOR_BYTES
         + FILE_VERSION_BYTES
         + (long) PACKED_STATISTICS_BYTES * table.fields().size();
+  }
+
+  /**
+   * Returns the bytes of a scan of the rows that {@code included} has and {@code excluded} lacks. A
+   * file that has lost rows gets a new version, which is also encoded and sent.
+   */
+  public static long estimateDifference(TableState included, TableState excluded) {
+    long bytes = 0;
+    for (FileVersion file : included.getFiles()) {
+      FileVersion other = excluded.findFile(file.file().id());
+      if (other == null) {
+        bytes += MAP_ENTRY_BYTES;
+      } else if (other.getLiveRowCount() < file.getLiveRowCount()) {
+        long positionBytes =
+            Math.min(2L * other.deleted().cardinality(), file.file().rowCount() / 8);
+        bytes += DIFFERENCE_FILE_BYTES + 3 * (estimateDescriptor(file.file()) + positionBytes);
+      }
+    }
+    return bytes;
   }
 
   public static long estimateCommit(CommitRecord commit) {
@@ -139,14 +199,12 @@ public final class HeapSizes {
     return table == null ? FileIndex.EMPTY : table.files;
   }
 
-  /**
-   * Only table and ledger changes can be in a manifest; an entry's stored size accounts for the
-   * others.
-   */
+  /** An entry's stored size accounts for the changes that grow little when they are decoded. */
   public static long estimateChange(Change change) {
     return CHANGE_BYTES
         + switch (change) {
           case Change.TableChange table -> estimateTableChange(table);
+          case Change.CreateTable create -> estimateDefinition(create.definition());
           case Change.RecordAdoption adoption -> (long) LOADED_FILE_BYTES * adoption.files().size();
           case Change.EditAdoptions edit ->
               (long) DECODED_DIGEST_BYTES
@@ -169,7 +227,8 @@ public final class HeapSizes {
       case Change.Fold fold -> VECTOR_REFERENCE_BYTES + estimatePositions(fold.replaced());
       case Change.ReplaceIndexes(_, _, var added) ->
           added == null ? 0 : (long) Long.BYTES * added.fileIds().length;
-      case Change.AlterTable _, Change.DropTable _, Change.Truncate _ -> 0;
+      case Change.AlterTable alter -> estimateDefinition(alter.definition());
+      case Change.DropTable _, Change.Truncate _ -> 0;
     };
   }
 

@@ -79,6 +79,6 @@ public final class InlineFiles {
   }
 
   public static long measureSnapshot(Snapshot snapshot) {
-    return snapshot.getTables().stream().mapToLong(TableState::getInlineBytes).sum();
+    return snapshot.totals.inlineBytes();
   }
 }

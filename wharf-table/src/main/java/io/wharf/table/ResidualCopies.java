@@ -52,6 +52,16 @@ public record ResidualCopies(
     return getCopies(tableId).values().stream().reduce(firstDroppedSequence, Math::min);
   }
 
+  /**
+   * Returns the lowest sequence of the copies under {@code tableId} that are not dropped tables.
+   */
+  public long computeFirstFileSequence(long tableId) {
+    return getCopies(tableId).entrySet().stream()
+        .filter(copy -> copy.getKey().kind() != ResidualCopy.Kind.DROPPED_TABLE)
+        .mapToLong(Map.Entry::getValue)
+        .reduce(Long.MAX_VALUE, Math::min);
+  }
+
   /** Returns whether {@code location} is the original of a file that has left some table. */
   public boolean hasOriginal(String location) {
     ResidualCopy copy = new ResidualCopy(ResidualCopy.Kind.ADOPTED_FILE, location);
@@ -90,14 +100,13 @@ public record ResidualCopies(
     if (originals.isEmpty()) {
       return this;
     }
-    List<UUID> digests =
-        originals.stream().map(copy -> LocationAliases.computeDigest(copy.location())).toList();
+    Set<UUID> digests =
+        originals.stream()
+            .map(copy -> LocationAliases.computeDigest(copy.location()))
+            .collect(Collectors.toSet());
     Set<ResidualCopy> liveAliases =
         liveTables.stream()
-            .filter(
-                table ->
-                    digests.stream()
-                        .anyMatch(ledger.getLoads(table.definition.id()).digests()::contains))
+            .filter(table -> containsAny(ledger.getLoads(table.definition.id()).digests(), digests))
             .flatMap(table -> listLiveOriginals(table).stream())
             .map(ResidualCopy::toRedacted)
             .collect(Collectors.toSet());
@@ -106,13 +115,27 @@ public record ResidualCopies(
         new Change.AddResidualCopies(DROPPED_TABLES_ID, sequence, List.copyOf(originals)));
   }
 
+  /** Reads the smaller of the two sets. */
+  private static boolean containsAny(DigestSet loaded, Set<UUID> digests) {
+    return loaded.getSize() < digests.size()
+        ? loaded.listDigests().stream().anyMatch(digests::contains)
+        : digests.stream().anyMatch(loaded::contains);
+  }
+
   ResidualCopies addCopies(Change.AddResidualCopies change) {
     PMap<ResidualCopy, Long> copies = getCopies(change.tableId());
     for (ResidualCopy copy : change.copies()) {
       copies =
           copies.plus(copy, Math.min(change.sequence(), copies.getOrDefault(copy, Long.MAX_VALUE)));
     }
-    return withCopies(change.tableId(), copies);
+    // A purge has one change for each dropped table, so none may visit all copies.
+    return change.copies().isEmpty()
+        ? this
+        : new ResidualCopies(
+            sequencesByTable.plus(change.tableId(), copies),
+            change.tableId() == DROPPED_TABLES_ID
+                ? Math.min(firstDroppedSequence, change.sequence())
+                : firstDroppedSequence);
   }
 
   /** A copy stays for the batches that were purged after those which {@code change} covers. */
@@ -208,7 +231,11 @@ public record ResidualCopies(
     return sequencesByTable.getOrDefault(tableId, TreePMap.empty());
   }
 
+  @SuppressWarnings("ReferenceEquality") // A removal of absent copies keeps the instance.
   private ResidualCopies withCopies(long tableId, PMap<ResidualCopy, Long> copies) {
+    if (copies == sequencesByTable.get(tableId)) {
+      return this;
+    }
     return new ResidualCopies(
         copies.isEmpty() ? sequencesByTable.minus(tableId) : sequencesByTable.plus(tableId, copies),
         tableId == DROPPED_TABLES_ID

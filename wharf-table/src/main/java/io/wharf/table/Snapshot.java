@@ -43,6 +43,7 @@ public final class Snapshot {
   final RelationNames namespace;
   final AccessControl access;
   final PMap<Long, TableState> tables;
+  final TableTotals totals;
   final List<Reservation> reservations;
   final GcWatermark warehouseWatermark;
   final PMap<Long, GcWatermark> tableWatermarks;
@@ -71,6 +72,7 @@ public final class Snapshot {
     namespace = RelationNames.EMPTY;
     access = AccessControl.INITIAL;
     tables = TreePMap.empty();
+    totals = TableTotals.EMPTY;
     reservations = List.of();
     warehouseWatermark = GcWatermark.NONE;
     tableWatermarks = TreePMap.empty();
@@ -95,6 +97,7 @@ public final class Snapshot {
     namespace = editor.namespace;
     access = editor.access;
     tables = editor.tables;
+    totals = editor.totals;
     reservations = editor.reservations;
     warehouseWatermark = editor.warehouseWatermark;
     tableWatermarks = editor.tableWatermarks;

@@ -35,9 +35,11 @@ import io.wharf.table.model.SequenceRanges;
 import io.wharf.table.model.StatementSummary;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
@@ -56,7 +58,11 @@ public final class SnapshotEditor {
   String committer;
   RelationNames namespace;
   AccessControl access;
+
+  /** Only {@link #putTable} and {@link #removeTable} change it, together with {@link #totals}. */
   PMap<Long, TableState> tables;
+
+  TableTotals totals;
   List<Reservation> reservations;
   GcWatermark warehouseWatermark;
   PMap<Long, GcWatermark> tableWatermarks;
@@ -84,6 +90,7 @@ public final class SnapshotEditor {
     namespace = base.namespace;
     access = base.access;
     tables = base.tables;
+    totals = base.totals;
     reservations = base.reservations;
     warehouseWatermark = base.warehouseWatermark;
     tableWatermarks = base.tableWatermarks;
@@ -144,9 +151,7 @@ public final class SnapshotEditor {
   }
 
   private void mapDeleteTimes(LongUnaryOperator mapper) {
-    for (Map.Entry<Long, TableState> table : tables.entrySet()) {
-      tables = tables.plus(table.getKey(), table.getValue().mapDeleteTimes(mapper));
-    }
+    tables.values().forEach(table -> putTable(table.mapDeleteTimes(mapper)));
   }
 
   /** Applies the {@code format_version} of the entry, or throws 0A000 if that is too new. */
@@ -427,15 +432,13 @@ public final class SnapshotEditor {
 
   /** A set of tombstones ends with the last table that uses it. */
   private void removeUnusedTombstones() {
-    for (TableDefinition tombstones :
-        droppedOwners.stream()
-            .flatMap(owner -> listTombstoneTables(owner).stream())
-            .distinct()
-            .toList()) {
-      if (tables.values().stream()
-          .noneMatch(other -> listTombstoneTables(other.definition).contains(tombstones))) {
-        tables = tables.minus(tombstones.id());
-      }
+    Set<TableDefinition> unused = new HashSet<>();
+    droppedOwners.forEach(owner -> unused.addAll(listTombstoneTables(owner)));
+    if (!unused.isEmpty()) {
+      tables
+          .values()
+          .forEach(other -> listTombstoneTables(other.definition).forEach(unused::remove));
+      unused.forEach(tombstones -> removeTable(tombstones.id()));
     }
     droppedOwners.clear();
   }
@@ -477,7 +480,7 @@ public final class SnapshotEditor {
                 ? definition.getProperty(TableProperty.PURGE_DEADLINE_DAYS)
                 : 0);
     droppedTables = droppedTables.recordDrop(entry);
-    tables = tables.minus(tableId);
+    removeTable(tableId);
     residualCopies =
         residualCopies.addDroppedOriginals(table, tables.values(), fileLedger, sequence);
     keyReassignments = keyReassignments.minus(tableId);
@@ -568,7 +571,17 @@ public final class SnapshotEditor {
   }
 
   private void putTable(TableState table) {
+    TableState previous = tables.get(table.definition.id());
+    totals = (previous == null ? totals : totals.removeTable(previous)).addTable(table);
     tables = tables.plus(table.definition.id(), table);
+  }
+
+  private void removeTable(long tableId) {
+    TableState previous = tables.get(tableId);
+    if (previous != null) {
+      totals = totals.removeTable(previous);
+      tables = tables.minus(tableId);
+    }
   }
 
   private TableState getTable(long tableId) {
@@ -589,8 +602,11 @@ public final class SnapshotEditor {
   }
 
   private void checkStoredViews(TableDefinition changed) {
-    StoredViews.checkErasableSources(
-        changed, tables.values().stream().map(TableState::getDefinition));
+    Stream<TableState> others =
+        StoredViews.isStoredView(changed)
+            ? tables.values().stream()
+            : totals.storedViewIds().stream().map(this::getTable);
+    StoredViews.checkErasableSources(changed, others.map(TableState::getDefinition));
   }
 
   private void alterTable(TableDefinition definition) {

@@ -10,6 +10,8 @@ public enum HeapShare {
   PERMANENT_FILES(Category.METADATA, 8, 8L << 30),
   TEMPORARY_FILES(Category.METADATA, 8, 256L << 20),
   DEFINITIONS(Category.METADATA, 16, 256L << 20),
+  TEMPORARY_DEFINITIONS(Category.METADATA, 32, 128L << 20),
+  DROPPED_TABLES(Category.METADATA, 16, 512L << 20),
   INLINE_FILES(Category.METADATA, 64, 64L << 20),
 
   /** The newest log entries, which concurrent writers are validated against. */
@@ -25,6 +27,7 @@ public enum HeapShare {
   VIEW_SEGMENTS(Category.CACHE, 8),
   VIEW_DELTAS(Category.CACHE, 16),
   FILE_DIRECTORY(Category.CACHE, 12),
+  SENT_FILES(Category.CACHE, 32),
 
   CLIENTS(Category.STATEMENTS, 4),
   PIPELINED_MESSAGES(Category.STATEMENTS, 16),
@@ -33,6 +36,7 @@ public enum HeapShare {
   VIEW_PLANS(Category.STATEMENTS, 8),
   EARLIER_WRITE_PLANS(Category.STATEMENTS, 8),
   PAST_VERSIONS(Category.STATEMENTS, 4),
+  TABLE_DIFFERENCES(Category.STATEMENTS, 4),
   KEY_SET_UNIONS(Category.STATEMENTS, 8),
   PREFETCHED_MANIFESTS(Category.STATEMENTS, 16),
   PARQUET_DECODERS(Category.STATEMENTS, 2),

@@ -25,6 +25,7 @@ import io.wharf.statistics.Domain;
 import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.FileVersion;
 import io.wharf.table.DomainIndex;
+import io.wharf.table.HeapSizes;
 import io.wharf.table.Snapshot;
 import io.wharf.table.TableState;
 import io.wharf.table.commit.CatalogRead;
@@ -38,6 +39,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -64,17 +66,26 @@ public final class SnapshotCatalog implements Catalog, Statistics {
   /** What the statement has changed so far; {@link #snapshot} includes it. */
   private final List<Change> writtenChanges;
 
+  /** Reserves the heap bytes of a difference between two versions, or throws 53200. */
+  private final LongConsumer differenceMemory;
+
   private record Selection(long tableId, ScanVersion version) {}
 
-  public SnapshotCatalog(CatalogSources services, Snapshot snapshot, CatalogLookups lookups) {
-    this(services, snapshot, lookups, List.of());
+  public SnapshotCatalog(
+      CatalogSources services,
+      Snapshot snapshot,
+      CatalogLookups lookups,
+      LongConsumer differenceMemory) {
+    this(services, snapshot, lookups, differenceMemory, List.of());
   }
 
   private SnapshotCatalog(
       CatalogSources services,
       Snapshot snapshot,
       CatalogLookups lookups,
+      LongConsumer differenceMemory,
       List<Change> writtenChanges) {
+    this.differenceMemory = differenceMemory;
     this.lookups = lookups;
     this.writtenChanges = writtenChanges;
     this.services = services;
@@ -82,12 +93,13 @@ public final class SnapshotCatalog implements Catalog, Statistics {
   }
 
   public SnapshotCatalog withSnapshot(Snapshot newer) {
-    return new SnapshotCatalog(services, newer, lookups);
+    return new SnapshotCatalog(services, newer, lookups, differenceMemory);
   }
 
   /** Returns the catalog after the statement's own {@code changes}. */
   public SnapshotCatalog withChanges(List<Change> changes) {
-    return new SnapshotCatalog(services, snapshot.overlay(changes), lookups, changes);
+    return new SnapshotCatalog(
+        services, snapshot.overlay(changes), lookups, differenceMemory, changes);
   }
 
   @Override
@@ -240,7 +252,8 @@ public final class SnapshotCatalog implements Catalog, Statistics {
   public Catalog getVersion(long sequence) {
     Snapshot past = getPastSnapshot(sequence);
     // The names of a past version never change, so their lookups are not validated.
-    return new SnapshotCatalog(services, past, new CatalogLookups(past, List::of));
+    return new SnapshotCatalog(
+        services, past, new CatalogLookups(past, List::of), differenceMemory);
   }
 
   @Override
@@ -533,7 +546,11 @@ public final class SnapshotCatalog implements Catalog, Statistics {
     if (included == null) {
       return requireNonNull(excluded).selectFiles(List.of());
     }
-    return excluded == null ? included : services.commits().subtractRows(included, excluded);
+    if (excluded == null) {
+      return included;
+    }
+    differenceMemory.accept(HeapSizes.estimateDifference(included, excluded));
+    return services.commits().subtractRows(included, excluded);
   }
 
   public Snapshot getPastSnapshot(long sequence) {

@@ -17,6 +17,7 @@ public final class MemoryAccount implements AutoCloseable {
 
   private final ClientChannel channel;
   private final List<MemoryCharge> charges = new ArrayList<>();
+  private final List<MemoryCharge> resultCharges = new ArrayList<>();
   private long unchargedBytes;
 
   public MemoryAccount(ClientChannel channel) {
@@ -39,6 +40,18 @@ public final class MemoryAccount implements AutoCloseable {
     } else {
       addBytes(byteCount);
     }
+  }
+
+  /** Holds {@code charge} until {@link #close}, unless the statement's results take it over. */
+  public void addResultCharge(MemoryCharge charge) {
+    resultCharges.add(charge);
+  }
+
+  /** Returns the charges of {@link #addResultCharge} as one, which the caller must release. */
+  public MemoryCharge detachResultCharges() {
+    List<MemoryCharge> detached = List.copyOf(resultCharges);
+    resultCharges.clear();
+    return () -> detached.forEach(MemoryCharge::release);
   }
 
   /** Returns the heap size of {@code value} with its container. */
@@ -65,6 +78,7 @@ public final class MemoryAccount implements AutoCloseable {
   /** Releases all charges. The instance can be used again. */
   @Override
   public void close() {
+    detachResultCharges().release();
     charges.forEach(MemoryCharge::release);
     charges.clear();
     unchargedBytes = 0;

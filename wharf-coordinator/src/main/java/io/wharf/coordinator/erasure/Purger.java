@@ -187,15 +187,16 @@ public final class Purger {
   public long countOverdueBatches(long nowMillis) {
     Snapshot snapshot = commits.getLastKnownSnapshot();
     long batchCount = 0;
+    long firstDroppedFileSequence =
+        snapshot.getResidualCopies().computeFirstFileSequence(ResidualCopies.DROPPED_TABLES_ID);
     for (long tableId : snapshot.getErasures().keySet()) {
       TableState table = snapshot.findTable(tableId);
       long firstCopySequence = snapshot.getResidualCopies().computeFirstSequence(tableId);
       // Other dropped tables may stay until the deadline, even if this one is dropped too.
       long firstFileSequence =
-          snapshot.getResidualCopies().collectAwaitedCopies(tableId).entrySet().stream()
-              .filter(copy -> copy.getKey().kind() != ResidualCopy.Kind.DROPPED_TABLE)
-              .mapToLong(Map.Entry::getValue)
-              .reduce(Long.MAX_VALUE, Math::min);
+          Math.min(
+              firstDroppedFileSequence,
+              snapshot.getResidualCopies().computeFirstFileSequence(tableId));
       for (ErasureBatch batch : snapshot.getErasures(tableId)) {
         long purgeMillis = snapshot.getPurgeMillis(tableId, batch, nowMillis);
         if ((table == null && batch.isOverdue(null, firstFileSequence, purgeMillis))
@@ -329,7 +330,7 @@ public final class Purger {
       steps.removeIf(
           step ->
               step instanceof Change.AdvancePurge purge && waitingIds.contains(purge.tableId()));
-      commit(steps.stream().distinct().toArray(Change[]::new));
+      commitInParts(steps.stream().distinct().toList());
       ranges.forEach(range -> deleteExpiredRowTombstones(range.tableId()));
     } else {
       // A rewrite that failed on one file has still replaced the others, whose bounds are logged.
@@ -356,7 +357,7 @@ public final class Purger {
     List<Change.RaiseWatermark> changes =
         PurgedHistory.planDroppedTableExpiry(commits.getFreshSnapshot(), ownerFilter);
     if (!changes.isEmpty()) {
-      commit(changes.toArray(Change[]::new));
+      commitInParts(changes);
     }
     List<Long> tableIds =
         changes.stream()
@@ -367,7 +368,7 @@ public final class Purger {
   }
 
   private int collectExpiredTables(List<Long> tableIds, int requestedCount) {
-    tableIds.forEach(this::collectTable);
+    commits.getMaintenance().collectExpiredTables(tableIds);
     if (!tableIds.stream().allMatch(commits.getLastKnownSnapshot()::isTemporaryTable)) {
       commits.getMaintenance().redactLog();
     }
@@ -381,11 +382,8 @@ public final class Purger {
     return tableIds.size();
   }
 
-  private void collectTable(long tableId) {
-    CollectionReport _ =
-        commits
-            .getMaintenance()
-            .collectGarbage(OptionalLong.of(tableId), GarbageCollector.DEFAULT_RETENTION, false);
+  private void commitInParts(List<? extends Change> changes) {
+    CopyRemovals.splitAdditions(changes).forEach(part -> commit(part.toArray(Change[]::new)));
   }
 
   /** A dropped table stays listed until neither the store, the log nor a cache has its values. */
@@ -401,7 +399,9 @@ public final class Purger {
             .filter(id -> id != DroppedTables.UNRECORDED_ID)
             .collect(Collectors.toSet());
     commits.getMaintenance().resumeCollection();
-    tableIds.stream().filter(snapshot::isExpiredTable).forEach(this::collectTable);
+    commits
+        .getMaintenance()
+        .collectExpiredTables(tableIds.stream().filter(snapshot::isExpiredTable).toList());
     commits.getMaintenance().redactLog();
     List<Change> changes =
         new ArrayList<>(

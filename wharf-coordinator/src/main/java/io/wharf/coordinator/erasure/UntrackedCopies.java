@@ -1,12 +1,12 @@
 package io.wharf.coordinator.erasure;
 
-import io.wharf.table.Environment;
 import io.wharf.coordinator.view.SegmentStore;
 import io.wharf.error.DeferredFailure;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.storage.ObjectNames;
 import io.wharf.storage.ObjectStore;
+import io.wharf.table.Environment;
 import io.wharf.table.Snapshot;
 import io.wharf.table.gc.PublicationLease;
 import io.wharf.table.log.CheckpointParts;
@@ -32,8 +32,8 @@ final class UntrackedCopies {
    */
   static void deleteAll(ObjectStore store, Snapshot snapshot, Set<Long> tableIds) {
     List<String> prefixes = new ArrayList<>();
- List<String> purgedPrefixes = new ArrayList<>();
- Environment environment = Environment.createSystem(store, Thread::startVirtualThread);
+    List<String> purgedPrefixes = new ArrayList<>();
+    Environment environment = Environment.createSystem(store, Thread::startVirtualThread);
     DeferredFailure refusal = new DeferredFailure();
     try {
       for (long tableId : tableIds) {
@@ -44,12 +44,14 @@ final class UntrackedCopies {
             List.of(
                 ObjectNames.getTablePrefix(tableId), PublicationLease.getLocation(tableId) + "/")) {
           if (isPurged) {
-            purgedPrefixes.add(prefix); }
+            purgedPrefixes.add(prefix);
+          }
           prefixes.add(prefix);
         }
         prefixes.add(PublicationLease.getTablePrefix(tableId));
       }
-      environment.runAllInParallel(purgedPrefixes, prefix -> deleteForeignObjects(store, prefix, refusal));
+      environment.runAllInParallel(
+          purgedPrefixes, prefix -> deleteForeignObjects(store, prefix, refusal));
       store.removeAbandonedWrites(Duration.ZERO);
       environment.runAllInParallel(prefixes, store::deleteNoncurrentVersions);
       deleteExpiredVersions(store, snapshot);

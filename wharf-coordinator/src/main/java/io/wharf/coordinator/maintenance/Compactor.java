@@ -1,6 +1,5 @@
 package io.wharf.coordinator.maintenance;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.coordinator.commit.CommitService;
@@ -58,6 +57,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -165,7 +165,9 @@ public final class Compactor {
    */
   boolean optimizeGroups(
       long tableId, List<Group> groups, Cancellation cancellation, Runnable progressListener) {
-    return runConcurrently(groups.stream(), OPTIMIZE_REWRITES_PER_WORKER,
+    return runConcurrently(
+        groups.stream(),
+        OPTIMIZE_REWRITES_PER_WORKER,
         group ->
             optimizePermits.runTask(
                 tableId, () -> rewriteGroup(tableId, group, cancellation, new LongAdder())),
@@ -248,9 +250,12 @@ public final class Compactor {
     CompactionRound round =
         new CompactionRound(
             removeDelayedGroups(tableId, keepLayout(groups), nowMillis),
-            filter -> removeDelayedGroups(tableId, planCrowdedGroups(tableId, filter), clockMillis.getAsLong()),
+            filter ->
+                removeDelayedGroups(
+                    tableId, planCrowdedGroups(tableId, filter), clockMillis.getAsLong()),
             clockMillis,
-            MaintenanceLoop.INTERVAL.toMillis() * (1 + table.getFileCount() / MaintenanceLoop.FILES_PER_ROUND));
+            MaintenanceLoop.INTERVAL.toMillis()
+                * (1 + table.getFileCount() / MaintenanceLoop.FILES_PER_ROUND));
     compactGroups(table.getDefinition(), round.streamGroups(), clockMillis);
   }
 
@@ -321,7 +326,9 @@ public final class Compactor {
       List<List<FileVersion>> groups, int rewritesPerWorker, Predicate<List<FileVersion>> rewrite) {
     UUID roundId = UUID.randomUUID();
     AtomicInteger finishedCount = new AtomicInteger();
-    return runConcurrently(groups.stream(), rewritesPerWorker,
+    return runConcurrently(
+        groups.stream(),
+        rewritesPerWorker,
         rewrite,
         () ->
             StatementProgress.publishStages(
@@ -331,9 +338,11 @@ public final class Compactor {
                         "rewrite files", groups.size(), finishedCount.incrementAndGet()))));
   }
 
-  private <T> boolean runConcurrently(Stream<T> groups, int rewritesPerWorker, Predicate<T> rewrite, Runnable progressListener) {
+  private <T> boolean runConcurrently(
+      Stream<T> groups, int rewritesPerWorker, Predicate<T> rewrite, Runnable progressListener) {
     List<Boolean> outcomes = new ArrayList<>();
-    groups.gather(Gatherers.mapConcurrent(getParallelism(rewritesPerWorker), rewrite::test))
+    groups
+        .gather(Gatherers.mapConcurrent(getParallelism(rewritesPerWorker), rewrite::test))
         .forEachOrdered(
             committed -> {
               outcomes.add(committed);

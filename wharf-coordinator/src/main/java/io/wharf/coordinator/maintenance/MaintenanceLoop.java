@@ -108,13 +108,14 @@ public final class MaintenanceLoop {
         recentSequences.size() > IDLE_PARTITION_ROUND_COUNT ? recentSequences.removeFirst() : 0;
     boolean isIdle = unchangedRoundCount % IDLE_ROUND_COUNT > IDLE_PARTITION_ROUND_COUNT;
     roundCount++;
- changes.beginRound(snapshot);
+    changes.beginRound(snapshot);
     for (TableState table : snapshot.getTables()) {
       long tableId = table.getDefinition().id();
       boolean isDue =
           unchangedRoundCount > 0 || roundCount % (1 + table.getFileCount() / filesPerRound) == 0;
-      if (((changes.needsJob(table) && isDue && !isIdle) || jobs.hasFailed(tableId)) && !jobs.isRunning(tableId)) {
- changes.recordStart(tableId);
+      if (((changes.needsJob(table) && isDue && !isIdle) || jobs.hasFailed(tableId))
+          && !jobs.isRunning(tableId)) {
+        changes.recordStart(tableId);
         var _ =
             jobs.startJob(
                 tableId,

@@ -119,7 +119,8 @@ public final class Reclusterer {
       List<ReclusteringPolicy.Group> groups =
           compactor.removeDelayedGroups(
               tableId, policy.chooseAutomaticGroups(table.getFiles()), clockMillis.getAsLong());
-      compactor.compactGroups(table.getDefinition(), selectBatch(policy, groups).stream(), clockMillis);
+      compactor.compactGroups(
+          table.getDefinition(), selectBatch(policy, groups).stream(), clockMillis);
     }
   }
 

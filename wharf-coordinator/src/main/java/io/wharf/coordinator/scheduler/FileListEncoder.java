@@ -6,6 +6,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.memory.HeapShare;
 import io.wharf.protocol.task.AttemptId;
 import io.wharf.protocol.task.FetchDeletedPositions;
 import io.wharf.protocol.task.FetchFiles;
@@ -58,9 +59,14 @@ final class FileListEncoder {
     filesByRunningAttempt.remove(attempt.getId());
     if (hasSucceeded) {
       for (FileList list : attempt.request.files().values()) {
-        sentFiles.get(attempt.node).acknowledge(list);
+        sentFiles.get(attempt.node).acknowledge(list, computeNodeLimit(sentFiles.estimatedSize()));
       }
     }
+  }
+
+  /** Returns the bytes of hints that each of {@code nodeCount} nodes may have. */
+  static long computeNodeLimit(long nodeCount) {
+    return HeapShare.SENT_FILES.getBytes() / Math.max(1, nodeCount);
   }
 
   private List<FileDescriptor> describeFiles(FetchFiles request) {

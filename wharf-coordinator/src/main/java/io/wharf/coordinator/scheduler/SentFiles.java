@@ -31,6 +31,9 @@ final class SentFiles {
    */
   private static final int MAX_FILE_COUNT = 150_000;
 
+  /** A map node, its slot and two boxed longs. */
+  private static final int BYTES_PER_FILE = 96;
+
   private final Map<Long, Long> versionTagsByFileId = new ConcurrentHashMap<>();
 
   private final RecentDeletions recentDeletions;
@@ -76,8 +79,9 @@ final class SentFiles {
         fileIds, versionTags, newFiles, newDeletionVectors, addedPositions.build().toArray());
   }
 
-  void acknowledge(FileList list) {
-    if (versionTagsByFileId.size() > MAX_FILE_COUNT) {
+  /** Records {@code list}, after dropping the earlier hints if they exceed {@code maxBytes}. */
+  void acknowledge(FileList list, long maxBytes) {
+    if (versionTagsByFileId.size() > Math.min(MAX_FILE_COUNT, maxBytes / BYTES_PER_FILE)) {
       versionTagsByFileId.clear();
     }
     list.newFiles()

@@ -2,6 +2,7 @@ package io.wharf.coordinator.statement;
 
 import io.wharf.coordinator.catalog.CatalogLookups;
 import io.wharf.coordinator.catalog.CatalogSources;
+import io.wharf.coordinator.catalog.DifferenceMemory;
 import io.wharf.coordinator.catalog.SnapshotCatalog;
 import io.wharf.coordinator.progress.StatementProgress;
 import io.wharf.coordinator.scheduler.Cancellation;
@@ -80,7 +81,7 @@ final class StatementBinder {
       Cancellation cancellation) {
     Snapshot snapshot =
         CancellationScope.callWithCheck(cancellation::throwIfRequested, this::beginFreshStatement);
-    BindScope scope = createScope(source, startMicroseconds, snapshot);
+    BindScope scope = createScope(source, startMicroseconds, snapshot, cancellation);
     try {
       BoundStatement bound =
           session
@@ -124,7 +125,11 @@ final class StatementBinder {
             session.objects().getTemporarySchemaName());
   }
 
-  BindScope createScope(SourceStatement source, long startMicroseconds, Snapshot snapshot) {
+  BindScope createScope(
+      SourceStatement source,
+      long startMicroseconds,
+      Snapshot snapshot,
+      Cancellation cancellation) {
     updateUser(snapshot);
     CatalogLookups lookups =
         new CatalogLookups(
@@ -133,11 +138,14 @@ final class StatementBinder {
         && session.user().getAuthorizer().role().isAdministrator()) {
       lookups.ignoreErasures();
     }
+    DifferenceMemory.Lease differences =
+        DifferenceMemory.PROCESS.createLease(cancellation::throwIfRequested);
+    session.objects().getStatementMemory().addResultCharge(differences::release);
     return new BindScope(
         session,
         source,
         startMicroseconds,
-        new SnapshotCatalog(catalogSources, snapshot, lookups),
+        new SnapshotCatalog(catalogSources, snapshot, lookups, differences::reserveBytes),
         new AtomicReference<>());
   }
 

@@ -85,7 +85,8 @@ public final class StatementLifecycle {
                   binder.createScope(
                       new SourceStatement(new SessionCommand.Commit(), "COMMIT", null),
                       getStartMicroseconds(),
-                      session.transactions().beginStatement(true)),
+                      session.transactions().beginStatement(true),
+                      commitCancellation),
                   List.of(),
                   commitCancellation,
                   false));
@@ -450,7 +451,8 @@ public final class StatementLifecycle {
       return results
           .onFetch(() -> admission.acquireSlot(ticket, isExempt))
           .onSuspend(ticket::releaseSlot)
-          .onClose(ticket::close);
+          .onClose(ticket::close)
+          .onClose(session.objects().getStatementMemory().detachResultCharges()::release);
     } catch (RuntimeException | Error e) {
       ticket.close();
       throw e;

@@ -1,6 +1,5 @@
 package io.wharf.coordinator.system;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.coordinator.access.Authorizer;
@@ -26,6 +25,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The system tables of roles, privileges and sessions. None shows a verifier or a cancel key. */
@@ -46,7 +46,8 @@ final class AccessTables {
     /** The session's user owns its temporary schema, and all in it. */
     static Ownership of(Securable object, String schemaName, Authorizer user) {
       if (schemaName.equals(user.temporarySchemaName())) {
-        return new Ownership(user.role().name(), user.role().id(), object.kind(), AccessList.PRIVATE);
+        return new Ownership(
+            user.role().name(), user.role().id(), object.kind(), AccessList.PRIVATE);
       }
       AccessControl access = user.getAccess();
       AccessList list = access.getList(object);
@@ -184,19 +185,19 @@ final class AccessTables {
   }
 
   private static Stream<PrivilegeRow> streamPrivileges(Snapshot snapshot, Securable object) {
-      TableState table =
-          object.kind() == Securable.Kind.TABLE ? snapshot.findTable(object.tableId()) : null;
-      String schemaName = table == null ? object.schemaName() : table.getDefinition().schemaName();
-      String name =
-          object.kind() == Securable.Kind.ERASE_DOMAIN
-              ? EraseDomains.getDomainName(
-                  requireNonNull(snapshot.findTable(object.tableId())).getDefinition())
-              : table == null ? object.name() : table.getDefinition().name();
-      AccessList list = snapshot.getAccess().getList(object);
- if (object.kind() != Securable.Kind.FUTURE_RELATIONS) {
-        list = list.withPrivileges(list.ownerName(), object.kind().listPrivileges(), true);
-      }
-      return list.grants().entrySet().stream()
+    TableState table =
+        object.kind() == Securable.Kind.TABLE ? snapshot.findTable(object.tableId()) : null;
+    String schemaName = table == null ? object.schemaName() : table.getDefinition().schemaName();
+    String name =
+        object.kind() == Securable.Kind.ERASE_DOMAIN
+            ? EraseDomains.getDomainName(
+                requireNonNull(snapshot.findTable(object.tableId())).getDefinition())
+            : table == null ? object.name() : table.getDefinition().name();
+    AccessList list = snapshot.getAccess().getList(object);
+    if (object.kind() != Securable.Kind.FUTURE_RELATIONS) {
+      list = list.withPrivileges(list.ownerName(), object.kind().listPrivileges(), true);
+    }
+    return list.grants().entrySet().stream()
         .flatMap(
             grant ->
                 grant.getValue().stream()

@@ -1,6 +1,5 @@
 package io.wharf.coordinator.system;
 
-import java.util.stream.IntStream;
 import io.wharf.coordinator.access.Authorizer;
 import io.wharf.coordinator.system.AccessTables.Ownership;
 import io.wharf.coordinator.system.SystemTable.Column;
@@ -42,6 +41,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -211,7 +211,9 @@ final class CatalogTables {
                 Column.ofText("role_oids", CatalogTables::formatRoleIds),
                 Column.ofText("using_condition", row -> findText(row.policy().using())),
                 Column.ofText("check_condition", row -> findText(row.policy().check())))),
-        SystemTable.ofStream("system.column_privileges", this::streamColumnGrants,
+        SystemTable.ofStream(
+            "system.column_privileges",
+            this::streamColumnGrants,
             List.of(
                 Column.ofBigint("relation_oid", row -> row.column().relation().oid()),
                 Column.ofText("schema_name", row -> row.column().relation().schema().name()),
@@ -219,7 +221,9 @@ final class CatalogTables {
                 Column.ofText("column_name", row -> row.column().field().name()),
                 Column.ofText("grantee", ColumnGrantRow::granteeName),
                 Column.ofText("privilege", ColumnGrantRow::privilege))),
-        SystemTable.ofStream("system.columns", this::streamColumns,
+        SystemTable.ofStream(
+            "system.columns",
+            this::streamColumns,
             List.of(
                 Column.ofBigint("relation_oid", row -> row.relation().oid()),
                 Column.ofBigint("position", ColumnRow::position),

@@ -209,8 +209,7 @@ public final class ErasuresTable {
           .filter(Row::hasResidualCopies)
           .forEachOrdered(row -> ownersByTable.put(row.tableId(), row));
     }
-    return ownersByTable.values().stream()
-        .flatMap(owner -> streamCopyRows(snapshot, owner));
+    return ownersByTable.values().stream().flatMap(owner -> streamCopyRows(snapshot, owner));
   }
 
   private static Stream<CopyRow> streamCopyRows(Snapshot snapshot, Row owner) {

@@ -1,14 +1,13 @@
 package io.wharf.coordinator.system;
 
 import io.wharf.error.CancellationScope;
-import io.wharf.vector.BatchBuilder;
-import io.wharf.vector.BatchSink;
-import java.util.stream.Stream;
 import io.wharf.sql.binder.Catalog;
 import io.wharf.sql.binder.ResultColumn;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import io.wharf.vector.Batch;
+import io.wharf.vector.BatchBuilder;
+import io.wharf.vector.BatchSink;
 import io.wharf.vector.BatchSource;
 import java.util.List;
 import java.util.Set;
@@ -16,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,7 +119,7 @@ public final class SystemTable<T> {
         Set.of());
   }
 
-  /** Returns a source that can be read once.  */
+  /** Returns a source that can be read once. */
   public BatchSource open(SessionView session) {
     return openItems(items.apply(session));
   }

@@ -139,7 +139,9 @@ public final class SystemTables {
   }
 
   private static SystemTable<FileRow> createFiles() {
-    return SystemTable.ofStream("system.files", SystemTables::streamFiles,
+    return SystemTable.ofStream(
+        "system.files",
+        SystemTables::streamFiles,
         List.of(
             Column.ofText("schema_name", row -> row.table().schemaName()),
             Column.ofText("table_name", row -> row.table().name()),

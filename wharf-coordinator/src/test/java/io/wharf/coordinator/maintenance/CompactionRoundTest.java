@@ -16,12 +16,14 @@ class CompactionRoundTest {
   @Test
   void newSmallFilesAlternateWithTheBacklog() {
     AtomicLong clockMillis = new AtomicLong();
-    List<Group> backlog = LongStream.rangeClosed(1, 5).mapToObj(CompactionRoundTest::createGroup).toList();
+    List<Group> backlog =
+        LongStream.rangeClosed(1, 5).mapToObj(CompactionRoundTest::createGroup).toList();
     List<Group> current = new ArrayList<>(backlog);
     CompactionRound round =
         new CompactionRound(
             backlog,
-            filter -> current.stream().filter(group -> filter.test(group.inputs().getFirst())).toList(),
+            filter ->
+                current.stream().filter(group -> filter.test(group.inputs().getFirst())).toList(),
             clockMillis::get,
             2);
     List<Long> fileIds = new ArrayList<>();
@@ -38,6 +40,21 @@ class CompactionRoundTest {
   }
 
   private static Group createGroup(long id) {
-    return new Group(List.of(FileVersion.ofNewFile(new DataFile(id, "file", 1, 100, 0, List.of(), List.of(), List.of(), null, null, /* sortFieldIds= */ null))), Layout.KEPT);
+    return new Group(
+        List.of(
+            FileVersion.ofNewFile(
+                new DataFile(
+                    id,
+                    "file",
+                    1,
+                    100,
+                    0,
+                    List.of(),
+                    List.of(),
+                    List.of(),
+                    null,
+                    null,
+                    /* sortFieldIds= */ null))),
+        Layout.KEPT);
   }
 }

@@ -22,7 +22,10 @@ class TableChangesTest {
   private Snapshot snapshot =
       Snapshot.createEmpty(new UUID(0, 0))
           .overlay(List.of(new Change.CreateSchema("public")))
-          .overlay(LongStream.rangeClosed(1, TABLE_COUNT).mapToObj(TableChangesTest::createTable).toList());
+          .overlay(
+              LongStream.rangeClosed(1, TABLE_COUNT)
+                  .mapToObj(TableChangesTest::createTable)
+                  .toList());
 
   @Test
   void examinesAChangedTableAtOnceAndTheOthersInTurn() {
@@ -56,6 +59,15 @@ class TableChangesTest {
   private static Change createTable(long id) {
     return new Change.CreateTable(
         new TableDefinition(
-            id, "public", "t" + id, 0, List.of(), 0, PartitionSpecs.UNPARTITIONED, List.of(), List.of(), Map.of()));
+            id,
+            "public",
+            "t" + id,
+            0,
+            List.of(),
+            0,
+            PartitionSpecs.UNPARTITIONED,
+            List.of(),
+            List.of(),
+            Map.of()));
   }
 }

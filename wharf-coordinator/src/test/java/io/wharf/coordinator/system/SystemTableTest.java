@@ -12,7 +12,9 @@ import org.junit.jupiter.api.Test;
 class SystemTableTest {
   private static final SystemTable<String> TABLE =
       SystemTable.ofStream(
-          "system.texts", _ -> Stream.empty(), List.of(SystemTable.Column.ofText("text", text -> text)));
+          "system.texts",
+          _ -> Stream.empty(),
+          List.of(SystemTable.Column.ofText("text", text -> text)));
 
   @Test
   void computesOnlyTheRowsThatItsReaderTakes() {

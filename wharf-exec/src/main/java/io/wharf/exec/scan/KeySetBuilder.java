@@ -1,9 +1,6 @@
 package io.wharf.exec.scan;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import java.util.LinkedHashSet;
-import java.util.Collections;
-import java.util.Set;
 import io.wharf.exec.pipeline.Batches;
 import io.wharf.memory.HeapGuard;
 import io.wharf.memory.MemoryPool;
@@ -22,9 +19,10 @@ import io.wharf.vector.LongColumn;
 import io.wharf.vector.Ordering;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

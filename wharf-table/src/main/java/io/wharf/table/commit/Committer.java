@@ -54,6 +54,7 @@ public final class Committer {
   private final CommitLog log;
   private final PositionLoader boundedLoader;
   private final String address;
+  private final DefinitionLimit definitionLimit = new DefinitionLimit();
 
   public Committer(Validator validator, String address) {
     this.validator = validator;
@@ -65,6 +66,7 @@ public final class Committer {
   /** Writes at most one entry. A submission left without an outcome must be prepared again. */
   public void commit(List<Submission> batch) {
     Snapshot base = log.getLatest();
+    definitionLimit.beginEntry(base, address);
     List<Submission> submissions = new ArrayList<>();
     for (Submission submission : batch) {
       submission.deferred = true;
@@ -137,7 +139,8 @@ public final class Committer {
     CatalogRead.requireAll(submission.catalogReads, rebase.getChanges(), entry.getSnapshot());
     submission.requireAboveWatermark(entry.getSnapshot());
     submission.requireKeyCapacity(entry.getSnapshot());
-    DefinitionLimit.requireCatalogFits(entry.getSnapshot(), rebase.getChanges());
+    definitionLimit.requireCatalogFits(entry.getSnapshot(), rebase.getChanges());
+    DroppedTableLimit.requireSpace(entry.getSnapshot(), rebase.getChanges());
     FileMetadataLimit.requireFilesFit(entry.getSnapshot(), rebase.getChanges());
     List<RowCheck> checks = rebase.getOpenChecks();
     // Safety needs no reservation, so another statement's predicate never causes a refusal.

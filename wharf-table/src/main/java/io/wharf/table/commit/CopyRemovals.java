@@ -1,14 +1,48 @@
 package io.wharf.table.commit;
 
+import static java.util.Objects.requireNonNull;
+
+import io.wharf.table.ResidualCopies;
 import io.wharf.table.model.Change;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
-/** Bounds the log entries that remove residual copies, of which a table has one for each file. */
+/**
+ * Bounds the log entries that change residual copies, of which there is one for each file or
+ * dropped table.
+ */
 public final class CopyRemovals {
   private static final int MAX_COPY_COUNT = 50_000;
 
   private CopyRemovals() {}
+
+  /**
+   * Returns the changes of consecutive commits, of which only the last has others than additions
+   * and watermarks. Those are safe by themselves, and a purge has one for each dropped table.
+   */
+  public static List<List<Change>> splitAdditions(List<? extends Change> changes) {
+    Map<Boolean, List<Change>> parts =
+        changes.stream()
+            .collect(
+                Collectors.partitioningBy(
+                    change ->
+                        change instanceof Change.RaiseWatermark
+                            || (change instanceof Change.AddResidualCopies added
+                                && added.tableId() == ResidualCopies.DROPPED_TABLES_ID)));
+    List<Change> additions = requireNonNull(parts.get(true));
+    if (additions.size() <= MAX_COPY_COUNT) {
+      return List.of(List.copyOf(changes));
+    }
+    return Stream.concat(
+            additions.stream().gather(Gatherers.<Change>windowFixed(MAX_COPY_COUNT)),
+            Stream.of(requireNonNull(parts.get(false))))
+        .filter(commit -> !commit.isEmpty())
+        .toList();
+  }
 
   /**
    * Returns the changes of consecutive commits. Only removals are postponed, so that no batch

@@ -50,7 +50,10 @@ public final class FileMetadataLimit {
   public static long countSpareFiles(Snapshot snapshot, TableDefinition table) {
     boolean isPermanent = IS_PERMANENT.test(table.schemaName());
     long limitBytes = isPermanent ? PERMANENT_LIMIT_BYTES : SESSION_LIMIT_BYTES;
-    long usedBytes = measureFiles(snapshot, isPermanent ? IS_PERMANENT : IS_PERMANENT.negate());
+    long usedBytes = HeapSizes.boundFileMetadata(snapshot, !isPermanent);
+    if (limitBytes - usedBytes < limitBytes / REWRITE_GROWTH_RATIO) {
+      usedBytes = measureFiles(snapshot, isPermanent ? IS_PERMANENT : IS_PERMANENT.negate());
+    }
     return Math.clamp(limitBytes - usedBytes, 0, limitBytes / REWRITE_GROWTH_RATIO)
         / HeapSizes.estimateNewDescriptor(table);
   }
@@ -80,11 +83,15 @@ public final class FileMetadataLimit {
     Map<String, Long> bytesBySchema = measureAddedFiles(base, changes);
     long addedBytes = bytesBySchema.values().stream().mapToLong(Long::longValue).sum();
     Growth growth = new Growth(base, changes, addedBytes);
-    if (bytesBySchema.keySet().stream().anyMatch(IS_PERMANENT)) {
+    if (bytesBySchema.keySet().stream().anyMatch(IS_PERMANENT)
+        && HeapSizes.boundFileMetadata(base, /* isTemporary= */ false) + addedBytes
+            > PERMANENT_LIMIT_BYTES) {
       growth.requireFits("permanent tables", IS_PERMANENT, PERMANENT_LIMIT_BYTES);
     }
     for (String schemaName : bytesBySchema.keySet()) {
-      if (TableDefinition.isTemporarySchema(schemaName)) {
+      if (TableDefinition.isTemporarySchema(schemaName)
+          && HeapSizes.boundFileMetadata(base, /* isTemporary= */ true) + addedBytes
+              > SESSION_LIMIT_BYTES) {
         growth.requireFits(
             "the session's temporary tables", schemaName::equals, SESSION_LIMIT_BYTES);
         growth.requireFits("all temporary tables", IS_PERMANENT.negate(), TEMPORARY_LIMIT_BYTES);

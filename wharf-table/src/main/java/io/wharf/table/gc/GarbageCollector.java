@@ -1,7 +1,5 @@
 package io.wharf.table.gc;
 
-import java.util.TreeSet;
-import java.util.Collection;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.storage.ObjectNames;
@@ -24,10 +22,12 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -111,7 +111,9 @@ public final class GarbageCollector {
     return new CollectionReport(getWatermark(watermarked, tableId), garbage);
   }
 
-  /** Deletes in one pass the objects of dropped tables whose logged watermarks have expired them. */
+  /**
+   * Deletes in one pass the objects of dropped tables whose logged watermarks have expired them.
+   */
   public void collectExpiredTables(Collection<Long> tableIds) throws IOException {
     if (tableIds.isEmpty()) {
       return;

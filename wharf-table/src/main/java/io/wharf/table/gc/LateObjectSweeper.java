@@ -183,7 +183,8 @@ public final class LateObjectSweeper {
         new ArrayList<>(
             candidates.listUnreachable(
                 summaries, log::loadSnapshot, snapshot.getSequence(), false));
-    Publications.adjustGarbage(log.getEnvironment(), tableIds.stream().map(OptionalLong::of).toList(), snapshot, garbage);
+    Publications.adjustGarbage(
+        log.getEnvironment(), tableIds.stream().map(OptionalLong::of).toList(), snapshot, garbage);
     GarbageCollector.deleteObjects(log.getEnvironment(), garbage);
     return garbage;
   }

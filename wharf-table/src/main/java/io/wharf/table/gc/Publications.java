@@ -78,7 +78,10 @@ record Publications(List<PublicationLease> liveLeases, List<ObjectInfo> expiredL
    * @param scopes table ids, or one empty element for all tables
    */
   static void adjustGarbage(
-      Environment environment, List<OptionalLong> scopes, Snapshot watermarked, List<ObjectInfo> garbage)
+      Environment environment,
+      List<OptionalLong> scopes,
+      Snapshot watermarked,
+      List<ObjectInfo> garbage)
       throws IOException {
     record Listing(List<ObjectInfo> published, Publications publications) {}
     List<Listing> listings =
@@ -98,7 +101,8 @@ record Publications(List<PublicationLease> liveLeases, List<ObjectInfo> expiredL
         listing -> listing.publications().applyLeases(listing.published(), watermarked, garbage));
   }
 
-  private void applyLeases(List<ObjectInfo> published, Snapshot watermarked, List<ObjectInfo> garbage) {
+  private void applyLeases(
+      List<ObjectInfo> published, Snapshot watermarked, List<ObjectInfo> garbage) {
     Set<String> liveSeries = new HashSet<>();
     for (PublicationLease lease : liveLeases) {
       liveSeries.add(PublicationLease.getSeriesPrefix(lease.tableId(), lease.seriesId()));

@@ -28,7 +28,10 @@ class ForeignObjectsTest {
 
     List<ObjectStore.ObjectInfo> garbage = new ArrayList<>();
     Publications.adjustGarbage(
-        environment, List.of(OptionalLong.empty()), Snapshot.createEmpty(environment.createId()), garbage);
+        environment,
+        List.of(OptionalLong.empty()),
+        Snapshot.createEmpty(environment.createId()),
+        garbage);
 
     assertThat(garbage).map(ObjectStore.ObjectInfo::name).containsExactly(ownName);
   }

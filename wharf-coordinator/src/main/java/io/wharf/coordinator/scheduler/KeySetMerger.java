@@ -97,16 +97,16 @@ final class KeySetMerger {
                   tableId,
                   context.startSequence()));
     }
-    KeySet union = KeyRuns.concatenate(KeyRuns.areDisjoint(runs) ? runs : mergeRuns(tableId, runs));
+    KeySet union = KeyRuns.unite(runs, KEYS_PER_MERGE, ranges -> mergeRanges(tableId, ranges));
     return union.getSize() > MAX_LOADED_KEYS
         ? union
         : new KeySetStore(store).mergeRange(List.of(union), Long.MIN_VALUE, Long.MAX_VALUE);
   }
 
-  private List<KeySet> mergeRuns(long tableId, List<KeySet> runs) {
+  private List<KeySet> mergeRanges(long tableId, List<KeyRuns.Range> ranges) {
     int concurrency = Math.max(MIN_CONCURRENT_MERGES, scheduler.getWorkerCount());
     List<Future<KeySet>> merges = new ArrayList<>();
-    for (KeyRuns.Range range : KeyRuns.divide(runs, KEYS_PER_MERGE)) {
+    for (KeyRuns.Range range : ranges) {
       int index = merges.size();
       if (index >= concurrency) {
         KeySet _ = cancellation.await(merges.get(index - concurrency));

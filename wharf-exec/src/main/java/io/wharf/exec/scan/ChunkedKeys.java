@@ -1,5 +1,6 @@
 package io.wharf.exec.scan;
 
+import java.util.Map;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.wharf.exec.morsel.MorselScheduler;
@@ -28,6 +29,7 @@ final class ChunkedKeys implements SortedKeys {
   private static final int MIN_LOOKUP_RUN_LENGTH = 64;
 
   private static final int CHUNKS_PER_FILTER_READ = 128;
+  private static final int READ_AHEAD_KEYS = 1 << 18;
 
   private final ChunkDirectory directory;
   private final List<Chunk> chunks;
@@ -154,10 +156,44 @@ final class ChunkedKeys implements SortedKeys {
     return selectedCount;
   }
 
+  /**
+   * A scan in key order would wait for the store at each chunk. So a miss loads as many chunks as
+   * are cached directly before it, which at most doubles the bytes.
+   */
+  private void readAheadIfSequential(int index) {
+    Map<Integer, ResidentKeys> cached = chunkCache.asMap();
+    long maxKeyCount = Math.min(READ_AHEAD_KEYS, memoryBytes / EXACT_BYTES_PER_KEY / 16);
+    int end = index;
+    for (long keyCount = 0;
+        keyCount < maxKeyCount
+            && end < chunks.size()
+            && !cached.containsKey(end)
+            && cached.containsKey(2 * index - end - 1);
+        end++) {
+      keyCount += chunks.get(end).keyCount();
+    }
+    if (end - index < 2) {
+      return;
+    }
+    List<Chunk> loaded = chunks.subList(index, end);
+    long[] keys = store.readChunks(loaded);
+    for (int i = 0, start = 0; i < loaded.size(); start += loaded.get(i++).keyCount()) {
+      chunkCache.put(
+          index + i,
+          new ResidentKeys(Arrays.copyOfRange(keys, start, start + loaded.get(i).keyCount())));
+    }
+  }
+
   /** A thread that waits for another one's load must not hold a CPU slot either. */
   private ResidentKeys getChunk(int index) {
     ResidentKeys keys = chunkCache.getIfPresent(index);
-    return keys != null ? keys : MorselScheduler.callBlocking(() -> chunkCache.get(index));
+    return keys != null
+        ? keys
+        : MorselScheduler.callBlocking(
+            () -> {
+              readAheadIfSequential(index);
+              return chunkCache.get(index);
+            });
   }
 
   private synchronized LongLookup loadWholeSet() {

@@ -1,5 +1,7 @@
 package io.wharf.exec.scan;
 
+import java.util.stream.Gatherers;
+import java.util.function.Function;
 import io.wharf.exec.scan.ChunkDirectory.Chunk;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -12,15 +14,68 @@ public final class KeyRuns {
    */
   public record Range(long low, long high, List<KeySet> runs) {}
 
+  /** The runs of a group, of which a range reads each with at least one store request. */
+  private static final int GROUP_RUN_COUNT = 64;
+
+  /** Every scanning node holds the directory, so more chunks are merged into larger ones. */
+  private static final int MAX_UNMERGED_CHUNK_COUNT = 1 << 16;
+
   private KeyRuns() {}
 
-  /** Returns whether no two chunks of {@code runs} overlap. */
-  public static boolean areDisjoint(List<KeySet> runs) {
-    return ChunkDirectory.areDisjoint(sortChunks(runs));
+  /**
+   * Returns the union of {@code runs}. {@code merger} stores the union of each of its ranges, which
+   * have about {@code rangeKeyCount} keys.
+   *
+   * <p>Invariant: a range overlaps a bounded number of runs at any key. Otherwise the store
+   * requests would be the product of ranges and runs, and grow with the square of the keys.
+   */
+  public static KeySet unite(
+      List<KeySet> runs, int rangeKeyCount, Function<List<Range>, List<KeySet>> merger) {
+    List<Chunk> chunks = sortChunks(runs);
+    int overlap = computeMaxOverlap(chunks);
+    if (overlap > 2 * GROUP_RUN_COUNT) {
+      return unite(mergeGroups(runs, rangeKeyCount, merger), rangeKeyCount, merger);
+    }
+    return concatenate(
+        overlap == 1 && chunks.size() <= MAX_UNMERGED_CHUNK_COUNT
+            ? runs
+            : merger.apply(divide(runs, rangeKeyCount)));
   }
 
-  /** Returns the union of {@code runs}, which {@link #areDisjoint}. */
-  public static KeySet concatenate(List<KeySet> runs) {
+  /** Returns one run for each group of {@code runs}. All groups are merged concurrently. */
+  private static List<KeySet> mergeGroups(
+      List<KeySet> runs, int rangeKeyCount, Function<List<Range>, List<KeySet>> merger) {
+    List<List<Range>> groups =
+        runs.stream()
+            .gather(Gatherers.windowFixed(GROUP_RUN_COUNT))
+            .map(group -> divide(group, rangeKeyCount))
+            .toList();
+    List<KeySet> parts = merger.apply(groups.stream().flatMap(List::stream).toList());
+    List<KeySet> mergedRuns = new ArrayList<>();
+    int start = 0;
+    for (List<Range> group : groups) {
+      mergedRuns.add(concatenate(parts.subList(start, start + group.size())));
+      start += group.size();
+    }
+    return mergedRuns;
+  }
+
+  /** Returns the largest number of {@code sortedChunks} whose ranges share a key. */
+  private static int computeMaxOverlap(List<Chunk> sortedChunks) {
+    long[] lastKeys = sortedChunks.stream().mapToLong(Chunk::lastKey).sorted().toArray();
+    int maxOverlap = 0;
+    int endedCount = 0;
+    for (int i = 0; i < lastKeys.length; i++) {
+      while (lastKeys[endedCount] < sortedChunks.get(i).firstKey()) {
+        endedCount++;
+      }
+      maxOverlap = Math.max(maxOverlap, i + 1 - endedCount);
+    }
+    return maxOverlap;
+  }
+
+  /** Returns the union of {@code runs}, of which no two chunks overlap. */
+  static KeySet concatenate(List<KeySet> runs) {
     return new KeySet(
         runs.getFirst().getTypes(), new ChunkDirectory(sortChunks(runs)), KeySet.spanBounds(runs));
   }
@@ -29,7 +84,7 @@ public final class KeyRuns {
    * Divides all keys into ranges. Each has about {@code targetKeyCount} keys of the runs, and at
    * most one more chunk of each run.
    */
-  public static List<Range> divide(List<KeySet> runs, int targetKeyCount) {
+  static List<Range> divide(List<KeySet> runs, int targetKeyCount) {
     List<Range> ranges = new ArrayList<>();
     List<Chunk> chunks = sortChunks(runs);
     long low = chunks.getFirst().firstKey();
@@ -51,9 +106,9 @@ public final class KeyRuns {
         low,
         high,
         runs.stream()
+            .filter(run -> run.getDirectory().mayContainBetween(low, high))
             .map(
                 run -> run.withKeys(new ChunkDirectory(run.getDirectory().selectChunks(low, high))))
-            .filter(run -> !run.isEmpty())
             .toList());
   }
 

@@ -30,6 +30,9 @@ public final class KeySetStore {
   /** A merge reads a narrow range of each of many runs, so their chunks are smaller. */
   public static final int MERGED_CHUNK_KEYS = 1 << 11;
 
+  /** Among fewer random keys, one gap may be most of the range by chance. */
+  private static final int MIN_DIVIDED_CHUNK_KEYS = 32;
+
   private static final int MAX_CONCURRENT_READS = 32;
 
   private final ObjectStore store;
@@ -52,9 +55,9 @@ public final class KeySetStore {
     List<Chunk> chunks = new ArrayList<>();
     List<ByteBuffer> parts = new ArrayList<>();
     long offset = 0;
-    for (int start = 0; start < keys.length; start += chunkKeyCount) {
+    for (int start = 0, end; start < keys.length; start = end) {
       MorselScheduler.yieldIfPreempted();
-      int end = Math.min(keys.length, start + chunkKeyCount);
+      end = findChunkEnd(keys, start, chunkKeyCount);
       byte[] bytes = encodeChunk(keys, start, end);
       int checksum = computeChecksum(bytes, 0, bytes.length);
       chunks.add(
@@ -71,6 +74,22 @@ public final class KeySetStore {
           }
           return set.withKeys(new ChunkDirectory(chunks));
         });
+  }
+
+  /**
+   * A chunk ends early at a gap that is most of its range. The keys of other runs probably lie in
+   * that gap, as when a task has read two files of a sorted table, and each of their merges would
+   * read the chunk.
+   */
+  private static int findChunkEnd(long[] keys, int start, int chunkKeyCount) {
+    int end = Math.min(keys.length, start + chunkKeyCount);
+    long halfSpan = (keys[end - 1] - keys[start]) >>> 1;
+    for (int i = start + 1; end - start >= MIN_DIVIDED_CHUNK_KEYS && i < end; i++) {
+      if (Long.compareUnsigned(keys[i] - keys[i - 1], halfSpan) > 0) {
+        return i;
+      }
+    }
+    return end;
   }
 
   /** Returns in memory the union of the keys in [low, high] of one or more stored sets. */

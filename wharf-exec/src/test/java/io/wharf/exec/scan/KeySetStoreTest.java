@@ -1,5 +1,6 @@
 package io.wharf.exec.scan;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -28,12 +29,14 @@ final class KeySetStoreTest {
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final AtomicLong readBytes = new AtomicLong();
+  private final AtomicLong readCount = new AtomicLong();
   private final ObjectStore objects =
       new ForwardingObjectStore(new MemoryObjectStore()) {
         @Override
         public void readRange(String name, long offset, int length, byte[] target)
             throws IOException {
           readBytes.addAndGet(length);
+          readCount.incrementAndGet();
           super.readRange(name, offset, length, target);
         }
       };
@@ -99,6 +102,41 @@ final class KeySetStoreTest {
   }
 
   @Test
+  void unionOfManyScatteredRunsDoesNotReadEveryRunForEveryRange() {
+    List<long[]> runs = Stream.generate(() -> random.longs(2000).toArray()).limit(500).toList();
+
+    // A single pass takes 200 ranges times 500 runs.
+    assertThat(uniteAndCountReads(runs, 5000)).isLessThan(20_000);
+  }
+
+  @Test
+  void unionOfRunsFromInterleavedSortedFilesReadsNothing() {
+    List<long[]> runs =
+        LongStream.range(0, 50)
+            .mapToObj(
+                task ->
+                    LongStream.range(0, 4)
+                        .map(index -> 550 * (task + 50 * index))
+                        .flatMap(firstKey -> LongStream.range(firstKey, firstKey + 550))
+                        .toArray())
+            .toList();
+
+    assertThat(uniteAndCountReads(runs, 1000)).isZero();
+  }
+
+  @Test
+  void scanInKeyOrderReadsManyChunksAtOnce() {
+    KeySet set = writeKeys(LongStream.range(0, 100_000).map(key -> 2 * key).toArray());
+    SortedKeys keys = store.open(set, 1 << 20).getKeys();
+
+    for (long start = 0; start < 200_000; start += 1000) {
+      assertThat(selectRows(keys, LongStream.range(start, start + 1000).toArray(), true))
+          .isEqualTo(IntStream.range(0, 500).map(row -> 2 * row).toArray());
+    }
+    assertThat(readCount.get()).isLessThan(100_000 / CHUNK_KEYS / 10);
+  }
+
+  @Test
   void reportsCorruptAndCollectedChunks() throws IOException {
     KeySet set = writeKeys(new long[] {1, 2, 3});
     String name = set.listObjectNames().getFirst();
@@ -109,6 +147,22 @@ final class KeySetStoreTest {
     objects.delete(name);
     assertThatThrownBy(() -> store.open(set, 1000).getKeys().toArray())
         .hasFieldOrPropertyWithValue("sqlState", SqlState.SNAPSHOT_TOO_OLD);
+  }
+
+  private long uniteAndCountReads(List<long[]> runs, int rangeKeyCount) {
+    KeySet union =
+        KeyRuns.unite(
+            runs.stream().map(this::writeKeys).toList(),
+            rangeKeyCount,
+            ranges ->
+                ranges.stream()
+                    .map(range -> store.mergeRange(range.runs(), range.low(), range.high()))
+                    .map(part -> store.write(part, CHUNK_KEYS, 1, 1))
+                    .toList());
+    long count = readCount.get();
+    assertThat(store.open(union, 1 << 30).getKeys().toArray())
+        .isEqualTo(runs.stream().flatMapToLong(Arrays::stream).sorted().distinct().toArray());
+    return count;
   }
 
   private KeySet writeKeys(long[] values) {

@@ -69,8 +69,11 @@ public final class KeyLookups {
     PlanNode.Scan written =
         RelationBinder.createScan(table, new ScanVersion.Written(), List.of(), state);
     Variable key = getColumn(written, requireNonNull(TableKeys.findEraseKey(table)));
+    // A keyed hash costs much more than grouping, and an erase key usually has many rows.
+    PlanNode distinctKeys =
+        new PlanNode.Aggregate(written, List.of(key), List.of(), PlanNode.Step.SINGLE);
     return findTombstones(
-        set, new BoundQuery(written, List.of(new NamedValue(key.name(), key))), state);
+        set, new BoundQuery(distinctKeys, List.of(new NamedValue(key.name(), key))), state);
   }
 
   /**

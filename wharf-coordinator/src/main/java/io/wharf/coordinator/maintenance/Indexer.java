@@ -166,7 +166,24 @@ public final class Indexer {
           .contains(false);
     }
 
+    /**
+     * Returns whether the job committed. Garbage collection deletes a job's objects only after its
+     * watermark has passed the job's snapshot, and the leader then refuses the job's commit too.
+     */
     private boolean runJob(IndexingPolicy.Job job) {
+      try {
+        return buildAndCommit(job);
+      } catch (WharfException e) {
+        if (commits.getFreshSnapshot().getWatermark(definition.id()).statementSequence()
+            <= snapshot.getSequence()) {
+          throw e;
+        }
+        LOGGER.debug("garbage collection superseded an indexing job: {}", e.getMessage());
+        return false;
+      }
+    }
+
+    private boolean buildAndCommit(IndexingPolicy.Job job) {
       List<SpanningIndex> runs = mapConcurrently(job.runs().stream(), this::indexFiles);
       if (runs.size() == 1 && job.indexes().isEmpty()) {
         return commit(List.of(), runs.getFirst());

@@ -1,5 +1,10 @@
 package io.wharf.tests.guarantees;
 
+import org.slf4j.LoggerFactory;
+import io.wharf.coordinator.maintenance.TableJobs;
+import ch.qos.logback.core.read.ListAppender;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.classic.Logger;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -114,6 +119,37 @@ class SpanningIndexTest {
             client.query(
                 "SELECT sum(id) FROM t FOR VERSION AS OF " + version + " WHERE customer = 500"))
         .isEqualTo("2001");
+    StoreAudit.assertCollectionLeavesReachableSet(client, cluster.store);
+  }
+
+  /** The new files make two runs, which no commit names while they are merged. */
+  @Test
+  void vacuumDuringIndexingKeepsCommittedIndexAndFailsNoJob() throws IOException {
+    String committedName = client.query("SELECT object_names FROM system.spanning_indexes");
+    ListAppender<ILoggingEvent> failures = new ListAppender<>();
+    Logger logger = (Logger) LoggerFactory.getLogger(TableJobs.class);
+    failures.start();
+    logger.addAppender(failures);
+    try {
+      InProcessCluster.Pause merge =
+          cluster.pauseNextCall(
+              call -> call.methodName().equals("readRange") && call.objectName().endsWith(".span"));
+      client.execute(
+          "INSERT INTO t SELECT n, n, 'a', 40 + n % 4 FROM generate_series(10001, 2210000) n");
+      String runName = merge.awaitCall().objectName();
+
+      client.execute("VACUUM t RETAIN '0 seconds'");
+      assertThat(cluster.store.get(runName)).isNull();
+      merge.resume();
+      waitUntilCovered(client);
+    } finally {
+      logger.detachAppender(failures);
+    }
+
+    assertThat(failures.list).isEmpty();
+    assertThat(client.query("SELECT object_names FROM system.spanning_indexes"))
+        .contains(committedName);
+    assertThat(countScannedFiles("SELECT id FROM t WHERE customer = 500")).isEqualTo(2);
     StoreAudit.assertCollectionLeavesReachableSet(client, cluster.store);
   }
 

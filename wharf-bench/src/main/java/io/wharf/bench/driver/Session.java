@@ -1,5 +1,6 @@
 package io.wharf.bench.driver;
 
+import java.util.Properties;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
@@ -14,6 +15,14 @@ import org.jspecify.annotations.Nullable;
 /** One connection and its prepared statements. After a close, it reconnects to the next URL. */
 public final class Session implements AutoCloseable {
   private static final int VALIDATION_TIMEOUT_SECONDS = 2;
+
+  /**
+   * TCP sends no keepalive probe while a request is unacknowledged, and retransmits that to a
+   * machine without power for 15 minutes. Progress notices keep a long statement within this limit.
+   */
+  private static final int SOCKET_TIMEOUT_SECONDS = 60;
+
+  private static final String PROGRESS_INTERVAL = "10s";
 
   public final Dialect dialect;
   private final Endpoints endpoints;
@@ -40,6 +49,7 @@ public final class Session implements AutoCloseable {
       try (Statement statement = connection.createStatement()) {
         if (dialect.reportsOrder()) {
           OrderReports.enable(statement);
+          statement.execute("SET wharf.progress_interval = '%s'".formatted(PROGRESS_INTERVAL));
         }
         for (Map.Entry<String, String> setting : endpoints.settings().entrySet()) {
           statement.execute(dialect.formatSetting(setting.getKey(), setting.getValue()));
@@ -58,7 +68,7 @@ public final class Session implements AutoCloseable {
     for (int attempt = 1; ; attempt++) {
       try {
         int index = urlIndex++ % endpoints.urls().size();
-        Connection opened = DriverManager.getConnection(endpoints.urls().get(index));
+        Connection opened = DriverManager.getConnection(endpoints.urls().get(index), createDefaultProperties());
         connectedUrlIndex = index;
         return opened;
       } catch (SQLException e) {
@@ -67,6 +77,17 @@ public final class Session implements AutoCloseable {
         }
       }
     }
+  }
+
+  /** A parameter of the URL replaces the property of the same name. */
+  private Properties createDefaultProperties() {
+    Properties properties = new Properties();
+    if (dialect == Dialect.WHARF) {
+      properties.setProperty("tcpKeepAlive", "true");
+      properties.setProperty("socketFactory", KeepAliveSocketFactory.class.getName());
+      properties.setProperty("socketTimeout", String.valueOf(SOCKET_TIMEOUT_SECONDS));
+    }
+    return properties;
   }
 
   /**

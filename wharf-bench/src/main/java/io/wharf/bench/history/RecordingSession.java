@@ -33,12 +33,12 @@ final class RecordingSession implements AutoCloseable {
     this.coordinatorIndex = coordinatorIndex;
     Map<String, String> settings = new LinkedHashMap<>(recorder.endpoints.settings());
     settings.putAll(extraSettings);
+    // A progress notice would restart the timeout of the reply.
+    settings.put("wharf.progress_interval", "0");
     String url = recorder.endpoints.urls().get(coordinatorIndex);
     url +=
         (url.contains("?") ? "&" : "?")
-            + "tcpKeepAlive=true&socketFactory="
-            + KeepAliveSocketFactory.class.getName()
-            + "&connectTimeout=2&socketTimeout="
+            + "connectTimeout=2&socketTimeout="
             + REPLY_TIMEOUT_MILLIS / 1000;
     session = new Session(new Session.Endpoints(List.of(url), settings), 0);
   }

@@ -1,4 +1,4 @@
-package io.wharf.bench.history;
+package io.wharf.bench.driver;
 
 import java.io.IOException;
 import java.net.InetAddress;

@@ -1,6 +1,5 @@
 package io.wharf.bench.driver;
 
-import java.util.Properties;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
@@ -10,6 +9,7 @@ import java.sql.Types;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Properties;
 import org.jspecify.annotations.Nullable;
 
 /** One connection and its prepared statements. After a close, it reconnects to the next URL. */
@@ -68,7 +68,8 @@ public final class Session implements AutoCloseable {
     for (int attempt = 1; ; attempt++) {
       try {
         int index = urlIndex++ % endpoints.urls().size();
-        Connection opened = DriverManager.getConnection(endpoints.urls().get(index), createDefaultProperties());
+        Connection opened =
+            DriverManager.getConnection(endpoints.urls().get(index), createDefaultProperties());
         connectedUrlIndex = index;
         return opened;
       } catch (SQLException e) {

@@ -1,6 +1,5 @@
 package io.wharf.exec.scan;
 
-import java.util.Map;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.wharf.exec.morsel.MorselScheduler;
@@ -8,6 +7,7 @@ import io.wharf.exec.scan.ChunkDirectory.Chunk;
 import io.wharf.statistics.Domain;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 

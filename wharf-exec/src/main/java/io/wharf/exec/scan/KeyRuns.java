@@ -1,11 +1,11 @@
 package io.wharf.exec.scan;
 
-import java.util.stream.Gatherers;
-import java.util.function.Function;
 import io.wharf.exec.scan.ChunkDirectory.Chunk;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
 
 /** Plans the union of stored, nonempty key sets from their directories alone. */
 public final class KeyRuns {

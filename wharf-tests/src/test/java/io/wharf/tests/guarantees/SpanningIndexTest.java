@@ -1,13 +1,12 @@
 package io.wharf.tests.guarantees;
 
-import org.slf4j.LoggerFactory;
-import io.wharf.coordinator.maintenance.TableJobs;
-import ch.qos.logback.core.read.ListAppender;
-import ch.qos.logback.classic.spi.ILoggingEvent;
-import ch.qos.logback.classic.Logger;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.read.ListAppender;
+import io.wharf.coordinator.maintenance.TableJobs;
 import io.wharf.table.log.CommitLog;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -21,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.slf4j.LoggerFactory;
 
 /** Lookups through spanning indexes read few files, and find what a scan finds. */
 class SpanningIndexTest {

@@ -14,6 +14,21 @@ final class LatencyBaseline {
   private double meanNanos = 1;
   private long sampleCount;
   private long lastSampleNanos;
+  private double timelyAnswerCount;
+  private long lastTimelyAnswerNanos;
+
+  /** Counts a query that was not overdue. */
+  void recordTimelyAnswer(long nowNanos) {
+    timelyAnswerCount = countTimelyAnswers(nowNanos) + 1;
+    lastTimelyAnswerNanos = nowNanos;
+  }
+
+  /** Returns about the number of timely answers in the last second. */
+  double countTimelyAnswers(long nowNanos) {
+    return timelyAnswerCount == 0
+        ? 0
+        : timelyAnswerCount * Math.exp((double) (lastTimelyAnswerNanos - nowNanos) / 1e9);
+  }
 
   void addSample(long latencyNanos, long nowNanos) {
     sampleCount++;

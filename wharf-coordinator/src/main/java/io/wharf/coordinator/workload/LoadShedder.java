@@ -1,5 +1,8 @@
 package io.wharf.coordinator.workload;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
@@ -10,6 +13,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SequencedSet;
@@ -28,9 +32,10 @@ import org.slf4j.LoggerFactory;
  * signal is the whole latency: a query is overdue once it has taken much longer than is usual for
  * its fingerprint. Overdue queries alone refuse nothing. An overload starts when they persist
  * although they complete, which excludes a stall, and new queries enlarge the backlog, which
- * excludes a single batch and a moderate number of clients that each wait for their answer.
+ * excludes a single batch and a moderate number of clients that each wait for their answer. The
+ * backlog must also be long or old, which excludes a burst that the cluster soon absorbs.
  *
- * <p>During an overload, the fingerprints that have been overdue are throttled to the concurrency
+ * <p>During an overload, the fingerprints that were often overdue are throttled to the concurrency
  * that keeps the cluster busy. The others, such as those that a cache answers, are not affected.
  */
 public final class LoadShedder {
@@ -49,6 +54,14 @@ public final class LoadShedder {
 
   private static final double MIN_LARGE_GROWTH_RATIO = 0.9;
 
+  /** A backlog that delays no query by this much is a burst, until it has lasted too long. */
+  private static final Duration MAX_BURST_LATENCY = Duration.ofSeconds(3);
+
+  private static final Duration MAX_BURST_DURATION = Duration.ofSeconds(12);
+
+  /** With more recent timely answers for each overdue query, a fingerprint is not throttled. */
+  private static final int MAX_TIMELY_RATIO = 4;
+
   /** This many throttled queries may always run. */
   private static final int MIN_CONCURRENCY = 4;
 
@@ -66,8 +79,14 @@ public final class LoadShedder {
 
   private static final int MAX_FINGERPRINT_COUNT = 4096;
 
-  /** The time at which overdue queries were first observed, and the unfinished queries then. */
-  private record Backlog(long startNanos, int queryCount) {}
+  /**
+   * The last observation of overdue queries, which have existed since {@code startNanos}.
+   *
+   * @param queryCount the unfinished queries at {@code observationNanos}
+   * @param isGrowing whether they had increased since the previous observation
+   */
+  private record Backlog(
+      long startNanos, long observationNanos, int queryCount, boolean isGrowing) {}
 
   private final String userName;
   private final long creationNanos;
@@ -96,6 +115,10 @@ public final class LoadShedder {
   /** Null while few queries are overdue. */
   @GuardedBy("this")
   private @Nullable Backlog backlog;
+
+  /** The most unfinished queries since the backlog's last observation. */
+  @GuardedBy("this")
+  private int peakQueryCount;
 
   @GuardedBy("this")
   private long lastRefusalNanos;
@@ -178,6 +201,8 @@ public final class LoadShedder {
         return;
       }
       observeBacklog(nowNanos);
+    } else {
+      permit.baseline.recordTimelyAnswer(nowNanos);
     }
     if (permit.updatesBaseline) {
       permit.baseline.addSample(nowNanos - permit.startNanos, nowNanos);
@@ -199,19 +224,31 @@ public final class LoadShedder {
     if (overdue.size() < MIN_BACKLOG_SIZE) {
       return;
     }
-    Backlog previous = backlog;
-    if (previous != null && nowNanos - previous.startNanos() < OBSERVATION_INTERVAL.toNanos()) {
-      return;
+    Backlog current = backlog;
+    if (current == null) {
+      current = new Backlog(nowNanos, nowNanos, runningPermits.size(), false);
+    } else if (nowNanos - current.observationNanos() >= OBSERVATION_INTERVAL.toNanos()) {
+      double minRatio =
+          overdue.size() < LARGE_BACKLOG_SIZE ? MIN_GROWTH_RATIO : MIN_LARGE_GROWTH_RATIO;
+      int queryCount = runningPermits.size();
+      boolean isGrowing =
+          queryCount >= minRatio * current.queryCount()
+              && queryCount >= MIN_LARGE_GROWTH_RATIO * peakQueryCount;
+      current = new Backlog(current.startNanos(), nowNanos, queryCount, isGrowing);
     }
-    backlog = new Backlog(nowNanos, runningPermits.size());
-    double minRatio =
-        overdue.size() < LARGE_BACKLOG_SIZE ? MIN_GROWTH_RATIO : MIN_LARGE_GROWTH_RATIO;
+    peakQueryCount = Math.max(current.equals(backlog) ? peakQueryCount : 0, runningPermits.size());
+    backlog = current;
     boolean hasRecentArrival =
         nowNanos - runningPermits.getLast().startNanos < MIN_OVERDUE_LATENCY.toNanos();
-    if (previous != null
+    // A few outliers do not count.
+    long latencyNanos = nowNanos - overdue.get(MIN_BACKLOG_SIZE - 1).startNanos;
+    if (current.isGrowing()
         && hasRecentArrival
         && runningPermits.size() >= LARGE_BACKLOG_SIZE
-        && runningPermits.size() >= minRatio * previous.queryCount()) {
+        && runningPermits.size() >= MIN_LARGE_GROWTH_RATIO * peakQueryCount
+        && (latencyNanos >= MAX_BURST_LATENCY.toNanos()
+            || nowNanos - current.startNanos() >= MAX_BURST_DURATION.toNanos())) {
+      backlog = new Backlog(current.startNanos(), nowNanos, runningPermits.size(), false);
       startThrottling(overdue, nowNanos);
     }
   }
@@ -223,7 +260,14 @@ public final class LoadShedder {
         userName,
         overdue.size(),
         runningPermits.size());
-    overdue.forEach(permit -> throttledFingerprints.add(permit.fingerprint));
+    Map<Long, Long> overdueCounts =
+        overdue.stream().collect(groupingBy(permit -> permit.fingerprint, counting()));
+    for (Permit permit : overdue) {
+      if (MAX_TIMELY_RATIO * overdueCounts.getOrDefault(permit.fingerprint, 0L)
+          >= permit.baseline.countTimelyAnswers(nowNanos)) {
+        throttledFingerprints.add(permit.fingerprint);
+      }
+    }
     lastRefusalNanos = nowNanos;
     for (Permit permit : listThrottledPermits().stream().skip(MIN_CONCURRENCY).toList()) {
       runningPermits.remove(permit);

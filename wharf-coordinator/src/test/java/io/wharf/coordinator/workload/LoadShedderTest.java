@@ -78,6 +78,40 @@ class LoadShedderTest {
     assertThat(outcomes).noneMatch(Outcome::isRefused);
   }
 
+  @ParameterizedTest
+  @CsvSource({"130, 10", "180, 4"})
+  void burstThatTheClusterSoonAbsorbsIsNotRefused(int burstRate, int burstSeconds) {
+    runOpenLoop(60, 50);
+    runOpenLoop(burstSeconds, burstRate);
+    runOpenLoop(20, 10);
+
+    assertThat(outcomes).noneMatch(Outcome::isRefused);
+  }
+
+  @Test
+  void slightOverloadIsRefusedOnceItLasts() {
+    costsMillis = () -> 4;
+    runOpenLoop(60, 50);
+    runOpenLoop(30, 300);
+
+    assertThat(outcomes).anyMatch(Outcome::isRefused);
+  }
+
+  @Test
+  void outlierDoesNotThrottleAFingerprintThatIsUsuallyTimely() {
+    parallelism = CONNECTION_COUNT;
+    costsMillis = () -> random.nextInt(20) == 0 ? 100 : 0;
+    runOpenLoop(60, 60);
+    costsMillis = () -> 0;
+    Query outlier = new Query();
+    outlier.remainingMillis = 10_000;
+    unfinishedQueries.add(outlier);
+    costsMillis = () -> random.nextInt(20) == 0 ? 100 : 0;
+    runOpenLoop(10, 600);
+
+    assertThat(outcomes).filteredOn(Outcome::isRefused).map(Outcome::costMillis).containsOnly(100);
+  }
+
   @Test
   void backlogAfterStartIsRefusedOnlyIfItLasts() {
     runOpenLoop(1, 50);

@@ -15,6 +15,7 @@ import io.wharf.rpc.Roster;
 import io.wharf.rpc.ShardAssignment;
 import io.wharf.rpc.Transport;
 import io.wharf.schema.Field;
+import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.FileVersion;
 import java.time.Duration;
 import java.util.Comparator;
@@ -29,13 +30,15 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a worker's hot files warm on their other holders: the second copy, and the new holders
  * after the roster has changed. Coordinators move a shard once its old holders report this done.
- * Thread-safe, but for {@link #replicateFiles}, which one thread calls.
+ * Small files are cached in bundles, which differ between nodes, so only their bytes are copied, and
+ * no move waits for that. Thread-safe, but for {@link #replicateFiles}, which one thread calls.
  */
 final class CacheReplicator {
   private static final Logger LOGGER = LoggerFactory.getLogger(CacheReplicator.class);
@@ -59,6 +62,11 @@ final class CacheReplicator {
 
   /** Further scans between two rounds are not counted. */
   private static final int MAX_SAMPLED_SCAN_COUNT = 256;
+
+  private static final int MAX_SMALL_FILE_COUNT = 16_384;
+
+  /** Bounds the delay that small files add to the next round. */
+  private static final long MAX_SMALL_COPY_NANOS = Duration.ofSeconds(1).toNanos();
 
   private record Scan(long tableId, List<FileVersion> files) {}
 
@@ -87,6 +95,7 @@ final class CacheReplicator {
   private final Queue<Scan> scans = new ArrayBlockingQueue<>(MAX_SAMPLED_SCAN_COUNT);
   private final Queue<ReplicateFile> receivedFiles = new ConcurrentLinkedQueue<>();
   private final Map<Long, HotFile> filesById = new HashMap<>();
+  private final Map<Long, HotFile> smallFilesById = new HashMap<>();
   private ShardAssignment assignment = new ShardAssignment(List.of());
   private Roster previousRoster = Roster.EMPTY;
   private int roundCount;
@@ -122,17 +131,15 @@ final class CacheReplicator {
   void replicateFiles(Supplier<Roster> rosters) {
     roundCount++;
     updateScores();
-    List<HotFile> hotFiles =
-        filesById.values().stream()
-            .filter(file -> file.score >= MIN_HOT_SCORE)
-            .sorted(Comparator.comparingDouble(file -> -file.score))
-            .toList();
+    List<HotFile> hotFiles = listHotFiles(filesById);
     hasHotFiles = !hotFiles.isEmpty();
     Roster roster = rosters.get();
     boolean isSettled = roster.version() == previousRoster.version();
     previousRoster = roster;
     boolean isComplete = replication.equals(new Membership.Replication(roster.version(), true));
-    if (!hasHotFiles || !isSettled || (isComplete && roundCount % COMPLETE_ROUND_INTERVAL != 0)) {
+    if ((!hasHotFiles && smallFilesById.isEmpty())
+        || !isSettled
+        || (isComplete && roundCount % COMPLETE_ROUND_INTERVAL != 0)) {
       return;
     }
     if (!assignment.matches(roster)) {
@@ -142,6 +149,38 @@ final class CacheReplicator {
     Map<NodeAddress, Roster.Entry> peers = new HashMap<>();
     roster.workers().forEach(entry -> peers.put(entry.address(), entry));
     peers.remove(transport.getAddress());
+    if (hasHotFiles) {
+      copyLargeFiles(hotFiles, roster, rosters, peers);
+    }
+    copySmallFiles(peers);
+  }
+
+  private static List<HotFile> listHotFiles(Map<Long, HotFile> files) {
+    return files.values().stream()
+        .filter(file -> file.score >= MIN_HOT_SCORE)
+        .sorted(Comparator.comparingDouble(file -> -file.score))
+        .toList();
+  }
+
+  /** The disk cache keeps a copy that no query reads, so these are not refreshed. */
+  private void copySmallFiles(Map<NodeAddress, Roster.Entry> peers) {
+    long startNanos = System.nanoTime();
+    for (HotFile file : listHotFiles(smallFilesById)) {
+      if (System.nanoTime() - startNanos > MAX_SMALL_COPY_NANOS) {
+        return;
+      }
+      FileVersion version = fileDirectory.findNewestVersion(file.fileId);
+      if (version != null) {
+        boolean _ = copyFile(file, version, Set.of(), peers, /* refreshes= */ false);
+      }
+    }
+  }
+
+  private void copyLargeFiles(
+      List<HotFile> hotFiles,
+      Roster roster,
+      Supplier<Roster> rosters,
+      Map<NodeAddress, Roster.Entry> peers) {
     double replicatedScore = 0;
     long byteCount = 0;
     for (HotFile file : hotFiles) {
@@ -154,9 +193,10 @@ final class CacheReplicator {
               ? Map.of()
               : scanService.measureCachedFields(file.tableId, version.file());
       byteCount += cachedBytes.values().stream().mapToLong(Long::longValue).sum();
+      boolean refreshes = Math.floorMod(file.fileId + roundCount, REFRESH_ROUND_COUNT) == 0;
       if (version == null
           || cachedBytes.isEmpty()
-          || (byteCount <= maxHotBytes && copyFile(file, version, cachedBytes.keySet(), peers))) {
+          || (byteCount <= maxHotBytes && copyFile(file, version, cachedBytes.keySet(), peers, refreshes))) {
         replicatedScore += file.score;
       }
     }
@@ -167,22 +207,36 @@ final class CacheReplicator {
   }
 
   private void updateScores() {
-    filesById.values().removeIf(file -> (file.score *= SCORE_DECAY) < MIN_TRACKED_SCORE);
+    for (Map<Long, HotFile> files : List.of(filesById, smallFilesById)) {
+      files.values().removeIf(file -> (file.score *= SCORE_DECAY) < MIN_TRACKED_SCORE);
+    }
     for (Scan scan = scans.poll(); scan != null; scan = scans.poll()) {
       for (FileVersion version : scan.files()) {
-        if (version.committed() && !FileBundler.isSmall(version.file())) {
-          trackFile(scan.tableId(), version.file().id()).score++;
+        HotFile file = version.committed() ? trackFile(scan.tableId(), version.file()) : null;
+        if (file != null) {
+          file.score++;
         }
       }
     }
     for (ReplicateFile sent = receivedFiles.poll(); sent != null; sent = receivedFiles.poll()) {
-      HotFile file = trackFile(sent.tableId(), sent.file().toVersion().file().id());
-      file.score = Math.max(file.score, sent.scanScore());
+      HotFile file = trackFile(sent.tableId(), sent.file().toVersion().file());
+      if (file != null) {
+        file.score = Math.max(file.score, sent.scanScore());
+      }
     }
   }
 
-  private HotFile trackFile(long tableId, long fileId) {
-    return filesById.computeIfAbsent(fileId, _ -> new HotFile(tableId, fileId));
+  /** Returns null for a small file that needs no store request, or that exceeds their limit. */
+  private @Nullable HotFile trackFile(long tableId, DataFile file) {
+    if (!FileBundler.isSmall(file)) {
+      return filesById.computeIfAbsent(file.id(), id -> new HotFile(tableId, id));
+    }
+    if (!scanService.getCache().isRemoteFile(file)) {
+      return null;
+    }
+    return smallFilesById.size() < MAX_SMALL_FILE_COUNT
+        ? smallFilesById.computeIfAbsent(file.id(), id -> new HotFile(tableId, id))
+        : smallFilesById.get(file.id());
   }
 
   /**
@@ -190,8 +244,7 @@ final class CacheReplicator {
    * so that it costs one timeout a round.
    */
   private boolean copyFile(
-      HotFile file, FileVersion version, Set<Field> fields, Map<NodeAddress, Roster.Entry> peers) {
-    boolean refreshes = Math.floorMod(file.fileId + roundCount, REFRESH_ROUND_COUNT) == 0;
+      HotFile file, FileVersion version, Set<Field> fields, Map<NodeAddress, Roster.Entry> peers, boolean refreshes) {
     Set<Copy> copies = new HashSet<>();
     for (NodeAddress address : assignment.listHolders(ShardAssignment.getShard(file.fileId))) {
       Roster.Entry holder = peers.get(address);

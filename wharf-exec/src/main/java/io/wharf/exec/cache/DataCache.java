@@ -367,9 +367,12 @@ public final class DataCache implements ManagedCache {
   }
 
   private boolean isRemoteFile(DataFile file, long maxFileBytes) {
-    return file.inlineContent() == null
-        && file.byteSize() <= maxFileBytes
-        && store.isRemote(file.objectName());
+    return file.byteSize() <= maxFileBytes && isRemoteFile(file);
+  }
+
+  /** Returns whether an uncached read of {@code file} needs the network. */
+  public boolean isRemoteFile(DataFile file) {
+    return file.inlineContent() == null && store.isRemote(file.objectName());
   }
 
   /** Fetches concurrently the uncached remote {@code files} of at most {@code maxFileBytes}. */

@@ -5,12 +5,17 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Bounds the files that the running executions of a coordinator scan, since their lists take memory
- * on every node that no pool accounts for. Executions wait in order of arrival. Thread-safe.
+ * on every node that no pool accounts for. Executions wait in order of arrival. A reserve lets other
+ * users pass the backlog of one: it admits an execution if as much of it then remains free as that
+ * user holds in all. Thread-safe.
  *
  * <p>Invariant: an execution waits only while its ticket holds nothing, and holds it only while its
  * tasks run, never while it waits for a client or a commit. So admission cannot deadlock.
@@ -22,6 +27,9 @@ final class ScanAdmission {
   /** An execution counts for at most this part of the limit, so it does not exclude all others. */
   private static final int MIN_EXECUTION_COUNT = 4;
 
+  /** The reserve has one file for this many of the limit. */
+  private static final int RESERVE_RATIO = 2;
+
   private final long maxFileCount;
   private final Duration timeout;
 
@@ -31,33 +39,67 @@ final class ScanAdmission {
   @GuardedBy("this")
   private long admittedFileCount;
 
+  @GuardedBy("this")
+  private long reserveFileCount;
+
+  @GuardedBy("this")
+  private final Map<String, Long> fileCountsByUser = new HashMap<>();
+
   ScanAdmission(long maxFileCount, Duration timeout) {
     this.maxFileCount = maxFileCount;
     this.timeout = timeout;
   }
 
   /** Returns a ticket that is counted but never waits, unless {@code mayWait}. */
-  Ticket createTicket(boolean mayWait) {
-    return new Ticket(mayWait);
+  Ticket createTicket(String userName, boolean mayWait) {
+    return new Ticket(userName, mayWait);
   }
 
   @GuardedBy("this")
   private void admitWaitingTickets() {
     while (!waitingTickets.isEmpty()
         && admittedFileCount + waitingTickets.element().fileCount <= maxFileCount) {
-      Ticket ticket = waitingTickets.remove();
-      admittedFileCount += ticket.fileCount;
-      ticket.admitted.complete(true);
+      admitTicket(waitingTickets.remove());
+    }
+    for (Iterator<Ticket> tickets = waitingTickets.iterator(); tickets.hasNext(); ) {
+      Ticket ticket = tickets.next();
+      long userFileCount = fileCountsByUser.getOrDefault(ticket.userName, 0L) + ticket.fileCount;
+      if (userFileCount <= maxFileCount / RESERVE_RATIO - reserveFileCount - ticket.fileCount) {
+        tickets.remove();
+        ticket.usesReserve = true;
+        admitTicket(ticket);
+      }
+    }
+  }
+
+  @GuardedBy("this")
+  private void admitTicket(Ticket ticket) {
+    addFiles(ticket, ticket.fileCount);
+    ticket.admitted.complete(true);
+  }
+
+  @GuardedBy("this")
+  private void addFiles(Ticket ticket, long delta) {
+    if (ticket.usesReserve) {
+      reserveFileCount += delta;
+    } else {
+      admittedFileCount += delta;
+    }
+    if (fileCountsByUser.merge(ticket.userName, delta, Long::sum) == 0) {
+      fileCountsByUser.remove(ticket.userName);
     }
   }
 
   /** The share of one execution: the files of its largest stage. */
   final class Ticket implements AutoCloseable {
+    private final String userName;
     private final boolean mayWait;
     private final CompletableFuture<Boolean> admitted = new CompletableFuture<>();
     private long fileCount;
+    private boolean usesReserve;
 
-    private Ticket(boolean mayWait) {
+    private Ticket(String userName, boolean mayWait) {
+      this.userName = userName;
       this.mayWait = mayWait;
     }
 
@@ -69,7 +111,7 @@ final class ScanAdmission {
       long countedFiles = Math.min(stageFileCount, maxFileCount / MIN_EXECUTION_COUNT);
       synchronized (ScanAdmission.this) {
         if (!mayWait || admitted.isDone()) {
-          admittedFileCount += Math.max(0, countedFiles - fileCount);
+          addFiles(this, Math.max(0, countedFiles - fileCount));
           fileCount = Math.max(fileCount, countedFiles);
           return;
         }
@@ -99,7 +141,7 @@ final class ScanAdmission {
       }
       synchronized (ScanAdmission.this) {
         if (!waitingTickets.remove(this)) {
-          admittedFileCount -= fileCount;
+          addFiles(this, -fileCount);
         }
         fileCount = 0;
         admitWaitingTickets();

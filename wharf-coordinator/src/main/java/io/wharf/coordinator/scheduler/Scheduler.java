@@ -152,7 +152,7 @@ public final class Scheduler implements AutoCloseable {
       PlanInputs inputs,
       StatementContext context,
       Cancellation cancellation) {
-    return execute(fragments, inputs, context, admission.createTicket(true), cancellation);
+    return execute(fragments, inputs, context, admission.createTicket(context.userName(), true), cancellation);
   }
 
   /**
@@ -173,13 +173,14 @@ public final class Scheduler implements AutoCloseable {
     List<Fragment> remainingPlan = plan;
     List<Fragment> remaining = fragments;
     while (true) {
-      ScanAdmission.Ticket ticket = admission.createTicket(true);
+      StatementContext context = contexts.get();
+      ScanAdmission.Ticket ticket = admission.createTicket(context.userName(), true);
       Execution execution =
-          createExecution(remaining, inputs, contexts.get(), ticket, cancellation);
+          createExecution(remaining, inputs, context, ticket, cancellation);
       skippedInputs.forEach(input -> execution.recordSkippedInput(input, plan));
       SkippableInput skipped = null;
       try (ticket;
-          ScanAdmission.Ticket probeTicket = admission.createTicket(false);
+          ScanAdmission.Ticket probeTicket = admission.createTicket(context.userName(), false);
           EmptyInputMonitor monitor =
               new EmptyInputMonitor(
                   remainingPlan,
@@ -210,7 +211,7 @@ public final class Scheduler implements AutoCloseable {
       PlanInputs inputs,
       StatementContext context,
       Cancellation cancellation) {
-    return execute(fragments, inputs, context, admission.createTicket(false), cancellation);
+    return execute(fragments, inputs, context, admission.createTicket(context.userName(), false), cancellation);
   }
 
   private Execution execute(

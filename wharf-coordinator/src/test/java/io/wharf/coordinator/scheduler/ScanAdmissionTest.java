@@ -18,7 +18,7 @@ class ScanAdmissionTest {
 
   private List<ScanAdmission.Ticket> exhaustLimit(ScanAdmission admission) {
     List<ScanAdmission.Ticket> tickets =
-        Stream.generate(() -> admission.createTicket(true)).limit(4).toList();
+        Stream.generate(() -> admission.createTicket("analyst", true)).limit(4).toList();
     tickets.forEach(ticket -> ticket.admitStage(10 * MAX_FILE_COUNT, cancellation));
     return tickets;
   }
@@ -27,7 +27,7 @@ class ScanAdmissionTest {
   void refusesAfterTheTimeoutAndLeaksNoShare() {
     ScanAdmission admission = new ScanAdmission(MAX_FILE_COUNT, Duration.ZERO);
     List<ScanAdmission.Ticket> running = exhaustLimit(admission);
-    try (ScanAdmission.Ticket refused = admission.createTicket(true)) {
+    try (ScanAdmission.Ticket refused = admission.createTicket("analyst", true)) {
       assertThatThrownBy(() -> refused.admitStage(2000, cancellation))
           .isInstanceOfSatisfying(
               WharfException.class,
@@ -43,18 +43,34 @@ class ScanAdmissionTest {
     List<ScanAdmission.Ticket> running = exhaustLimit(admission);
     CompletableFuture<Void> waiting =
         CompletableFuture.runAsync(
-            () -> admission.createTicket(true).admitStage(2000, cancellation));
+            () -> admission.createTicket("analyst", true).admitStage(2000, cancellation));
     assertThat(waiting).isNotDone();
     running.getFirst().close();
     waiting.join();
   }
 
   @Test
+  void otherUsersPassTheBacklogOfOne() {
+    ScanAdmission admission = new ScanAdmission(MAX_FILE_COUNT, Duration.ZERO);
+    exhaustLimit(admission);
+    ScanAdmission.Ticket deletion = admission.createTicket("privacy", true);
+    deletion.admitStage(MAX_FILE_COUNT, cancellation);
+    admission.createTicket("dashboard", true).admitStage(2000, cancellation);
+
+    try (ScanAdmission.Ticket refused = admission.createTicket("export", true)) {
+      assertThatThrownBy(() -> refused.admitStage(MAX_FILE_COUNT, cancellation))
+          .hasMessageContaining("coordinator is overloaded");
+    }
+    deletion.close();
+    admission.createTicket("export", true).admitStage(5000, cancellation);
+  }
+
+  @Test
   void neverDelaysSmallScansLaterStagesOrValidation() {
     ScanAdmission admission = new ScanAdmission(MAX_FILE_COUNT, Duration.ZERO);
     List<ScanAdmission.Ticket> running = exhaustLimit(admission);
-    admission.createTicket(true).admitStage(ScanAdmission.MAX_EXEMPT_FILE_COUNT, cancellation);
+    admission.createTicket("analyst", true).admitStage(ScanAdmission.MAX_EXEMPT_FILE_COUNT, cancellation);
     running.getFirst().admitStage(MAX_FILE_COUNT, cancellation);
-    admission.createTicket(false).admitStage(MAX_FILE_COUNT, cancellation);
+    admission.createTicket("analyst", false).admitStage(MAX_FILE_COUNT, cancellation);
   }
 }

@@ -69,6 +69,8 @@ public enum FastPath {
   STREAMED_RESULT(Kind.REQUIRED, 1 << 20),
   /** Starts a stage's tasks through relays, from this many tasks. */
   TASK_RELAY(Kind.OPTIONAL, 33),
+  /** Runs a node's short statements by their deadlines, instead of in turns. */
+  DEADLINE_ORDER(Kind.OPTIONAL, 0),
   /** Probes an index that spans files, from this many files for each key. */
   SPANNING_INDEX(Kind.OPTIONAL, 4),
   /** Answers an aggregation from an incremental materialized view. */

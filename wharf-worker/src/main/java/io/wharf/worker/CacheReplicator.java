@@ -37,8 +37,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps a worker's hot files warm on their other holders: the second copy, and the new holders
  * after the roster has changed. Coordinators move a shard once its old holders report this done.
- * Small files are cached in bundles, which differ between nodes, so only their bytes are copied, and
- * no move waits for that. Thread-safe, but for {@link #replicateFiles}, which one thread calls.
+ * Small files are cached in bundles, which differ between nodes, so only their bytes are copied,
+ * and no move waits for that. Thread-safe, but for {@link #replicateFiles}, which one thread calls.
  */
 final class CacheReplicator {
   private static final Logger LOGGER = LoggerFactory.getLogger(CacheReplicator.class);
@@ -196,7 +196,8 @@ final class CacheReplicator {
       boolean refreshes = Math.floorMod(file.fileId + roundCount, REFRESH_ROUND_COUNT) == 0;
       if (version == null
           || cachedBytes.isEmpty()
-          || (byteCount <= maxHotBytes && copyFile(file, version, cachedBytes.keySet(), peers, refreshes))) {
+          || (byteCount <= maxHotBytes
+              && copyFile(file, version, cachedBytes.keySet(), peers, refreshes))) {
         replicatedScore += file.score;
       }
     }
@@ -244,7 +245,11 @@ final class CacheReplicator {
    * so that it costs one timeout a round.
    */
   private boolean copyFile(
-      HotFile file, FileVersion version, Set<Field> fields, Map<NodeAddress, Roster.Entry> peers, boolean refreshes) {
+      HotFile file,
+      FileVersion version,
+      Set<Field> fields,
+      Map<NodeAddress, Roster.Entry> peers,
+      boolean refreshes) {
     Set<Copy> copies = new HashSet<>();
     for (NodeAddress address : assignment.listHolders(ShardAssignment.getShard(file.fileId))) {
       Roster.Entry holder = peers.get(address);

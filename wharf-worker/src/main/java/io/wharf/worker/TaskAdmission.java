@@ -11,6 +11,7 @@ import io.wharf.protocol.task.RunTask;
 import io.wharf.protocol.task.StatementContext;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
+import io.wharf.tuning.FastPath;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.CancellationException;
@@ -97,6 +98,7 @@ final class TaskAdmission {
    */
   <T> T runTask(RunTask task, CpuAccount account, Function<BooleanSupplier, T> action) {
     StatementContext statement = task.statement();
+    account.recordStage(task.taskCount());
     // The first moments of a stream of heavy statements would otherwise occupy the short lane.
     if (scheduler.isRunningLongJobs() && longStatements.hasBacklog(statement.userName())) {
       account.demote();
@@ -110,6 +112,7 @@ final class TaskAdmission {
         try {
           return runWithPermits(
               task,
+              account,
               memoryRestartCount > 0 ? maxTaskMebibytes : estimateBulkMebibytes(task),
               waitsForCpu,
               () -> action.apply(() -> ticket.requestSlot().isDone()));
@@ -139,29 +142,34 @@ final class TaskAdmission {
   }
 
   private <T> T runWithPermits(
-      RunTask task, int bulkMebibytes, BooleanSupplier renewsLease, Supplier<T> action) {
-    Supplier<T> countedAction = () -> runQueued(allTasks, 1, renewsLease, task, action);
+      RunTask task,
+      CpuAccount account,
+      int bulkMebibytes,
+      BooleanSupplier renewsLease,
+      Supplier<T> action) {
+    Supplier<T> countedAction = () -> runQueued(allTasks, 1, renewsLease, task, account, action);
     int columnCount = countMaxColumns(task.fragment().root());
     Supplier<T> wideAction =
         columnCount < MIN_WIDE_COLUMN_COUNT
             ? countedAction
-            : () -> runWideTask(task, columnCount, countedAction);
+            : () -> runWideTask(task, account, columnCount, countedAction);
     return bulkMebibytes == 0
         ? wideAction.get()
-        : runQueued(bulkTasks, bulkMebibytes, renewsLease, task, wideAction);
+        : runQueued(bulkTasks, bulkMebibytes, renewsLease, task, account, wideAction);
   }
 
   /**
    * While jobs queue for the CPU, wide tasks start slowly enough for {@link HeapGuard} to react.
    */
-  private <T> T runWideTask(RunTask task, int columnCount, Supplier<T> action) {
+  private <T> T runWideTask(RunTask task, CpuAccount account, int columnCount, Supplier<T> action) {
     AtomicLong renewalCount = new AtomicLong();
     BooleanSupplier renewsLease =
         () ->
             HeapGuard.isUnderPressure()
                 || (renewalCount.incrementAndGet() < MAX_WIDE_LEASE.dividedBy(WIDE_LEASE)
                     && !scheduler.hasMemoryForMoreJobs());
-    return runQueued(wideTasks, Math.min(columnCount, maxWideWeight), renewsLease, task, action);
+    return runQueued(
+        wideTasks, Math.min(columnCount, maxWideWeight), renewsLease, task, account, action);
   }
 
   private static int countMaxColumns(PlanNode node) {
@@ -173,10 +181,21 @@ final class TaskAdmission {
   }
 
   private <T> T runQueued(
-      TaskQueue queue, int weight, BooleanSupplier renewsLease, RunTask task, Supplier<T> action) {
+      TaskQueue queue,
+      int weight,
+      BooleanSupplier renewsLease,
+      RunTask task,
+      CpuAccount account,
+      Supplier<T> action) {
     StatementContext statement = task.statement();
+    // Long statements, and the tasks that wait for memory, are served in order of arrival.
+    long deadlineNanos =
+        queue.equals(allTasks) && !account.isLong() && FastPath.DEADLINE_ORDER.isEnabled()
+            ? account.getDeadlineNanos()
+            : System.nanoTime();
     try (TaskQueue.Ticket ticket =
-        queue.enqueueTask(statement.userName(), statement.statementId(), weight, renewsLease)) {
+        queue.enqueueTask(
+            statement.userName(), statement.statementId(), weight, deadlineNanos, renewsLease)) {
       awaitAdmission(ticket.getAdmission(), task);
       return action.get();
     }

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Shares a number of permits among the tasks of a node. The next task is one of the user with the
- * fewest permits, then of the statement with the fewest running tasks, and then the oldest.
- * Thread-safe.
+ * fewest permits, then of the statement with the fewest running tasks, and then the one with the
+ * earliest deadline. Thread-safe.
  *
  * <p>Invariants: a task holds its permits only for its lease, so long or stalled tasks exclude no
  * statement. While all running tasks of a user together would need every permit, that user's
@@ -66,12 +66,17 @@ final class TaskQueue {
   /**
    * Queues a task that needs {@code weight} permits. The caller closes the ticket, once.
    *
+   * @param deadlineNanos see {@link io.wharf.exec.morsel.CpuAccount#getDeadlineNanos}
    * @param renewsLease asked at each expiry; true while starting more tasks would not make any
    *     faster
    */
   synchronized Ticket enqueueTask(
-      String userName, UUID statementId, int weight, BooleanSupplier renewsLease) {
-    Ticket ticket = new Ticket(userName, statementId, weight, renewsLease);
+      String userName,
+      UUID statementId,
+      int weight,
+      long deadlineNanos,
+      BooleanSupplier renewsLease) {
+    Ticket ticket = new Ticket(userName, statementId, weight, deadlineNanos, renewsLease);
     waitingTickets.add(ticket);
     admitWaitingTasks();
     return ticket;
@@ -86,7 +91,11 @@ final class TaskQueue {
   private synchronized @Nullable Ticket findCandidate() {
     return waitingTickets.stream()
         .filter(this::isWithinBound)
-        .min(Comparator.comparingInt(this::getUserPermits).thenComparingInt(this::getSiblingCount))
+        .min(
+            Comparator.comparingInt(this::getUserPermits)
+                .thenComparingInt(this::getSiblingCount)
+                .thenComparing(
+                    (left, right) -> Long.signum(left.deadlineNanos - right.deadlineNanos)))
         .orElse(null);
   }
 
@@ -166,10 +175,17 @@ final class TaskQueue {
     private final String userName;
     private final UUID statementId;
     private final int weight;
+    private final long deadlineNanos;
     private final CompletableFuture<Boolean> admission = new CompletableFuture<>();
     private final BooleanSupplier renewsLease;
 
-    private Ticket(String userName, UUID statementId, int weight, BooleanSupplier renewsLease) {
+    private Ticket(
+        String userName,
+        UUID statementId,
+        int weight,
+        long deadlineNanos,
+        BooleanSupplier renewsLease) {
+      this.deadlineNanos = deadlineNanos;
       this.renewsLease = renewsLease;
       this.userName = userName;
       this.statementId = statementId;

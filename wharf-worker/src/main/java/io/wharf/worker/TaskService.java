@@ -74,6 +74,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -89,6 +90,9 @@ public final class TaskService implements AutoCloseable {
   private static final int FILE_DIRECTORY_HEAP_RATIO = 12;
 
   private static final long MAX_SHORT_TASK_NANOS = 30_000_000;
+
+  /** Bounds the advantage that a coordinator with a late clock gives its statements. */
+  private static final long MAX_AGE_MILLIS = 2000;
 
   private final RpcNode rpc;
   private final ObjectStore store;
@@ -547,7 +551,15 @@ public final class TaskService implements AutoCloseable {
             new CpuAccount(
                 statement.userName(),
                 statement.priority(),
+                estimateStartNanos(statement),
                 cpuTimeReports.createRecorder(statement)));
+  }
+
+  /** If the clocks differ by much, all statements get the same age, and run in order of arrival. */
+  private static long estimateStartNanos(StatementContext statement) {
+    long ageMillis =
+        Math.clamp(System.currentTimeMillis() - statement.startEpochMillis(), 0, MAX_AGE_MILLIS);
+    return System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMillis);
   }
 
   private WriteContext createWriteContext(Attempt attempt) {

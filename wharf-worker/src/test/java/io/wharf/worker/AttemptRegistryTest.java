@@ -104,6 +104,7 @@ class AttemptRegistryTest {
             ADDRESS,
             null,
             0,
+            0,
             Priority.INTERACTIVE,
             false,
             false,

@@ -39,6 +39,19 @@ class TaskQueueTest {
   }
 
   @Test
+  void freePermitGoesToTheEarliestDeadline() {
+    queue = new TaskQueue(1, Duration.ofHours(1), () -> false);
+    Ticket running = enqueueTask("dashboard", 1);
+    Ticket late = queue.enqueueTask("dashboard", new UUID(0, 2), 1, 20, () -> false);
+    Ticket early = queue.enqueueTask("dashboard", new UUID(0, 3), 1, 10, () -> false);
+
+    running.close();
+
+    assertThat(isAdmitted(early)).isTrue();
+    assertThat(isAdmitted(late)).isFalse();
+  }
+
+  @Test
   void expiredLeasesAdmitOtherStatementsButNoFurtherTasksOfTheSame() {
     queue = new TaskQueue(1, Duration.ofMillis(1), () -> false);
     Ticket first = enqueueTask("analyst", 1);
@@ -63,7 +76,7 @@ class TaskQueueTest {
   }
 
   private Ticket enqueueTask(String userName, int statementNumber) {
-    return queue.enqueueTask(userName, new UUID(0, statementNumber), 1, () -> false);
+    return queue.enqueueTask(userName, new UUID(0, statementNumber), 1, 0, () -> false);
   }
 
   private static boolean isAdmitted(Ticket ticket) {

@@ -13,9 +13,9 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Bounds the files that the running executions of a coordinator scan, since their lists take memory
- * on every node that no pool accounts for. Executions wait in order of arrival. A reserve lets other
- * users pass the backlog of one: it admits an execution if as much of it then remains free as that
- * user holds in all. Thread-safe.
+ * on every node that no pool accounts for. Executions wait in order of arrival. A reserve lets
+ * other users pass the backlog of one: it admits an execution if as much of it then remains free as
+ * that user holds in all. Thread-safe.
  *
  * <p>Invariant: an execution waits only while its ticket holds nothing, and holds it only while its
  * tasks run, never while it waits for a client or a commit. So admission cannot deadlock.

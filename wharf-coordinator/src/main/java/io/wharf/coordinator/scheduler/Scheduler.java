@@ -129,6 +129,7 @@ public final class Scheduler implements AutoCloseable {
         new UUID(random.nextLong(), random.nextLong()),
         transport.getAddress(),
         evaluation,
+        System.currentTimeMillis(),
         startSequence,
         priority,
         useResultCache,
@@ -152,7 +153,8 @@ public final class Scheduler implements AutoCloseable {
       PlanInputs inputs,
       StatementContext context,
       Cancellation cancellation) {
-    return execute(fragments, inputs, context, admission.createTicket(context.userName(), true), cancellation);
+    return execute(
+        fragments, inputs, context, admission.createTicket(context.userName(), true), cancellation);
   }
 
   /**
@@ -175,8 +177,7 @@ public final class Scheduler implements AutoCloseable {
     while (true) {
       StatementContext context = contexts.get();
       ScanAdmission.Ticket ticket = admission.createTicket(context.userName(), true);
-      Execution execution =
-          createExecution(remaining, inputs, context, ticket, cancellation);
+      Execution execution = createExecution(remaining, inputs, context, ticket, cancellation);
       skippedInputs.forEach(input -> execution.recordSkippedInput(input, plan));
       SkippableInput skipped = null;
       try (ticket;
@@ -211,7 +212,12 @@ public final class Scheduler implements AutoCloseable {
       PlanInputs inputs,
       StatementContext context,
       Cancellation cancellation) {
-    return execute(fragments, inputs, context, admission.createTicket(context.userName(), false), cancellation);
+    return execute(
+        fragments,
+        inputs,
+        context,
+        admission.createTicket(context.userName(), false),
+        cancellation);
   }
 
   private Execution execute(

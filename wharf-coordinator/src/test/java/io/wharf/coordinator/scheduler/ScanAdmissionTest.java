@@ -69,7 +69,9 @@ class ScanAdmissionTest {
   void neverDelaysSmallScansLaterStagesOrValidation() {
     ScanAdmission admission = new ScanAdmission(MAX_FILE_COUNT, Duration.ZERO);
     List<ScanAdmission.Ticket> running = exhaustLimit(admission);
-    admission.createTicket("analyst", true).admitStage(ScanAdmission.MAX_EXEMPT_FILE_COUNT, cancellation);
+    admission
+        .createTicket("analyst", true)
+        .admitStage(ScanAdmission.MAX_EXEMPT_FILE_COUNT, cancellation);
     running.getFirst().admitStage(MAX_FILE_COUNT, cancellation);
     admission.createTicket("analyst", false).admitStage(MAX_FILE_COUNT, cancellation);
   }

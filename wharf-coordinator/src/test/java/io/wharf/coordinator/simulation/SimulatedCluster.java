@@ -169,6 +169,7 @@ final class SimulatedCluster {
               process.getAddress(),
               EVALUATION,
               0,
+              0,
               Priority.INTERACTIVE,
               false,
               false,

@@ -6,8 +6,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 
 /**
- * The CPU time that one statement has used on a node, which determines its queue level.
- * Thread-safe.
+ * The CPU time that one statement has used on a node, which determines its queue level and its
+ * deadline. Thread-safe.
  */
 public final class CpuAccount {
   /** The user of maintenance and validation. No role has this name. */
@@ -19,6 +19,18 @@ public final class CpuAccount {
   private static final int LEVEL_GROWTH = 8;
   private static final int FIRST_BACKGROUND_LEVEL = 2;
   private static final long MIN_BULK_NANOS = 1_500_000_000L;
+
+  /** A statement yields to those that start within this multiple of its CPU time after it. */
+  static final int DEADLINE_NANOS_PER_CPU_NANO = 4;
+
+  /** A statement counts as a lookup while all tasks of its widest stage may have used this much. */
+  private static final long MAX_LOOKUP_NANOS = 100_000_000;
+
+  /** It also does while it has used less on this node, whatever its number of tasks. */
+  private static final long MAX_LOOKUP_TASK_NANOS = 3_000_000;
+
+  /** A lookup precedes the statements that are older by up to this time, so that none starves. */
+  private static final long LOOKUP_ADVANCE_NANOS = 3_000_000_000L;
 
   /** The threads that are blocked or preempted in a job of this account. */
   final AtomicInteger suspendedThreadCount = new AtomicInteger();
@@ -33,16 +45,22 @@ public final class CpuAccount {
   private volatile int firstLevel;
   private final AtomicLong usedNanos = new AtomicLong();
 
+  private final long startNanos;
+  private final AtomicLong lookupLimitNanos = new AtomicLong(MAX_LOOKUP_NANOS);
   private final LongConsumer chargeListener;
 
   public CpuAccount(String userName, Priority priority) {
-    this(userName, priority, _ -> {});
+    this(userName, priority, System.nanoTime(), _ -> {});
   }
 
   /**
    * Creates an account that also passes the nanoseconds of each charge to {@code chargeListener}.
+   *
+   * @param startNanos the statement's start, on the scale of {@link System#nanoTime}
    */
-  public CpuAccount(String userName, Priority priority, LongConsumer chargeListener) {
+  public CpuAccount(
+      String userName, Priority priority, long startNanos, LongConsumer chargeListener) {
+    this.startNanos = startNanos;
     this.chargeListener = chargeListener;
     this.userName = userName;
     firstLevel = priority == Priority.INTERACTIVE ? 0 : FIRST_BACKGROUND_LEVEL;
@@ -67,6 +85,25 @@ public final class CpuAccount {
    */
   boolean isBulk() {
     return firstLevel > 0 || usedNanos.get() >= MIN_BULK_NANOS;
+  }
+
+  /** Reports that a stage of the statement has {@code taskCount} tasks on all nodes. */
+  public void recordStage(int taskCount) {
+    long limitNanos = Math.max(MAX_LOOKUP_TASK_NANOS, MAX_LOOKUP_NANOS / Math.max(1, taskCount));
+    lookupLimitNanos.accumulateAndGet(limitNanos, Math::min);
+  }
+
+  /**
+   * Returns the time by which a user's short statements are ordered. Only differences have a
+   * meaning. Lookups come first, and then the oldest statements. So all workers finish the same
+   * statement before they serve the next, and its later stages do not queue again. See
+   * journal/deadline-order.md.
+   */
+  public long getDeadlineNanos() {
+    long nanos = usedNanos.get();
+    return startNanos
+        + DEADLINE_NANOS_PER_CPU_NANO * nanos
+        - (nanos < lookupLimitNanos.get() ? LOOKUP_ADVANCE_NANOS : 0);
   }
 
   public long getUsedNanos() {

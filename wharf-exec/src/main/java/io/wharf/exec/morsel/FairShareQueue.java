@@ -1,5 +1,6 @@
 package io.wharf.exec.morsel;
 
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -11,16 +12,26 @@ import org.jspecify.annotations.Nullable;
  */
 final class FairShareQueue<T> {
   private static final class UserQueue<T> {
-    final FeedbackQueue<T> entries = new FeedbackQueue<>();
+    final FeedbackQueue<T> entries;
     int entryCount;
     long virtualTime;
+
+    UserQueue(Comparator<T> firstLevelOrder) {
+      entries = new FeedbackQueue<>(firstLevelOrder);
+    }
   }
 
   /** Only the users with entries, or with a virtual time ahead of the current one. */
   private final Map<String, UserQueue<T>> queuesByUser = new LinkedHashMap<>();
 
+  private final Comparator<T> firstLevelOrder;
   private long currentVirtualTime;
   private int entryCount;
+
+  /** See {@link FeedbackQueue#FeedbackQueue}. */
+  FairShareQueue(Comparator<T> firstLevelOrder) {
+    this.firstLevelOrder = firstLevelOrder;
+  }
 
   /** Adds an entry behind the others of its user and level or, if {@code goesFirst}, ahead. */
   void add(String userName, int level, T entry, boolean goesFirst) {
@@ -58,6 +69,12 @@ final class FairShareQueue<T> {
         .anyMatch(user -> user.entryCount > 0 && user.entries.findNextLevel() < level);
   }
 
+  /** Returns the user's next entry of level 0, or null if there is none. */
+  @Nullable T peekFirstLevel(String userName) {
+    UserQueue<T> user = queuesByUser.get(userName);
+    return user == null ? null : user.entries.peekFirstLevel();
+  }
+
   /** Returns the number of the user's entries in {@code maxLevel} and the lower levels. */
   int countEntries(String userName, int maxLevel) {
     UserQueue<T> user = queuesByUser.get(userName);
@@ -89,7 +106,7 @@ final class FairShareQueue<T> {
     return queuesByUser.computeIfAbsent(
         userName,
         _ -> {
-          UserQueue<T> user = new UserQueue<>();
+          UserQueue<T> user = new UserQueue<>(firstLevelOrder);
           user.virtualTime = currentVirtualTime;
           return user;
         });

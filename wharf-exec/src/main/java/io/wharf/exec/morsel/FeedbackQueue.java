@@ -1,6 +1,8 @@
 package io.wharf.exec.morsel;
 
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +17,16 @@ final class FeedbackQueue<T> {
   private final List<ArrayDeque<T>> levels =
       Stream.generate(ArrayDeque<T>::new).limit(CpuAccount.LEVEL_COUNT).toList();
   private final long[] virtualTimes = new long[CpuAccount.LEVEL_COUNT];
+  private final Comparator<T> firstLevelOrder;
   private long currentVirtualTime;
+
+  /**
+   * Creates a queue whose level 0 is served in {@code firstLevelOrder}, which may change while
+   * entries wait. Equal entries, and those of the other levels, are served by their position.
+   */
+  FeedbackQueue(Comparator<T> firstLevelOrder) {
+    this.firstLevelOrder = firstLevelOrder;
+  }
 
   void add(int level, T entry) {
     activateLevel(level).addLast(entry);
@@ -79,6 +90,16 @@ final class FeedbackQueue<T> {
     if (virtualTimes[level] - currentVirtualTime > 0) {
       currentVirtualTime = virtualTimes[level];
     }
-    return levels.get(level).poll();
+    if (level > 0) {
+      return levels.get(level).poll();
+    }
+    T next = peekFirstLevel();
+    levels.getFirst().remove(next);
+    return next;
+  }
+
+  /** Returns the next entry of level 0, or null if it has none. */
+  @Nullable T peekFirstLevel() {
+    return levels.getFirst().isEmpty() ? null : Collections.min(levels.getFirst(), firstLevelOrder);
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.wharf.memory.HeapGuard;
 import io.wharf.thread.BackgroundThreads;
+import io.wharf.tuning.FastPath;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
@@ -27,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * #yieldIfPreempted}. While short statements arrive, the bulk lane has fewer slots, which leaves
  * cores for the network threads, the JIT compiler and the statements themselves. A job pauses while
  * its lane and the earlier ones have more jobs than there are cores. Each lane is shared fairly
- * among users.
+ * among users, and a user's short statements run in the order of their {@link
+ * CpuAccount#getDeadlineNanos deadlines}.
  *
  * <p>Invariant: at most {@code slotCount} threads of each lane compute at a time. A thread that
  * blocks ({@link #callBlocking}) or is preempted passes its slot to another thread and queues to
@@ -51,6 +53,13 @@ public final class MorselScheduler implements AutoCloseable {
    * {@link #MIN_RUN_NANOS}, so it keeps a ninth of the core.
    */
   private static final long MAX_PAUSE_NANOS = 32_000_000;
+
+  /**
+   * With few slots, a medium statement nearly stops beside short ones, and the slowest task of a
+   * wide query would often become one. So the short lane keeps a statement for this CPU time
+   * divided by the slots, if that is more than its first level. Its deadline protects the others.
+   */
+  private static final long SHORT_LANE_NANOS = 240_000_000;
 
   private static final long MIN_RUN_NANOS = 4_000_000;
   private static final long MAX_CHARGE_NANOS = 10_000_000;
@@ -88,7 +97,24 @@ public final class MorselScheduler implements AutoCloseable {
   private record Job(CpuAccount account, Runnable action) {}
 
   /** {@code thread} is null unless the job has started and is suspended. */
-  private record Entry(Job job, int level, @Nullable PoolThread thread) {}
+  private record Entry(Job job, int level, @Nullable PoolThread thread, Position position) {
+    /** Orders the short lane. */
+    int compareDeadlines(Entry other) {
+      int order =
+          Boolean.compare(other.position == Position.UNBLOCKED, position == Position.UNBLOCKED);
+      return order != 0 || !FastPath.DEADLINE_ORDER.isEnabled()
+          ? order
+          : Long.signum(job.account().getDeadlineNanos() - other.job.account().getDeadlineNanos());
+    }
+  }
+
+  /** Where a job joins the others of its level and, in the short lane, of its deadline. */
+  private enum Position {
+    LAST,
+    FIRST,
+    /** First whatever its deadline, since others may wait for a cache entry that it is loading. */
+    UNBLOCKED
+  }
 
   private record ShortStatement(UUID id, long endNanos) {}
 
@@ -97,7 +123,7 @@ public final class MorselScheduler implements AutoCloseable {
     /** The lane whose jobs take precedence, or null. */
     final @Nullable Lane previous;
 
-    final FairShareQueue<Entry> queue = new FairShareQueue<>();
+    final FairShareQueue<Entry> queue = new FairShareQueue<>(Entry::compareDeadlines);
     final AtomicInteger runningCount = new AtomicInteger();
     volatile boolean hasEntries;
 
@@ -197,7 +223,7 @@ public final class MorselScheduler implements AutoCloseable {
     try {
       return action.get();
     } finally {
-      thread.resume(job, true);
+      thread.resume(job, Position.UNBLOCKED);
     }
   }
 
@@ -229,7 +255,7 @@ public final class MorselScheduler implements AutoCloseable {
    * lower one.
    */
   public boolean isSaturated(CpuAccount account) {
-    int level = account.getLevel();
+    int level = getLevel(account);
     Lane lane = getLane(account, level);
     if (!lane.hasEntries) {
       return false;
@@ -243,7 +269,7 @@ public final class MorselScheduler implements AutoCloseable {
   }
 
   public void schedule(CpuAccount account, Runnable action) {
-    enqueue(new Job(account, action), null, false);
+    enqueue(new Job(account, action), null, Position.LAST);
   }
 
   /** Returns whether a job that has run since {@code startNanos} should return to the queue. */
@@ -255,6 +281,14 @@ public final class MorselScheduler implements AutoCloseable {
   /** Returns null unless the caller is a pool thread that computes for a bulk job. */
   static @Nullable StoreThrottle findStoreThrottle() {
     return Thread.currentThread() instanceof PoolThread thread ? thread.findStoreThrottle() : null;
+  }
+
+  private int getLevel(CpuAccount account) {
+    return !account.isBulk()
+            && account.getUsedNanos() < SHORT_LANE_NANOS / slotCount
+            && FastPath.DEADLINE_ORDER.isEnabled()
+        ? 0
+        : account.getLevel();
   }
 
   private Lane getLane(CpuAccount account, int level) {
@@ -303,14 +337,16 @@ public final class MorselScheduler implements AutoCloseable {
     }
   }
 
-  private void enqueue(Job job, @Nullable PoolThread thread, boolean goesFirst) {
+  private void enqueue(Job job, @Nullable PoolThread thread, Position position) {
     job.account().runnableTimer.addActivities(1);
-    int level = job.account().getLevel();
+    int level = getLevel(job.account());
+    boolean _ = level == 0 && FastPath.DEADLINE_ORDER.tryUse();
+    Entry entry = new Entry(job, level, thread, position);
     Lane lane = getLane(job.account(), level);
     PoolThread assignee;
     lock.lock();
     try {
-      lane.queue.add(job.account().getUserName(), level, new Entry(job, level, thread), goesFirst);
+      lane.queue.add(job.account().getUserName(), level, entry, position != Position.LAST);
       assignee = assignSlot(lane);
     } finally {
       lock.unlock();
@@ -467,9 +503,9 @@ public final class MorselScheduler implements AutoCloseable {
       chargeAccount(current, nowNanos);
       if (hasUsedItsTurn(current)) {
         turnNanos = 0;
-        resume(suspend(), false);
+        resume(suspend(), Position.LAST);
       } else if (isDisplaced(current, nowNanos - startNanos)) {
-        resume(suspend(), true);
+        resume(suspend(), Position.FIRST);
       } else if (level > 0 && countExcessJobs(lane) > 0 && nowNanos - nextPauseNanos >= 0) {
         current.account().runningTimer.addActivities(-1);
         pause(nowNanos);
@@ -495,7 +531,7 @@ public final class MorselScheduler implements AutoCloseable {
      */
     private boolean isDisplaced(Job current, long elapsedNanos) {
 
-      if (!lane.equals(getLane(current.account(), current.account().getLevel()))
+      if (!lane.equals(getLane(current.account(), getLevel(current.account())))
           || lane.runningCount.get() > getSlotLimit(lane)) {
         return true;
       }
@@ -504,10 +540,20 @@ public final class MorselScheduler implements AutoCloseable {
       }
       lock.lock();
       try {
-        return elapsedNanos >= MAX_SLICE_NANOS || lane.queue.hasPreemptingEntry(level);
+        return elapsedNanos >= MAX_SLICE_NANOS
+            || (level == 0 ? hasEarlierDeadline(current) : lane.queue.hasPreemptingEntry(level));
       } finally {
         lock.unlock();
       }
+    }
+
+    /** Statements whose deadlines are closer than the cost of a slice change only after one. */
+    private boolean hasEarlierDeadline(Job current) {
+      Entry next = lane.queue.peekFirstLevel(current.account().getUserName());
+      return next != null
+          && FastPath.DEADLINE_ORDER.isEnabled()
+          && current.account().getDeadlineNanos() - next.job().account().getDeadlineNanos()
+              > CpuAccount.DEADLINE_NANOS_PER_CPU_NANO * MAX_SLICE_NANOS;
     }
 
     /** Each job that takes turns needs a thread, so a statement's other jobs wait above a limit. */
@@ -539,9 +585,9 @@ public final class MorselScheduler implements AutoCloseable {
      * A job that goes first resumes before new ones of its level start. That bounds the suspended
      * threads, and the wait of a query for a cache entry that the job is loading.
      */
-    void resume(Job suspendedJob, boolean goesFirst) {
+    void resume(Job suspendedJob, Position position) {
       queuedThreadCount.incrementAndGet();
-      enqueue(suspendedJob, this, goesFirst);
+      enqueue(suspendedJob, this, position);
       while (job == null) {
         LockSupport.park(this);
       }

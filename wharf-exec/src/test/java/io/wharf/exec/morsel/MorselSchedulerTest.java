@@ -67,7 +67,7 @@ public class MorselSchedulerTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 100})
+  @ValueSource(ints = {0, 100, 300})
   void bulkJobPausesBesideShorterJobWithoutStarving(int usedMillis) {
     CpuAccount account = new CpuAccount("dashboard", Priority.INTERACTIVE);
     account.charge(TimeUnit.MILLISECONDS.toNanos(usedMillis));
@@ -302,7 +302,7 @@ public class MorselSchedulerTest {
 
   @Test
   void queueGivesUsersEqualTimeWhateverTheirEntryCounts() {
-    FairShareQueue<String> queue = new FairShareQueue<>();
+    FairShareQueue<String> queue = new FairShareQueue<>((_, _) -> 0);
     IntStream.range(0, 100).forEach(_ -> queue.add("analyst", 0, "analyst", false));
     queue.add("dashboard", 0, "dashboard", false);
     List<String> served = new ArrayList<>();
@@ -340,7 +340,7 @@ public class MorselSchedulerTest {
 
   @Test
   void queueGivesEachLevelFourTimesTheShareOfTheNext() {
-    FeedbackQueue<Integer> queue = new FeedbackQueue<>();
+    FeedbackQueue<Integer> queue = new FeedbackQueue<>((_, _) -> 0);
     int[] runCounts = new int[3];
     IntStream.range(0, runCounts.length).forEach(level -> queue.add(level, level));
     for (int i = 0; i < 2100; i++) {

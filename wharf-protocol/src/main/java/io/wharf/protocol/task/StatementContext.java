@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * What all tasks of one statement share.
  *
  * @param coordinator the node that owns the statement, and releases it
+ * @param startEpochMillis by the coordinator's clock; it affects only the order of tasks
  * @param startSequence the sequence that the names of written objects carry
  * @param useResultCache whether scans may use cached partial results
  * @param profilesOperators whether tasks measure their operators, and discard the client's rows
@@ -26,6 +27,7 @@ public record StatementContext(
     UUID statementId,
     NodeAddress coordinator,
     EvaluationContext evaluation,
+    long startEpochMillis,
     long startSequence,
     Priority priority,
     boolean useResultCache,
@@ -43,6 +45,7 @@ public record StatementContext(
         statementId,
         coordinator,
         evaluation,
+        startEpochMillis,
         startSequence,
         priority,
         useResultCache,
@@ -62,6 +65,7 @@ public record StatementContext(
         statementId,
         coordinator,
         evaluation,
+        startEpochMillis,
         startSequence,
         priority,
         useResultCache,
@@ -80,6 +84,7 @@ public record StatementContext(
         statementId,
         coordinator,
         evaluation,
+        startEpochMillis,
         startSequence,
         priority,
         useResultCache,

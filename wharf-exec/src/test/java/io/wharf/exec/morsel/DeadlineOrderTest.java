@@ -1,0 +1,94 @@
+package io.wharf.exec.morsel;
+
+import static io.wharf.exec.morsel.MorselSchedulerTest.awaitLatch;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class DeadlineOrderTest {
+  private final MorselScheduler scheduler = new MorselScheduler(1, 1);
+
+  @AfterEach
+  void closeScheduler() {
+    scheduler.close();
+  }
+
+  @Test
+  void olderStatementRunsFirstWhateverTheOrderOfArrival() {
+    assertThat(
+            listServiceOrder(
+                List.of(
+                    Map.entry("third", createAccount(300, 100, 10)),
+                    Map.entry("first", createAccount(100, 100, 30)),
+                    Map.entry("second", createAccount(200, 100, 20)))))
+        .containsExactly("first", "second", "third");
+  }
+
+  @Test
+  void lookupPassesOlderWideStatements() {
+    assertThat(
+            listServiceOrder(
+                List.of(
+                    Map.entry("shuffle", createAccount(0, 100, 10)),
+                    Map.entry("narrow lookup", createAccount(1000, 1, 30)),
+                    Map.entry("wide lookup", createAccount(2000, 100, 1)))))
+        .containsExactly("narrow lookup", "wide lookup", "shuffle");
+  }
+
+  @Test
+  void lookupsCannotStarveAnOldStatement() {
+    assertThat(
+            listServiceOrder(
+                List.of(
+                    Map.entry("lookup", createAccount(4000, 1, 0)),
+                    Map.entry("shuffle", createAccount(0, 100, 10)))))
+        .containsExactly("shuffle", "lookup");
+  }
+
+  @Test
+  void longScanYieldsToNewerStatementsButPrecedesMuchNewerOnes() {
+    assertThat(
+            listServiceOrder(
+                List.of(
+                    Map.entry("late shuffle", createAccount(1000, 100, 10)),
+                    Map.entry("scan", createAccount(0, 100, 150)),
+                    Map.entry("shuffle", createAccount(100, 100, 10)))))
+        .containsExactly("shuffle", "scan", "late shuffle");
+  }
+
+  private static CpuAccount createAccount(int startMillis, int taskCount, int usedMillis) {
+    CpuAccount account =
+        new CpuAccount(
+            "dashboard", Priority.INTERACTIVE, Duration.ofMillis(startMillis).toNanos(), _ -> {});
+    account.recordStage(taskCount);
+    account.charge(Duration.ofMillis(usedMillis).toNanos());
+    return account;
+  }
+
+  /** Queues a job of each account while the only slot is taken. */
+  private List<String> listServiceOrder(List<Map.Entry<String, CpuAccount>> accountsByName) {
+    List<String> names = new CopyOnWriteArrayList<>();
+    CountDownLatch queued = new CountDownLatch(1);
+    scheduler.schedule(createAccount(0, 1, 0), () -> awaitLatch(queued));
+    List<CompletableFuture<Void>> jobs =
+        accountsByName.stream()
+            .map(
+                entry ->
+                    CompletableFuture.runAsync(
+                        () -> names.add(entry.getKey()),
+                        scheduler.createExecutor(entry.getValue())))
+            .toList();
+    queued.countDown();
+    jobs.forEach(CompletableFuture::join);
+    return names;
+  }
+}

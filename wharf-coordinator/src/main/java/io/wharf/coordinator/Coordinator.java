@@ -195,7 +195,7 @@ public final class Coordinator implements SessionService, AutoCloseable {
                 node.tasks()::createSpoolFile),
             modifications,
             new EraseRunner(executor, modifications),
-            new DefinitionRunner(adoptions, ledgerUpgrade, keyConstraints),
+            new DefinitionRunner(adoptions, ledgerUpgrade, keyConstraints, executor),
             new MaintenanceRunner(commits, compactor, reclusterer, purger),
             sessions);
     this.sessionFactory =

@@ -106,12 +106,7 @@ public final class AdoptionRule {
       } else if (option == CopiedFiles.SKIP) {
         skippedCopies.add(file);
       } else {
-        throw WharfException.format(
-            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-            "table \"%s\" may already have rows of \"%s\", because %s: repeat ADD FILES with WITH (copied_files = 'skip') to count such files as adopted, or WITH (copied_files = 'add') to add all their rows",
-            table.name(),
-            locator.apply(file),
-            reason);
+        throw createSuspicionError(table, locator.apply(file), reason);
       }
     }
     List<Change> changes = new ArrayList<>();
@@ -120,6 +115,15 @@ public final class AdoptionRule {
     changes.addAll(
         Change.EditAdoptions.planAddition(table.id(), LoadedFile.listDigests(skippedCopies)));
     return new Decision(added, changes);
+  }
+
+  public static WharfException createSuspicionError(TableDefinition table, String location, String reason) {
+        return WharfException.format(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "table \"%s\" may already have rows of \"%s\", because %s: repeat ADD FILES with WITH (copied_files = 'skip') to count such files as adopted, or WITH (copied_files = 'add') to add all their rows",
+            table.name(),
+            location,
+            reason);
   }
 
   /** Throws 55000 unless the table has adopted the content of {@code file}, whose path it knows. */

@@ -52,12 +52,35 @@ import java.util.stream.Stream;
 /** Computes the changes that adopt files. The caller commits them. Thread-safe. */
 public final class AdoptionService {
   /**
-   * The changes of one statement, which adds {@code rowCount} live rows in {@code fileCount} files.
+   * The changes of one statement, which adds {@code rowCount} live rows in {@code files}.
    *
+   * @param rowMarkers by file id: see {@link LoadedFile#createRowMarker}
    * @param absentDigests those that the added files would have left under other paths
    */
   public record AdoptionPlan(
-      List<Change> changes, int fileCount, long rowCount, List<UUID> absentDigests) {}
+      List<Change> changes,
+      List<DataFile> files,
+      long rowCount,
+      Map<Long, UUID> rowMarkers,
+      List<UUID> absentDigests) {
+    /** Omits the rows of files that have no deleted rows. The ledger still records those files. */
+    public AdoptionPlan removeFiles(Set<Long> fileIds) {
+      List<DataFile> kept = files.stream().filter(file -> !fileIds.contains(file.id())).toList();
+      return new AdoptionPlan(
+          changes.stream()
+              .map(
+                  change ->
+                      change instanceof Change.WriteRows write && !write.addedFiles().isEmpty()
+                          ? new Change.WriteRows(
+                              write.tableId(), write.schemaVersion(), kept, Map.of())
+                          : change)
+              .toList(),
+          kept,
+          rowCount - countRows(files) + countRows(kept),
+          rowMarkers,
+          absentDigests);
+    }
+  }
 
   private static final int DIGEST_HEAP_BYTES = 48;
 
@@ -369,6 +392,7 @@ public final class AdoptionService {
         realSources.stream().map(source -> source.file().location()).toList());
     List<DataFile> files = new ArrayList<>();
     Map<Long, DeletionVector> sourceDeletes = new HashMap<>();
+    Map<Long, UUID> rowDigests = new HashMap<>();
     Map<String, Integer> addedNames = new HashMap<>();
     AtomicLong encodedFileBytes = new AtomicLong();
     new FileBatches(scheduler, startSequence, cancellation)
@@ -380,6 +404,7 @@ public final class AdoptionService {
                   encodedFileBytes.addAndGet(
                       result.encodedFiles().stream().mapToLong(file -> file.length).sum()));
               files.addAll(result.decodeFiles());
+              rowDigests.putAll(result.rowDigests());
               sourceDeletes.putAll(result.positionDeletes());
               addedNames.putAll(result.addedNames());
             });
@@ -387,7 +412,16 @@ public final class AdoptionService {
     Map<Long, DeletionVector> positionDeletes = new HashMap<>();
     sourceDeletes.forEach(
         (fileId, deleted) -> positionDeletes.put(requireNonNull(newIds.get(fileId)), deleted));
+    Map<Long, UUID> rowMarkers = new HashMap<>();
+    rowDigests.forEach(
+        (fileId, digest) ->
+            rowMarkers.put(requireNonNull(newIds.get(fileId)), LoadedFile.createRowMarker(digest)));
     List<Change> changes = new ArrayList<>(earlierChanges);
+    changes.replaceAll(
+        change ->
+            change instanceof Change.RecordAdoption adoption
+                ? addRowMarkers(adoption, files, rowMarkers)
+                : change);
     TableDefinition mapped = table;
     if (!addedNames.isEmpty()) {
       mapped = NameMapping.addNames(table, addedNames);
@@ -398,9 +432,34 @@ public final class AdoptionService {
         new Change.WriteRows(table.id(), mapped.schemaVersion(), List.of(), positionDeletes));
     return new AdoptionPlan(
         changes,
-        files.size(),
-        files.stream().mapToLong(DataFile::rowCount).sum()
+        files,
+        countRows(files)
             - positionDeletes.values().stream().mapToLong(DeletionVector::cardinality).sum(),
+        rowMarkers,
         absentDigests);
+  }
+
+  private static Change addRowMarkers(
+      Change.RecordAdoption adoption, List<DataFile> files, Map<Long, UUID> rowMarkers) {
+    Map<UUID, UUID> markersByPath = new HashMap<>();
+    files.forEach(
+        file ->
+            markersByPath.put(
+                LocationAliases.computeDigest(file.objectName()),
+                requireNonNull(rowMarkers.get(file.id()))));
+    return new Change.RecordAdoption(
+        adoption.tableId(),
+        adoption.files().stream()
+            .map(
+                file -> {
+                  UUID marker = markersByPath.get(file.pathDigest());
+                  return marker == null ? file : file.withMarker(marker);
+                })
+            .toList(),
+        adoption.addsCopies());
+  }
+
+  private static long countRows(List<DataFile> files) {
+    return files.stream().mapToLong(DataFile::rowCount).sum();
   }
 }

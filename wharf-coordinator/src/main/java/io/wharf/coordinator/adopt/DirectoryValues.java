@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -23,6 +24,9 @@ import java.util.stream.Stream;
 final class DirectoryValues {
   /** Further spellings are not tried. Those of the outer directories come first. */
   private static final int MAX_SPELLING_COUNT = 1024;
+
+  private static final int MIN_PADDED_WIDTH = 3;
+  private static final int MAX_PADDED_WIDTH = 6;
 
   private record Assignment(Field field, String name, String text) {}
 
@@ -57,6 +61,33 @@ final class DirectoryValues {
 
   /** Returns the likely spellings of each subset of the directories, each sorted by name. */
   List<Map<String, String>> listSpellings() {
+    return Stream.concat(listSubsetSpellings().stream(), streamPaddedSpellings())
+        .distinct()
+        .toList();
+  }
+
+  /**
+   * Pads all integers to one width, as in {@code year=2024/day=001}. A width for each directory
+   * would multiply the spellings.
+   */
+  private Stream<Map<String, String>> streamPaddedSpellings() {
+    return IntStream.rangeClosed(MIN_PADDED_WIDTH, MAX_PADDED_WIDTH)
+        .mapToObj(
+            width -> {
+              Map<String, String> values = new TreeMap<>();
+              for (Assignment assignment : assignments) {
+                String text = assignment.text();
+                if (assignment.field().type().isInteger()) {
+                  text = normalizeText(assignment);
+                  text = "0".repeat(Math.max(0, width - text.length())) + text;
+                }
+                values.put(assignment.name(), text);
+              }
+              return values;
+            });
+  }
+
+  private List<Map<String, String>> listSubsetSpellings() {
     List<Map<String, String>> spellings = new ArrayList<>(List.of(Map.of()));
     for (Assignment assignment : assignments) {
       List<Map<String, String>> outerSpellings = List.copyOf(spellings);

@@ -16,6 +16,7 @@ import io.wharf.table.model.Change;
 import io.wharf.table.model.ScanRead;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -24,12 +25,14 @@ public final class DefinitionRunner {
   private final AdoptionService adoptions;
   private final LedgerUpgrade ledgerUpgrade;
   private final KeyConstraints keyConstraints;
+  private final StatementExecutor executor;
 
   public DefinitionRunner(
-      AdoptionService adoptions, LedgerUpgrade ledgerUpgrade, KeyConstraints keyConstraints) {
+      AdoptionService adoptions, LedgerUpgrade ledgerUpgrade, KeyConstraints keyConstraints, StatementExecutor executor) {
     this.adoptions = adoptions;
     this.ledgerUpgrade = ledgerUpgrade;
     this.keyConstraints = keyConstraints;
+    this.executor = executor;
   }
 
   Results runAddFiles(StatementScope initialScope, BoundStatement.AddFiles add) {
@@ -54,12 +57,16 @@ public final class DefinitionRunner {
                   scope.session().getSettings().timeZone,
                   scope.binding()::reservePlanMemory,
                   scope.cancellation());
+          List<UUID> absentDigests = new ArrayList<>(plan.absentDigests());
+          if (option != AdoptionRule.CopiedFiles.ADD) {
+            absentDigests.addAll(plan.rowMarkers().values());
+          }
           Transaction transaction = scope.transactions().getTransaction();
           transaction.recordCatalogReads(
               List.of(
                   CatalogRead.AbsentDigests.of(
-                      add.table().id(), plan.absentDigests(), transaction.getBase())));
-          return plan;
+                      add.table().id(), absentDigests, transaction.getBase())));
+          return new RewrittenFiles(executor, scope, add.table().id()).applyOption(plan, option);
         });
   }
 
@@ -139,7 +146,7 @@ public final class DefinitionRunner {
         .recordChanges(keyConstraints.checkAddedFiles(scope, plan.changes()), plan.changes());
     scope
         .binding()
-        .sendNotice("adopted %d files with %d rows".formatted(plan.fileCount(), plan.rowCount()));
+        .sendNotice("adopted %d files with %d rows".formatted(plan.files().size(), plan.rowCount()));
     return Results.ofWrite(new WriteResult(commandTag, plan.rowCount()));
   }
 

@@ -5,23 +5,27 @@ import io.wharf.storage.file.DeletionVector;
 import io.wharf.table.format.FileCodec;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 
 /**
  * Adopted files.
  *
  * @param encodedFiles in their stored form, so that the coordinator decodes no statistics
+ * @param rowDigests by file id, the {@link RowDigest} of each file
  * @param positionDeletes by file id, the rows that the source table had deleted
  * @param addedNames the entries that the table's {@link NameMapping} lacks
  */
 public record AdoptionResult(
     List<byte[]> encodedFiles,
+    Map<Long, UUID> rowDigests,
     Map<Long, DeletionVector> positionDeletes,
     Map<String, Integer> addedNames) {
   static AdoptionResult of(
       List<DataFile> files,
+      Map<Long, UUID> rowDigests,
       Map<Long, DeletionVector> positionDeletes,
       Map<String, Integer> addedNames) {
-    return new AdoptionResult(FileCodec.serializeFiles(files), positionDeletes, addedNames);
+    return new AdoptionResult(FileCodec.serializeFiles(files), rowDigests, positionDeletes, addedNames);
   }
 
   public List<DataFile> decodeFiles() {

@@ -1,5 +1,7 @@
 package io.wharf.exec.adopt;
 
+import static java.util.Objects.requireNonNull;
+
 import io.wharf.error.WharfException;
 import io.wharf.exec.pipeline.TaskContext;
 import io.wharf.schema.TableDefinition;
@@ -11,6 +13,8 @@ import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.DeletionVector;
 import io.wharf.storage.file.DeletionVectorReference;
 import io.wharf.storage.file.PuffinFiles;
+import io.wharf.storage.parquet.ChunkVerifier.BatchCheck;
+import io.wharf.storage.parquet.ParquetColumn;
 import io.wharf.storage.parquet.ParquetFooter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -18,7 +22,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -29,7 +35,7 @@ public final class FileAdopter {
   /** A file of at most this size is fetched with one request. */
   private static final int MAX_LOADED_FILE_BYTES = 512 << 10;
 
-  private record AdoptedFile(DataFile file, RoaringBitmap deletedPositions) {}
+  private record AdoptedFile(DataFile file, UUID rowDigest, RoaringBitmap deletedPositions) {}
 
   private final TableDefinition table;
   private final ExternalFiles externalFiles;
@@ -61,6 +67,7 @@ public final class FileAdopter {
     }
     return AdoptionResult.of(
         adopted.stream().map(AdoptedFile::file).toList(),
+        adopted.stream().collect(Collectors.toMap(file -> file.file().id(), AdoptedFile::rowDigest)),
         storePositionDeletes(adopted, store, startSequence),
         matcher.getAddedNames());
   }
@@ -106,20 +113,32 @@ public final class FileAdopter {
               : matcher.matchByFieldId(
                   footer, source.partitionFieldIds(), entry.remappedFieldIds());
       FooterChecker checker = new FooterChecker(table, source, footer, fieldIds);
-      verifier.verifyColumns(
-          input,
-          footer,
-          checker.listAdoptedColumns(),
+      List<ParquetColumn> columns = checker.listAdoptedColumns();
+      Map<ParquetColumn, BatchCheck> checks =
           entry == null
-              ? Map.of()
+              ? new HashMap<>()
               : PartitionCheck.createChecks(
                   table,
                   new DataFile.PartitionKey(entry.partitionSpecId(), entry.partitionValues()),
                   footer,
-                  fieldIds));
+                  fieldIds);
+      RowDigest digest = new RowDigest(footer.getRowCount());
+      for (ParquetColumn column : columns) {
+        int fieldId = fieldIds.get(footer.getColumns().indexOf(column));
+        checks.merge(
+            column,
+            digest.createColumnConsumer(fieldId, column.getType()),
+            PartitionCheck::combineChecks);
+      }
+      verifier.verifyColumns(input, footer, columns, checks);
+      DataFile file = checker.createDataFile();
+      requireNonNull(file.adoption())
+          .constants()
+          .forEach((fieldId, value) -> digest.addConstant(table.getField(fieldId), value));
       return Optional.of(
           new AdoptedFile(
-              checker.createDataFile(),
+              file,
+              digest.computeDigest(),
               entry == null
                   ? new RoaringBitmap()
                   : deleteResolver.findDeletedPositions(

@@ -47,7 +47,7 @@ record PartitionCheck(ParquetColumn column, PartitionField partition, Value expe
     return checks;
   }
 
-  private static BatchCheck combineChecks(BatchCheck first, BatchCheck second) {
+  static BatchCheck combineChecks(BatchCheck first, BatchCheck second) {
     return (values, rowCount, measured) -> {
       first.checkBatch(values, rowCount, measured);
       second.checkBatch(values, rowCount, measured);

@@ -21,15 +21,19 @@ import java.util.List;
  * its pages describe its values. Scans skip rows by those statistics. Not thread-safe.
  */
 public final class ChunkVerifier {
+  private static final ColumnStatistics UNKNOWN_STATISTICS =
+      new ColumnStatistics(
+          0, Value.NULL, Value.NULL, ColumnStatistics.UNKNOWN_COUNT, ColumnStatistics.UNKNOWN_COUNT, null);
+
   private final ColumnReader reader = new ColumnReader();
   private final RangeReader input;
   private final Runnable batchListener;
 
-  /** A further check of each batch of a flat chunk. It throws to fail the verification. */
+  /** A further check of each batch of a chunk. It throws to fail the verification. */
   public interface BatchCheck {
     BatchCheck NONE = (_, _, _) -> {};
 
-    /** {@code measured} has the exact bounds and counts of the batch. */
+    /** {@code measured} has the exact bounds and counts of the batch, unless it is nested. */
     void checkBatch(ColumnVector values, int rowCount, ColumnStatistics measured);
   }
 
@@ -44,11 +48,11 @@ public final class ChunkVerifier {
     reader.open(input, chunk);
     switch (chunk) {
       case LeafChunk flat -> verifyStatistics(flat, check);
-      case NestedChunk nested -> decodeRows(nested);
+      case NestedChunk nested -> decodeRows(nested, check);
     }
   }
 
-  private void decodeRows(NestedChunk chunk) {
+  private void decodeRows(NestedChunk chunk, BatchCheck check) {
     int rowCount = chunk.getRowCount();
     int batchRowCount =
         Math.clamp(
@@ -57,7 +61,8 @@ public final class ChunkVerifier {
             Batch.MAX_ROWS);
     for (int row = 0; row < rowCount; row += batchRowCount) {
       batchListener.run();
-      reader.readRange(row, Math.min(batchRowCount, rowCount - row));
+      int count = Math.min(batchRowCount, rowCount - row);
+      check.checkBatch(reader.readRange(row, count), count, UNKNOWN_STATISTICS);
     }
   }
 

@@ -29,6 +29,7 @@ public record LoadedFile(
     @Nullable UUID linkDigest,
     boolean isExport) {
   private static final int MARKER_VERSION = 10;
+  private static final int ROW_MARKER_VERSION = 11;
   private static final int VERSION_SHIFT = 12;
 
   /**
@@ -36,16 +37,38 @@ public record LoadedFile(
    * their values. Equal files of different partitions share it, so a file does not look up its own.
    */
   public static UUID createDepthMarker(UUID contentDigest, int columnCount) {
-    UUID digest = UUID.nameUUIDFromBytes((contentDigest + "/" + columnCount).getBytes(UTF_8));
+    return replaceVersion(
+        UUID.nameUUIDFromBytes((contentDigest + "/" + columnCount).getBytes(UTF_8)), MARKER_VERSION);
+  }
+
+  private static UUID replaceVersion(UUID digest, int version) {
     return new UUID(
         digest.getMostSignificantBits()
-            ^ ((long) (digest.version() ^ MARKER_VERSION) << VERSION_SHIFT),
+            ^ ((long) (digest.version() ^ version) << VERSION_SHIFT),
         digest.getLeastSignificantBits());
   }
 
   /** Returns the marker which proves that the fingerprints of a path are recorded. */
   public static UUID createContentMarker(UUID pathDigest) {
     return createDepthMarker(pathDigest, 0);
+  }
+
+  /**
+   * Returns the marker which records the digest of a file's rows. Other tables may well have equal
+   * rows, so it is looked up only in the set of the table that adopts the file.
+   */
+  public static UUID createRowMarker(UUID rowDigest) {
+    return replaceVersion(rowDigest, ROW_MARKER_VERSION);
+  }
+
+  public static boolean isRowMarker(UUID digest) {
+    return digest.version() == ROW_MARKER_VERSION;
+  }
+
+  public LoadedFile withMarker(UUID marker) {
+    List<UUID> digests = new ArrayList<>(fingerprints);
+    digests.add(marker);
+    return new LoadedFile(pathDigest, List.copyOf(digests), contentDigest, linkDigest, isExport);
   }
 
   /** Returns the digest of the content alone, which is otherwise the first fingerprint. */
@@ -56,7 +79,7 @@ public record LoadedFile(
   /** Returns whether a fingerprint or the content digest satisfies {@code isKnown}. */
   public boolean hasKnownContent(Predicate<UUID> isKnown) {
     return fingerprints.stream()
-            .filter(digest -> digest.version() != MARKER_VERSION)
+            .filter(digest -> digest.version() != MARKER_VERSION && !isRowMarker(digest))
             .anyMatch(isKnown)
         || (contentDigest != null && isKnown.test(contentDigest));
   }

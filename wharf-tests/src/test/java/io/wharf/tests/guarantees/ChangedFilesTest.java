@@ -104,6 +104,23 @@ class ChangedFilesTest extends ExternalFileTestBase {
     assertThat(client.tryExecute(formatAddFiles("new/"))).isEqualTo("55000");
   }
 
+  @ParameterizedTest
+  @CsvSource({"001", "00001"})
+  void refusesCopyOfDeletedRowsThatWereRecordedOnlyWithWiderInteger(String text)
+      throws IOException {
+    writeFile("old/day=" + text + "/a.parquet", "SELECT 1 AS id");
+    writeFile("new/day=1/a.parquet", "SELECT 1 AS id");
+    client.execute(
+        "CREATE TABLE t (id int, day text)",
+        formatCopy("old/day=" + text + "/a.parquet"),
+        "DROP TABLE t",
+        "CREATE TABLE t (id int, day int) WITH (partitioning = 'day')",
+        "INSERT INTO t VALUES (1, 1)",
+        "DELETE FROM t");
+
+    assertThat(client.tryExecute(formatAddFiles("new/"))).isEqualTo("55000");
+  }
+
   @Test
   void refusesCopyUnderAnotherSpellingOfAnInstant() throws IOException {
     writeFile("old/hour=2024-01-01 00:00:00/a.parquet", "SELECT 1 AS id");

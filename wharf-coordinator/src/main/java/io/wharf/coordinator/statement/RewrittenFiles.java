@@ -1,0 +1,222 @@
+package io.wharf.coordinator.statement;
+
+import static java.util.Objects.requireNonNull;
+
+import io.wharf.coordinator.adopt.AdoptionService.AdoptionPlan;
+import io.wharf.coordinator.scheduler.Execution;
+import io.wharf.coordinator.scheduler.PlanInputs;
+import io.wharf.coordinator.scheduler.ResultCursor;
+import io.wharf.schema.Field;
+import io.wharf.schema.PartitionField;
+import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TableKeys;
+import io.wharf.sql.binder.RowLookups;
+import io.wharf.sql.resolution.ComparisonKeys;
+import io.wharf.sql.plan.DistributedPlan;
+import io.wharf.sql.plan.ScanVersion;
+import io.wharf.statistics.ColumnStatistics;
+import io.wharf.statistics.Domain;
+import io.wharf.storage.file.DataFile;
+import io.wharf.storage.file.DeletionVector;
+import io.wharf.table.AdoptionRule;
+import io.wharf.table.AdoptionRule.CopiedFiles;
+import io.wharf.table.FileLedger;
+import io.wharf.table.TableState;
+import io.wharf.table.model.Change;
+import io.wharf.vector.Batch;
+import io.wharf.vector.LongColumn;
+import io.wharf.worker.LocalInputs;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Finds the files of an ADD FILES whose bytes are new to the ledger, although the table has or had
+ * their rows, as after another engine's compaction.
+ *
+ * <p>A row digest recognizes the rewrite of one adopted file, whatever has since happened to its
+ * rows. A sample recognizes live rows of any origin, however they are divided among files.
+ */
+record RewrittenFiles(StatementExecutor executor, StatementScope scope, long tableId) {
+  private static final int MAX_SAMPLE_ROW_COUNT = 64;
+
+  /**
+   * The share of a file's rows that the table must have exactly once. Random rows that repeat by
+   * chance reach at most 1/e on average, however full the table is.
+   */
+  private static final double MIN_REPEATED_SHARE = 2.0 / 3;
+
+  /** The coordinator keeps the bounds of each column by which it has pruned. */
+  private static final int MAX_PRUNING_COLUMN_COUNT = 8;
+
+  /** Returns {@code plan} without the files that {@code option} skips, or throws 55000. */
+  AdoptionPlan applyOption(AdoptionPlan plan, CopiedFiles option) {
+    if (option == CopiedFiles.ADD) {
+      return plan;
+    }
+    Map<Long, String> reasons = findKnownDigests(plan);
+    if (reasons.isEmpty() || option == CopiedFiles.SKIP) {
+      reasons.putAll(findRepeatedRows(plan.removeFiles(reasons.keySet())));
+    }
+    List<DataFile> suspects =
+        plan.files().stream().filter(file -> reasons.containsKey(file.id())).toList();
+    if (suspects.isEmpty()) {
+      return plan;
+    }
+    String location = suspects.getFirst().objectName();
+    String reason = requireNonNull(reasons.get(suspects.getFirst().id()));
+    if (option == CopiedFiles.REFUSE) {
+      throw AdoptionRule.createSuspicionError(getTable(scope).getDefinition(), location, reason);
+    }
+    scope
+        .binding()
+        .sendNotice(
+            "skipped %d files for their rows, such as \"%s\", because %s"
+                .formatted(suspects.size(), location, reason));
+    return plan.removeFiles(reasons.keySet());
+  }
+
+  private TableState getTable(StatementScope source) {
+    return requireNonNull(source.catalog().getSnapshot().findTable(tableId));
+  }
+
+  /** Returns the reason for each suspect file, by id. */
+  private Map<Long, String> findKnownDigests(AdoptionPlan plan) {
+    FileLedger ledger = scope.catalog().getSnapshot().getFileLedger();
+    Set<UUID> addedMarkers = new HashSet<>();
+    Map<Long, String> reasons = new HashMap<>();
+    for (DataFile file : plan.files()) {
+      UUID marker = requireNonNull(plan.rowMarkers().get(file.id()));
+      if (ledger.mayHaveLoaded(tableId, marker) || !addedMarkers.add(marker)) {
+        reasons.put(file.id(), "another of its files has the same rows");
+      }
+    }
+    return reasons;
+  }
+
+  /** Like {@link #findKnownDigests}. A unique key refuses a single repeated row by itself. */
+  private Map<Long, String> findRepeatedRows(AdoptionPlan plan) {
+    TableState table = getTable(scope);
+    if (table.getLiveRowCount() == 0 || !TableKeys.getUniqueKey(table.getDefinition()).isEmpty()) {
+      return Map.of();
+    }
+    Set<Integer> pruningFieldIds = listPruningFieldIds(table.getDefinition());
+    Set<Long> disjointIds = new HashSet<>();
+    for (DataFile file : plan.files()) {
+      scope.cancellation().throwIfRequested();
+      if (table.countLiveRows(extractDomains(table.getDefinition(), file, pruningFieldIds))
+          < MIN_REPEATED_SHARE * file.rowCount()) {
+        disjointIds.add(file.id());
+      }
+    }
+    AdoptionPlan candidates = plan.removeFiles(disjointIds);
+    if (candidates.files().isEmpty()) {
+      return Map.of();
+    }
+    Map<Long, Long> repeatedCounts = countRepeatedRows(candidates, pruningFieldIds);
+    Map<Long, String> reasons = new HashMap<>();
+    for (DataFile file : candidates.files()) {
+      long repeatedCount = repeatedCounts.getOrDefault(file.id(), 0L);
+      if (repeatedCount >= MIN_REPEATED_SHARE * getSampleRowCount(file)) {
+        reasons.put(
+            file.id(),
+            "%d of %d rows in a sample of that file equal rows of the table"
+                .formatted(repeatedCount, getSampleRowCount(file)));
+      }
+    }
+    return reasons;
+  }
+
+  private static Set<Integer> listPruningFieldIds(TableDefinition table) {
+    return Stream.concat(
+            table.partitioning().stream().map(PartitionField::fieldId),
+            table.fields().stream()
+                .filter(field -> !field.type().isNested() && !field.type().isJson())
+                .limit(MAX_PRUNING_COLUMN_COUNT)
+                .map(Field::id))
+        .collect(Collectors.toSet());
+  }
+
+  private static Map<Integer, Domain> extractDomains(
+      TableDefinition table, DataFile file, Set<Integer> fieldIds) {
+    Map<Integer, Domain> domains = new HashMap<>();
+    for (ColumnStatistics column : file.statistics()) {
+      if (fieldIds.contains(column.fieldId()) && column.nanCount() == 0) {
+        domains.put(
+            column.fieldId(),
+            new Domain(
+                table.getField(column.fieldId()).type(),
+                column.nullCount() == file.rowCount()
+                    ? List.of()
+                    : List.of(Domain.Range.between(column.minimum(), column.maximum())),
+                column.nullCount() != 0));
+      }
+    }
+    return domains;
+  }
+
+  /** Returns, by file id, the number of sampled rows that the table has exactly once. */
+  private Map<Long, Long> countRepeatedRows(AdoptionPlan candidates, Set<Integer> pruningFieldIds) {
+    StatementScope sampled = selectSamples(candidates);
+    TableDefinition table = getTable(sampled).getDefinition();
+    Set<Integer> nonNullFieldIds = new HashSet<>(pruningFieldIds);
+    candidates.files().stream()
+        .flatMap(file -> file.statistics().stream())
+        .filter(column -> column.nullCount() != 0)
+        .forEach(column -> nonNullFieldIds.remove(column.fieldId()));
+    // No adopted file has a value of the type json, which has no equality.
+    List<Field> fields =
+        table.fields().stream().filter(field -> ComparisonKeys.isComparable(field.type())).toList();
+    DistributedPlan plan =
+        sampled.plan(
+            RowLookups.countRepeatedRows(table, fields, nonNullFieldIds, sampled.binding()));
+    PlanInputs inputs =
+        PlanInputs.ofFiles(
+            (scan, keySets) ->
+                executor.listFiles(
+                    scan.version() instanceof ScanVersion.Written ? sampled : scope, scan, keySets),
+            LocalInputs.NONE,
+            null);
+    Map<Long, Long> counts = new HashMap<>();
+    try (Execution execution = executor.execute(sampled, plan.fragments(), inputs)) {
+      ResultCursor cursor = execution.openCursor();
+      for (Batch batch = cursor.nextBatch(); batch != null; batch = cursor.nextBatch()) {
+        long[] fileIds = ((LongColumn) batch.getColumn(0)).values();
+        long[] rowCounts = ((LongColumn) batch.getColumn(1)).values();
+        for (int row = 0; row < batch.rowCount(); row++) {
+          counts.put(fileIds[row], rowCounts[row]);
+        }
+      }
+    }
+    return counts;
+  }
+
+  /** Returns a scope in which only evenly spaced rows of the {@code candidates} are live. */
+  private StatementScope selectSamples(AdoptionPlan candidates) {
+    Map<Long, DeletionVector> omittedRows = new HashMap<>();
+    for (DataFile file : candidates.files()) {
+      if (file.rowCount() > MAX_SAMPLE_ROW_COUNT) {
+        RoaringBitmap positions = RoaringBitmap.bitmapOfRange(0, file.rowCount());
+        for (long index = 0; index < MAX_SAMPLE_ROW_COUNT; index++) {
+          positions.remove((int) (index * file.rowCount() / MAX_SAMPLE_ROW_COUNT));
+        }
+        omittedRows.put(file.id(), DeletionVector.of(positions));
+      }
+    }
+    List<Change> changes = new ArrayList<>(candidates.changes());
+    int schemaVersion = ((Change.WriteRows) changes.getLast()).schemaVersion();
+    changes.add(new Change.WriteRows(tableId, schemaVersion, List.of(), omittedRows));
+    return scope.withChanges(changes);
+  }
+
+  private static int getSampleRowCount(DataFile file) {
+    return Math.min(file.rowCount(), MAX_SAMPLE_ROW_COUNT);
+  }
+}

@@ -1,0 +1,164 @@
+package io.wharf.tests.guarantees;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** ADD FILES notices rows that the table has or had, in files with other bytes. */
+class RewrittenFilesTest extends ExternalFileTestBase {
+  private static final String CREATE_TABLE = "CREATE TABLE t (id bigint, name text, hub int)";
+  private static final String COUNTS = "SELECT count(*), count(DISTINCT id) FROM t";
+
+  private static String selectRows(int firstId, int endId) {
+    return "SELECT id, nullif('n' || id %% 7, 'n0') AS name FROM range(%d, %d) r (id)"
+        .formatted(firstId, endId);
+  }
+
+  private void assertSkippedOrRefused(String pattern, String countsAfterSkip) {
+    String initialCounts = client.query(COUNTS);
+    assertThat(client.tryExecute(formatAddFiles(pattern))).isEqualTo("55000");
+    assertThat(client.query(COUNTS)).isEqualTo(initialCounts);
+    client.execute(formatAddFiles(pattern, "skip"), formatAddFiles(pattern));
+    assertThat(client.query(COUNTS)).isEqualTo(countsAfterSkip);
+  }
+
+  @Test
+  void optionDecidesOnRewrittenFile() throws IOException {
+    writeFile("a.parquet", "SELECT unnest([1, 2]) AS id");
+    client.execute(CREATE_TABLE, formatAddFiles(""), "DELETE FROM t WHERE id = 2", "OPTIMIZE t");
+    writeFile("b.parquet", "SELECT unnest([2, 1])::bigint AS id");
+
+    assertOptionDecides("", "1", "1, 1, 2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5_000, 70_000})
+  void rewrittenFileRevivesNoDeletedRow(int rowCount) throws IOException {
+    writeFile("a.parquet", selectRows(0, rowCount));
+    client.execute(CREATE_TABLE, formatAddFiles(""), "DELETE FROM t", "OPTIMIZE t");
+    writeFile(
+        "b.parquet",
+        "SELECT name, NULL::int AS hub, id FROM (%s) ORDER BY id DESC"
+            .formatted(selectRows(0, rowCount)));
+
+    assertSkippedOrRefused("", "0 0");
+  }
+
+  @Test
+  void addsOneOfTwoFilesWithEqualRows() throws IOException {
+    writeFile("hub=1/a.parquet", selectRows(0, 10));
+    writeFile("flat.parquet", "SELECT *, 1 AS hub FROM (%s)".formatted(selectRows(0, 10)));
+    client.execute(CREATE_TABLE + " WITH (partitioning = 'hub')");
+
+    assertSkippedOrRefused("", "10 10");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 7})
+  void skipsCompactedFilesAndAddsNewOne(int outputCount) throws IOException {
+    writeFile("a.parquet", selectRows(0, 4_000));
+    writeFile("b.parquet", selectRows(4_000, 9_000));
+    client.execute(CREATE_TABLE, formatAddFiles(""), "UPDATE t SET name = '' WHERE id % 100 = 1");
+    for (int index = 0; index < outputCount; index++) {
+      writeFile(
+          "compacted" + index + ".parquet",
+          selectRows(0, 9_000) + " WHERE id % " + outputCount + " = " + index);
+    }
+    writeFile("new.parquet", selectRows(9_000, 9_500));
+
+    assertSkippedOrRefused("", "9500 9500");
+  }
+
+  @Test
+  void refusesFileOfInsertedRowsOfEveryType() throws IOException {
+    writeFile(
+        "a.parquet",
+        """
+        SELECT id, 'NaN'::double AS ratio, [id, NULL] AS items, {'sku': 'a'} AS label,
+          MAP {'k': 1.5::double} AS weights, (-id)::decimal(9, 2) AS charge, true AS is_open,
+          DATE '2026-01-01' AS day, 'x'::blob AS code FROM range(100) r (id)""");
+    client.execute(
+        """
+        CREATE TABLE t (id bigint, ratio float8, items bigint[], label row(sku text),
+          weights map(text, float8), charge numeric(30, 2), is_open boolean, day date, code bytea,
+          payload json, details jsonb, payloads json[], pause interval)
+          WITH (unknown_former_names = false)""",
+        "BEGIN",
+        "INSERT INTO t SELECT * FROM read_parquet('%s/a.parquet')".formatted(directory),
+        "COMMIT");
+    editFooter(directory.resolve("a.parquet"), footer -> footer.setCreated_by("another engine"));
+    Files.move(directory.resolve("a.parquet"), directory.resolve("b.parquet"));
+
+    assertSkippedOrRefused("", "100 100");
+  }
+
+  @Test
+  void addsNewRowsWithinTheBoundsOfPresentOnes() throws IOException {
+    client.execute(CREATE_TABLE);
+    for (int index = 0; index < 3; index++) {
+      // Each file also repeats a tenth of the previous one.
+      writeFile(
+          index + ".parquet",
+          selectRows(0, 3_000) + " WHERE id % 3 = " + index + " OR id % 30 = " + (index - 1));
+      client.execute(formatAddFiles(""));
+    }
+
+    assertThat(client.query(COUNTS)).isEqualTo("3200 3000");
+  }
+
+  @Test
+  void addsRowsThatRepeatByChance() throws IOException {
+    client.execute("CREATE TABLE t (id bigint)");
+    for (int index = 0; index < 12; index++) {
+      writeFile(
+          index + ".parquet",
+          "SELECT (hash(i + %d) %% 1000)::bigint AS id FROM range(250) r (i)"
+              .formatted(250 * index));
+      client.execute(formatAddFiles(""));
+    }
+
+    assertThat(client.query("SELECT count(*) FROM t")).isEqualTo("3000");
+  }
+
+  @Test
+  void addsFilesThatDifferOnlyInPairingOrNestedValues() throws IOException {
+    writeFile("a.parquet", "SELECT unnest([1, 2]) AS id, unnest([[1], [2]]) AS items");
+    client.execute("CREATE TABLE t (id int, items int[])", formatAddFiles(""));
+    writeFile("b.parquet", "SELECT unnest([1, 2]) AS id, unnest([[2], [1]]) AS items");
+
+    client.execute(formatAddFiles(""));
+
+    assertThat(client.query(COUNTS)).isEqualTo("4 2");
+  }
+
+  @Test
+  void addsRewrittenFileAfterTruncate() throws IOException {
+    writeFile("a.parquet", selectRows(0, 10));
+    writeFile("b.parquet", selectRows(0, 10) + " ORDER BY id DESC");
+    client.execute(CREATE_TABLE, formatAddFiles("a.parquet"));
+
+    client.execute("BEGIN", "TRUNCATE t", formatAddFiles("b.parquet"), "COMMIT");
+
+    assertThat(client.query(COUNTS)).isEqualTo("10 10");
+  }
+
+  @Test
+  void conflictsWithConcurrentAdoptionOfRewrittenFile() throws IOException {
+    // The first adoption alters the table, which would conflict by itself.
+    writeFile("initial.parquet", selectRows(0, 10));
+    writeFile("a.parquet", selectRows(10, 23));
+    writeFile("b.parquet", selectRows(10, 23) + " ORDER BY id DESC");
+    client.execute(
+        CREATE_TABLE, formatAddFiles("initial.parquet"), "BEGIN", formatAddFiles("a.parquet"));
+    try (SqlClient other = cluster.connect(1)) {
+      other.execute(formatAddFiles("b.parquet"));
+    }
+
+    assertThat(client.tryExecute("COMMIT")).isEqualTo("40001");
+    assertThat(client.query(COUNTS)).isEqualTo("23 23");
+  }
+}

@@ -31,8 +31,12 @@ final class InferredTypes {
   private static final int ISO_DATE_LENGTH = 10;
   private static final int ISO_SECONDS_LENGTH = 19;
   private static final byte[] UTC_SUFFIX = "+00".getBytes(UTF_8);
+
+  /** A version such as 2024.1.5. Dates that start with the year and have dots are padded. */
+  private static final String NOT_VERSION = "(?!\\d{4}\\.(\\d\\.\\d\\d?|\\d\\d\\.\\d)$)";
+
   private static final String DAY =
-      "(\\d{4}[-/.]\\d\\d?[-/.]\\d\\d?|\\d\\d?[-/.]\\d\\d?[-/.]\\d{4}|\\d\\d?[- ]%1$s[- ]\\d{4}|%1$s \\d\\d?,? \\d{4})"
+      NOT_VERSION + "(\\d{4}[-/.]\\d\\d?[-/.]\\d\\d?|\\d\\d?[-/.]\\d\\d?[-/.]\\d{4}|\\d\\d?[- ]%1$s[- ]\\d{4}|%1$s \\d\\d?,? \\d{4})"
           .formatted("(?i:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*");
   private static final String TIME = "([ T]\\d\\d?:\\d\\d(:[0-5]\\d(\\.\\d{1,6}0*)?)?( ?[AP]M)?";
   private static final Pattern BOOLEAN = Pattern.compile("(?i)true|false|t|f");

@@ -21,7 +21,9 @@ import io.wharf.type.Type;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Binds statements. */
@@ -74,24 +76,26 @@ public final class Binder {
     BindState firstPass = stateFactory.apply(declaredTypes);
     BoundStatement bound = bindStatement(statement, firstPass);
     List<Type> types = bound.parameterTypes();
-    boolean shiftsInt96 = firstPass.getInt96Columns().isShiftedBy(bound, context);
+    Set<String> shiftedNames = firstPass.getInt96Columns().findShiftedNames(bound, context);
     if ((types.isEmpty() || types.equals(declaredTypes))
         && !firstPass.needsRowPresence()
-        && !shiftsInt96) {
+        && shiftedNames.isEmpty()) {
       return bound;
     }
-    BindState secondPass = stateFactory.apply(types);
-    if (firstPass.needsRowPresence()) {
-      secondPass.requireRowPresence();
+    for (Predicate<String> omitsZone :
+        List.<Predicate<String>>of(shiftedNames::contains, _ -> true)) {
+      BindState laterPass = stateFactory.apply(types);
+      if (firstPass.needsRowPresence()) {
+        laterPass.requireRowPresence();
+      }
+      Int96Columns columns = laterPass.getInt96Columns();
+      columns.omitZone(omitsZone);
+      BoundStatement rebound = columns.restoreInstants(bindStatement(statement, laterPass));
+      if (columns.findShiftedNames(rebound, context).isEmpty()) {
+        return rebound;
+      }
     }
-    if (shiftsInt96) {
-      secondPass.getInt96Columns().omitZone();
-    }
-    BoundStatement rebound = bindStatement(statement, secondPass);
-    if (secondPass.getInt96Columns().isShiftedBy(rebound, context)) {
-      throw Int96Columns.createAmbiguityError();
-    }
-    return rebound;
+    throw Int96Columns.createAmbiguityError();
   }
 
   private static Map<Expr.Literal, String> evaluateLiterals(

@@ -34,7 +34,9 @@ class InferredColumnsTest extends ExternalFileTestBase {
     "0.0000000001, 12345678901234567",
     "0.5, 0.12345678901234567",
     "1e+3, 1e+999",
-    "F, F"
+    "F, F",
+    "2024.10.15, 2024.1.5",
+    "2024.12.1, 2024.2.10"
   })
   void infersTextForValueThatAnotherTypeWouldChange(String first, String second)
       throws IOException {
@@ -62,6 +64,7 @@ class InferredColumnsTest extends ExternalFileTestBase {
     "1, ' +7'",
     "1.5, -01.5",
     "2026-01-01, 20260102",
+    "2024.10.15, 2024.11.2",
     "2026-01-01 10:00, 2026-01-01 10:00:00.1234567",
     "2026-01-01 10:00Z, 2026-01-01 10:00:00.1234567Z",
     "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11, a0eebc999c0b4ef8bb6d6bb9bd380a11"
@@ -84,6 +87,9 @@ class InferredColumnsTest extends ExternalFileTestBase {
     "1.2345678E7, 1.50, 1.5",
     "true, F, false",
     "2026-01-01, 31/01/2026, 2026-01-31",
+    "2026.01.01, 2026.01.05, 2026-01-05",
+    "2026/1/1, 31.1.2026, 2026-01-31",
+    "2026.1.1 9:00, 2026.1.5 10:00, 2026-01-05 10:00:00",
     "2026-01-01 10:00, 2026-01-01T10:00:00.1234560, 2026-01-01 10:00:00.123456"
   })
   void acceptsLaterValueThatTheTypeKeeps(String sampled, String later, String expected)
@@ -143,6 +149,22 @@ class InferredColumnsTest extends ExternalFileTestBase {
         .isEqualTo(word + ", 2");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "',,Report\nid,city,charge\n1,Oslo,5\n' | ''",
+        "',,Report\n,,First quarter\nid,city,charge\n1,Oslo,5\n' | ''",
+        "',,Report\n\nid,city,name\n1,Oslo,x\n' | ''",
+        "',,Report\nid,city,name\n1,Oslo,x\n' | , header => 'match'"
+      })
+  void skipsTitleInLaterCell(String content, String options) throws IOException {
+    Files.writeString(directory.resolve("a.csv"), content);
+
+    assertThat(client.query(resolve("SELECT id + 1, city FROM read_csv('$/a.csv'" + options + ")")))
+        .isEqualTo("2 Oslo");
+  }
+
   @Test
   void reportsSkippedTitle() throws IOException {
     Files.writeString(directory.resolve("a.csv"), "Report,\nid,city\n1,Oslo\n");
@@ -197,20 +219,81 @@ class InferredColumnsTest extends ExternalFileTestBase {
     assertThat(client.query("SELECT w = '2026-01-15 12:00+00' FROM t")).isEqualTo("t");
     assertThat(
             client.tryExecute(
-                resolve("INSERT INTO t SELECT v, v FROM read_parquet('$/a.parquet')")))
+                resolve(
+                    "INSERT INTO t SELECT v, date_trunc('day', v) FROM read_parquet('$/a.parquet')")))
         .isEqualTo("42804");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT v, v FROM s",
+        "SELECT v, v::timestamptz(3) FROM s WHERE v < now() AND v = timestamptz '2026-01-15 12:00Z'",
+        "SELECT v, (SELECT max(i) FROM (SELECT v::timestamptz AS i) d) FROM s",
+        "SELECT v, w::text::timestamptz FROM s",
+        "SELECT v, date_trunc('day', w) + interval '13 hours' FROM s",
+        "SELECT v, w FROM s WHERE w = '2026-01-15 13:00+01' AND extract(hour FROM w) = 13",
+        "SELECT v, w FROM s WHERE v - interval '1 hour' < w"
+      })
+  void keepsInstantBesideInt96InTimestampColumn(String query) throws IOException {
+    writeInt96();
+    writeInt96("b.parquet", "w");
+    client.execute(
+        "CREATE TABLE t (v timestamp, w timestamptz)",
+        "BEGIN",
+        "SET LOCAL TimeZone = 'Europe/Oslo'");
+
+    client.execute(
+        resolve(
+            "WITH s AS (SELECT v, w FROM read_parquet('$/a.parquet') a, read_parquet('$/b.parquet') b) INSERT INTO t "
+                + query));
+
+    assertThat(client.query("SELECT v::text, w::text FROM t"))
+        .isEqualTo("2026-01-15 12:00:00 2026-01-15 13:00:00+01");
+  }
+
+  @Test
+  void storedInt96HasNoInstantInReturning() throws IOException {
+    writeInt96();
+    client.execute("CREATE TABLE t (v timestamp)", "BEGIN", "SET LOCAL TimeZone = 'Europe/Oslo'");
+
+    assertThat(
+            client.tryExecute(
+                resolve(
+                    "INSERT INTO t SELECT v FROM read_parquet('$/a.parquet') RETURNING v::timestamptz")))
+        .isEqualTo("42804");
+  }
+
+  @Test
+  void skipsErasedKeyOfRowThatItsInstantSelects() throws IOException {
+    writeInt96();
+    client.execute(
+        "CREATE TABLE t (id int, v timestamp) WITH (erase_key = 'id')",
+        "ERASE FROM t WHERE id = 2026",
+        "BEGIN",
+        "SET LOCAL TimeZone = 'Europe/Oslo'");
+
+    client.execute(
+        resolve(
+            "INSERT INTO t SELECT extract(year FROM v), v FROM read_parquet('$/a.parquet') WHERE v = timestamptz '2026-01-15 12:00Z'"));
+
+    assertThat(client.query("SELECT count(*) FROM t")).isEqualTo("0");
+  }
+
   private void writeInt96() throws IOException {
+    writeInt96("a.parquet", "v");
+  }
+
+  private void writeInt96(String fileName, String columnName) throws IOException {
     // The 12 bytes of noon on Julian day 2461056, which is January 15, 2026.
     ByteBuffer noon = ByteBuffer.allocate(12).order(ByteOrder.LITTLE_ENDIAN);
     noon.putLong(12 * 3_600_000_000_000L).putInt(2_461_056);
     // DuckDB writes no INT96, but an interval has the same width.
     editFooter(
         writeFile(
-            "a.parquet",
-            "SELECT to_months(%d) + to_days(%d) + to_milliseconds(%d) AS v"
-                .formatted(noon.getInt(0), noon.getInt(4), noon.getInt(8))),
+            fileName,
+            "SELECT to_months(%d) + to_days(%d) + to_milliseconds(%d) AS %s"
+                .formatted(noon.getInt(0), noon.getInt(4), noon.getInt(8), columnName)),
         footer -> {
           SchemaElement column = footer.getSchema().getLast().setType(Type.INT96);
           column.unsetConverted_type();

@@ -13,9 +13,11 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Base64;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Predicate;
@@ -37,6 +39,9 @@ public final class ExportDirectory {
 
   /** A bucket has no directories, so this object shows that the staging directory exists. */
   private static final String STAGING_MARKER_NAME = "open";
+
+  /** Follows the name of a staged object in that of the empty object that has its upload id. */
+  private static final char UPLOAD_SEPARATOR = '~';
 
   private static final byte[] NO_CONTENT = new byte[0];
 
@@ -87,7 +92,7 @@ public final class ExportDirectory {
             "\"%s\" is not empty, and COPY TO neither replaces files nor adds to them",
             location);
       }
-      deleteFiles(names.stream().filter(name -> name.startsWith(STAGING_PREFIX)).toList());
+      deleteStagedFiles(names.stream().filter(name -> name.startsWith(STAGING_PREFIX)).toList());
       if (bucket == null) {
         createDirectory(getStagingDirectory()).close();
       } else {
@@ -109,31 +114,45 @@ public final class ExportDirectory {
           location);
     }
     String stagedName = getStagedName(name);
-    if (!createFile(stagedName, bucket == null ? content : NO_CONTENT)) {
-      throw new FileAlreadyExistsException(location + stagedName);
-    }
     if (bucket != null) {
-      fillObject(bucket, prefix + stagedName, content);
+      stageObject(bucket, stagedName, content);
+    } else if (!createFile(stagedName, content)) {
+      throw new FileAlreadyExistsException(location + stagedName);
     }
     return name;
   }
 
   /**
-   * The upload of a canceled attempt can arrive at any time, so it only replaces an empty object.
-   * If the marker exists after that object, {@link #release} will list the object and delete it.
-   * Some services ignore the condition for a deleted object, so the marker is checked again.
+   * The request of a canceled attempt can arrive at any time, and MinIO ignores the condition of a
+   * PUT for an absent key. So the rows travel in a multipart upload, whose id is in the name of an
+   * empty object. If the marker exists after that object, {@link #release} will abort the upload.
    */
-  private void fillObject(S3ObjectStore store, String key, byte[] content) throws IOException {
-    String markerKey = prefix + getStagingDirectory() + STAGING_MARKER_NAME;
-    boolean isStaged =
-        store.get(markerKey) != null
-            && (store.replaceIfEqual(key, NO_CONTENT, content)
-                || Arrays.equals(store.get(key), content))
-            && store.get(markerKey) != null;
-    if (!isStaged) {
-      store.delete(key);
+  private void stageObject(S3ObjectStore store, String name, byte[] content) throws IOException {
+    String uploadId = store.startUpload(prefix + name);
+    String uploadName =
+        name
+            + UPLOAD_SEPARATOR
+            + Base64.getUrlEncoder().withoutPadding().encodeToString(uploadId.getBytes(UTF_8));
+    boolean _ = createFile(uploadName, NO_CONTENT);
+    if (store.get(prefix + getStagingDirectory() + STAGING_MARKER_NAME) == null
+        || !store.tryCompleteUpload(prefix + name, uploadId, content)) {
+      deleteStagedFiles(List.of(uploadName));
       throw new IOException("the export to \"%s\" no longer accepts files".formatted(location));
     }
+  }
+
+  /** Also aborts the incomplete uploads that {@code names} identify, and deletes their objects. */
+  private void deleteStagedFiles(List<String> names) throws IOException {
+    Set<String> allNames = new LinkedHashSet<>(names);
+    for (String name : names) {
+      int separator = name.lastIndexOf(UPLOAD_SEPARATOR);
+      if (bucket != null && separator >= 0 && allNames.add(name.substring(0, separator))) {
+        bucket.abortUpload(
+            prefix + name.substring(0, separator),
+            new String(Base64.getUrlDecoder().decode(name.substring(separator + 1)), UTF_8));
+      }
+    }
+    deleteFiles(List.copyOf(allNames));
   }
 
   /**
@@ -216,7 +235,7 @@ public final class ExportDirectory {
       deleteFiles(List.of(getStagingDirectory() + STAGING_MARKER_NAME));
     }
     while (true) {
-      deleteFiles(listNames(getStagingDirectory(), _ -> true));
+      deleteStagedFiles(listNames(getStagingDirectory(), _ -> true));
       try {
         if (bucket == null) {
           deleteFiles(List.of(getStagingDirectory()));

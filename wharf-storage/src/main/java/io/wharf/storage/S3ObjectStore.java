@@ -67,6 +67,7 @@ public final class S3ObjectStore implements ObjectStore {
           "(data|checkpoint-parts|iceberg/tables|iceberg/locations)/\\d+/.*|views/[\\d_]+-[0-9a-f]{32}-.*|(checkpoints|backup|gc/summaries)/\\d{20}.*|log/([0-9a-f-]{36}/)?\\d{20}");
 
   private static final int MAX_CONFLICT_ATTEMPTS = 8;
+  private static final int NOT_FOUND = 404;
   private static final int CONFLICT = 409;
   private static final int INSUFFICIENT_STORAGE = 507;
   private static final int PRECONDITION_FAILED = 412;
@@ -177,6 +178,38 @@ public final class S3ObjectStore implements ObjectStore {
       case EXISTED -> false;
       case EXISTED_AT_RETRY -> Arrays.equals(get(name), content);
     };
+  }
+
+  /** Returns the id of an upload that another process can abort, unlike a PUT. */
+  String startUpload(String name) throws IOException {
+    try {
+      return uploads.startUpload(keyPrefix + name);
+    } catch (SdkException e) {
+      throw createFailure("create", name, e);
+    }
+  }
+
+  /** Returns false if the upload was aborted. */
+  boolean tryCompleteUpload(String name, String uploadId, byte[] content) throws IOException {
+    try {
+      uploads.putSinglePart(keyPrefix + name, uploadId, content);
+      return true;
+    } catch (SdkException e) {
+      if (hasStatus(e, NOT_FOUND)) {
+        // An earlier attempt of the last request may have completed it.
+        return Arrays.equals(get(name), content);
+      }
+      throw createFailure("write", name, e);
+    }
+  }
+
+  /** Afterward, the upload has created its object or never will. */
+  void abortUpload(String name, String uploadId) throws IOException {
+    try {
+      uploads.abort(keyPrefix + name, uploadId);
+    } catch (SdkException e) {
+      throw createFailure("abort the upload of", name, e);
+    }
   }
 
   /** Copies an object within the service. */

@@ -52,22 +52,33 @@ record S3Uploads(S3Client client, String bucket) {
     }
   }
 
+  /** Returns the id of a new multipart upload. */
+  String startUpload(String key) {
+    return client
+        .createMultipartUpload(
+            request -> request.bucket(bucket).key(key).checksumAlgorithm(ChecksumAlgorithm.CRC32_C))
+        .uploadId();
+  }
+
+  /** Sends {@code content} as the only part of an upload, and completes it. */
+  void putSinglePart(String key, String uploadId, byte[] content) {
+    completeUpload(key, uploadId, uploadPart(key, uploadId, 1, content));
+  }
+
+  private void completeUpload(String key, String uploadId, CompletedPart... parts) {
+    client.completeMultipartUpload(
+        request ->
+            request
+                .bucket(bucket)
+                .key(key)
+                .uploadId(uploadId)
+                .multipartUpload(upload -> upload.parts(parts)));
+  }
+
   private void putMultipart(String key, List<List<ByteBuffer>> parts, int attempt) {
-    String uploadId =
-        client
-            .createMultipartUpload(
-                request ->
-                    request.bucket(bucket).key(key).checksumAlgorithm(ChecksumAlgorithm.CRC32_C))
-            .uploadId();
+    String uploadId = startUpload(key);
     try {
-      CompletedPart[] completed = uploadParts(key, uploadId, parts);
-      client.completeMultipartUpload(
-          request ->
-              request
-                  .bucket(bucket)
-                  .key(key)
-                  .uploadId(uploadId)
-                  .multipartUpload(upload -> upload.parts(completed)));
+      completeUpload(key, uploadId, uploadParts(key, uploadId, parts));
     } catch (RuntimeException e) {
       // ObjectStore.removeAbandonedWrites aborted the upload.
       if (e instanceof S3Exception reply

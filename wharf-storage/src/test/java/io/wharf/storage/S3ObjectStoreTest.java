@@ -358,6 +358,36 @@ class S3ObjectStoreTest extends ObjectStoreContract {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4})
+  void lastRequestOfDeadWorkerLeavesNoRowsBesideSuccessMarker(int requestIndex) throws IOException {
+    String prefix = location + "-export/";
+    UUID exportId = UUID.randomUUID();
+    try (ExternalFiles coordinator = new ExternalFiles(options)) {
+      ExportDirectory directory = new ExportDirectory(coordinator, prefix, null, exportId);
+      directory.acquire();
+      AtomicInteger requestCount = new AtomicInteger();
+      try (ExternalFiles worker =
+          openWithRequestHook(
+              () -> {
+                int index = requestCount.getAndIncrement();
+                if (index == requestIndex) {
+                  directory.release(true);
+                } else if (index > requestIndex) {
+                  throw new IllegalStateException("the worker has exited");
+                }
+              })) {
+        assertThatThrownBy(
+                () ->
+                    new ExportDirectory(worker, prefix, null, exportId)
+                        .stageFile(new byte[3], ".csv"))
+            .hasMessageFindingMatch("has exited|no longer accepts files");
+      }
+
+      assertThat(coordinator.expand(prefix + "**")).allMatch(file -> file.size() == 0);
+    }
+  }
+
   private interface RequestHook {
     void run() throws IOException;
   }

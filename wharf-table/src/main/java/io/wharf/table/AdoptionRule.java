@@ -117,13 +117,14 @@ public final class AdoptionRule {
     return new Decision(added, changes);
   }
 
-  public static WharfException createSuspicionError(TableDefinition table, String location, String reason) {
-        return WharfException.format(
-            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-            "table \"%s\" may already have rows of \"%s\", because %s: repeat ADD FILES with WITH (copied_files = 'skip') to count such files as adopted, or WITH (copied_files = 'add') to add all their rows",
-            table.name(),
-            location,
-            reason);
+  public static WharfException createSuspicionError(
+      TableDefinition table, String location, String reason) {
+    return WharfException.format(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+        "table \"%s\" may already have rows of \"%s\", because %s: repeat ADD FILES with WITH (copied_files = 'skip') to count such files as adopted, or WITH (copied_files = 'add') to add all their rows",
+        table.name(),
+        location,
+        reason);
   }
 
   /** Throws 55000 unless the table has adopted the content of {@code file}, whose path it knows. */

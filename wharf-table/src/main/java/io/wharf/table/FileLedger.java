@@ -57,7 +57,8 @@ public final class FileLedger {
   /** Returns whether the rows of a file with {@code digest} can have reached the table. */
   public boolean mayHaveLoaded(long tableId, UUID digest) {
     TableLoads loads = getLoads(tableId);
-    return loads.digests().contains(digest) || (loads.hasWrittenRows() && !LoadedFile.isRowMarker(digest) && contains(digest));
+    return loads.digests().contains(digest)
+        || (loads.hasWrittenRows() && !LoadedFile.isRowMarker(digest) && contains(digest));
   }
 
   /** Returns whether {@code location} is in the table's set, whether or not its file is live. */

@@ -79,7 +79,9 @@ public interface ClientChannel {
     return false;
   }
 
-  /** Returns whether the current statement is followed by another in its message. */
+  /**
+   * Returns whether another statement may follow the current one in its message, or before a Sync.
+   */
   default boolean hasFollowingStatement() {
     return false;
   }

@@ -28,7 +28,10 @@ public final class DefinitionRunner {
   private final StatementExecutor executor;
 
   public DefinitionRunner(
-      AdoptionService adoptions, LedgerUpgrade ledgerUpgrade, KeyConstraints keyConstraints, StatementExecutor executor) {
+      AdoptionService adoptions,
+      LedgerUpgrade ledgerUpgrade,
+      KeyConstraints keyConstraints,
+      StatementExecutor executor) {
     this.adoptions = adoptions;
     this.ledgerUpgrade = ledgerUpgrade;
     this.keyConstraints = keyConstraints;
@@ -146,7 +149,8 @@ public final class DefinitionRunner {
         .recordChanges(keyConstraints.checkAddedFiles(scope, plan.changes()), plan.changes());
     scope
         .binding()
-        .sendNotice("adopted %d files with %d rows".formatted(plan.files().size(), plan.rowCount()));
+        .sendNotice(
+            "adopted %d files with %d rows".formatted(plan.files().size(), plan.rowCount()));
     return Results.ofWrite(new WriteResult(commandTag, plan.rowCount()));
   }
 

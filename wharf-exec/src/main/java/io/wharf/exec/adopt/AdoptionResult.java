@@ -25,7 +25,8 @@ public record AdoptionResult(
       Map<Long, UUID> rowDigests,
       Map<Long, DeletionVector> positionDeletes,
       Map<String, Integer> addedNames) {
-    return new AdoptionResult(FileCodec.serializeFiles(files), rowDigests, positionDeletes, addedNames);
+    return new AdoptionResult(
+        FileCodec.serializeFiles(files), rowDigests, positionDeletes, addedNames);
   }
 
   public List<DataFile> decodeFiles() {

@@ -67,7 +67,8 @@ public final class FileAdopter {
     }
     return AdoptionResult.of(
         adopted.stream().map(AdoptedFile::file).toList(),
-        adopted.stream().collect(Collectors.toMap(file -> file.file().id(), AdoptedFile::rowDigest)),
+        adopted.stream()
+            .collect(Collectors.toMap(file -> file.file().id(), AdoptedFile::rowDigest)),
         storePositionDeletes(adopted, store, startSequence),
         matcher.getAddedNames());
   }

@@ -44,8 +44,7 @@ final class RowDigest {
       private int firstRow;
 
       @Override
-      public void checkBatch(
-          ColumnVector values, int count, ColumnStatistics measured) {
+      public void checkBatch(ColumnVector values, int count, ColumnStatistics measured) {
         hashValues(fieldId, storedType, values, count);
         if (sums.length == 1) {
           sums[0] += Arrays.stream(hashes, 0, count).sum();

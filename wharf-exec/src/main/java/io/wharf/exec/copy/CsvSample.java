@@ -71,7 +71,10 @@ record CsvSample(char delimiter, List<List<String>> records) {
         return null;
       }
       boolean hasHeader = options.header() != CopyOptions.Header.ABSENT;
-      int header = hasHeader ? Math.max(first, sample.skipIndentedTitle(sample.findHeader(), options)) : first;
+      int header =
+          hasHeader
+              ? Math.max(first, sample.skipIndentedTitle(sample.findHeader(), options))
+              : first;
       int firstRow = hasHeader ? header + 1 : header;
       if (hasHeader) {
         sample.requireCertainHeader(first, header, options);
@@ -207,7 +210,9 @@ record CsvSample(char delimiter, List<List<String>> records) {
     do {
       next = findValues(next + 1);
     } while (next >= 0 && RecordLayout.countValues(records.get(next)) == 1);
-    if (next < 0 || next >= RecordLayout.MAX_TITLE_RECORD_COUNT || hasTypedValue(header + 1, next)) {
+    if (next < 0
+        || next >= RecordLayout.MAX_TITLE_RECORD_COUNT
+        || hasTypedValue(header + 1, next)) {
       return header;
     }
     boolean expectsTitle =
@@ -330,7 +335,7 @@ record CsvSample(char delimiter, List<List<String>> records) {
                     && !MISSING_VALUE.matcher(names.get(field).strip()).matches()
                     && !InferredTypes.isExact(
                         inferType(field, names.size(), index + 1), names.get(field)))
-.count();
+        .count();
   }
 
   /**

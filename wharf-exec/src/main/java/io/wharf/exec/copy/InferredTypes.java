@@ -36,8 +36,9 @@ final class InferredTypes {
   private static final String NOT_VERSION = "(?!\\d{4}\\.(\\d\\.\\d\\d?|\\d\\d\\.\\d)$)";
 
   private static final String DAY =
-      NOT_VERSION + "(\\d{4}[-/.]\\d\\d?[-/.]\\d\\d?|\\d\\d?[-/.]\\d\\d?[-/.]\\d{4}|\\d\\d?[- ]%1$s[- ]\\d{4}|%1$s \\d\\d?,? \\d{4})"
-          .formatted("(?i:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*");
+      NOT_VERSION
+          + "(\\d{4}[-/.]\\d\\d?[-/.]\\d\\d?|\\d\\d?[-/.]\\d\\d?[-/.]\\d{4}|\\d\\d?[- ]%1$s[- ]\\d{4}|%1$s \\d\\d?,? \\d{4})"
+              .formatted("(?i:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*");
   private static final String TIME = "([ T]\\d\\d?:\\d\\d(:[0-5]\\d(\\.\\d{1,6}0*)?)?( ?[AP]M)?";
   private static final Pattern BOOLEAN = Pattern.compile("(?i)true|false|t|f");
   private static final Pattern INTEGER = Pattern.compile("-?(0|[1-9]\\d{0,17})");

@@ -88,6 +88,17 @@ final class InboundQueue {
     }
   }
 
+  /** Returns false unless the next message has arrived, and is a Sync. */
+  boolean isSyncNext() {
+    lock.lock();
+    try {
+      FrontendMessage next = messages.peek();
+      return next != null && next.getType() == 'S';
+    } finally {
+      lock.unlock();
+    }
+  }
+
   /** Returns the next message. Once the queue is closed and empty, throws the cause. */
   FrontendMessage take() {
     return take(() -> {});

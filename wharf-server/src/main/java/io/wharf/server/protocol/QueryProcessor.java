@@ -326,7 +326,7 @@ final class QueryProcessor implements AutoCloseable {
       try {
         commandTag = runStatement(parsed.get(i), recordedText);
       } finally {
-        channel.setFollowingStatement(false);
+        channel.setFollowingStatement(null);
       }
       closePortalsIfTransactionEnded(previousStatus);
       if (i == parsed.size() - 1) {

@@ -30,7 +30,7 @@ final class SessionChannel implements ClientChannel {
   private final Map<String, ParsedStatement> statements = new ConcurrentHashMap<>();
   private final Map<String, Portal> portals = new HashMap<>();
   private long portalCount;
-  private boolean hasFollowingStatement;
+  private @Nullable Boolean hasFollowingStatement; // Null outside a simple query.
   private BooleanSupplier precedesCopyData = () -> false;
   private volatile @Nullable CopyInStream copyIn; // Null outside COPY FROM STDIN.
   private volatile @Nullable WharfException terminationCause; // Null unless terminated.
@@ -55,10 +55,10 @@ final class SessionChannel implements ClientChannel {
 
   @Override
   public boolean hasFollowingStatement() {
-    return hasFollowingStatement;
+    return hasFollowingStatement != null ? hasFollowingStatement : !queue.isSyncNext();
   }
 
-  void setFollowingStatement(boolean exists) {
+  void setFollowingStatement(@Nullable Boolean exists) {
     hasFollowingStatement = exists;
   }
 

@@ -27,8 +27,8 @@ import java.util.function.Predicate;
  * loads it into {@code timestamptz} and into {@code timestamp} without the session's time zone.
  *
  * <p>Invariant: no cast of a data change moves such a value by that zone, or compares it with a
- * column that it has moved. {@link Binder} tries {@code timestamptz}, then {@code timestamp} for the
- * columns that would move, then for all, and otherwise refuses the statement.
+ * column that it has moved. {@link Binder} tries {@code timestamptz}, then {@code timestamp} for
+ * the columns that would move, then for all, and otherwise refuses the statement.
  */
 final class Int96Columns {
   /** The columns, and the dates and times that are computed from them, with the columns' names. */
@@ -157,7 +157,9 @@ final class Int96Columns {
     }
   }
 
-  /** Returns the names of the columns from which the dates and times among {@code values} derive. */
+  /**
+   * Returns the names of the columns from which the dates and times among {@code values} derive.
+   */
   private Set<String> findOrigins(Collection<? extends Expression> values) {
     Set<String> origins = new HashSet<>();
     for (Expression value : values) {

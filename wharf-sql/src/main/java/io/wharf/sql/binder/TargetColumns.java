@@ -60,7 +60,10 @@ final class TargetColumns {
             ? state.coerce(
                 value, field.type().withVariant(Type.Variant.INEXACT), CastContext.ASSIGNMENT)
             : value;
-    return state.getInt96Columns().markStored(LiteralConversions.fold(state.coerce(rounded, field.type(), CastContext.ASSIGNMENT)));
+    return state
+        .getInt96Columns()
+        .markStored(
+            LiteralConversions.fold(state.coerce(rounded, field.type(), CastContext.ASSIGNMENT)));
   }
 
   /** Returns the fields of a column list, which stands for all fields if it is empty. */

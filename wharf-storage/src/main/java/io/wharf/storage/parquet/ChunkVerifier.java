@@ -23,7 +23,12 @@ import java.util.List;
 public final class ChunkVerifier {
   private static final ColumnStatistics UNKNOWN_STATISTICS =
       new ColumnStatistics(
-          0, Value.NULL, Value.NULL, ColumnStatistics.UNKNOWN_COUNT, ColumnStatistics.UNKNOWN_COUNT, null);
+          0,
+          Value.NULL,
+          Value.NULL,
+          ColumnStatistics.UNKNOWN_COUNT,
+          ColumnStatistics.UNKNOWN_COUNT,
+          null);
 
   private final ColumnReader reader = new ColumnReader();
   private final RangeReader input;

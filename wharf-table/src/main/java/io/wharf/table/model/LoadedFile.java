@@ -38,13 +38,13 @@ public record LoadedFile(
    */
   public static UUID createDepthMarker(UUID contentDigest, int columnCount) {
     return replaceVersion(
-        UUID.nameUUIDFromBytes((contentDigest + "/" + columnCount).getBytes(UTF_8)), MARKER_VERSION);
+        UUID.nameUUIDFromBytes((contentDigest + "/" + columnCount).getBytes(UTF_8)),
+        MARKER_VERSION);
   }
 
   private static UUID replaceVersion(UUID digest, int version) {
     return new UUID(
-        digest.getMostSignificantBits()
-            ^ ((long) (digest.version() ^ version) << VERSION_SHIFT),
+        digest.getMostSignificantBits() ^ ((long) (digest.version() ^ version) << VERSION_SHIFT),
         digest.getLeastSignificantBits());
   }
 

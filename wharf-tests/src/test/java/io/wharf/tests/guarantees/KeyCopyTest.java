@@ -317,6 +317,18 @@ class KeyCopyTest extends InProcessClusterTest {
     assertDurableResult("TABLE counted", "1");
   }
 
+  @Test
+  void laterStatementOfJoiningBatchSeesNoErasedKey() {
+    createMember();
+    first.execute(
+        formatErasure(42), "CREATE TABLE t AS SELECT generate_series(42, 43) AS customer");
+
+    // The driver sends both statements in the extended protocol, and then one Sync.
+    first.execute(formatJoin("t") + "; CREATE TABLE counted AS SELECT count(*) FROM t");
+
+    assertDurableResult("TABLE counted", "1");
+  }
+
   private void createMember() {
     first.execute(
         "CREATE ERASE DOMAIN %s AS bigint".formatted(getSchemaName()),

@@ -158,7 +158,13 @@ public enum FastPath {
   /** Finds groups by the code of their largest dictionary, from this many rows in a batch. */
   DEPENDENT_KEY_GROUPING(Kind.OPTIONAL, 16),
   /** Evaluates an expression once for each distinct input, from this many rows in a batch. */
-  MEMOIZED_EXPRESSION(Kind.OPTIONAL, 16);
+  MEMOIZED_EXPRESSION(Kind.OPTIONAL, 16),
+  /**
+   * Shuffles a change's join by ranges of a key that clusters its target, from this many workers.
+   */
+  KEY_RANGE_EXCHANGE(Kind.OPTIONAL, 8),
+  /** Reads new key sets and deletion vectors from other workers, from this many workers. */
+  PEER_OBJECT_CACHE(Kind.OPTIONAL, 33);
 
   private enum Kind {
     /** The path only saves time. */

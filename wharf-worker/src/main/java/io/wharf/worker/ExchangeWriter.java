@@ -16,6 +16,7 @@ import io.wharf.vector.BatchCodec;
 import io.wharf.vector.BatchSink;
 import io.wharf.vector.Gatherer;
 import io.wharf.vector.Hashing;
+import io.wharf.vector.LongColumn;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
@@ -37,6 +38,7 @@ final class ExchangeWriter implements BatchSink {
   private final @Nullable RowFilter filter;
   private final PageWriter[] buckets;
   private final int[] bucketEnds;
+  private final long[] rangeBounds;
   private int[] selectedRows = {};
   private int[] partitionedRows = {};
   private long[] hashes = {};
@@ -57,6 +59,7 @@ final class ExchangeWriter implements BatchSink {
     this.keyIndexes = exchange.keys().stream().mapToInt(inputs::indexOf).toArray();
     this.keyTypes = Expressions.getTypes(exchange.keys());
     this.filter = filter;
+    this.rangeBounds = exchange.rangeBounds().stream().mapToLong(Long::longValue).toArray();
     this.buckets = new PageWriter[bucketCount];
     this.bucketEnds = new int[buckets.length];
     List<Type> types = Expressions.getTypes(exchange.columns());
@@ -153,10 +156,25 @@ final class ExchangeWriter implements BatchSink {
       }
       return;
     }
+    if (exchange.kind() == Exchange.Kind.RANGE) {
+      computeRangeBuckets((LongColumn) keys.getColumn(0), keys.rowCount());
+      return;
+    }
     long[] rowHashes = hashes;
     Hashing.hashRows(keyTypes, keys, rowHashes);
     for (int row = 0; row < keys.rowCount(); row++) {
       indexes[row] = Hashing.toBucket(rowHashes[row], bucketCount);
+    }
+  }
+
+  private void computeRangeBuckets(LongColumn keys, int rowCount) {
+    long[] bounds = rangeBounds;
+    boolean[] nulls = keys.nulls();
+    for (int row = 0; row < rowCount; row++) {
+      int index =
+          nulls != null && nulls[row] ? ~0 : Arrays.binarySearch(bounds, keys.values()[row]);
+      long range = index < 0 ? ~index : index + 1L;
+      rowBuckets[row] = (int) (range * buckets.length / (bounds.length + 1));
     }
   }
 

@@ -31,6 +31,7 @@ import org.slf4j.LoggerFactory;
  */
 public record Node(
     ObjectStore store,
+    PeerCachingObjectStore peerStore,
     StoreReader storeReader,
     ExternalFiles externalFiles,
     RpcNode rpc,
@@ -87,7 +88,9 @@ public record Node(
     }
 
     ExternalFiles externalFiles = new ExternalFiles(configuration.s3Options());
-    ObjectStore scannedStore = new AdoptingObjectStore(store, externalFiles);
+    PeerCachingObjectStore peerStore =
+        new PeerCachingObjectStore(store, rpc, configuration.queryMemoryBytes() / 32);
+    ObjectStore scannedStore = new AdoptingObjectStore(peerStore, externalFiles);
     DiskCacheSweeper sweeper =
         new DiskCacheSweeper(configuration.localDirectory().resolve("cache"));
     if (configuration.diskCacheBytes() == 0) {
@@ -107,8 +110,10 @@ public record Node(
         new TaskService(
             configuration, rpc, scannedStore, storeReader, caches, externalFiles, spillDirectory);
     caches.registerCache(sweeper);
+    caches.registerCache(peerStore);
     return new Node(
         store,
+        peerStore,
         storeReader,
         externalFiles,
         rpc,

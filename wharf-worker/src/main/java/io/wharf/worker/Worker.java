@@ -33,6 +33,7 @@ public final class Worker implements AutoCloseable {
             configuration.coordinators(),
             ThreadLocalRandom.current().nextLong(),
             configuration.zone());
+    node.peerStore().setRosterSource(membership::getRoster);
     CacheReplicator replicator = node.tasks().getReplicator();
     membership.start(
         SystemClock.INSTANCE,

@@ -300,17 +300,22 @@ final class Stage {
   }
 
   private long[] sumOutputOffsets(int exchangeId) {
-    long[] sums = new long[(isBroadcast(exchangeId) ? 1 : bucketCount) + 1];
+    boolean isBroadcast = isBroadcast(exchangeId);
+    long[] sums = new long[(isBroadcast ? 1 : bucketCount) + 1];
     for (Task task : tasks) {
       long[] offsets = task.getOutput(exchangeId).byteOffsets();
       for (int bucket = 1; bucket < sums.length; bucket++) {
-        sums[bucket] +=
-            offsets.length < sums.length
-                ? bucket * Math.ceilDiv(offsets[1], bucketCount)
-                : offsets[bucket];
+        sums[bucket] += isBroadcast ? offsets[bucket] : getOutputOffset(offsets, bucket);
       }
     }
     return sums;
+  }
+
+  /** Returns a task's bytes before {@code bucket}, or an estimate if its output is undivided. */
+  long getOutputOffset(long[] byteOffsets, int bucket) {
+    return byteOffsets.length <= bucketCount
+        ? bucket * Math.ceilDiv(byteOffsets[1], bucketCount)
+        : byteOffsets[bucket];
   }
 
   /**

@@ -95,7 +95,12 @@ final class TwoLevelExchange {
     PlanNode.Aggregate partial = findPartialAggregate(scan.fragment, exchange);
     Exchange output =
         new Exchange(
-            exchange.id(), exchange.kind(), Expression.TRUE, exchange.columns(), exchange.keys());
+            exchange.id(),
+            exchange.kind(),
+            Expression.TRUE,
+            exchange.columns(),
+            exchange.keys(),
+            List.of());
     return new Fragment(
         scan.fragment.id(),
         partial == null ? input : partial.toIntermediate(input),

@@ -4,6 +4,7 @@ import io.wharf.coordinator.catalog.SnapshotCatalog;
 import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.coordinator.scheduler.MergedKeySet;
 import io.wharf.coordinator.scheduler.PlanInputs;
+import io.wharf.exec.scan.KeySet;
 import io.wharf.sql.optimizer.Plans;
 import io.wharf.sql.plan.Assignment;
 import io.wharf.sql.plan.DistributedPlan;
@@ -36,7 +37,7 @@ final class ReadPrediction {
   private final StatementExecutor executor;
   private final SnapshotCatalog catalog;
   private final List<ScanRead> reads;
-  private final Map<Source, MergedKeySet> repeatableKeySets = new HashMap<>();
+  private final Map<Source, MergedKeySet> keySets = new HashMap<>();
 
   ReadPrediction(StatementExecutor executor, StatementScope scope, DistributedPlan plan) {
     this.executor = executor;
@@ -46,12 +47,11 @@ final class ReadPrediction {
             scope, plan.fragments(), selectKeyFragments(plan), executor.createInputs(scope))) {
       reads = executor.describeReads(scope, plan, execution);
       for (Fragment fragment : plan.fragments()) {
-        if (fragment.destination() instanceof Fragment.ToExchanges destination
-            && dependsOnlyOnFiles(fragment.root())) {
+        if (fragment.destination() instanceof Fragment.ToExchanges destination) {
           for (Fragment.DynamicFilterSource source : destination.dynamicFilterSources()) {
             execution
                 .findKeySet(source.filterId())
-                .ifPresent(keySet -> repeatableKeySets.put(Source.of(fragment, source), keySet));
+                .ifPresent(keySet -> keySets.put(Source.of(fragment, source), keySet));
           }
         }
       }
@@ -65,6 +65,7 @@ final class ReadPrediction {
   /** Runs {@code fragments} in the newer {@code scope}, without computing a key set again. */
   Execution execute(StatementScope scope, List<Fragment> fragments, PlanInputs inputs) {
     Map<Integer, MergedKeySet> knownKeySets = new HashMap<>();
+    Map<Integer, KeySet> predictedKeys = new HashMap<>();
     List<Fragment> reduced = new ArrayList<>();
     for (Fragment fragment : fragments) {
       if (!(fragment.destination() instanceof Fragment.ToExchanges destination)) {
@@ -73,8 +74,13 @@ final class ReadPrediction {
       }
       List<Fragment.DynamicFilterSource> unknownSources = new ArrayList<>();
       for (Fragment.DynamicFilterSource source : destination.dynamicFilterSources()) {
-        MergedKeySet keySet = repeatableKeySets.get(Source.of(fragment, source));
-        if (keySet != null && scansSameFiles(fragment.root(), scope.catalog())) {
+        MergedKeySet keySet = keySets.get(Source.of(fragment, source));
+        if (keySet != null) {
+          predictedKeys.put(source.filterId(), keySet.keys());
+        }
+        if (keySet != null
+            && dependsOnlyOnFiles(fragment.root())
+            && scansSameFiles(fragment.root(), scope.catalog())) {
           knownKeySets.put(source.filterId(), keySet);
         } else {
           unknownSources.add(source);
@@ -83,7 +89,10 @@ final class ReadPrediction {
       reduced.add(
           replaceOutput(fragment, fragment.root(), destination.exchanges(), unknownSources));
     }
-    return executor.executePart(scope, reduced, reduced, inputs.withKnownKeySets(knownKeySets));
+    List<Fragment> plan =
+        new KeyRangeExchanges(predictedKeys, scope.catalog()::listFiles, executor.getWorkerCount())
+            .rewriteFragments(reduced);
+    return executor.executePart(scope, plan, plan, inputs.withKnownKeySets(knownKeySets));
   }
 
   private static boolean dependsOnlyOnFiles(PlanNode root) {

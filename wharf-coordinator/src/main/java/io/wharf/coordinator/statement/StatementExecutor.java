@@ -53,6 +53,10 @@ public final class StatementExecutor {
     return scheduler.getMinWorkerCacheBytes();
   }
 
+  int getWorkerCount() {
+    return scheduler.getWorkerCount();
+  }
+
   /** Runs a plan that reads only tables and system tables. */
   Execution executeQuery(StatementScope scope, DistributedPlan plan) {
     return execute(scope, plan.fragments(), createInputs(scope));

@@ -34,7 +34,7 @@ public interface PlanRunner {
       List<Variable> keys) {
     int id = fragments.size();
     Exchange.Kind kind = keys.isEmpty() ? Exchange.Kind.BROADCAST : Exchange.Kind.HASH;
-    Exchange exchange = new Exchange(id, kind, Expression.TRUE, root.outputs(), keys);
+    Exchange exchange = new Exchange(id, kind, Expression.TRUE, root.outputs(), keys, List.of());
     fragments.add(
         new Fragment(
             id, root, distribution, new Fragment.ToExchanges(List.of(exchange), List.of())));

@@ -66,7 +66,8 @@ public final class RowCapture {
             CapturedRows.listColumns(fields), field -> extender.addTag(extender.addColumn(field)));
     int exchangeId = 1 + destination.exchanges().stream().mapToInt(Exchange::id).max().orElse(0);
     Exchange exchange =
-        new Exchange(exchangeId, Exchange.Kind.BROADCAST, Expression.TRUE, columns, List.of());
+        new Exchange(
+            exchangeId, Exchange.Kind.BROADCAST, Expression.TRUE, columns, List.of(), List.of());
     List<Fragment> fragments = new ArrayList<>(original);
     fragments.set(
         0,

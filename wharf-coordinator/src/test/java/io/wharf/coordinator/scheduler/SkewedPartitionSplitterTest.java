@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.PlanNode;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -23,6 +24,15 @@ class SkewedPartitionSplitterTest {
   @EnumSource(names = {"RIGHT", "FULL", "RIGHT_SEMI", "RIGHT_ANTI"})
   void dividesNoInputOfJoinThatTracksBuildMatches(PlanNode.JoinKind kind) {
     assertThat(SkewedPartitionSplitter.findDivisibleInput(createJoin(kind))).isNull();
+  }
+
+  @Test
+  void slicesCoverAllProducersAndNoneIsEmpty() {
+    assertThat(SkewedPartitionSplitter.findSliceEnds(new long[] {0, 4, 10, 10, 6, 0, 1, 0}, 3))
+        .containsExactly(3, 4, 8);
+    assertThat(SkewedPartitionSplitter.findSliceEnds(new long[] {0, 90, 0, 10}, 4))
+        .containsExactly(3, 4);
+    assertThat(SkewedPartitionSplitter.findSliceEnds(new long[] {0, 0}, 2)).containsExactly(2);
   }
 
   private static PlanNode createJoin(PlanNode.JoinKind kind) {

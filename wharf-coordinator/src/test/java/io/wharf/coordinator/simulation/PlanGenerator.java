@@ -107,7 +107,7 @@ final class PlanGenerator {
     List<PlanNode> inputs = new ArrayList<>();
     while (exchanges.size() < exchangeCount) {
       inputs.add(new PlanNode.ExchangeInput(nextId, List.of()));
-      exchanges.add(new Exchange(nextId++, kind, Expression.TRUE, List.of(), List.of()));
+      exchanges.add(new Exchange(nextId++, kind, Expression.TRUE, List.of(), List.of(), List.of()));
     }
     PlanNode root =
         loop.drawBoolean(unrepeatableProbability)

@@ -93,6 +93,7 @@ record SimulatedAggregation(
             Exchange.Kind.BROADCAST,
             Expression.TRUE,
             Lists.concatenate(keys, List.of(state)),
+            List.of(),
             List.of());
     return new Fragment(
         0,

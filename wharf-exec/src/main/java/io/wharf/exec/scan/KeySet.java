@@ -23,6 +23,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +48,8 @@ public final class KeySet {
   private static final int UNION_BYTES_PER_KEY = 24;
 
   private static final int MAX_DOMAIN_RANGES = 1024;
+  private static final int MIN_KEYS_PER_QUANTILE = 4;
+  private static final int RANGES_PER_QUANTILE = 64;
 
   private final List<Type> types;
   private final SortedKeys keys;
@@ -146,6 +149,28 @@ public final class KeySet {
           types.get(keyIndex), isEmpty() ? List.of() : List.of(bounds.get(keyIndex)), false);
     }
     return new Domain(types.getFirst(), keys.listRanges(MAX_DOMAIN_RANGES), false);
+  }
+
+  /**
+   * Returns the ascending values that divide the keys into {@code partCount} parts of similar size.
+   * Within a stored chunk, it assumes evenly spaced keys. Returns none if the set holds hashes, or
+   * has too few keys.
+   */
+  public List<Long> listQuantiles(int partCount) {
+    if (!holdsValues(types) || getSize() < (long) partCount * MIN_KEYS_PER_QUANTILE) {
+      return List.of();
+    }
+    List<Domain.Range> ranges = keys.listRanges(partCount * RANGES_PER_QUANTILE);
+    return IntStream.range(1, partCount)
+        .mapToObj(
+            part -> {
+              long position = (long) part * ranges.size();
+              Domain.Range range = ranges.get((int) (position / partCount));
+              long low = ((Value.LongValue) range.low()).value();
+              long high = ((Value.LongValue) range.high()).value();
+              return low + Long.divideUnsigned(high - low, partCount) * (position % partCount);
+            })
+        .toList();
   }
 
   /**

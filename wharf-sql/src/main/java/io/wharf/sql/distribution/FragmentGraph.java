@@ -50,7 +50,7 @@ final class FragmentGraph {
         Exchange.Kind kind, Expression filter, List<Variable> columns, List<Variable> keys) {
       int id = producersByExchangeId.size();
       producersByExchangeId.put(id, this);
-      exchanges.add(new Exchange(id, kind, filter, columns, keys));
+      exchanges.add(new Exchange(id, kind, filter, columns, keys, List.of()));
       return new ExchangeInput(id, columns);
     }
 

@@ -167,7 +167,7 @@ final class ClusterSimulator {
     List<List<List<Value>>> targets =
         switch (exchange.kind()) {
           case BROADCAST -> partitions;
-          case HASH, BUCKET ->
+          case HASH, RANGE, BUCKET ->
               List.of(
                   partitions.get(
                       new SplittableRandom(

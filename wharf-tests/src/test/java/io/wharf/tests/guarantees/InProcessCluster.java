@@ -156,6 +156,10 @@ public final class InProcessCluster implements AutoCloseable {
         directory, 400 << 20, 64 << 20, new MemoryObjectStore(true), WORKER_COUNT);
   }
 
+  static InProcessCluster startOnRemoteStore(Path directory, int workerCount) throws IOException {
+    return new InProcessCluster(directory, 64 << 20, 0, new MemoryObjectStore(true), workerCount);
+  }
+
   public static InProcessCluster startWithWorkers(Path directory, int workerCount)
       throws IOException {
     return new InProcessCluster(directory, 64 << 20, 0, new MemoryObjectStore(), workerCount);

@@ -24,7 +24,7 @@ public final class CpuAccount {
   static final int DEADLINE_NANOS_PER_CPU_NANO = 4;
 
   /** A statement counts as a lookup while all tasks of its widest stage may have used this much. */
-  private static final long MAX_LOOKUP_NANOS = 100_000_000;
+  private static final long MAX_LOOKUP_NANOS = 250_000_000;
 
   /** It also does while it has used less on this node, whatever its number of tasks. */
   private static final long MAX_LOOKUP_TASK_NANOS = 3_000_000;

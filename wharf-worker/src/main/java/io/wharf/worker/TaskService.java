@@ -2,8 +2,6 @@ package io.wharf.worker;
 
 import static java.util.Objects.requireNonNull;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import io.wharf.error.WharfException;
 import io.wharf.exec.adopt.FileAdopter;
 import io.wharf.exec.adopt.StatisticsVerifier;
@@ -72,9 +70,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -90,9 +86,6 @@ public final class TaskService implements AutoCloseable {
   private static final int FILE_DIRECTORY_HEAP_RATIO = 12;
 
   private static final long MAX_SHORT_TASK_NANOS = 30_000_000;
-
-  /** Bounds the advantage that a coordinator with a late clock gives its statements. */
-  private static final long MAX_AGE_MILLIS = 2000;
 
   private final RpcNode rpc;
   private final ObjectStore store;
@@ -114,16 +107,7 @@ public final class TaskService implements AutoCloseable {
   private final ReclaimableMemory reclaimableMemory;
   private final SpillQuotas spillQuotas;
   private final CacheReplicator replicator;
-  private final CpuTimeReports cpuTimeReports;
-
-  /**
-   * A node does not learn of a statement's end, so its account expires after its last task starts.
-   */
-  private final Cache<UUID, CpuAccount> cpuAccounts =
-      Caffeine.newBuilder()
-          .expireAfterAccess(Duration.ofSeconds(30))
-          .executor(Runnable::run)
-          .build();
+  private final CpuAccounts cpuAccounts;
 
   /** Registers the runtime's handlers with {@code rpc}. */
   TaskService(
@@ -160,7 +144,7 @@ public final class TaskService implements AutoCloseable {
     caches.registerTaskCache(fileDirectory);
     caches.registerTaskCache(storedKeySets);
     this.attempts = new AttemptRegistry(rpc);
-    this.cpuTimeReports = new CpuTimeReports(rpc);
+    this.cpuAccounts = new CpuAccounts(new CpuTimeReports(rpc)::createRecorder, System::nanoTime);
     this.pageServer = new PageServer(rpc, attempts);
     this.spillQuotas = new SpillQuotas(spillDirectory);
     this.reclaimableMemory = new ReclaimableMemory(caches, attempts);
@@ -545,21 +529,7 @@ public final class TaskService implements AutoCloseable {
   }
 
   private CpuAccount getCpuAccount(StatementContext statement) {
-    return cpuAccounts.get(
-        statement.statementId(),
-        _ ->
-            new CpuAccount(
-                statement.userName(),
-                statement.priority(),
-                estimateStartNanos(statement),
-                cpuTimeReports.createRecorder(statement)));
-  }
-
-  /** If the clocks differ by much, all statements get the same age, and run in order of arrival. */
-  private static long estimateStartNanos(StatementContext statement) {
-    long ageMillis =
-        Math.clamp(System.currentTimeMillis() - statement.startEpochMillis(), 0, MAX_AGE_MILLIS);
-    return System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMillis);
+    return cpuAccounts.getAccount(statement);
   }
 
   private WriteContext createWriteContext(Attempt attempt) {

@@ -152,8 +152,12 @@ public final class InProcessCluster implements AutoCloseable {
 
   /** Starts nodes that hedge their requests to a remote store, and cache it on disk. */
   public static InProcessCluster startOnRemoteStore(Path directory) throws IOException {
+    return startWithDiskCaches(directory, WORKER_COUNT);
+  }
+
+  static InProcessCluster startWithDiskCaches(Path directory, int workerCount) throws IOException {
     return new InProcessCluster(
-        directory, 400 << 20, 64 << 20, new MemoryObjectStore(true), WORKER_COUNT);
+        directory, 400 << 20, 64 << 20, new MemoryObjectStore(true), workerCount);
   }
 
   static InProcessCluster startOnRemoteStore(Path directory, int workerCount) throws IOException {

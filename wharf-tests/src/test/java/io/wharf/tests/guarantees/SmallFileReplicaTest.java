@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
@@ -20,7 +21,7 @@ class SmallFileReplicaTest {
 
   @Test
   void secondReplicaLoadsEachSmallFileThatIsReadRepeatedly() throws IOException {
-    try (InProcessCluster cluster = InProcessCluster.startOnRemoteStore(directory, WORKER_COUNT)) {
+    try (InProcessCluster cluster = InProcessCluster.startWithDiskCaches(directory, WORKER_COUNT)) {
       SqlClient client = cluster.connect(0);
       client.execute(
           """
@@ -36,6 +37,7 @@ class SmallFileReplicaTest {
       assertThat(readersByFile).hasSize(FILE_COUNT);
       for (int index = 0; index < WORKER_COUNT; index++) {
         cluster.killNode("worker-" + index);
+        Files.move(directory.resolve("worker-" + index), directory.resolve("lost-disk-" + index));
       }
       cluster.restartNodes();
       cluster.setInterceptor(

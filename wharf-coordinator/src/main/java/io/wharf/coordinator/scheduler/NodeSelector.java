@@ -35,7 +35,7 @@ final class NodeSelector {
   }
 
   WorkerGrid getGrid() {
-    return new WorkerGrid(membership.getRoster().listAddresses());
+    return new WorkerGrid(router.listWorkersOfServingZones());
   }
 
   /** Returns the workers that should get new tasks: those that answer, and are not slow. */
@@ -54,10 +54,14 @@ final class NodeSelector {
 
   /**
    * Returns at least {@code count} workers, if there are that many, without the slowest fifth. New
-   * workers are left out, whatever the count, unless they exceed a fifth.
+   * workers are left out, whatever the count, unless they exceed a fifth, and joining ones unless
+   * they exceed half.
    */
   List<Membership.Member> listFastWorkers(int count) {
-    List<Membership.Member> all = listWorkers();
+    List<Membership.Member> responsive = listWorkers();
+    List<Membership.Member> joined =
+        responsive.stream().filter(member -> !isJoining(member)).toList();
+    List<Membership.Member> all = 2 * joined.size() >= responsive.size() ? joined : responsive;
     List<Membership.Member> established = all.stream().filter(member -> !isNew(member)).toList();
     List<Membership.Member> workers =
         established.size() >= all.size() - all.size() / 5 ? established : all;
@@ -77,6 +81,11 @@ final class NodeSelector {
   private boolean isNew(Membership.Member member) {
     WorkerState worker = findWorker(member.address());
     return worker != null && worker.isNew();
+  }
+
+  private boolean isJoining(Membership.Member member) {
+    WorkerState worker = findWorker(member.address());
+    return worker != null && router.isJoining(worker);
   }
 
   /** Returns null for the coordinator, and for an unknown node. */

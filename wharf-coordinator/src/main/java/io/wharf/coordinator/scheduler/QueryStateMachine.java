@@ -177,7 +177,7 @@ final class QueryStateMachine {
       hedging.recordStart(stage);
     }
     List<Task> started = new ArrayList<>();
-    for (Task task : stage.listPendingTasks()) {
+    for (Task task : retries.listPlaceableTasks(stage)) {
       if (task.state.equals(new Task.Pending(true))
           && !Repeatability.isRepeatable(stage.fragment)) {
         stage.forgetOutputSummaries();

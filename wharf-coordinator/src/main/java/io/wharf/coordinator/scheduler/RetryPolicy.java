@@ -76,6 +76,7 @@ final class RetryPolicy {
   private final NodeSelector nodes;
   private final Clock clock;
   private final long startNanos;
+  private final LostScanCombiner lostScans;
   private final Map<NodeAddress, Long> suspicionStartNanos = new HashMap<>();
   private final Map<NodeAddress, SuspectedExit> exitsByNode = new LinkedHashMap<>();
 
@@ -91,6 +92,12 @@ final class RetryPolicy {
     this.nodes = nodes;
     this.clock = clock;
     this.startNanos = clock.getNanos();
+    this.lostScans = new LostScanCombiner(nodes, clock);
+  }
+
+  /** See {@link LostScanCombiner#listPlaceableTasks}. */
+  List<Task> listPlaceableTasks(Stage stage) {
+    return lostScans.listPlaceableTasks(stage);
   }
 
   boolean isCoordinator(NodeAddress node) {

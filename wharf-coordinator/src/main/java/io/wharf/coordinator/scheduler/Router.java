@@ -45,6 +45,10 @@ final class Router implements AutoCloseable {
   /** The workers that cache a shard; null where there is none. */
   private record Holders(@Nullable WorkerState primary, @Nullable WorkerState secondary) {
     static final Holders NONE = new Holders(null, null);
+
+    boolean contains(WorkerState worker) {
+      return worker.equals(primary) || worker.equals(secondary);
+    }
   }
 
   /** Describes the units of a scan, which are files or shards. An id's low bits are its shard. */
@@ -73,6 +77,9 @@ final class Router implements AutoCloseable {
 
   /** The roster version to which all shards have moved. */
   private volatile long settledVersion;
+
+  /** The workers that have yet to receive most of their shards. */
+  private volatile Set<WorkerState> joiningWorkers = Set.of();
 
   /** Used only by the one running update. */
   private ShardAssignment assignment = new ShardAssignment(List.of());
@@ -152,6 +159,38 @@ final class Router implements AutoCloseable {
     return primary == null || isResponsive(secondary) ? secondary : primary;
   }
 
+  /**
+   * Returns whether {@code worker} has yet to receive most of its shards. It is then loading their
+   * files, and has compiled little of the engine.
+   */
+  boolean isJoining(WorkerState worker) {
+    return joiningWorkers.contains(worker);
+  }
+
+  /**
+   * Returns the roster without the zones in which most workers are down or joining, unless no other
+   * remains. The result changes once for each loss and each return of a zone.
+   */
+  List<NodeAddress> listWorkersOfServingZones() {
+    Roster roster = membership.getRoster();
+    Map<String, Integer> majorities = new HashMap<>();
+    for (Roster.Entry entry : roster.workers()) {
+      WorkerState worker = membership.findWorker(entry.address());
+      boolean serves =
+          worker != null
+              && worker.isAvailable()
+              && !isJoining(worker)
+              && worker.getProcess().equals(entry);
+      majorities.merge(entry.zone(), serves ? 1 : -1, Integer::sum);
+    }
+    List<NodeAddress> addresses =
+        roster.workers().stream()
+            .filter(entry -> majorities.getOrDefault(entry.zone(), 0) >= 0)
+            .map(Roster.Entry::address)
+            .toList();
+    return addresses.isEmpty() ? roster.listAddresses() : addresses;
+  }
+
   boolean isHolder(long fileId, NodeAddress node) {
     Holders holders = getHolders(fileId);
     return hasAddress(holders.primary(), node) || hasAddress(holders.secondary(), node);
@@ -175,7 +214,10 @@ final class Router implements AutoCloseable {
             : findSubstitute(
                 key,
                 excluded,
-                other -> !other.isSlow() && !other.getProcess().mayFailWith(replaced.getProcess()));
+                other ->
+                    !other.isSlow()
+                        && !isJoining(other)
+                        && !other.getProcess().mayFailWith(replaced.getProcess()));
     return worker != null ? worker : findSubstitute(key, excluded);
   }
 
@@ -326,6 +368,8 @@ final class Router implements AutoCloseable {
         isSettled = false;
       }
     }
+    // By worker, the shards that it holds minus those that it awaits.
+    Map<WorkerState, Integer> shardBalances = new HashMap<>();
     for (int shard = 0; shard < ShardAssignment.SHARD_COUNT; shard++) {
       List<NodeAddress> addresses = assignment.listHolders(shard);
       Holders target =
@@ -338,7 +382,14 @@ final class Router implements AutoCloseable {
       } else {
         isSettled &= current.equals(target);
       }
+      WorkerState owner = target.primary();
+      if (owner != null) {
+        shardBalances.merge(
+            owner, holdersByShard.get(shard).contains(owner) ? 1 : -1, Integer::sum);
+      }
     }
+    shardBalances.values().removeIf(balance -> balance >= 0);
+    joiningWorkers = Set.copyOf(shardBalances.keySet());
     if (isSettled) {
       settledVersion = roster.version();
     }

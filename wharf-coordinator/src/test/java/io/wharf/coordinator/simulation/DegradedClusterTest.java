@@ -4,11 +4,16 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wharf.coordinator.scheduler.Cancellation;
 import io.wharf.rpc.Membership;
+import io.wharf.storage.file.FileVersion;
+import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Lost zones and slow workers under load, in simulated time. {@link LoadScenario} checks every
@@ -59,6 +64,81 @@ class DegradedClusterTest {
 
           assertThat(scenario.getLatencyMillis(0.9)).isLessThan(1000);
           assertThat(scenario.getLatencyMillis(1)).isLessThan(shuffles ? 2000 : 1000);
+        });
+  }
+
+  /** Each of 48 workers scans 40 files for 8 s, and a zone exits or falls silent in the middle. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lostZoneAddsFewTasksToLongScan(boolean isSilent) {
+    EventLoop loop = new EventLoop(0);
+    loop.runScenario(
+        () -> {
+          LoadScenario scenario = createScenario(loop, 48, 3, true);
+          List<FileVersion> files =
+              IntStream.rangeClosed(1, 48 * 40)
+                  .mapToObj(fileId -> SimulatedQuery.createFile(fileId, 1))
+                  .toList();
+          for (SimulatedCluster.Worker worker : scenario.cluster.workers.values()) {
+            worker.tasks.slowdown = 1;
+            files.forEach(version -> worker.tasks.cacheFile(version.file().id()));
+          }
+          for (SimulatedCluster.Worker worker : listFirstZone(scenario)) {
+            loop.schedule(
+                MILLISECONDS.toNanos(4000 + loop.getRandom().nextInt(300)),
+                isSilent ? () -> worker.pause(SECONDS.toNanos(60)) : worker.process::crash);
+          }
+
+          scenario
+              .cluster
+              .getFirstCoordinator()
+              .startQuery(
+                  new SimulatedQuery(
+                      PlanGenerator.createShuffle(loop),
+                      files,
+                      MILLISECONDS.toNanos(200),
+                      300,
+                      SHUFFLED_BYTES,
+                      false),
+                  new Cancellation(Duration.ZERO),
+                  failure -> loop.checkInvariant(failure == null, "the scan failed: %s", failure));
+          scenario.awaitQueries();
+
+          assertThat(loop.getEventCounts().get("ScanTask")).isLessThan(3 * 48);
+        });
+  }
+
+  /** The survivors take 20 s to copy their files to the zone, which has restarted without any. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void returnedZoneRunsNoTaskUntilItHasItsShards(boolean hasTwoLevels) {
+    EventLoop loop = new EventLoop(0);
+    loop.runScenario(
+        () -> {
+          LoadScenario scenario = createScenario(loop, 72, 3, true);
+          if (hasTwoLevels) {
+            scenario.shrinkFiles();
+          }
+          SimulatedCluster cluster = scenario.cluster;
+          List<SimulatedCluster.Worker> lost = listFirstZone(scenario);
+          lost.forEach(worker -> worker.process.crash());
+          loop.runFor(SECONDS.toNanos(3));
+          cluster.isReplicationPaused = true;
+          lost.forEach(worker -> cluster.startWorker(worker.process.getAddress()));
+          loop.runFor(SECONDS.toNanos(2));
+
+          scenario.runQueries(2, 18);
+          scenario.awaitQueries();
+          assertThat(listFirstZone(scenario)).map(worker -> worker.tasks.taskCount).containsOnly(0);
+
+          cluster.isReplicationPaused = false;
+          loop.runFor(SECONDS.toNanos(3));
+          scenario.runQueries(2, 2);
+          scenario.awaitQueries();
+          assertThat(listFirstZone(scenario))
+              .map(worker -> worker.tasks.taskCount)
+              .doesNotContain(0);
+          assertThat(loop.getEventCounts().containsKey("IntermediateTask")).isEqualTo(hasTwoLevels);
         });
   }
 

@@ -53,7 +53,7 @@ final class LoadScenario {
   Admission admission = Admission.DEFAULT;
   int rejectedCount;
   private final EventLoop loop;
-  private final SimulatedQuery query;
+  private SimulatedQuery query;
   private final List<Endpoint> endpoints;
   private final List<Sample> samples = new ArrayList<>();
 
@@ -109,6 +109,20 @@ final class LoadScenario {
       SimulatedCluster.Worker worker = loop.drawElement(workers);
       loop.schedule(loop.getRandom().nextLong(MINUTES.toNanos(1)), () -> worker.pause(PAUSE_NANOS));
     }
+  }
+
+  /** Gives the files so few rows that a shuffle on many workers has two levels. */
+  void shrinkFiles() {
+    query =
+        new SimulatedQuery(
+            query.plan(),
+            query.files().stream()
+                .map(version -> SimulatedQuery.createFileWithRows(version.file().id(), 10_000))
+                .toList(),
+            query.nanosPerSegment(),
+            query.nanosPerRow(),
+            query.bytesPerRow(),
+            query.isSkewed());
   }
 
   void runQueries(double queriesPerSecond, int durationSeconds) {

@@ -62,6 +62,9 @@ final class SimulatedCluster {
 
   boolean hasWarmReplicas = true;
 
+  /** While true, no worker completes the copies that a new roster needs. */
+  boolean isReplicationPaused;
+
   /** Null if a task returns all of the client's rows in its reply. */
   SpoolOptions spoolOptions;
 
@@ -261,7 +264,9 @@ final class SimulatedCluster {
       process.repeat(
           Duration.ofSeconds(1),
           () -> {
-            replicatedVersion = agent.getRoster().version();
+            if (!isReplicationPaused) {
+              replicatedVersion = agent.getRoster().version();
+            }
             if (tasks.refusesAttempts && tasks.getAttemptCount() == 0) {
               process.crash();
             }

@@ -33,11 +33,15 @@ record SimulatedQuery(
   static final int SEGMENT_ROWS = CachedFile.MAX_SEGMENT_ROWS;
 
   static FileVersion createFile(long fileId, int segmentCount) {
+    return createFileWithRows(fileId, segmentCount * SEGMENT_ROWS - 1);
+  }
+
+  static FileVersion createFileWithRows(long fileId, int rowCount) {
     DataFile file =
         new DataFile(
             fileId,
             "f",
-            segmentCount * SEGMENT_ROWS - 1,
+            rowCount,
             1,
             0,
             List.of(),

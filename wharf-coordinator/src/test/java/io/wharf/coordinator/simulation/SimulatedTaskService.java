@@ -64,6 +64,7 @@ final class SimulatedTaskService {
   double slowdown = 1;
 
   boolean refusesAttempts;
+  int taskCount;
 
   SimulatedTaskService(SimulatedCluster cluster, SimulatedProcess process) {
     this.cluster = cluster;
@@ -128,6 +129,10 @@ final class SimulatedTaskService {
     if (task.files().isEmpty() && !task.pushTargets().nodes().isEmpty()) {
       loop.countEvent("IntermediateTask");
     }
+    if (!task.files().isEmpty()) {
+      loop.countEvent("ScanTask");
+    }
+    taskCount++;
     Attempt attempt = new Attempt(task);
     loop.checkInvariant(
         attempts.put(task.getAttemptId(), attempt) == null,

@@ -1,5 +1,7 @@
 package io.wharf.worker;
 
+import io.wharf.exec.morsel.MorselScheduler;
+import java.util.concurrent.Semaphore;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.github.benmanes.caffeine.cache.Scheduler;
@@ -28,10 +30,25 @@ import java.util.List;
 public final class StoredKeySets implements ManagedCache {
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(10);
 
+  /** A merge holds its keys as read, as sliced, and in two levels of unions: 32 bytes each. */
+  private static final int MERGED_KEYS_PER_MEBIBYTE = (1 << 20) / 32;
+
+  private final int mergeMebibytes;
+
+  /** A coordinator sends several merges to each worker of a small cluster at once. */
+  private final Semaphore mergePermits;
+
   private final KeySetStore keySetStore;
   private final LoadingCache<String, KeySet> keySetsByName;
 
   StoredKeySets(ObjectStore store) {
+    this(store, HeapShare.KEY_SET_UNIONS.getBytes());
+  }
+
+  /** Concurrent merges share {@code mergeBytes}, and a larger one runs alone. */
+  StoredKeySets(ObjectStore store, long mergeBytes) {
+    mergeMebibytes = Math.clamp(mergeBytes >> 20, 1, Integer.MAX_VALUE);
+    mergePermits = new Semaphore(mergeMebibytes, true);
     keySetStore = new KeySetStore(store);
     keySetsByName =
         Caffeine.newBuilder()
@@ -73,13 +90,23 @@ public final class StoredKeySets implements ManagedCache {
 
   byte[] mergeRuns(MergeKeyRuns request) {
     List<KeySet> runs = request.runs().stream().map(KeySet::deserialize).toList();
-    return keySetStore
-        .write(
-            keySetStore.mergeRange(runs, request.low(), request.high()),
-            KeySetStore.SCANNED_CHUNK_KEYS,
-            request.tableId(),
-            request.statement().startSequence())
-        .serialize();
+    return mergeRange(runs, request.low(), request.high(), request.tableId(), request.statement().startSequence()).serialize();
+  }
+
+  /** Stores the keys in [low, high] of {@code runs} as one object of a table. */
+  KeySet mergeRange(List<KeySet> runs, long low, long high, long tableId, long startSequence) {
+    int permitCount =
+        Math.clamp(runs.stream().mapToLong(KeySet::getSize).sum() / MERGED_KEYS_PER_MEBIBYTE, 1, mergeMebibytes);
+    MorselScheduler.callBlocking(
+        () -> {
+          mergePermits.acquireUninterruptibly(permitCount);
+          return permitCount;
+        });
+    try {
+      return keySetStore.write(keySetStore.mergeRange(runs, low, high), KeySetStore.SCANNED_CHUNK_KEYS, tableId, startSequence);
+    } finally {
+      mergePermits.release(permitCount);
+    }
   }
 
   private static KeySet readKeySet(ObjectStore store, String name) throws IOException {

@@ -20,7 +20,7 @@ import org.pcollections.TreePSet;
  * @param idsAfterErasures the tables, live or dropped, since whose creation no other permanent
  *     table has had an ERASE
  * @param byteCount the estimated heap of all entries
- * @param bytesByOwner the same for each owner of an entry
+ * @param bytesByOwner the same for each result of {@link #getAccountedOwner}
  */
 public record DroppedTables(
     PMap<Long, Entry> entriesById,
@@ -68,6 +68,13 @@ public record DroppedTables(
     }
   }
 
+  /** The log records no owner of a temporary table, so all of them count as one owner's. */
+  public static String getAccountedOwner(String schemaName, String ownerName) {
+    return TableDefinition.isTemporarySchema(schemaName)
+        ? TableDefinition.TEMPORARY_SCHEMA_PREFIX
+        : ownerName;
+  }
+
   public Collection<Entry> listEntries() {
     return entriesById.values();
   }
@@ -100,14 +107,15 @@ public record DroppedTables(
       Entry entry, int sign, PMap<Long, Entry> nextEntries, PSet<Long> nextIds) {
     long addedBytes =
         sign * ((long) ENTRY_BYTES + entry.schemaName().length() + entry.name().length());
-    long ownerBytes = bytesByOwner.getOrDefault(entry.ownerName(), 0L) + addedBytes;
+    String owner = getAccountedOwner(entry.schemaName(), entry.ownerName());
+ long ownerBytes = bytesByOwner.getOrDefault(owner, 0L) + addedBytes;
     return new DroppedTables(
         nextEntries,
         nextIds,
         byteCount + addedBytes,
         ownerBytes == 0
-            ? bytesByOwner.minus(entry.ownerName())
-            : bytesByOwner.plus(entry.ownerName(), ownerBytes));
+            ? bytesByOwner.minus(owner)
+            : bytesByOwner.plus(owner, ownerBytes));
   }
 
   DroppedTables recordErasure(TableDefinition table) {
@@ -123,9 +131,7 @@ public record DroppedTables(
 
   /** Passes the entries of a dropped role to the built-in one, so that no namesake gets them. */
   DroppedTables removeOwner(String roleName) {
-    if (!bytesByOwner.containsKey(roleName)) {
-      return this;
-    }
+    
     DroppedTables next = this;
     for (Entry entry : listEntries()) {
       if (entry.ownerName().equals(roleName)) {

@@ -31,6 +31,9 @@ public final class FileLedger {
 
   private final boolean needsUpgrade;
 
+  /** -1 until {@link #countTableDigests} has computed it. */
+  private volatile long tableDigestCount = -1;
+
   FileLedger(DigestSet digests, PMap<Long, TableLoads> tables, boolean needsUpgrade) {
     this.digests = digests;
     this.tables = tables;
@@ -80,6 +83,16 @@ public final class FileLedger {
 
   public boolean hasAdoptedFiles(long tableId) {
     return getLoads(tableId).digests().getSize() > 0;
+  }
+
+  /** Returns the total size of the tables' sets. An ordinary write keeps the instance. */
+  long countTableDigests() {
+    long count = tableDigestCount;
+    if (count < 0) {
+      count = tables.values().stream().mapToLong(loads -> loads.digests().getSize()).sum();
+      tableDigestCount = count;
+    }
+    return count;
   }
 
   TableLoads getLoads(long tableId) {

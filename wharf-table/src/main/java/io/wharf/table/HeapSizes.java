@@ -126,14 +126,8 @@ public final class HeapSizes {
     return (isTemporary
             ? snapshot.totals.temporaryFileBytes()
             : snapshot.totals.permanentFileBytes())
-        + DIGEST_BYTES * countTableDigests(snapshot.fileLedger);
-  }
-
-  private static long countTableDigests(FileLedger ledger) {
-    return ledger.digests.getSize() == 0
-        ? 0
-        : ledger.tables.values().stream().mapToLong(loads -> loads.digests().getSize()).sum();
-  }
+        + DIGEST_BYTES * snapshot.fileLedger.countTableDigests();
+ }
 
   /**
    * Returns the sum of {@link #estimateFileMetadata(Snapshot, TableState)} for all tables, and the

@@ -16,7 +16,7 @@ import java.util.Map;
  * Bounds the {@link DroppedTables} that every coordinator holds until their history expires.
  *
  * <p>Invariant: only the creation of a table is refused, and never a drop. The last quarter of the
- * limit is left to the owners of few dropped tables, so one user cannot block the others.
+ * limit is left to the owners of few dropped tables, so neither one owner nor the temporary tables can block the others' permanent tables.
  */
 final class DroppedTableLimit {
   private static final int SMALL_OWNER_RATIO = 64;
@@ -35,7 +35,7 @@ final class DroppedTableLimit {
     Map<Securable, String> ownersByNewTable = new HashMap<>();
     for (Change change : changes) {
       if (change instanceof Change.CreateTable create) {
-        ownersByNewTable.put(Securable.of(create.definition()), Role.BUILT_IN.name());
+        ownersByNewTable.put(Securable.of(create.definition()), DroppedTables.getAccountedOwner(create.definition().schemaName(), Role.BUILT_IN.name()));
       } else if (change instanceof Change.SetOwner set) {
         ownersByNewTable.replace(set.object(), set.ownerName());
       }
@@ -45,7 +45,7 @@ final class DroppedTableLimit {
       if (dropped.byteCount() > limitBytes || ownerBytes > limitBytes / SMALL_OWNER_RATIO) {
         throw WharfException.format(
             SqlState.PROGRAM_LIMIT_EXCEEDED,
-            "cannot create a table, because the %d dropped tables of the retained history take %d bytes, %d of them those of role \"%s\", and the coordinator's heap allows %d: reuse tables with TRUNCATE, expire the history with VACUUM RETAIN, or enlarge the heap",
+            "cannot create a table, because the %d dropped tables of the retained history take %d bytes, %d of them those of \"%s\", and the coordinator's heap allows %d: reuse tables with TRUNCATE, expire the history with VACUUM RETAIN, or enlarge the heap",
             dropped.entriesById().size(),
             dropped.byteCount(),
             ownerBytes,

@@ -134,6 +134,22 @@ class CatalogLimitsTest {
         () -> DroppedTableLimit.requireSpace(dropped, otherOwner, byteCount - 1));
   }
 
+  @Test
+  void droppedTemporaryTablesDoNotBlockPermanentOnes() {
+    List<Change> temporary =
+        List.of(
+            new Change.CreateTable(
+                new TableDefinition(
+                    100, "pg_temp_1", "t", 1, List.of(), 0, PartitionSpecs.UNPARTITIONED, List.of(), List.of(), Map.of())));
+    DroppedTables dropped =
+        snapshot.overlay(temporary).overlay(List.of(new Change.DropTable(100))).getDroppedTables();
+
+    DroppedTableLimit.requireSpace(dropped, CREATION, dropped.byteCount());
+    assertThrows(
+        SqlState.PROGRAM_LIMIT_EXCEEDED,
+        () -> DroppedTableLimit.requireSpace(dropped, temporary, dropped.byteCount()));
+  }
+
   /** Applies changes until one is refused, and returns their count. */
   private int fillCatalog(IntFunction<Change> factory) {
     for (int index = 0; ; index++) {

@@ -91,6 +91,21 @@ class ArchitectureTest {
                 .toList());
   }
 
+  @Test
+  void onlyHeapShareDividesTheHeap() {
+    assertThat(productClasses)
+        .filteredOn(type -> !type.getPackageName().startsWith("io.wharf.bench"))
+        .filteredOn(
+            type ->
+                type.getMethodCallsFromSelf().stream()
+                    .anyMatch(
+                        call ->
+                            call.getTargetOwner().isEquivalentTo(Runtime.class)
+                                && call.getName().equals("maxMemory")))
+        .extracting(JavaClass::getSimpleName)
+        .containsExactlyInAnyOrder("HeapShare", "HeapSizer");
+  }
+
   /** Code that rebuilds a record with one would still compile, and drop a new component. */
   @Test
   void noRecordHasAShortenedConstructor() {

@@ -1,5 +1,12 @@
 package io.wharf.memory;
 
+import java.util.function.LongUnaryOperator;
+import java.util.function.Consumer;
+import java.lang.ref.WeakReference;
+import java.util.WeakHashMap;
+import java.util.Collections;
+import java.util.Optional;
+import java.util.Map;
 import io.wharf.error.CancellationScope;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
@@ -16,7 +23,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 
 /**
- * The budget of the whole process, which also covers what no {@link MemoryPool} accounts for. When
+ * Covers what the {@link HeapBudget} does not account for. When
  * the heap is nearly full, long tasks and large allocations pause while a collection measures the
  * live data. If that is too large, caches shrink, and then the largest tasks fail instead of the
  * node. See journal/memory.md. Thread-safe.
@@ -69,6 +76,9 @@ public final class HeapGuard {
 
   private static final List<Reclaimable> NODES = new CopyOnWriteArrayList<>();
 
+  private static final Map<Object, Runnable> EVICTIONS =
+      Collections.synchronizedMap(new WeakHashMap<>());
+
   /** The largest allocation that waits for a collection, or 0. */
   private static final AtomicLong REQUESTED_BYTES = new AtomicLong();
 
@@ -87,8 +97,18 @@ public final class HeapGuard {
 
   /** Monitors the heap until the process exits. Called once. */
   public static void start() {
+    HeapBudget.PROCESS.setLimitBytes(FAILURE_LIVE_BYTES);
     isRunning = true;
     MONITOR.start();
+  }
+
+  /**
+   * Empties {@code cache} before tasks fail, for as long as something else refers to it. {@code
+   * eviction} must not do so.
+   */
+  public static <T> void addCache(T cache, Consumer<T> eviction) {
+    WeakReference<T> reference = new WeakReference<>(cache);
+    EVICTIONS.put(cache, () -> Optional.ofNullable(reference.get()).ifPresent(eviction));
   }
 
   public static void addNode(Reclaimable node) {
@@ -209,7 +229,7 @@ public final class HeapGuard {
     System.gc();
     long liveBytes = measureLiveBytes();
     long requestedBytes = REQUESTED_BYTES.getAndSet(0);
-    LIVE_BYTES.set(reclaimMemory(NODES, liveBytes, requestedBytes));
+    LIVE_BYTES.set(reclaimMemory(NODES, liveBytes, requestedBytes, HeapGuard::emptyCaches));
     boolean hasFailedTasks = LIVE_BYTES.get() > FAILURE_LIVE_BYTES;
     COLLECTION_COUNT.incrementAndGet();
     if (hasFailedTasks) {
@@ -220,13 +240,34 @@ public final class HeapGuard {
     return liveBytes + requestedBytes > TARGET_LIVE_BYTES;
   }
 
-  /** Returns what remains of {@code liveBytes} after caches have shrunk. */
-  static long reclaimMemory(List<Reclaimable> nodes, long liveBytes, long requestedBytes) {
+  /** Returns what remains of {@code liveBytes} without the caches of {@link #addCache}. */
+  static long emptyCaches(long liveBytes) {
+    List<Runnable> evictions;
+    synchronized (EVICTIONS) {
+      evictions = List.copyOf(EVICTIONS.values());
+    }
+    if (evictions.isEmpty()) {
+      return liveBytes;
+    }
+    evictions.forEach(Runnable::run);
+    System.gc();
+    return Math.min(liveBytes, measureLiveBytes());
+  }
+
+  /**
+   * Returns what remains of {@code liveBytes} after caches have shrunk.
+   *
+   * @param eviction the last step before tasks fail, which returns the remaining live bytes
+   */
+  static long reclaimMemory(List<Reclaimable> nodes, long liveBytes, long requestedBytes, LongUnaryOperator eviction) {
     long remainingBytes = liveBytes;
     for (Reclaimable node : nodes) {
       if (remainingBytes + requestedBytes > TARGET_LIVE_BYTES) {
         remainingBytes -= node.shrinkCaches(remainingBytes + requestedBytes - TARGET_LIVE_BYTES);
       }
+    }
+    if (remainingBytes > FAILURE_LIVE_BYTES) {
+      remainingBytes = eviction.applyAsLong(remainingBytes);
     }
     for (Reclaimable node : nodes) {
       if (remainingBytes > FAILURE_LIVE_BYTES) {

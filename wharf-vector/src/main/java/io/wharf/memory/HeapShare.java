@@ -21,13 +21,13 @@ public enum HeapShare {
   QUERY_HISTORY(Category.METADATA, 32, 512L << 20),
 
   LOG_HISTORY(Category.CACHE, 8, 128L << 20),
-  DELETED_POSITIONS(Category.CACHE, 16, 256L << 20),
-  IDEMPOTENCY_KEYS(Category.CACHE, 10),
-  SYNTAX_TREES(Category.CACHE, 16),
+  DELETED_POSITIONS(Category.EXPENDABLE_CACHE, 16, 256L << 20),
+  IDEMPOTENCY_KEYS(Category.EXPENDABLE_CACHE, 10),
+  SYNTAX_TREES(Category.EXPENDABLE_CACHE, 16),
   VIEW_SEGMENTS(Category.CACHE, 8),
   VIEW_DELTAS(Category.CACHE, 16),
   FILE_DIRECTORY(Category.CACHE, 12),
-  SENT_FILES(Category.CACHE, 32),
+  SENT_FILES(Category.EXPENDABLE_CACHE, 32),
 
   CLIENTS(Category.STATEMENTS, 4),
   PIPELINED_MESSAGES(Category.STATEMENTS, 16),
@@ -59,7 +59,9 @@ public enum HeapShare {
     METADATA,
     /** The limit evicts entries. */
     CACHE,
-    /** Running statements and connections wait, or fail with 53200. */
+    /** {@link HeapGuard} also empties it when the heap is full. */
+ EXPENDABLE_CACHE,
+ /** Running statements and connections wait, or fail with 53200: see {@link HeapBudget}. */
     STATEMENTS,
     /** It bounds one object, and not their sum. */
     SINGLE_OBJECT

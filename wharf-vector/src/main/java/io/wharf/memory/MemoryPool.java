@@ -3,7 +3,7 @@ package io.wharf.memory;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** A limit on reserved bytes: a node's, or a query's within its node's. Thread-safe. */
+/** A limit on reserved bytes: a node's within the {@link HeapBudget}, or a query's within its node's. Thread-safe. */
 public final class MemoryPool {
   private static final int SMALL_TASK_RATIO = 64;
   private static final int OVERDRAFT_RATIO = 2;
@@ -11,20 +11,22 @@ public final class MemoryPool {
   private final String name;
   private final long limitBytes;
   private final @Nullable MemoryPool parent;
-  private final AtomicLong reservedBytes = new AtomicLong();
+  private final HeapBudget budget;
+ private final AtomicLong reservedBytes = new AtomicLong();
 
   public MemoryPool(String name, long limitBytes) {
-    this(name, limitBytes, null);
+    this(name, limitBytes, null, HeapBudget.PROCESS);
   }
 
-  private MemoryPool(String name, long limitBytes, @Nullable MemoryPool parent) {
+  MemoryPool(String name, long limitBytes, @Nullable MemoryPool parent, HeapBudget budget) {
+ this.budget = budget;
     this.name = name;
     this.limitBytes = limitBytes;
     this.parent = parent;
   }
 
   public MemoryPool createChild(String childName, long childLimitBytes) {
-    return new MemoryPool(childName, Math.min(childLimitBytes, limitBytes), this);
+    return new MemoryPool(childName, Math.min(childLimitBytes, limitBytes), this, budget);
   }
 
   public MemoryReservation createReservation() {
@@ -51,7 +53,7 @@ public final class MemoryPool {
     long allowedBytes =
         limitBytes + (mayOverdraw && parent == null ? limitBytes / OVERDRAFT_RATIO : 0);
     if (reservedBytes.addAndGet(bytes) <= allowedBytes
-        && (parent == null || parent.tryReserve(bytes, mayOverdraw))) {
+        && (parent == null ? budget.tryReserve(bytes, mayOverdraw) : parent.tryReserve(bytes, mayOverdraw))) {
       return true;
     }
     reservedBytes.addAndGet(-bytes);
@@ -72,6 +74,8 @@ public final class MemoryPool {
     reservedBytes.addAndGet(-bytes);
     if (parent != null) {
       parent.release(bytes);
-    }
+ } else {
+ budget.release(bytes);
+ }
   }
 }

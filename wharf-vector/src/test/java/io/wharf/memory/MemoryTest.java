@@ -36,10 +36,24 @@ final class MemoryTest {
   @Test
   void failsTasksOnlyAfterCachesHaveShrunk() {
     FakeNode node = new FakeNode();
-    assertThat(HeapGuard.reclaimMemory(List.of(node), 85 * PERCENT, 0)).isEqualTo(72 * PERCENT);
+    assertThat(HeapGuard.reclaimMemory(List.of(node), 85 * PERCENT, 0, bytes -> bytes)).isEqualTo(72 * PERCENT);
     assertThat(node.failedBytes).isZero();
-    assertThat(HeapGuard.reclaimMemory(List.of(node), 85 * PERCENT, 0)).isEqualTo(83 * PERCENT);
+    assertThat(HeapGuard.reclaimMemory(List.of(node), 85 * PERCENT, 0, bytes -> bytes)).isEqualTo(83 * PERCENT);
     assertThat(node.failedBytes).isEqualTo(11 * PERCENT);
+  }
+
+  @Test
+  void failsNoTaskIfEmptyingTheOtherCachesIsEnough() {
+    FakeNode node = new FakeNode();
+    node.cachedBytes = 0;
+    StringBuilder cache = new StringBuilder("entries");
+    HeapGuard.addCache(cache, text -> text.setLength(0));
+
+    HeapGuard.reclaimMemory(List.of(node), 80 * PERCENT, 0, HeapGuard::emptyCaches);
+    assertThat(cache).isNotEmpty();
+    HeapGuard.reclaimMemory(List.of(node), 85 * PERCENT, 0, HeapGuard::emptyCaches);
+    assertThat(cache).isEmpty();
+    assertThat(node.failedBytes).isZero();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.wharf.worker;
 
+import io.wharf.memory.HeapShare;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.WharfException;
@@ -82,8 +83,7 @@ public final class TaskService implements AutoCloseable {
   /** Enough to keep a core busy between the store's replies. More only queue at the store. */
   private static final int WARMING_JOBS_PER_SLOT = 6;
 
-  /** File descriptors may take one in this many bytes of the heap. */
-  private static final int FILE_DIRECTORY_HEAP_RATIO = 12;
+  
 
   private static final long MAX_SHORT_TASK_NANOS = 30_000_000;
 
@@ -135,7 +135,7 @@ public final class TaskService implements AutoCloseable {
         new ExchangeClient(rpc, SystemClock.INSTANCE, configuration.queryMemoryBytes() / 32);
     this.taskMemory = new TaskMemory(operatorMemory, rpc.getAddress());
     this.fileDirectory =
-        new FileDirectory(Runtime.getRuntime().maxMemory() / FILE_DIRECTORY_HEAP_RATIO);
+        new FileDirectory(HeapShare.FILE_DIRECTORY.getBytes());
     this.storedKeySets = new StoredKeySets(store);
     this.caches = caches;
     // Memory is filled from the disk cache, so that one is purged first.

@@ -1,5 +1,8 @@
 package io.wharf.coordinator.catalog;
 
+import java.util.ArrayList;
+import java.util.List;
+import io.wharf.memory.HeapBudget;
 import io.wharf.error.Completions;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
@@ -42,7 +45,8 @@ public final class DifferenceMemory {
   /** The memory of one statement. One thread uses it at a time. */
   public final class Lease {
     private final Runnable cancellationCheck;
-    private int heldCount;
+    private final List<HeapBudget.Charge> charges = new ArrayList<>();
+ private int heldCount;
     private boolean isReleased;
 
     private Lease(Runnable cancellationCheck) {
@@ -62,11 +66,18 @@ public final class DifferenceMemory {
         throw createRefusal(byteCount);
       }
       heldCount += count;
+      long heldBytes = (long) count * BYTES_PER_PERMIT;
+      charges.add(
+          charges.isEmpty()
+              ? HeapBudget.PROCESS.awaitBytes(heldBytes, cancellationCheck)
+              : HeapBudget.PROCESS.addBytes(heldBytes));
     }
 
     /** Idempotent. */
     public void release() {
       isReleased = true;
+ charges.forEach(HeapBudget.Charge::close);
+ charges.clear();
       if (heldCount > 0) {
         lastReleaseNanos = System.nanoTime();
         permits.release(heldCount);

@@ -1,5 +1,6 @@
 package io.wharf.coordinator.commit;
 
+import java.util.concurrent.ConcurrentSkipListMap;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.error.CancellationScope;
 import io.wharf.error.Completions;
@@ -37,8 +38,8 @@ final class PastSnapshotMemory {
   private final int loadPermitCount;
   private final Semaphore loadPermits;
 
-  @GuardedBy("this")
-  private final NavigableMap<Long, LiveSnapshot> snapshotsBySequence = new TreeMap<>();
+  /** Changed under the lock. {@link #measureLiveBytes} reads it without, on the commit thread. */
+ private final NavigableMap<Long, LiveSnapshot> snapshotsBySequence = new ConcurrentSkipListMap<>();
 
   private volatile long largestSnapshotBytes;
 
@@ -70,6 +71,11 @@ final class PastSnapshotMemory {
     }
   }
 
+  /** Returns the bytes of the past snapshots that the JVM has not collected. */
+  long measureLiveBytes() {
+ return snapshotsBySequence.values().stream().filter(live -> !live.reference().refersTo(null)).mapToLong(LiveSnapshot::byteCount).sum();
+  }
+
   /** Stops sharing the snapshots, which may hold what a purge has removed. */
   synchronized void clear() {
     snapshotsBySequence.clear();
@@ -99,9 +105,8 @@ final class PastSnapshotMemory {
   }
 
   private synchronized boolean tryAddSnapshot(Snapshot snapshot, long byteCount) {
-    snapshotsBySequence.values().removeIf(live -> live.reference().refersTo(null));
-    long liveBytes = snapshotsBySequence.values().stream().mapToLong(LiveSnapshot::byteCount).sum();
-    if (liveBytes + byteCount > limitBytes && snapshotsBySequence.size() >= MIN_SNAPSHOT_COUNT) {
+ snapshotsBySequence.values().removeIf(live -> live.reference().refersTo(null));
+ if (measureLiveBytes() + byteCount > limitBytes && snapshotsBySequence.size() >= MIN_SNAPSHOT_COUNT) {
       return false;
     }
     snapshotsBySequence.put(
@@ -122,7 +127,7 @@ final class PastSnapshotMemory {
       if (snapshot != null) {
         long byteCount =
             Math.min(entry.getValue().byteCount(), HeapSizes.estimatePastSnapshot(snapshot, newer));
-        entry.setValue(new LiveSnapshot(reference, byteCount));
+        snapshotsBySequence.put(entry.getKey(), new LiveSnapshot(reference, byteCount));
         addedBytes = Math.min(addedBytes, HeapSizes.estimatePastSnapshot(added, snapshot));
         newer = snapshot;
       }

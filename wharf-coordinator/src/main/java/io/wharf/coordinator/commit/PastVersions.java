@@ -1,5 +1,6 @@
 package io.wharf.coordinator.commit;
 
+import io.wharf.memory.HeapBudget;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.wharf.memory.HeapShare;
@@ -43,6 +44,15 @@ public final class PastVersions implements ManagedCache {
     pastSnapshots =
         new PastSnapshotMemory(
             HeapShare.PAST_VERSIONS.getBytes(), log::getLatest, oldSnapshots::invalidateAll);
+    recordMetadataBytes(log.getLatest());
+    log.addListener(entry -> recordMetadataBytes(entry.snapshot()));
+  }
+
+  private void recordMetadataBytes(Snapshot latest) {
+    HeapBudget.PROCESS.setMetadataBytes(
+        HeapSizes.estimateFileMetadata(latest)
+            + latest.getDroppedTables().byteCount()
+            + pastSnapshots.measureLiveBytes());
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.wharf.coordinator.scheduler;
 
+import io.wharf.memory.HeapGuard;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -36,7 +37,8 @@ final class FileListEncoder {
       new ConcurrentHashMap<>();
 
   FileListEncoder(Transport transport) {
-    transport.register(FetchFiles.class, this::describeFiles);
+    HeapGuard.addCache(sentFiles, LoadingCache::invalidateAll);
+ transport.register(FetchFiles.class, this::describeFiles);
     transport.register(FetchDeletedPositions.class, this::listDeletedPositions);
   }
 

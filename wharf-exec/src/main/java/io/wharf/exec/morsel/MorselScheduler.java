@@ -1,5 +1,6 @@
 package io.wharf.exec.morsel;
 
+import io.wharf.memory.HeapShare;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.memory.HeapGuard;
@@ -75,7 +76,7 @@ public final class MorselScheduler implements AutoCloseable {
   private final AtomicInteger queuedThreadCount = new AtomicInteger();
 
   private final long maxQueuedThreadCount =
-      Math.ceilDiv(Runtime.getRuntime().maxMemory(), HEAP_BYTES_PER_QUEUED_THREAD);
+      Math.ceilDiv(HeapShare.HEAP_BYTES, HEAP_BYTES_PER_QUEUED_THREAD);
   private final int slotCount;
   private final int contendedSlotCount;
   private final StoreThrottle storeThrottle;

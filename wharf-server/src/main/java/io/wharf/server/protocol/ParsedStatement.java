@@ -1,5 +1,6 @@
 package io.wharf.server.protocol;
 
+import io.wharf.memory.HeapGuard;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.wharf.coordinator.client.ClientChannel.MemoryCharge;
@@ -36,7 +37,11 @@ final class ParsedStatement implements AutoCloseable {
               (_, source) -> Math.clamp(source.estimateHeapBytes(), 0, Integer.MAX_VALUE))
           .build();
 
-  private final @Nullable String text; // Null if the text holds no statement.
+  static {
+ HeapGuard.addCache(SYNTAX_TREES, Cache::invalidateAll);
+ }
+
+ private final @Nullable String text; // Null if the text holds no statement.
   private final List<Type> parameterTypes;
   private final int[] parameterOids;
   private final @Nullable List<ResultColumn> resultColumns;

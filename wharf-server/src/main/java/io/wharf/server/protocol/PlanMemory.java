@@ -1,5 +1,6 @@
 package io.wharf.server.protocol;
 
+import io.wharf.memory.HeapBudget;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.wharf.error.Completions;
@@ -134,15 +135,20 @@ final class PlanMemory {
     boolean usesReserve =
         permitCount <= sharedTextLength / USER_RESERVE_RATIO
             && (characters.hasQueuedThreads() || characters.availablePermits() < permitCount);
-    Runnable waitCheck = createWaitCheck(textLength, cancellationChecks.get());
+    Runnable cancellationCheck = cancellationChecks.get();
+    Runnable waitCheck = createWaitCheck(textLength, cancellationCheck);
+    Runnable budgeted =
+        () ->
+            HeapBudget.PROCESS.runWithBytes(
+                (long) permitCount * HEAP_BYTES_PER_CHARACTER, cancellationCheck, action);
     if (usesReserve) {
       runWithPermits(
           reservesByUser.get(userName),
           permitCount,
           waitCheck,
-          () -> runWithPermits(reserveCharacters, permitCount, waitCheck, action));
+          () -> runWithPermits(reserveCharacters, permitCount, waitCheck, budgeted));
     } else {
-      runWithPermits(characters, permitCount, waitCheck, action);
+      runWithPermits(characters, permitCount, waitCheck, budgeted);
     }
   }
 

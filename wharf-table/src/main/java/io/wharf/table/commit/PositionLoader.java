@@ -1,5 +1,6 @@
 package io.wharf.table.commit;
 
+import io.wharf.memory.HeapGuard;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.wharf.error.WharfException;
@@ -53,7 +54,9 @@ final class PositionLoader {
                 (String _, LoadedMap loaded) ->
                     (int) Math.min(CACHE_BYTES / 2, 4096L + loaded.byteSize()))
             .build();
-    bounded = false;
+    HeapGuard.addCache(vectors, Cache::invalidateAll);
+ HeapGuard.addCache(maps, Cache::invalidateAll);
+ bounded = false;
   }
 
   private PositionLoader(PositionLoader unbounded) {

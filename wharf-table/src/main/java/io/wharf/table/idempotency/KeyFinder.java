@@ -1,5 +1,6 @@
 package io.wharf.table.idempotency;
 
+import io.wharf.memory.HeapGuard;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.wharf.error.WharfException;
@@ -51,7 +52,8 @@ public final class KeyFinder {
             .maximumWeight(cacheBytes)
             .<PartId, KeyPart>weigher((_, part) -> part.getIndexBytes())
             .executor(Runnable::run)
-            .build();
+.build();
+ HeapGuard.addCache(parts, Cache::invalidateAll);
   }
 
   /**

@@ -124,6 +124,7 @@ The reviews and independent tests that the entries mention were run by models.
 - [store-requests](store-requests.md): hedging and retrying store requests.
 - [store-throttling](store-throttling.md): throttling by the object store.
 - [memory](memory.md): bounding a node's memory.
+- [heap-budget](heap-budget.md): one list of the heap's shares, and one limit on their sum.
 - [admission](admission.md): fair admission among users.
 - [load-shedding](load-shedding.md): refusing excess statements early.
 - [overload](overload.md): dashboards beside an overload.

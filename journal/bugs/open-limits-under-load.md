@@ -4,22 +4,10 @@
 - **State:** not fixed, and no fix was attempted: wrong answers and lost data came first. None of these tests saw either. Most causes come from reading the code, and are unconfirmed.
 - **Tests:** the scripts are in [wharf-tests/src/test/reproductions](../../wharf-tests/src/test/reproductions). CI expects each to fail, except those in `manual/`, whose outcome depends on timing or which need minutes.
 
-## A coordinator runs out of heap and exits
-
-| Symptom | Suspected cause | Script |
-|---|---|---|
-| One `has_table_privilege` call of any user, after a GRANT on hundreds of tables to hundreds of users | `AccessTables.listPrivileges` builds an unaccounted row for each object, grantee and privilege | `privilege_lookup_crashes_coordinator.py` |
-| Concurrent queries of `system.files`, at 120,000 files and 512 MiB | `SystemTable.open` boxes all rows and columns outside any memory pool | `manual/system_files_crashes_coordinator.py` |
-| Concurrent `table_changes` over one DELETE of as many files | `SnapshotCatalog.subtractRows` builds an unaccounted table state for each statement | `manual/table_changes_crashes_coordinator.py` |
-| Many temporary tables of 1,600 columns, within the limit on definitions | `DefinitionLimit.measureTable` counts 21 bytes for a column that takes 110 | `manual/wide_definitions_crash_coordinators.py` |
-| 200,000 dropped tables in 7 days, at 256 MiB | `DroppedTables` keeps about 750 bytes for each, without a limit | `manual/dropped_tables_fill_heap.py` |
-
 ## Other users are blocked
 
 | Symptom | Suspected cause | Script |
 |---|---|---|
-| With 40,000 dropped tables, a purge's completion stops all commits for over 15 s | `ResidualCopies.withCopies` is quadratic, on the commit thread | `manual/purge_with_dropped_tables_stalls_commits.py` |
-| One user's temporary views make everyone's DDL fail with 54000 | `DefinitionLimit.requireCatalogFits` has one total for all users | `temporary_views_block_all_ddl.py` |
 | Four long scans of one user make other users' scans of over 1,024 files fail with 53000 | `ScanAdmission` admits in order of arrival | `manual/long_scans_block_other_users.py` |
 
 ## A valid statement fails
@@ -33,16 +21,12 @@
 | Under a second permissive policy, writers of different rows get 40001. A regression | The policies are joined with OR, and `fitsReadSet` accepts a subquery only as a whole conjunct | `second_policy_makes_all_writes_conflict.py` |
 | An unrelated CREATE USER or CREATE TABLE gives 40001 to writes under a policy that reads roles or privileges. A regression | `AccessDigests.computeDigest` covers all roles, and all objects of a role | `unrelated_ddl_aborts_policy_writes.py` |
 | A query that joins a writing WITH to a table gets 40001 if any row of that table changes. A regression | Its reads are now validated, and without a key filter they cover the table | `writing_with_join_conflicts_with_other_keys.py` |
-| An upsert of 4 million rows gets 53200 on a worker of 256 MiB | A spilled window creates many `KeySetBuilder` sinks, and finished ones keep their keys in memory | `manual/large_upsert_out_of_memory.py` |
 | `VACUUM RETAIN` gets 53100 on a store with space for one log entry | Its audit record is a commit of its own | `audit_record_takes_space_of_vacuum.py` |
 
 ## Work is slow
 
 | Symptom | Suspected cause | Script |
 |---|---|---|
-| A purge takes almost a second for each dropped table at cloud latency | `Purger.collectDroppedTables` runs a whole collection for each, in sequence | `manual/vacuum_dropped_is_slow.py` |
 | An idle cursor makes a drain last until its timeout | `SpoolingCursor` releases a task's attempt only once the client has read its spool | `idle_cursor_blocks_drain.py` |
-| With 12,000 tables, one commit a second takes all of the leader's cores | Each table's job calls `InlineFiles.computeFlushSequence`, which sums all tables | `manual/many_tables_saturate_leader.py` |
-| After a MERGE over 1,500 partitions, none of 5,000 newer small files is merged | `Compactor.compactTable` finishes a whole round before it plans again | `manual/compaction_backlog_starves_hot_partition.py` |
 | A LIMIT sorts all of a large series that a subquery filters or VALUES feeds. A regression | `OrderEnforcer.isStreamedInOrder` is false for both | `manual/limit_sorts_whole_series.py` |
 | After the loss of a zone, a dashboard reads files of up to 8,192 rows from the store | `CacheReplicator.updateScores` skips small files | `manual/small_files_have_no_replica.py` |

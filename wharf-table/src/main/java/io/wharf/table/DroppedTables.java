@@ -108,14 +108,12 @@ public record DroppedTables(
     long addedBytes =
         sign * ((long) ENTRY_BYTES + entry.schemaName().length() + entry.name().length());
     String owner = getAccountedOwner(entry.schemaName(), entry.ownerName());
- long ownerBytes = bytesByOwner.getOrDefault(owner, 0L) + addedBytes;
+    long ownerBytes = bytesByOwner.getOrDefault(owner, 0L) + addedBytes;
     return new DroppedTables(
         nextEntries,
         nextIds,
         byteCount + addedBytes,
-        ownerBytes == 0
-            ? bytesByOwner.minus(owner)
-            : bytesByOwner.plus(owner, ownerBytes));
+        ownerBytes == 0 ? bytesByOwner.minus(owner) : bytesByOwner.plus(owner, ownerBytes));
   }
 
   DroppedTables recordErasure(TableDefinition table) {
@@ -131,7 +129,7 @@ public record DroppedTables(
 
   /** Passes the entries of a dropped role to the built-in one, so that no namesake gets them. */
   DroppedTables removeOwner(String roleName) {
-    
+
     DroppedTables next = this;
     for (Entry entry : listEntries()) {
       if (entry.ownerName().equals(roleName)) {

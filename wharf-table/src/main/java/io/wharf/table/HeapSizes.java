@@ -127,7 +127,7 @@ public final class HeapSizes {
             ? snapshot.totals.temporaryFileBytes()
             : snapshot.totals.permanentFileBytes())
         + DIGEST_BYTES * snapshot.fileLedger.countTableDigests();
- }
+  }
 
   /**
    * Returns the sum of {@link #estimateFileMetadata(Snapshot, TableState)} for all tables, and the

@@ -52,7 +52,7 @@ public final class HeapBudget {
   /** Records the heap that the coordinator's snapshots hold, which statements cannot use. */
   public void setMetadataBytes(long bytes) {
     // A warehouse above the limits of this heap must still run the statements that shrink it.
- metadataBytes = Math.min(bytes, limitBytes / 2);
+    metadataBytes = Math.min(bytes, limitBytes / 2);
   }
 
   /** Runs {@code action} with the charge of {@link #awaitBytes}. Its own charges never wait. */

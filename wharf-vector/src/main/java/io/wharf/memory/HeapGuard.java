@@ -1,12 +1,5 @@
 package io.wharf.memory;
 
-import java.util.function.LongUnaryOperator;
-import java.util.function.Consumer;
-import java.lang.ref.WeakReference;
-import java.util.WeakHashMap;
-import java.util.Collections;
-import java.util.Optional;
-import java.util.Map;
 import io.wharf.error.CancellationScope;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
@@ -14,19 +7,26 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
 import java.lang.management.MemoryUsage;
+import java.lang.ref.WeakReference;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.WeakHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 
 /**
- * Covers what the {@link HeapBudget} does not account for. When
- * the heap is nearly full, long tasks and large allocations pause while a collection measures the
- * live data. If that is too large, caches shrink, and then the largest tasks fail instead of the
- * node. See journal/memory.md. Thread-safe.
+ * Covers what the {@link HeapBudget} does not account for. When the heap is nearly full, long tasks
+ * and large allocations pause while a collection measures the live data. If that is too large,
+ * caches shrink, and then the largest tasks fail instead of the node. See journal/memory.md.
+ * Thread-safe.
  */
 public final class HeapGuard {
   private static final long MAX_BYTES = HeapShare.HEAP_BYTES;
@@ -259,7 +259,8 @@ public final class HeapGuard {
    *
    * @param eviction the last step before tasks fail, which returns the remaining live bytes
    */
-  static long reclaimMemory(List<Reclaimable> nodes, long liveBytes, long requestedBytes, LongUnaryOperator eviction) {
+  static long reclaimMemory(
+      List<Reclaimable> nodes, long liveBytes, long requestedBytes, LongUnaryOperator eviction) {
     long remainingBytes = liveBytes;
     for (Reclaimable node : nodes) {
       if (remainingBytes + requestedBytes > TARGET_LIVE_BYTES) {

@@ -60,8 +60,8 @@ public enum HeapShare {
     /** The limit evicts entries. */
     CACHE,
     /** {@link HeapGuard} also empties it when the heap is full. */
- EXPENDABLE_CACHE,
- /** Running statements and connections wait, or fail with 53200: see {@link HeapBudget}. */
+    EXPENDABLE_CACHE,
+    /** Running statements and connections wait, or fail with 53200: see {@link HeapBudget}. */
     STATEMENTS,
     /** It bounds one object, and not their sum. */
     SINGLE_OBJECT

@@ -3,7 +3,10 @@ package io.wharf.memory;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** A limit on reserved bytes: a node's within the {@link HeapBudget}, or a query's within its node's. Thread-safe. */
+/**
+ * A limit on reserved bytes: a node's within the {@link HeapBudget}, or a query's within its
+ * node's. Thread-safe.
+ */
 public final class MemoryPool {
   private static final int SMALL_TASK_RATIO = 64;
   private static final int OVERDRAFT_RATIO = 2;
@@ -12,14 +15,14 @@ public final class MemoryPool {
   private final long limitBytes;
   private final @Nullable MemoryPool parent;
   private final HeapBudget budget;
- private final AtomicLong reservedBytes = new AtomicLong();
+  private final AtomicLong reservedBytes = new AtomicLong();
 
   public MemoryPool(String name, long limitBytes) {
     this(name, limitBytes, null, HeapBudget.PROCESS);
   }
 
   MemoryPool(String name, long limitBytes, @Nullable MemoryPool parent, HeapBudget budget) {
- this.budget = budget;
+    this.budget = budget;
     this.name = name;
     this.limitBytes = limitBytes;
     this.parent = parent;
@@ -53,7 +56,9 @@ public final class MemoryPool {
     long allowedBytes =
         limitBytes + (mayOverdraw && parent == null ? limitBytes / OVERDRAFT_RATIO : 0);
     if (reservedBytes.addAndGet(bytes) <= allowedBytes
-        && (parent == null ? budget.tryReserve(bytes, mayOverdraw) : parent.tryReserve(bytes, mayOverdraw))) {
+        && (parent == null
+            ? budget.tryReserve(bytes, mayOverdraw)
+            : parent.tryReserve(bytes, mayOverdraw))) {
       return true;
     }
     reservedBytes.addAndGet(-bytes);
@@ -74,8 +79,8 @@ public final class MemoryPool {
     reservedBytes.addAndGet(-bytes);
     if (parent != null) {
       parent.release(bytes);
- } else {
- budget.release(bytes);
- }
+    } else {
+      budget.release(bytes);
+    }
   }
 }

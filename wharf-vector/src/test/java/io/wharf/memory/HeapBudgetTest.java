@@ -20,7 +20,8 @@ final class HeapBudgetTest {
     budget.setMetadataBytes(5600);
     MemoryPool operators = new MemoryPool("operators", 15_000, null, budget);
     try (MemoryReservation task = operators.createChild("task", 15_000).createReservation()) {
-      try (MemoryReservation client = new MemoryPool("clients", 15_000, null, budget).createReservation()) {
+      try (MemoryReservation client =
+          new MemoryPool("clients", 15_000, null, budget).createReservation()) {
         client.resize(15_000);
         assertThat(task.tryResize(5001)).isFalse();
         assertThat(task.tryResize(5000)).isTrue();
@@ -36,12 +37,14 @@ final class HeapBudgetTest {
 
   @Test
   void largeChargeWaitsOnlyForOtherStatements() {
-    budget.runWithBytes(2 * LIMIT_BYTES, () -> {}, () -> budget.awaitBytes(LIMIT_BYTES, () -> {}).close());
+    budget.runWithBytes(
+        2 * LIMIT_BYTES, () -> {}, () -> budget.awaitBytes(LIMIT_BYTES, () -> {}).close());
     try (HeapBudget.Charge _ = budget.awaitBytes(LIMIT_BYTES, () -> {})) {
       budget.awaitBytes(100, () -> {}).close();
       assertThatThrownBy(() -> budget.awaitBytes(101, () -> {}))
           .isInstanceOfSatisfying(
-              WharfException.class, e -> assertThat(e.getSqlState()).isEqualTo(SqlState.OUT_OF_MEMORY));
+              WharfException.class,
+              e -> assertThat(e.getSqlState()).isEqualTo(SqlState.OUT_OF_MEMORY));
     }
     assertThat(budget.tryReserve(LIMIT_BYTES, false)).isTrue();
   }

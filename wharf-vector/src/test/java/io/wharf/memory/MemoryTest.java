@@ -36,9 +36,11 @@ final class MemoryTest {
   @Test
   void failsTasksOnlyAfterCachesHaveShrunk() {
     FakeNode node = new FakeNode();
-    assertThat(HeapGuard.reclaimMemory(List.of(node), 85 * PERCENT, 0, bytes -> bytes)).isEqualTo(72 * PERCENT);
+    assertThat(HeapGuard.reclaimMemory(List.of(node), 85 * PERCENT, 0, bytes -> bytes))
+        .isEqualTo(72 * PERCENT);
     assertThat(node.failedBytes).isZero();
-    assertThat(HeapGuard.reclaimMemory(List.of(node), 85 * PERCENT, 0, bytes -> bytes)).isEqualTo(83 * PERCENT);
+    assertThat(HeapGuard.reclaimMemory(List.of(node), 85 * PERCENT, 0, bytes -> bytes))
+        .isEqualTo(83 * PERCENT);
     assertThat(node.failedBytes).isEqualTo(11 * PERCENT);
   }
 

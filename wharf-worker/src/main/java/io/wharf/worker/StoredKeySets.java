@@ -1,7 +1,5 @@
 package io.wharf.worker;
 
-import io.wharf.exec.morsel.MorselScheduler;
-import java.util.concurrent.Semaphore;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.github.benmanes.caffeine.cache.Scheduler;
@@ -9,6 +7,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.exec.morsel.MorselScheduler;
 import io.wharf.exec.scan.KeySet;
 import io.wharf.exec.scan.KeySetStore;
 import io.wharf.memory.HeapShare;
@@ -22,6 +21,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 
 /**
  * The key sets that read sets name. Every commit is checked against the live reservations, so a
@@ -90,20 +90,33 @@ public final class StoredKeySets implements ManagedCache {
 
   byte[] mergeRuns(MergeKeyRuns request) {
     List<KeySet> runs = request.runs().stream().map(KeySet::deserialize).toList();
-    return mergeRange(runs, request.low(), request.high(), request.tableId(), request.statement().startSequence()).serialize();
+    return mergeRange(
+            runs,
+            request.low(),
+            request.high(),
+            request.tableId(),
+            request.statement().startSequence())
+        .serialize();
   }
 
   /** Stores the keys in [low, high] of {@code runs} as one object of a table. */
   KeySet mergeRange(List<KeySet> runs, long low, long high, long tableId, long startSequence) {
     int permitCount =
-        Math.clamp(runs.stream().mapToLong(KeySet::getSize).sum() / MERGED_KEYS_PER_MEBIBYTE, 1, mergeMebibytes);
+        Math.clamp(
+            runs.stream().mapToLong(KeySet::getSize).sum() / MERGED_KEYS_PER_MEBIBYTE,
+            1,
+            mergeMebibytes);
     MorselScheduler.callBlocking(
         () -> {
           mergePermits.acquireUninterruptibly(permitCount);
           return permitCount;
         });
     try {
-      return keySetStore.write(keySetStore.mergeRange(runs, low, high), KeySetStore.SCANNED_CHUNK_KEYS, tableId, startSequence);
+      return keySetStore.write(
+          keySetStore.mergeRange(runs, low, high),
+          KeySetStore.SCANNED_CHUNK_KEYS,
+          tableId,
+          startSequence);
     } finally {
       mergePermits.release(permitCount);
     }

@@ -1,6 +1,5 @@
 package io.wharf.worker;
 
-import io.wharf.memory.HeapShare;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.WharfException;
@@ -27,6 +26,7 @@ import io.wharf.exec.write.RewriteResult;
 import io.wharf.exec.write.SpanningIndexBuilder;
 import io.wharf.exec.write.WriteContext;
 import io.wharf.memory.HeapGuard;
+import io.wharf.memory.HeapShare;
 import io.wharf.memory.MemoryPool;
 import io.wharf.protocol.admin.NodeReport;
 import io.wharf.protocol.cache.WarmFiles;
@@ -83,8 +83,6 @@ public final class TaskService implements AutoCloseable {
   /** Enough to keep a core busy between the store's replies. More only queue at the store. */
   private static final int WARMING_JOBS_PER_SLOT = 6;
 
-  
-
   private static final long MAX_SHORT_TASK_NANOS = 30_000_000;
 
   private final RpcNode rpc;
@@ -134,8 +132,7 @@ public final class TaskService implements AutoCloseable {
     this.exchangeClient =
         new ExchangeClient(rpc, SystemClock.INSTANCE, configuration.queryMemoryBytes() / 32);
     this.taskMemory = new TaskMemory(operatorMemory, rpc.getAddress());
-    this.fileDirectory =
-        new FileDirectory(HeapShare.FILE_DIRECTORY.getBytes());
+    this.fileDirectory = new FileDirectory(HeapShare.FILE_DIRECTORY.getBytes());
     this.storedKeySets = new StoredKeySets(store);
     this.caches = caches;
     // Memory is filled from the disk cache, so that one is purged first.

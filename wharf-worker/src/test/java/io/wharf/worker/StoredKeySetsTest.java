@@ -59,7 +59,8 @@ class StoredKeySetsTest {
   }
 
   private static boolean isWaitingForPermit(Thread thread) {
-    List<String> frames = Arrays.stream(thread.getStackTrace()).map(StackTraceElement::toString).toList();
+    List<String> frames =
+        Arrays.stream(thread.getStackTrace()).map(StackTraceElement::toString).toList();
     return frames.stream().anyMatch(frame -> frame.contains("LockSupport.park"))
         && frames.stream().anyMatch(frame -> frame.contains("Semaphore.acquire"));
   }

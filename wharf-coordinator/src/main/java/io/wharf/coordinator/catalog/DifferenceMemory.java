@@ -1,13 +1,13 @@
 package io.wharf.coordinator.catalog;
 
-import java.util.ArrayList;
-import java.util.List;
-import io.wharf.memory.HeapBudget;
 import io.wharf.error.Completions;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.memory.HeapBudget;
 import io.wharf.memory.HeapShare;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 
 /**
@@ -46,7 +46,7 @@ public final class DifferenceMemory {
   public final class Lease {
     private final Runnable cancellationCheck;
     private final List<HeapBudget.Charge> charges = new ArrayList<>();
- private int heldCount;
+    private int heldCount;
     private boolean isReleased;
 
     private Lease(Runnable cancellationCheck) {
@@ -76,8 +76,8 @@ public final class DifferenceMemory {
     /** Idempotent. */
     public void release() {
       isReleased = true;
- charges.forEach(HeapBudget.Charge::close);
- charges.clear();
+      charges.forEach(HeapBudget.Charge::close);
+      charges.clear();
       if (heldCount > 0) {
         lastReleaseNanos = System.nanoTime();
         permits.release(heldCount);

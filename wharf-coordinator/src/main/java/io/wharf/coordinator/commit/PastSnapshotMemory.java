@@ -1,7 +1,5 @@
 package io.wharf.coordinator.commit;
 
-import java.util.concurrent.ConcurrentSkipListMap;
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.error.CancellationScope;
 import io.wharf.error.Completions;
 import io.wharf.error.SqlState;
@@ -11,7 +9,7 @@ import io.wharf.table.Snapshot;
 import java.lang.ref.WeakReference;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +37,8 @@ final class PastSnapshotMemory {
   private final Semaphore loadPermits;
 
   /** Changed under the lock. {@link #measureLiveBytes} reads it without, on the commit thread. */
- private final NavigableMap<Long, LiveSnapshot> snapshotsBySequence = new ConcurrentSkipListMap<>();
+  private final NavigableMap<Long, LiveSnapshot> snapshotsBySequence =
+      new ConcurrentSkipListMap<>();
 
   private volatile long largestSnapshotBytes;
 
@@ -73,7 +72,10 @@ final class PastSnapshotMemory {
 
   /** Returns the bytes of the past snapshots that the JVM has not collected. */
   long measureLiveBytes() {
- return snapshotsBySequence.values().stream().filter(live -> !live.reference().refersTo(null)).mapToLong(LiveSnapshot::byteCount).sum();
+    return snapshotsBySequence.values().stream()
+        .filter(live -> !live.reference().refersTo(null))
+        .mapToLong(LiveSnapshot::byteCount)
+        .sum();
   }
 
   /** Stops sharing the snapshots, which may hold what a purge has removed. */
@@ -105,8 +107,9 @@ final class PastSnapshotMemory {
   }
 
   private synchronized boolean tryAddSnapshot(Snapshot snapshot, long byteCount) {
- snapshotsBySequence.values().removeIf(live -> live.reference().refersTo(null));
- if (measureLiveBytes() + byteCount > limitBytes && snapshotsBySequence.size() >= MIN_SNAPSHOT_COUNT) {
+    snapshotsBySequence.values().removeIf(live -> live.reference().refersTo(null));
+    if (measureLiveBytes() + byteCount > limitBytes
+        && snapshotsBySequence.size() >= MIN_SNAPSHOT_COUNT) {
       return false;
     }
     snapshotsBySequence.put(

@@ -1,8 +1,8 @@
 package io.wharf.coordinator.commit;
 
-import io.wharf.memory.HeapBudget;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.wharf.memory.HeapBudget;
 import io.wharf.memory.HeapShare;
 import io.wharf.memory.ManagedCache;
 import io.wharf.storage.file.DataFile;

@@ -1,12 +1,12 @@
 package io.wharf.coordinator.scheduler;
 
-import io.wharf.memory.HeapGuard;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.memory.HeapGuard;
 import io.wharf.memory.HeapShare;
 import io.wharf.protocol.task.AttemptId;
 import io.wharf.protocol.task.FetchDeletedPositions;
@@ -38,7 +38,7 @@ final class FileListEncoder {
 
   FileListEncoder(Transport transport) {
     HeapGuard.addCache(sentFiles, LoadingCache::invalidateAll);
- transport.register(FetchFiles.class, this::describeFiles);
+    transport.register(FetchFiles.class, this::describeFiles);
     transport.register(FetchDeletedPositions.class, this::listDeletedPositions);
   }
 

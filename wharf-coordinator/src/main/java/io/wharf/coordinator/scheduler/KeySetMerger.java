@@ -1,10 +1,10 @@
 package io.wharf.coordinator.scheduler;
 
-import io.wharf.memory.HeapBudget;
 import io.wharf.error.Completions;
 import io.wharf.exec.scan.KeyRuns;
 import io.wharf.exec.scan.KeySet;
 import io.wharf.exec.scan.KeySetStore;
+import io.wharf.memory.HeapBudget;
 import io.wharf.memory.HeapShare;
 import io.wharf.protocol.maintenance.MergeKeyRuns;
 import io.wharf.protocol.task.StatementContext;
@@ -76,8 +76,9 @@ final class KeySetMerger {
     if (permitCount > 0) {
       Completions.acquirePermits(UNION_PERMITS, permitCount, cancellation::throwIfRequested);
     }
-    try (HeapBudget.Charge _ = HeapBudget.PROCESS.addBytes(32L * SERIALIZED_BYTES_PER_PERMIT * permitCount)) {
- return KeySet.unionSerialized(parts, HeapShare.MERGED_KEY_SET.getBytes());
+    try (HeapBudget.Charge _ =
+        HeapBudget.PROCESS.addBytes(32L * SERIALIZED_BYTES_PER_PERMIT * permitCount)) {
+      return KeySet.unionSerialized(parts, HeapShare.MERGED_KEY_SET.getBytes());
     } finally {
       UNION_PERMITS.release(permitCount);
     }

@@ -1,9 +1,9 @@
 package io.wharf.exec.morsel;
 
-import io.wharf.memory.HeapShare;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.memory.HeapGuard;
+import io.wharf.memory.HeapShare;
 import io.wharf.thread.BackgroundThreads;
 import io.wharf.tuning.FastPath;
 import java.lang.management.ManagementFactory;

@@ -1,11 +1,11 @@
 package io.wharf.server.protocol;
 
-import io.wharf.memory.HeapGuard;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.wharf.coordinator.client.ClientChannel.MemoryCharge;
 import io.wharf.coordinator.client.ClientSession;
 import io.wharf.coordinator.client.ClientSession.Prepared;
+import io.wharf.memory.HeapGuard;
 import io.wharf.memory.HeapShare;
 import io.wharf.sql.ast.Command;
 import io.wharf.sql.ast.Statement;
@@ -38,10 +38,10 @@ final class ParsedStatement implements AutoCloseable {
           .build();
 
   static {
- HeapGuard.addCache(SYNTAX_TREES, Cache::invalidateAll);
- }
+    HeapGuard.addCache(SYNTAX_TREES, Cache::invalidateAll);
+  }
 
- private final @Nullable String text; // Null if the text holds no statement.
+  private final @Nullable String text; // Null if the text holds no statement.
   private final List<Type> parameterTypes;
   private final int[] parameterOids;
   private final @Nullable List<ResultColumn> resultColumns;

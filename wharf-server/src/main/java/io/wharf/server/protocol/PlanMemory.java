@@ -1,11 +1,11 @@
 package io.wharf.server.protocol;
 
-import io.wharf.memory.HeapBudget;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.wharf.error.Completions;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.memory.HeapBudget;
 import io.wharf.memory.HeapShare;
 import java.time.Duration;
 import java.util.ArrayList;

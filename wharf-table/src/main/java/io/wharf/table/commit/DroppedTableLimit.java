@@ -16,7 +16,8 @@ import java.util.Map;
  * Bounds the {@link DroppedTables} that every coordinator holds until their history expires.
  *
  * <p>Invariant: only the creation of a table is refused, and never a drop. The last quarter of the
- * limit is left to the owners of few dropped tables, so neither one owner nor the temporary tables can block the others' permanent tables.
+ * limit is left to the owners of few dropped tables, so neither one owner nor the temporary tables
+ * can block the others' permanent tables.
  */
 final class DroppedTableLimit {
   private static final int SMALL_OWNER_RATIO = 64;
@@ -35,7 +36,10 @@ final class DroppedTableLimit {
     Map<Securable, String> ownersByNewTable = new HashMap<>();
     for (Change change : changes) {
       if (change instanceof Change.CreateTable create) {
-        ownersByNewTable.put(Securable.of(create.definition()), DroppedTables.getAccountedOwner(create.definition().schemaName(), Role.BUILT_IN.name()));
+        ownersByNewTable.put(
+            Securable.of(create.definition()),
+            DroppedTables.getAccountedOwner(
+                create.definition().schemaName(), Role.BUILT_IN.name()));
       } else if (change instanceof Change.SetOwner set) {
         ownersByNewTable.replace(set.object(), set.ownerName());
       }

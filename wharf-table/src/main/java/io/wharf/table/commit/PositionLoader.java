@@ -1,9 +1,9 @@
 package io.wharf.table.commit;
 
-import io.wharf.memory.HeapGuard;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.wharf.error.WharfException;
+import io.wharf.memory.HeapGuard;
 import io.wharf.memory.HeapShare;
 import io.wharf.storage.file.DeletionVector;
 import io.wharf.storage.file.DeletionVectorReference;
@@ -55,8 +55,8 @@ final class PositionLoader {
                     (int) Math.min(CACHE_BYTES / 2, 4096L + loaded.byteSize()))
             .build();
     HeapGuard.addCache(vectors, Cache::invalidateAll);
- HeapGuard.addCache(maps, Cache::invalidateAll);
- bounded = false;
+    HeapGuard.addCache(maps, Cache::invalidateAll);
+    bounded = false;
   }
 
   private PositionLoader(PositionLoader unbounded) {

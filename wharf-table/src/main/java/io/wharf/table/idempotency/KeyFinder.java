@@ -1,9 +1,9 @@
 package io.wharf.table.idempotency;
 
-import io.wharf.memory.HeapGuard;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.wharf.error.WharfException;
+import io.wharf.memory.HeapGuard;
 import io.wharf.memory.HeapShare;
 import io.wharf.storage.ObjectStore;
 import io.wharf.table.Snapshot;
@@ -52,8 +52,8 @@ public final class KeyFinder {
             .maximumWeight(cacheBytes)
             .<PartId, KeyPart>weigher((_, part) -> part.getIndexBytes())
             .executor(Runnable::run)
-.build();
- HeapGuard.addCache(parts, Cache::invalidateAll);
+            .build();
+    HeapGuard.addCache(parts, Cache::invalidateAll);
   }
 
   /**

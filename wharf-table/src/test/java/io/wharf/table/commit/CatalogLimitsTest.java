@@ -140,7 +140,16 @@ class CatalogLimitsTest {
         List.of(
             new Change.CreateTable(
                 new TableDefinition(
-                    100, "pg_temp_1", "t", 1, List.of(), 0, PartitionSpecs.UNPARTITIONED, List.of(), List.of(), Map.of())));
+                    100,
+                    "pg_temp_1",
+                    "t",
+                    1,
+                    List.of(),
+                    0,
+                    PartitionSpecs.UNPARTITIONED,
+                    List.of(),
+                    List.of(),
+                    Map.of())));
     DroppedTables dropped =
         snapshot.overlay(temporary).overlay(List.of(new Change.DropTable(100))).getDroppedTables();
 

@@ -1,6 +1,7 @@
 package io.wharf.table;
 
 import io.wharf.schema.EraseDomains;
+import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
 import io.wharf.schema.TableKind;
@@ -21,8 +22,8 @@ final class LineageRecorder {
   private final List<Name> lostNames = new ArrayList<>();
   private final List<Long> filledTableIds = new ArrayList<>();
 
-  /** The tables that get their first rows. */
-  private final List<Long> initializedTableIds = new ArrayList<>();
+  /** The target of each write of rows that no exhaustive {@link Change.CopyRows} has followed. */
+  private final List<Name> loadedNames = new ArrayList<>();
 
   LineageRecorder(SnapshotEditor editor) {
     this.editor = editor;
@@ -31,9 +32,12 @@ final class LineageRecorder {
 
   /** Must be called before the editor applies {@code change}. */
   void recordChange(Change change) {
-    if (change instanceof Change.CopyRows(long tableId, List<Long> sourceIds)) {
+    if (change instanceof Change.CopyRows(long tableId, List<Long> sourceIds, boolean isExhaustive)) {
       filledTableIds.add(tableId);
       Name target = findName(tableId);
+      if (isExhaustive && !loadedNames.isEmpty() && loadedNames.getLast().equals(target)) {
+        loadedNames.removeLast();
+      }
       for (long sourceId : sourceIds) {
         Name source = findName(sourceId);
         if (source != null && target != null) {
@@ -41,16 +45,16 @@ final class LineageRecorder {
         }
       }
     } else if (change instanceof Change.WriteRows write) {
-      TableState table = editor.tables.get(write.tableId());
-      if (table != null && table.nextRowId == 0 && !write.addedFiles().isEmpty()) {
-        initializedTableIds.add(write.tableId());
+      TableDefinition table = findUserTable(write.tableId());
+      if (table != null && !write.addedFiles().isEmpty()) {
+        loadedNames.add(TableLineage.getName(table));
       }
     } else if (change instanceof Change.AlterTable(TableDefinition altered)) {
       TableDefinition table = findUserTable(altered.id());
       if (table != null && !Name.of(table).equals(Name.of(altered))) {
         Name name = TableLineage.getName(table);
         lostNames.add(name);
-        addEvent(new Event(name, Kind.RENAME, TableLineage.getName(altered), 0), editor.sequence);
+        addEvent(new Event(name, Kind.RENAME, TableLineage.getName(altered), 0, ""), editor.sequence);
       }
     } else if (change instanceof Change.DropTable(long tableId)) {
       TableDefinition table = findUserTable(tableId);
@@ -62,12 +66,7 @@ final class LineageRecorder {
 
   /** Must be called after the editor has applied all changes. */
   void finishStatement() {
-    for (long tableId : initializedTableIds) {
-      TableDefinition table = findUserTable(tableId);
-      if (table != null && !filledTableIds.contains(tableId)) {
-        addEvent(Event.of(TableLineage.getName(table), Kind.LOAD), editor.sequence);
-      }
-    }
+    loadedNames.forEach(name -> addEvent(Event.of(name, Kind.LOAD), editor.sequence));
     for (Name name : lostNames) {
       Long holderId =
           editor
@@ -98,12 +97,14 @@ final class LineageRecorder {
     }
     LastEvents events = editor.erasureActivity.getEvents(table.id());
     addEvent(Event.of(name, Kind.ERASURE), events.erasureSequence());
-    if (TableKeys.findEraseKey(table) != null) {
-      addEvent(Event.of(name, Kind.REASSIGNMENT), events.reassignmentSequence());
+    Field key = TableKeys.findEraseKey(table);
+    if (key == null) {
+      return;
     }
+    addEvent(Event.of(name, Kind.REASSIGNMENT), events.reassignmentSequence());
     if (EraseDomains.isMember(table)) {
       addEvent(
-          new Event(name, Kind.MEMBERSHIP, name, EraseDomains.getDomainId(table)), editor.sequence);
+          new Event(name, Kind.MEMBERSHIP, name, EraseDomains.getDomainId(table), key.name()), editor.sequence);
     }
   }
 

@@ -41,7 +41,7 @@ public record TableLineage(long startSequence, PMap<Event, Long> sequencesByEven
     REASSIGNMENT,
     /** A member of the domain was dropped under the name. */
     MEMBERSHIP,
-    /** The table got its first rows from a statement without a recorded source. */
+    /** The table got rows that may have come from a client or a file. */
     LOAD
   }
 
@@ -50,21 +50,22 @@ public record TableLineage(long startSequence, PMap<Event, Long> sequencesByEven
    *
    * @param target equals {@code name} except in a rename or a copy
    * @param domainId 0 except in a membership
+   * @param keyName the column of the member's erase key; empty if unknown, and in other events
    */
-  public record Event(Name name, Kind kind, Name target, long domainId)
+  public record Event(Name name, Kind kind, Name target, long domainId, String keyName)
       implements Comparable<Event> {
     private static final Comparator<Event> ORDER =
         Comparator.comparing(Event::name)
             .thenComparing(Event::kind)
             .thenComparing(Event::target)
-            .thenComparingLong(Event::domainId);
+            .thenComparingLong(Event::domainId).thenComparing(Event::keyName);
 
     static Event of(Name name, Kind kind) {
-      return new Event(name, kind, name, 0);
+      return new Event(name, kind, name, 0, "");
     }
 
     static Event ofCopy(Name source, Name target) {
-      return new Event(source, Kind.COPY, target, 0);
+      return new Event(source, Kind.COPY, target, 0, "");
     }
 
     @Override
@@ -91,6 +92,10 @@ public record TableLineage(long startSequence, PMap<Event, Long> sequencesByEven
 
   public boolean hasCopy(TableDefinition source, TableDefinition target) {
     return sequencesByEvent.containsKey(Event.ofCopy(getName(source), getName(target)));
+  }
+
+  public boolean hasLoad(TableDefinition table) {
+    return sequencesByEvent.containsKey(Event.of(getName(table), Kind.LOAD));
   }
 
   TableLineage addEvent(Event event, long sequence) {

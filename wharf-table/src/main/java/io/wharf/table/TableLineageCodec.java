@@ -3,6 +3,7 @@ package io.wharf.table;
 import io.wharf.table.TableLineage.Event;
 import io.wharf.table.format.Stored;
 import io.wharf.table.model.ErasureGuard.Name;
+import java.util.Map;
 
 /** The form of {@link TableLineage} in a checkpoint. */
 final class TableLineageCodec {
@@ -10,7 +11,7 @@ final class TableLineageCodec {
 
   static Stored.Checkpoint.Lineage encode(TableLineage lineage) {
     Stored.Checkpoint.Lineage.Builder stored =
-        Stored.Checkpoint.Lineage.newBuilder().setStartSequence(lineage.startSequence());
+        Stored.Checkpoint.Lineage.newBuilder().setStartSequence(lineage.startSequence()).setHasAllLoads(true);
     lineage
         .sequencesByEvent()
         .forEach(
@@ -22,7 +23,7 @@ final class TableLineageCodec {
                     .setName(event.name().name())
                     .setTargetSchemaName(event.target().schemaName())
                     .setTargetName(event.target().name())
-                    .setDomainId(event.domainId())
+                    .setDomainId(event.domainId()).setKeyName(event.keyName())
                     .setSequence(sequence));
     return stored.build();
   }
@@ -38,9 +39,27 @@ final class TableLineageCodec {
               new Name(stored.getSchemaName(), stored.getName()),
               TableLineage.Kind.valueOf(stored.getKind()),
               new Name(stored.getTargetSchemaName(), stored.getTargetName()),
-              stored.getDomainId());
+              stored.getDomainId(), stored.getKeyName());
       lineage = lineage.addEvent(event, stored.getSequence());
     }
-    return lineage;
+    return checkpoint.getLineage().getHasAllLoads() ? lineage : addUnknownLoads(lineage, checkpoint);
+  }
+
+  /** Any table that the checkpoint names may have had a load just before it. */
+  private static TableLineage addUnknownLoads(TableLineage lineage, Stored.Checkpoint checkpoint) {
+    if (lineage.startSequence() == TableLineage.NOT_STARTED) {
+      return lineage;
+    }
+    TableLineage complete = lineage;
+    for (Map.Entry<Event, Long> event : lineage.sequencesByEvent().entrySet()) {
+      complete =
+          complete.addEvent(Event.of(event.getKey().name(), TableLineage.Kind.LOAD), event.getValue());
+    }
+    for (Stored.Checkpoint.Table table : checkpoint.getTablesList()) {
+      Name name =
+          TableLineage.getName(table.getDefinition().getSchemaName(), table.getDefinition().getName());
+      complete = complete.addEvent(Event.of(name, TableLineage.Kind.LOAD), checkpoint.getSequence());
+    }
+    return complete;
   }
 }

@@ -185,7 +185,7 @@ class ChangeEncodingTest {
             7, new ErasureGuard(true, List.of(new ErasureGuard.Name("s", "t")))),
         "92031209070000000000000010011a017492030173");
     assertEncoding(
-        new Change.CopyRows(7, List.of(8L)), "e20d1309070000000000000012080800000000000000");
+        new Change.CopyRows(7, List.of(8L), false), "e20d1309070000000000000012080800000000000000");
     assertEncoding(new Change.ReassignEraseKey(7), "e9010700000000000000");
     assertEncoding(
         new Change.ReplaceView(

@@ -2,6 +2,7 @@ package io.wharf.coordinator.statement;
 
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKind;
+import io.wharf.sql.plan.ExternalValues;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
@@ -17,9 +18,17 @@ final class RowSources {
 
   /** The logical plan has the tables that a materialized view replaces in the fragments. */
   static List<Change> planCopy(PlannedWrite planned, ExecutedWrite write) {
-    if (write.rows().files().isEmpty() && isCommitted(write.scope(), write.table().id())) {
+    boolean hasRows = !write.rows().files().isEmpty();
+    boolean isCommitted = isCommitted(write.scope(), write.table().id());
+    if (!hasRows && isCommitted) {
       return List.of();
     }
+    // An undeclared write counts as a load, so a table that clients write needs no declarations.
+    boolean isExhaustive =
+        hasRows
+            && !(isCommitted
+                && write.scope().catalog().getSnapshot().getLineage().hasLoad(write.table()))
+            && !ExternalValues.mayLoadRows(planned.modification());
     return planCopy(
         write.scope(),
         write.table(),
@@ -27,12 +36,12 @@ final class RowSources {
                 Stream.of(planned.modification().root()),
                 planned.plan().fragments().stream().map(Fragment::root))
             .flatMap(root -> PlanNodes.collect(root, PlanNode.Scan.class).stream())
-            .map(PlanNode.Scan::tableId));
+            .map(PlanNode.Scan::tableId), isExhaustive);
   }
 
-  /** Returns no change if the lineage has each copy, so that a recurring MERGE logs no more. */
+  /** Omits the copies that the lineage has, so that a recurring MERGE logs no more. */
   static List<Change> planCopy(
-      StatementScope scope, TableDefinition target, Stream<Long> scannedIds) {
+      StatementScope scope, TableDefinition target, Stream<Long> scannedIds, boolean isExhaustive) {
     if (TableKind.of(target) != TableKind.USER) {
       return List.of();
     }
@@ -54,7 +63,7 @@ final class RowSources {
                           && snapshot.getLineage().hasCopy(source.getDefinition(), target));
                 })
             .toList();
-    return sourceIds.isEmpty() ? List.of() : List.of(new Change.CopyRows(target.id(), sourceIds));
+    return sourceIds.isEmpty() && !isExhaustive ? List.of() : List.of(new Change.CopyRows(target.id(), sourceIds, isExhaustive));
   }
 
   private static boolean isCommitted(StatementScope scope, long tableId) {

@@ -251,6 +251,14 @@ final class LaterErasures {
         addTombstones(definition, sets, owner);
       }
     }
+    for (TableDefinition owner : successors.listErasedReloadTargets()) {
+      if (mayKeepErasedRows(table, key, sets, owner)) {
+        addUnprovenCause(
+            definition,
+            "lost its name, and a client may have moved its rows to a table that has erased their keys, \"%s.%s\""
+                .formatted(owner.schemaName(), owner.name()));
+      }
+    }
     long addedKeyCount =
         sets.stream().mapToLong(set -> set.countKeysOutside(table.getDefinition())).sum();
     if (addedKeyCount > 0) {

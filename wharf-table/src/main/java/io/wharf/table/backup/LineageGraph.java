@@ -39,6 +39,9 @@ final class LineageGraph {
   /** The new names with rows of no recorded source. A client may have copied any table to them. */
   private final Set<Name> untracedNames;
 
+  /** All names that may have got such rows since the backup, including those of the backup. */
+  private final Set<Name> loadTargetNames;
+
   LineageGraph(Snapshot saved, Snapshot newer) {
     TableLineage lineage = newer.getLineage();
     isComplete = lineage.startSequence() <= saved.getSequence();
@@ -79,6 +82,10 @@ final class LineageGraph {
                 streamAllTargets(name)
                     .filter(target -> !savedNames.contains(target) && !replacesSavedTable(target)));
     untracedNames.removeIf(LineageGraph::isTemporary);
+    loadTargetNames =
+        findReachableNames(
+            eventsByName.keySet().stream().filter(name -> hasLaterEvent(name, Kind.LOAD)).toList(),
+            this::streamAllTargets);
   }
 
   /** Returns whether every event since the backup is recorded. */
@@ -102,6 +109,11 @@ final class LineageGraph {
       names.addAll(findReachableNames(untracedNames, name -> streamTargets(name, Kind.RENAME)));
     }
     return names;
+  }
+
+  /** Returns the names to which a client may have moved the rows of {@code start}. */
+  Set<Name> findReloadNames(Name start) {
+    return hasLaterEvent(start, Kind.REMOVAL) ? loadTargetNames : Set.of();
   }
 
   /** Returns those of {@link #findSuccessorNames} that recorded renames and copies reach. */

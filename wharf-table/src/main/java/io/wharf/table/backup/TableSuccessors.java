@@ -132,18 +132,51 @@ final class TableSuccessors {
         && !hasLaterReassignments(names);
   }
 
-  /** Returns whether a member that replaced {@code table} has its erase key in another column. */
+  /**
+   * Returns the live tables with later erasures that have all columns of {@code table}, and to which
+   * a client may have moved its rows. The log cannot tell such rows from any others of a client.
+   */
+  List<TableDefinition> listErasedReloadTargets() {
+    return streamLiveTables(graph.findReloadNames(Name.of(table)))
+        .filter(
+            other ->
+                getEvents(other.id()).erasureSequence() > saved.getSequence()
+                    || (EraseDomains.isMember(other)
+                        && hasLaterTombstones(EraseDomains.getDomainId(other))))
+        .filter(
+            other ->
+                table.findField(getKeyName(other)) != null
+                    && table.fields().stream()
+                        .allMatch(field -> other.findField(field.name()) != null))
+        .toList();
+  }
+
+  /** Returns whether a member that replaced {@code table} had its erase key in another column. */
   boolean hasMovedKey(Field key) {
-    return streamLiveTables(
-            graph.findTracedSuccessorNames(Name.of(table), name -> !isSavedMember(name)))
-        .filter(EraseDomains::isMember)
-        .anyMatch(
-            member -> {
-              String keyName = requireNonNull(TableKeys.findEraseKey(member)).name();
-              // Otherwise the column was only renamed.
-              return !keyName.equals(key.name())
-                  && (table.findField(keyName) != null || member.findField(key.name()) != null);
-            });
+    Set<Name> successorNames =
+        graph.findTracedSuccessorNames(Name.of(table), name -> !isSavedMember(name));
+    // The names that the key's column has had, if it was only renamed.
+    Set<String> keyNames = new HashSet<>(Set.of(key.name()));
+    for (TableDefinition member :
+        streamLiveTables(successorNames).filter(EraseDomains::isMember).toList()) {
+      String keyName = getKeyName(member);
+      if (!keyName.equals(key.name())
+          && (table.findField(keyName) != null || member.findField(key.name()) != null)) {
+        return true;
+      }
+      keyNames.add(keyName);
+    }
+    TableState present = newer.findTable(table.id());
+    if (present != null && TableKeys.findEraseKey(present.getDefinition()) != null) {
+      keyNames.add(getKeyName(present.getDefinition()));
+    }
+    return graph
+        .streamLaterEvents(successorNames, Kind.MEMBERSHIP)
+        .anyMatch(event -> !keyNames.contains(event.keyName()));
+  }
+
+  private static String getKeyName(TableDefinition owner) {
+    return requireNonNull(TableKeys.findEraseKey(owner)).name();
   }
 
   /**

@@ -85,11 +85,11 @@ public final class ChangeCodec {
           case Change.ArchiveKeys archive ->
               stored.setArchiveKeys(IdempotencyCodec.encodeChange(archive));
           case Change.ReassignEraseKey(long tableId) -> stored.setReassignEraseKey(tableId);
-          case Change.CopyRows(long tableId, List<Long> sourceIds) ->
+          case Change.CopyRows(long tableId, List<Long> sourceIds, boolean isExhaustive) ->
               stored.setCopyRows(
                   Stored.Change.CopyRows.newBuilder()
                       .setTableId(tableId)
-                      .addAllSourceIds(sourceIds));
+                      .addAllSourceIds(sourceIds).setIsExhaustive(isExhaustive));
           case Change.LedgerChange ledgerChange -> LedgerChangeCodec.encode(ledgerChange);
           case Change.AddResidualCopies added ->
               stored.setAddResidualCopies(
@@ -173,7 +173,7 @@ public final class ChangeCodec {
       case COPY_ROWS ->
           new Change.CopyRows(
               stored.getCopyRows().getTableId(),
-              List.copyOf(stored.getCopyRows().getSourceIdsList()));
+              List.copyOf(stored.getCopyRows().getSourceIdsList()), stored.getCopyRows().getIsExhaustive());
       case RECORD_ADOPTION -> LedgerChangeCodec.decodeAdoption(stored.getRecordAdoption());
       case EDIT_ADOPTIONS -> LedgerChangeCodec.decodeEdit(stored.getEditAdoptions());
       case ADD_LEDGER_DIGESTS -> LedgerChangeCodec.decodeAddition(stored.getAddLedgerDigests());

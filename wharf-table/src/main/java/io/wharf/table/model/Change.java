@@ -256,8 +256,12 @@ public sealed interface Change {
    */
   record ReassignEraseKey(long tableId) implements Change {}
 
-  /** Declares that the statement has read the tables {@code sourceIds} to fill another table. */
-  record CopyRows(long tableId, List<Long> sourceIds) implements Change {}
+  /**
+   * Declares that the statement has read the tables {@code sourceIds} to fill another table.
+   *
+   * @param isExhaustive whether the table's preceding write has no rows from a client or a file
+   */
+  record CopyRows(long tableId, List<Long> sourceIds, boolean isExhaustive) implements Change {}
 
   /** Declares that the clock of the next entry is right, even if it is behind the log. */
   record ResetClock() implements Change {}

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -30,6 +31,11 @@ class RestoreLineageTest {
   private static final String ERASE_KEYED = "ERASE FROM keyed WHERE buyer = 42;";
   private static final String FILL_KEYED = "INSERT INTO keyed SELECT customer FROM raw;";
   private static final String MEMBERSHIP = "(erase_key = 'customer', erase_domain = 'd')";
+  private static final String JOIN_RAW = "ALTER TABLE raw SET " + MEMBERSHIP;
+  private static final String ADD_SELLER =
+      "ALTER TABLE raw ADD seller bigint; ALTER TABLE raw SET (erase_key = 'seller', erase_domain = 'd')";
+  private static final String CREATE_SALES =
+      "CREATE TABLE sales WITH (erase_key = 'id') AS SELECT buyer AS id FROM other;";
   private static final String DERIVE_TOTALS =
       "CREATE TABLE totals WITH (erase_key = 'customer') AS TABLE raw;";
   private static final String SWAP_RAW =
@@ -53,6 +59,7 @@ class RestoreLineageTest {
         CREATE TABLE raw (customer bigint); INSERT INTO raw VALUES (7), (42);
         CREATE TABLE keyed (buyer bigint) WITH (erase_key = 'buyer'); INSERT INTO keyed VALUES (1), (42);
         CREATE TABLE member (customer bigint) WITH (erase_key = 'customer', erase_domain = 'd');
+        CREATE TABLE other AS SELECT 1::bigint AS buyer;
         INSERT INTO member VALUES (7), (42)""");
   }
 
@@ -150,6 +157,93 @@ class RestoreLineageTest {
     assertRefusal();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO sales VALUES (42)",
+        "INSERT INTO sales SELECT 42 FROM other WHERE buyer = 1",
+        "INSERT INTO sales SELECT v.id FROM (VALUES (42)) v (id) JOIN other ON buyer = 1",
+        "INSERT INTO sales SELECT buyer FROM other WHERE buyer = 1 UNION ALL SELECT 42",
+        "MERGE INTO sales USING (VALUES (42)) v (id) ON false WHEN NOT MATCHED THEN INSERT VALUES (v.id)",
+        "BEGIN; INSERT INTO sales VALUES (42); INSERT INTO sales SELECT buyer FROM other WHERE buyer = 1; COMMIT",
+        "CREATE TEMP TABLE staged AS SELECT buyer FROM other WHERE buyer = 1; INSERT INTO staged VALUES (42); INSERT INTO sales TABLE staged"
+      })
+  void refusesTableThatLaterLoadMayContinue(String load) throws IOException {
+    runAroundBackup(
+        "|" + CREATE_SALES + load + "; DROP TABLE raw; ERASE FROM sales WHERE id = 42");
+
+    assertRefusal();
+  }
+
+  @Test
+  void acceptsDroppedTableBesideIncrementalModel() throws IOException {
+    String increment =
+        "INSERT INTO sales SELECT coalesce(buyer, -1) FROM other JOIN (VALUES (1)) v (id) ON buyer = v.id;";
+    runAroundBackup(
+        "|"
+            + CREATE_SALES
+            + increment
+            + increment
+            + "UPDATE sales SET id = id; DROP TABLE raw; ERASE FROM sales WHERE id = 42");
+
+    Restore.run(backup, restored, cluster.store, false);
+
+    assertRestoredRows("7, 42");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "|INSERT INTO member VALUES (7), (42); DROP TABLE raw;" + ERASE_DOMAIN,
+        ADD_SELLER
+            + "|CREATE TABLE sales (customer bigint, seller bigint) WITH (erase_key = 'customer', erase_domain = 'd');"
+            + "INSERT INTO sales VALUES (42); DROP TABLE raw;"
+            + ERASE_DOMAIN,
+        ADD_SELLER
+            + "|BEGIN; CREATE TABLE rebuilt WITH "
+            + MEMBERSHIP
+            + " AS TABLE raw; DROP TABLE raw; ALTER TABLE rebuilt RENAME TO raw; COMMIT;"
+            + ERASE_DOMAIN
+            + "DROP TABLE raw"
+      })
+  void refusesTableThatClientOrDroppedMemberContinued(String script) throws IOException {
+    runAroundBackup(script);
+
+    assertRefusal();
+  }
+
+  /** The expected rows of {@code raw} follow the second bar. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "|INSERT INTO member VALUES (8); DROP TABLE raw; ERASE FROM DOMAIN d WHERE VALUE = 8|7, 42",
+        JOIN_RAW + "|INSERT INTO member VALUES (8); DROP TABLE raw;" + ERASE_DOMAIN + "|7",
+        JOIN_RAW + "|ALTER TABLE raw RENAME customer TO client;" + SWAP_RAW + SWAP_RAW + ERASE_DOMAIN + "|7"
+      })
+  void acceptsTableBesideLoadsAndRenamedKeys(String script) throws IOException {
+    runAroundBackup(script);
+
+    Restore.run(backup, restored, cluster.store, false);
+
+    assertRestoredRows(script.substring(script.lastIndexOf('|') + 1));
+  }
+
+  @Test
+  void checkpointWithoutAllLoadsProvesNoAbsenceOfLoads() throws IOException {
+    runAroundBackup("|" + CREATE_SALES + "DROP TABLE raw; ERASE FROM sales WHERE id = 42");
+    Restore.run(backup, new MemoryObjectStore(), cluster.store, false);
+
+    editCheckpoint(checkpoint -> checkpoint.getLineageBuilder().clearHasAllLoads());
+
+    assertRefusal();
+  }
+
+  private void assertRestoredRows(String expectedRows) throws IOException {
+    try (InProcessCluster copy = new InProcessCluster(directory.resolve("copy"), restored)) {
+      assertThat(copy.connect(0).query("TABLE raw ORDER BY 1")).isEqualTo(expectedRows);
+    }
+  }
+
   /** The expected rows of {@code raw} follow the second bar. */
   @ParameterizedTest
   @ValueSource(
@@ -210,15 +304,20 @@ class RestoreLineageTest {
   }
 
   private void removeLineage() throws IOException {
+    editCheckpoint(Stored.Checkpoint.Builder::clearLineage);
+  }
+
+  private void editCheckpoint(Consumer<Stored.Checkpoint.Builder> edit) throws IOException {
     String name = writeCheckpoint();
-    Stored.Checkpoint checkpoint =
+    Stored.Checkpoint.Builder checkpoint =
         Envelope.CHECKPOINT.unwrap(
-            name, cluster.store.getExisting(name), Stored.Checkpoint.parser());
+            name, cluster.store.getExisting(name), Stored.Checkpoint.parser()).toBuilder();
+    edit.accept(checkpoint);
     cluster.store.put(
         name,
         List.of(
             ByteBuffer.wrap(
-                Envelope.CHECKPOINT.wrap(checkpoint.toBuilder().clearLineage().build()))));
+                Envelope.CHECKPOINT.wrap(checkpoint.build()))));
   }
 
   private String writeCheckpoint() throws IOException {

@@ -7,6 +7,7 @@ import io.wharf.error.WharfException;
 import io.wharf.type.Value;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
+import java.util.UUID;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
@@ -25,6 +26,19 @@ public final class KeyedHash {
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(e);
     }
+  }
+
+  /** Returns the tombstone of an erase key, which is the hash of its text. */
+  public Value hashKey(Value key) {
+    byte[] text =
+        switch (key) {
+          case Value.LongValue(long number) -> Long.toString(number).getBytes(UTF_8);
+          case Value.Int128Value(long high, long low) ->
+              new UUID(high, low).toString().getBytes(UTF_8);
+          case Value.BytesValue(byte[] bytes) -> bytes;
+          default -> throw new IllegalArgumentException("an erase key is " + key.getClass());
+        };
+    return hashBytes(text, 0, text.length);
   }
 
   public Value.Int128Value hashBytes(byte[] bytes, int offset, int length) {

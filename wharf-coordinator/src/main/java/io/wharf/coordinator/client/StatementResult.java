@@ -22,6 +22,14 @@ public interface StatementResult extends AutoCloseable {
    */
   default void resume() {}
 
+  /**
+   * Returns whether {@code row} of {@code batch}, which {@link #nextBatch} has returned, was erased
+   * before the last {@link #resume}. A caller that suspends must ask just before it uses a row.
+   */
+  default boolean isErased(Batch batch, int row) {
+    return false;
+  }
+
   /** Tells that the client has the rows that it asked for, and may ask for more later. */
   default void suspend() {}
 

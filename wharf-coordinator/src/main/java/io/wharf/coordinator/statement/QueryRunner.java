@@ -83,12 +83,14 @@ public final class QueryRunner {
   }
 
   Results runSelect(StatementScope scope, BoundStatement.Select select) {
-    Execution execution = startQuery(scope, select).execution();
+    DistributedPlan plan = planQuery(scope, select);
+    CursorErasures erasures = new CursorErasures(executor, scope, select.query().root(), plan);
+    Execution execution = startQuery(scope, select.query(), plan).execution();
     return Results.ofCursor(
         select.resultColumns(),
         execution,
         execution.openSpoolingCursor(() -> createSpoolOptions(scope.transactions().getSettings())),
-        rowCount -> "SELECT " + rowCount);
+        rowCount -> "SELECT " + rowCount).withErasures(erasures);
   }
 
   private SpoolOptions createSpoolOptions(Settings settings) {

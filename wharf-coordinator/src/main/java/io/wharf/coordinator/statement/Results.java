@@ -34,6 +34,9 @@ public final class Results implements StatementResult {
   /** Null unless the statement wrote. */
   private @Nullable WriteResult write;
 
+  /** Null unless the rows are those of a query. */
+  private @Nullable CursorErasures erasures;
+
   /** Null unless reading a batch has failed. */
   private @Nullable RuntimeException failure;
 
@@ -111,6 +114,11 @@ public final class Results implements StatementResult {
     return this;
   }
 
+  Results withErasures(CursorErasures queryErasures) {
+    erasures = queryErasures;
+    return onClose(queryErasures::close);
+  }
+
   Results withWrite(@Nullable WriteResult result) {
     write = result;
     return this;
@@ -128,8 +136,12 @@ public final class Results implements StatementResult {
 
   @Override
   public void suspend() {
+    runOrClose(() -> suspendActions.forEach(Runnable::run));
+  }
+
+  private void runOrClose(Runnable action) {
     try {
-      suspendActions.forEach(Runnable::run);
+      action.run();
     } catch (RuntimeException e) {
       failure = e;
       close();
@@ -139,7 +151,18 @@ public final class Results implements StatementResult {
 
   @Override
   public void resume() {
+    if (failure != null) {
+      throw failure;
+    }
     resumeActions.forEach(Runnable::run);
+    if (erasures != null) {
+      runOrClose(erasures::applyNewErasures);
+    }
+  }
+
+  @Override
+  public boolean isErased(Batch batch, int row) {
+    return erasures != null && erasures.isErased(batch, row);
   }
 
   /** Passes the remaining rows to {@code consumer}, and returns the number of all rows. */

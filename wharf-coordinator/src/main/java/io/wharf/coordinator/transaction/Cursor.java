@@ -87,16 +87,27 @@ public final class Cursor {
   /** Returns between 1 and {@code rowLimit} rows, or null at the end. */
   private @Nullable Batch readRows(long rowLimit) {
     requireOpen();
-    while (isRunning() && nextRowIndex == batch.rowCount()) {
-      loadNextBatch();
+    while (isRunning() && !hasVisibleRow()) {
+      if (nextRowIndex < batch.rowCount()) {
+        nextRowIndex++;
+      } else {
+        loadNextBatch();
+      }
     }
     if (!isRunning()) {
       return null;
     }
     int startIndex = nextRowIndex;
-    nextRowIndex += (int) Math.min(rowLimit, batch.rowCount() - startIndex);
+    do {
+      nextRowIndex++;
+    } while (nextRowIndex - startIndex < rowLimit && hasVisibleRow());
     consumedRowCount += nextRowIndex - startIndex;
     return Batches.slice(batch, startIndex, nextRowIndex);
+  }
+
+  /** Returns whether the batch has a next row that is not erased. */
+  private boolean hasVisibleRow() {
+    return nextRowIndex < batch.rowCount() && !result.isErased(batch, nextRowIndex);
   }
 
   private void loadNextBatch() {
@@ -131,6 +142,7 @@ public final class Cursor {
     private final Runnable closeAction;
     private long skipCount;
     private long rowCount;
+    private boolean isResumed;
 
     FetchResult(boolean returnsRows, long skipCount, long rowLimit, Runnable closeAction) {
       this.returnsRows = returnsRows;
@@ -165,9 +177,21 @@ public final class Cursor {
 
     @Override
     public void resume() {
-      if (isRunning()) {
-        result.resume();
+      try {
+        if (isRunning()) {
+          result.resume();
+        }
+      } catch (RuntimeException e) {
+        Cursor.this.close();
+        throw e;
       }
+      isResumed = rowCount > 0;
+    }
+
+    /** A portal with a row limit can hold a batch of this fetch across an ERASE. */
+    @Override
+    public boolean isErased(Batch rows, int row) {
+      return isResumed && result.isErased(rows, row);
     }
 
     @Override

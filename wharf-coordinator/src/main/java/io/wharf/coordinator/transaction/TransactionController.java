@@ -364,13 +364,18 @@ public final class TransactionController {
    * transaction's writes.
    */
   public Snapshot beginStatement(boolean requiresFreshSnapshot) {
-    boolean fresh = requiresFreshSnapshot && getSettings().readsFreshSnapshots();
-    Snapshot newest = fresh ? commits.getFreshSnapshot() : commits.getLastKnownSnapshot();
+    Snapshot newest = getNewestSnapshot(requiresFreshSnapshot);
     Snapshot snapshot = trackConflict(() -> getTransaction().beginStatement(newest));
     if (keyed != null) {
       keyed.checkKey(commits.getKeyFinder(), newest, getTransaction().getBase());
     }
     return snapshot;
+  }
+
+  /** Returns the newest committed snapshot, which may be stale in {@code last_known} mode. */
+  public Snapshot getNewestSnapshot(boolean requiresFreshSnapshot) {
+    boolean fresh = requiresFreshSnapshot && getSettings().readsFreshSnapshots();
+    return fresh ? commits.getFreshSnapshot() : commits.getLastKnownSnapshot();
   }
 
   /** The reservation of a transaction that stays idle expires. */

@@ -31,7 +31,11 @@ final class PortalCursor implements AutoCloseable {
     Consumer<TextBuffer> rowWriter =
         body -> codec.encodeRow(columns, formats, batch, nextRow++, body);
     for (long sentCount = 0; sentCount < rowLimit; sentCount++) {
-      while (nextRow == batch.rowCount()) {
+      while (nextRow == batch.rowCount() || result.isErased(batch, nextRow)) {
+        if (nextRow < batch.rowCount()) {
+          nextRow++;
+          continue;
+        }
         Batch nextBatch = result.nextBatch();
         if (nextBatch == null) {
           String tag = result.getCommandTag();

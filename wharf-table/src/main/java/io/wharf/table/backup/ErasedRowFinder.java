@@ -1,6 +1,5 @@
 package io.wharf.table.backup;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.schema.Field;
@@ -27,7 +26,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
@@ -146,7 +144,7 @@ final class ErasedRowFinder {
             .<Predicate<Value>>map(
                 set -> {
                   KeyedHash hasher = new KeyedHash(set.getSecret());
-                  return key -> set.getHashes().contains(hashKey(hasher, key));
+                  return key -> set.getHashes().contains(hasher.hashKey(key));
                 })
             .reduce(_ -> false, Predicate::or);
     Map<Value, Boolean> isErasedByKey = new HashMap<>();
@@ -178,18 +176,6 @@ final class ErasedRowFinder {
           }
         });
     return rowIds;
-  }
-
-  private static Value hashKey(KeyedHash hasher, Value key) {
-    byte[] text =
-        switch (key) {
-          case Value.LongValue(long number) -> Long.toString(number).getBytes(UTF_8);
-          case Value.Int128Value(long high, long low) ->
-              new UUID(high, low).toString().getBytes(UTF_8);
-          case Value.BytesValue(byte[] bytes) -> bytes;
-          default -> throw new IllegalArgumentException("an erase key is " + key.getClass());
-        };
-    return hasher.hashBytes(text, 0, text.length);
   }
 
   /** Passes each row's value and position to {@code visitor}. */

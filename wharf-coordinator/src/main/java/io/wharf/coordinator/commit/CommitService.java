@@ -214,7 +214,10 @@ public final class CommitService implements AutoCloseable {
   public Snapshot getFreshSnapshot() {
     requireNoStoreConflict();
     log.requireVerifiedTail();
-    return readBarrier.getFreshSnapshot();
+    Snapshot snapshot = readBarrier.getFreshSnapshot();
+    // The peers' reports may have replaced a probe that noticed a rollback.
+    log.requireVerifiedTail();
+    return snapshot;
   }
 
   public LogPosition getLogPosition() {

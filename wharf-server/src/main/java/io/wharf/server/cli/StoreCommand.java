@@ -117,6 +117,11 @@ abstract class StoreCommand implements Callable<Integer> {
         Verifier.Report report = Verifier.verify(store, !skipsHistory);
         PrintWriter output = specification.commandLine().getOut();
         report.corruptions().forEach(output::println);
+        if (report.lostSequence() > 0) {
+          output.printf(
+              "warning: the log once lost its last entries, up to version %d, and a coordinator has continued it without them%n",
+              report.lostSequence());
+        }
         output.printf(
             "checked %d objects, %d bytes: %d damaged%n",
             report.objectCount(), report.byteCount(), report.corruptions().size());

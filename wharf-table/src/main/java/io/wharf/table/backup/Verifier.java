@@ -7,6 +7,7 @@ import io.wharf.table.gc.RetainedObjects;
 import io.wharf.table.log.CommitLog;
 import io.wharf.table.log.Corruption;
 import io.wharf.table.log.LogAudit;
+import io.wharf.table.log.TailMarker;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,11 +15,17 @@ import java.util.Set;
 
 /** Checks that every object that a warehouse retains, or that a backup needs, is intact. */
 public final class Verifier {
-  /** The result. {@code objectCount} and {@code byteCount} leave out the log's own objects. */
-  public record Report(int objectCount, long byteCount, List<Corruption> corruptions) {}
+  /**
+   * The result. {@code objectCount} and {@code byteCount} leave out the log's own objects.
+   *
+   * @param lostSequence the last lost entry of a log on which a coordinator has since started, or 0
+   */
+  public record Report(
+      int objectCount, long byteCount, List<Corruption> corruptions, long lostSequence) {}
 
   private final ObjectStore store;
   private final boolean includesHistory;
+  private long lostSequence;
 
   private Verifier(ObjectStore store, boolean includesHistory) {
     this.store = store;
@@ -37,11 +44,11 @@ public final class Verifier {
       List<Corruption> corruptions = StoreContent.checkBackupParts(store);
       return corruptions.isEmpty()
           ? checkObjects(store, ReachableObjects.of(StoreContent.readBackupSnapshot(store)))
-          : new Report(0, 0, corruptions);
+          : new Report(0, 0, corruptions, 0);
     }
     if (content == StoreContent.NOTHING && !store.list("log/").isEmpty()) {
       // Opening this log would create a new first entry.
-      return new Report(0, 0, LogAudit.findCorruption(StoreContent.createEnvironment(store)));
+      return new Report(0, 0, LogAudit.findCorruption(StoreContent.createEnvironment(store)), 0);
     }
     if (content != StoreContent.WAREHOUSE) {
       throw content.createError("the store", "a warehouse or a backup");
@@ -52,7 +59,7 @@ public final class Verifier {
   private static Report checkObjects(ObjectStore store, ReachableObjects objects) {
     ObjectPass pass = new ObjectPass(store);
     List<Corruption> corruptions = pass.checkObjects(objects, _ -> true);
-    return new Report(objects.getNames().size(), pass.getByteCount(), corruptions);
+    return new Report(objects.getNames().size(), pass.getByteCount(), corruptions, 0);
   }
 
   private Report verifyWarehouse() throws IOException {
@@ -67,7 +74,7 @@ public final class Verifier {
           .forEach(corruptions::add);
     }
     return new Report(
-        report.objectCount(), report.byteCount(), corruptions.stream().distinct().toList());
+        report.objectCount(), report.byteCount(), corruptions.stream().distinct().toList(), lostSequence);
   }
 
   /** If the log cannot be replayed, adds that to {@code corruptions} and returns what it found. */
@@ -75,6 +82,7 @@ public final class Verifier {
     ReachableObjects objects = new ReachableObjects();
     try {
       CommitLog log = StoreContent.openLog(store);
+      lostSequence = TailMarker.readLostSequence(log);
       while (true) {
         Snapshot snapshot = log.getLatest();
         objects = ReachableObjects.of(snapshot);

@@ -194,12 +194,26 @@ public final class CommitLog {
 
   /**
    * Like {@link #readToTail}, but throws XX001 if a remote store was emptied or replaced before
-   * this call, because every slot is absent there. The check runs beside the reads.
+   * this call, because every slot is absent there. The check runs beside the reads. A local store
+   * answers quickly, so there it throws if the newest entry is absent, as after a rollback.
    */
   public void probeTail() throws IOException {
     CompletableFuture<Void> firstEntryCheck = startFirstEntryCheck();
     readToTail();
     Environment.awaitAction(firstEntryCheck);
+    if (!environment.store().isRemote() && !isNewestEntryStored()) {
+      verifyTail();
+    }
+  }
+
+  private boolean isNewestEntryStored() throws IOException {
+    LogPosition newest = position;
+    try {
+      environment.store().readRange(newest.names().getName(newest.sequence()), 0, 1, new byte[1]);
+      return true;
+    } catch (NoSuchFileException _) {
+      return false;
+    }
   }
 
   /**

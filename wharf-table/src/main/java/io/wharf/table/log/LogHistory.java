@@ -1,6 +1,7 @@
 package io.wharf.table.log;
 
 import io.wharf.memory.HeapShare;
+import io.wharf.schema.HistoryTables;
 import io.wharf.table.HeapSizes;
 import io.wharf.table.Snapshot;
 import io.wharf.table.model.Change;
@@ -96,11 +97,11 @@ final class LogHistory {
 
   /**
    * Drops the entries up to {@code sequence}, and the snapshots before it. The statements that
-   * change only tables which {@code isSparedTable} accepts stay in {@link #listCommits}.
+   * change no table other than those that {@code isSparedTable} accepts stay in {@link #listCommits}.
    */
   void removeUpTo(long sequence, Snapshot latest, LongPredicate isSparedTable) {
-    sparedCommits.addAll(getCommits(0, sequence));
-    sparedCommits.removeIf(commit -> !changesOnly(commit, isSparedTable));
+    getCommits(0, sequence).forEach(commit -> sparedCommits.add(removeAuditRecords(commit)));
+    sparedCommits.removeIf(commit -> !isSpared(commit, isSparedTable));
     sparedBytes = sparedCommits.stream().mapToLong(HeapSizes::estimateCommit).sum();
     while (!entries.isEmpty() && entries.firstKey() <= sequence) {
       removeOldestEntry();
@@ -125,21 +126,57 @@ final class LogHistory {
         .toList();
   }
 
-  /** Any other kind of change, such as a reservation or a view, may hold a value of any table. */
-  private static boolean changesOnly(CommitRecord commit, LongPredicate tableFilter) {
-    List<Change> changes =
+  private static boolean isSpared(CommitRecord commit, LongPredicate isSparedTable) {
+    return !commit.changes().isEmpty()
+        && commit.changes().stream().allMatch(change -> isSpared(change, isSparedTable));
+  }
+
+  /** The audit records that a statement carries are no change of its own. */
+  private static CommitRecord removeAuditRecords(CommitRecord commit) {
+    return new CommitRecord(
+        commit.sequence(),
+        commit.position(),
+        commit.timestampMillis(),
+        commit.summary(),
         commit.changes().stream()
             .filter(
-                change -> !(change instanceof Change.Release || change instanceof Change.CopyRows))
-            .toList();
-    return !changes.isEmpty()
-        && changes.stream()
-            .allMatch(
                 change ->
-                    change instanceof Change.CreateTable create
-                        ? tableFilter.test(create.definition().id())
-                        : change instanceof Change.TableChange table
-                            && tableFilter.test(table.tableId()));
+                    !(change instanceof Change.WriteRows write
+                        && write.tableId() == HistoryTables.AUDIT_LOG.id()))
+            .toList(),
+        commit.markedFiles(),
+        commit.positionDeleteDigest(),
+        commit.refusal());
+  }
+
+  /** A reservation or a location may hold a value of any table. The log keeps all definitions. */
+  private static boolean isSpared(Change change, LongPredicate isSparedTable) {
+    return switch (change) {
+      case Change.CreateTable create -> isSparedTable.test(create.definition().id());
+      case Change.TableChange table -> isSparedTable.test(table.tableId());
+      case Change.LedgerChange ledger -> isSparedTable.test(ledger.tableId());
+      case Change.ReassignEraseKey(long tableId) -> isSparedTable.test(tableId);
+      case Change.SetErasureGuard guard -> isSparedTable.test(guard.tableId());
+      case Change.CreateSchema _,
+          Change.DropSchema _,
+          Change.CreateView _,
+          Change.ReplaceView _,
+          Change.DropView _,
+          Change.AccessChange _,
+          Change.CopyRows _,
+          Change.Release _ ->
+          true;
+      case Change.Reserve _,
+          Change.AddResidualCopies _,
+          Change.RemoveResidualCopies _,
+          Change.Erase _,
+          Change.AdvancePurge _,
+          Change.RaiseWatermark _,
+          Change.ArchiveKeys _,
+          Change.ResetClock _,
+          Change.SetCoordinators _ ->
+          false;
+    };
   }
 
   private void removeExcessSparedCommits() {

@@ -100,6 +100,7 @@ class LostTailMaintenanceTest {
 
     new InProcessCluster(directory.resolve("after"), store).close();
     assertThat(Verifier.verify(store, true).corruptions()).isEmpty();
+    assertThat(Verifier.verify(store, true).lostSequence()).isGreaterThan(keptSequence);
   }
 
   /** The lost file's sequence is passed between the purge's rewrite and its completion. */

@@ -156,6 +156,23 @@ class PurgeTest {
   }
 
   @Test
+  void purgeKeepsRecentCommitsOfDefinitions() {
+    client.execute(
+        "CREATE SCHEMA unrelated",
+        "CREATE TABLE unrelated.items AS SELECT 1 AS id",
+        "CREATE VIEW unrelated.listing AS TABLE unrelated.items",
+        "GRANT SELECT ON unrelated.listing TO PUBLIC",
+        "DROP VIEW unrelated.listing");
+    String query =
+        "SELECT command FROM system.commits WHERE command ~ 'SCHEMA|VIEW|GRANT|SELECT 1' ORDER BY sequence";
+    List<String> commands = client.queryRows(query);
+
+    client.execute("ERASE FROM t WHERE customer = " + CUSTOMER, "OPTIMIZE t PURGE", "VACUUM t");
+
+    assertThat(client.queryRows(query)).hasSizeGreaterThanOrEqualTo(5).isEqualTo(commands);
+  }
+
+  @Test
   void purgeKeepsRecentCommitsOfOtherTablesUntilTheirOwnPurge() {
     String query =
         "SELECT command FROM system.commits WHERE command ~ '^(INSERT|UPDATE)' ORDER BY sequence";

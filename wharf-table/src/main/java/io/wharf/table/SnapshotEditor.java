@@ -494,7 +494,7 @@ public final class SnapshotEditor {
     } else {
       residualCopies = residualCopies.removeTable(tableId);
       if (tracksPurges) {
-        DroppedCopies.findMissedPurge(definition, tables, erasures)
+        DroppedCopies.findMissedPurge(table, this)
             .ifPresent(
                 purgeSequence ->
                     residualCopies = residualCopies.addCopies(entry.describeAsCopy(purgeSequence)));

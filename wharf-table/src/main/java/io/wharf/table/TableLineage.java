@@ -2,12 +2,14 @@ package io.wharf.table;
 
 import io.wharf.schema.TableDefinition;
 import io.wharf.table.model.ErasureGuard.Name;
+import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.Predicate;
-import org.pcollections.PMap;
 import org.pcollections.TreePMap;
 
 /**
@@ -18,7 +20,7 @@ import org.pcollections.TreePMap;
  *
  * @param sequencesByEvent the last sequence of each event, or for a copy that of any occurrence
  */
-public record TableLineage(long startSequence, PMap<Event, Long> sequencesByEvent) {
+public record TableLineage(long startSequence, TreePMap<Event, Long> sequencesByEvent) {
   static final int MAX_EVENT_COUNT = 32_768;
 
   /** The first log format whose writers log the copies. */
@@ -92,6 +94,39 @@ public record TableLineage(long startSequence, PMap<Event, Long> sequencesByEven
 
   public boolean hasCopy(TableDefinition source, TableDefinition target) {
     return sequencesByEvent.containsKey(Event.ofCopy(getName(source), getName(target)));
+  }
+
+  /**
+   * Returns the sequence of a direct copy to the table that now has the name {@code target}, or
+   * {@link Long#MAX_VALUE} if none is recorded.
+   */
+  long findCopySequence(Name source, Name target) {
+    long sequence = sequencesByEvent.getOrDefault(Event.ofCopy(source, target), Long.MAX_VALUE);
+    return sequence > sequencesByEvent.getOrDefault(Event.of(target, Kind.REMOVAL), 0L)
+        ? sequence
+        : Long.MAX_VALUE;
+  }
+
+  /** Returns whether recorded renames and copies lead from {@code source} to {@code target}. */
+  boolean hasPath(Name source, Name target) {
+    if (sequencesByEvent.containsKey(Event.ofCopy(source, target))) {
+      return true;
+    }
+    Set<Name> visited = new HashSet<>(Set.of(source));
+    Queue<Name> pending = new ArrayDeque<>(visited);
+    while (!pending.isEmpty() && !visited.contains(target)) {
+      Name name = pending.remove();
+      Event first = new Event(name, Kind.RENAME, new Name("", ""), 0, "");
+      for (Event event : sequencesByEvent.tailMap(first).keySet()) {
+        if (!event.name.equals(name)) {
+          break;
+        }
+        if (visited.add(event.target)) {
+          pending.add(event.target);
+        }
+      }
+    }
+    return visited.contains(target);
   }
 
   public boolean hasLoad(TableDefinition table) {

@@ -243,6 +243,32 @@ class PurgeProofTest {
     assertThat(getStates()).isEqualTo("purged");
   }
 
+  /** The ERASE runs at the bar. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      value = {
+        "CREATE TABLE s AS TABLE t|#residual",
+        "CREATE TABLE s AS TABLE t; INSERT INTO s TABLE t|OPTIMIZE s#residual",
+        "CREATE TABLE s_tmp AS TABLE t; ALTER TABLE s_tmp RENAME TO s|#residual",
+        "INSERT INTO other TABLE t; CREATE TABLE s AS TABLE other|#residual",
+        "|CREATE TABLE s AS TABLE t#purged",
+        "CREATE TABLE s AS TABLE t; DROP TABLE s; CREATE TABLE s (LIKE other)|INSERT INTO s TABLE t#purged",
+        "CREATE TABLE s AS SELECT count(*) FROM t|#purged",
+        "CREATE TABLE s AS SELECT 42::bigint AS id|#purged"
+      })
+  void droppedTableReopensBatchWhoseRowsItCopied(String script, String expectedStates) {
+    String[] parts = script.split("\\|", -1);
+    client.execute(parts[0], ERASE, parts[1]);
+    client.execute(PURGE);
+
+    client.execute("DROP TABLE s");
+
+    assertThat(getStates()).isEqualTo(expectedStates);
+    client.execute("VACUUM DROPPED");
+    assertThat(getStates()).isEqualTo("purged");
+  }
+
   @ParameterizedTest
   @CsvSource({"file, purged", "directory, purged", "volume, residual"})
   void absentOriginalCountsAsDeletedOnlyInItsOwnDirectory(

@@ -16,7 +16,7 @@ Three versions inferred a table's successors from names, columns, secrets and ro
 
 ## Decision
 
-A write logs the tables that it read. The snapshot keeps, by name, the renames, the copies, the loss of a name, the first load from outside, and the erasures, key reassignments and domain of each dropped table.
+A write logs the tables that it read. The snapshot keeps, by name, the renames, the copies, the loss of a name, the last load from outside, and the erasures, key reassignments and domain of each dropped table.
 
 **A table is continued under its name, under the names that it was renamed to and, if one of those was left without a filled table, in the tables that got its rows.** A later erasure there that the restore does not repeat on the table is a refusal.
 What is not recorded counts against the restore: a new table without a source may continue any dropped one, and every table may if the record starts after the backup.
@@ -26,8 +26,8 @@ The lineage cannot tell a staging table from one whose rows moved, so the restor
 
 ## Costs and limits
 
-- A write walks its plan for scans. It logs one more change if its table is new, or if the copy is not yet recorded.
+- A write walks its plan for scans. It logs one more change if its table is new or has never had a load, or if the copy is not yet recorded.
 - A checkpoint holds about 32,768 events at most, besides the copies between live tables. Beyond that the older half goes, and older backups are treated like those of log format 4.
-- A new table whose first rows came from a table counts as traced, even if a client adds rows later.
+- Once a table has had a load, all its later writes count as loads, so that they need no declaration.
 - Names make the result a superset. A dropped table is refused if its name ever filled a table with later erasures, since a backup may interrupt a rebuild.
-- Rows that a client carries into a table with a name of the backup are not traced. Neither are the copies of log formats 1 to 4, if the backup is newer than the upgrade.
+- Rows that a client carries into a table with a name of the backup are [recognized only by their column names](bugs/restore-misses-unrecorded-successor.md). The copies of log formats 1 to 4 are not traced, if the backup is newer than the upgrade.

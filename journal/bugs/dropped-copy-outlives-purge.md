@@ -12,7 +12,11 @@ those become `residual`. The deadline of a superuser's table expires all dropped
 batches at the drop of any older table needs each table's creation sequence, which is not recorded, and would withdraw old proofs
 at unrelated drops. Letting any owner's deadline expire all dropped tables would let any user destroy another's history.
 
-**Cost.** None measured.
+A later fix covers the other copies with the [lineage](../table-lineage.md). A dropped table counts if copies and renames lead to it from the erased table, it has a column with the key's name, and a file or its direct copy precedes the batch's last ERASE.
+Its first version had no time limit. A batch past its deadline expires the copies that it waits for at once, so a mistaken drop of an old archive could not have been undone. Such a batch now stays `purged`.
+A copy whose key column has another name is missed, as is an indirect or renamed one whose older files were all compacted.
+
+**Cost.** A drop reads its table's file list once more if any table has erasures. Not measured.
 
 **Test.** `PurgeProofTest`, `predecessor_names_are_ambiguous.py`. The script expected `VACUUM t` to delete the copy. It now also
 accepts `residual`, and then requires `VACUUM DROPPED` to delete it.

@@ -10,9 +10,16 @@
 
 **Failed attempt.** Each probe also read that entry, in parallel, and the barrier then threw its XX001. That refused the first read in the simulator, with and without a peer.
 It doubled the GETs of every barrier, and two fault tests lost their reach. `CommitSimulationTest` no longer caught the planted `STALE_PEER_REPORT` with any of its seeds, for a reason that was not found.
-`WarehouseIdentityTest`'s write to a directory without its warehouse was refused before it reached the check under test. The change was undone. Reading the entry after the slot was not tried; it adds the store's latency to every statement.
+`WarehouseIdentityTest`'s write to a directory without its warehouse was refused before it reached the check under test. The change was undone.
 
-**Test.** `coordinator_outlives_rollback.py` is expected to fail.
+**Fix, on a directory.** After a probe has found the next slot absent, it reads one byte of the newest entry, and runs the full check only if that is missing. `CommitSimulationTest` and `WarehouseIdentityTest` pass unchanged.
+
+**Cost.** One more local read for each probe, which concurrent barriers share. Not measured.
+
+**Left.** On S3, a barrier uses the coordinators' reports and makes no request. A rollback changes nothing that those can observe, so noticing it needs a store request in every statement, which would add the store's latency to all of them.
+On a directory, one byte does not show that a new process has refilled the slot within that second.
+
+**Test.** `coordinator_outlives_rollback.py`. `coordinator_outlives_rollback_on_s3.py` is expected to fail.
 
 ## The store and all local directories go back together
 

@@ -1,13 +1,24 @@
-# A restore revives a customer whose table has an unrecorded successor (open)
+# A restore revived a customer whose table had an unrecorded successor (partly open)
 
 **Found by** a review of the fixes for [reloaded tables](restore-misses-reloaded-table.md) and [moved key columns](restore-uses-former-key-column.md).
 
-**Symptom.** `restore --erasures-from` succeeds, and the restored table has a customer who was erased from its replacement.
+**Symptom.** `restore --erasures-from` succeeded, and the restored table had a customer who was erased from its replacement.
 
-**Cause.** The [lineage](../table-lineage.md) records a load from outside only for a table's first rows, and not the key column of a dropped member.
+**Cause.** The [lineage](../table-lineage.md) recorded a load from outside only for a table's first rows, and only if the transaction had no copy. It did not record the key column of a dropped member.
 
-**Attempts.** Those two fixes cover the commoner cases and leave these. No further fix was built, for lack of time.
+**Fix.** Every write of rows is a load, unless its writer declares that its keys came from scans (`ExternalValues`). So ADD FILES, and any later kind of write, count without a declaration, and so do older log entries.
+A dropped member's event names its key column. The restore refuses if that is neither the backup's key nor that of a live successor, or is unknown.
 
-**Left to try.** Record every load from outside, and the key column with a dropped table's membership.
+A second review found two more revivals: a member whose rows a client had reloaded into a new member with another key column, and a reload into a table of the backup.
+Both are now refused if the target has all column names of the lost table, and has erased a key that the restore would keep.
 
-**Test.** `restore_misses_unrecorded_successor.py` is expected to fail.
+**Rejected, not built.** A change that declares a load: its absence in older entries would prove nothing. Counting every plan with `VALUES`: a dbt model that joins a list of codes would count as a reload.
+Matching only the key's name in a table of the backup: `customers.id` would match `orders.id`, so nearly every dropped table would be refused beside a CDC stream.
+
+**Cost.** One small change in each write to a table that has never had a load, and one update of the lineage for each other write. Not measured.
+A member whose key column was renamed, and which was then dropped without a successor, is now refused after a later erasure.
+
+**Left.** A client's reload into a table of the backup with other column names leaves the same log as a drop beside an unrelated INSERT, so only refusing both would cover it.
+The lineage has no columns, so a copy that puts another column's values under the key's name passes the check by name. Recording the source column of each copied key is left to try.
+
+**Test.** `RestoreLineageTest` and `restore_misses_unrecorded_successor.py`. `restore_matches_columns_by_name.py` is expected to fail.

@@ -10,6 +10,6 @@
 
 **Failed or rejected attempts.** None.
 
-**Cost.** Refusals until the next backup. The key column of a dropped replacement is not recorded.
+**Cost.** Refusals until the next backup. A dropped replacement needed [another fix](restore-misses-unrecorded-successor.md).
 
 **Test.** `RestoreLineageTest.refusesTableThatMayKeepErasedRows`.

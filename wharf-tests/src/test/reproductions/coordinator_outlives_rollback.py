@@ -1,6 +1,6 @@
-"""A running coordinator answers from its old state until its next check of the log's tail, up to a second after a rollback.
+"""On a directory, a running coordinator must not answer from its old state after a rollback.
 
-That check may come before the read, so the rollback is repeated. Control: the read waits for the check.
+Its periodic check of the log's tail may come before the read, so the rollback is repeated. Control: the read waits for the check.
 """
 from _store_tools import Nodes, create_directory, fetch_rows_or_error, wait_until
 from harness import IS_CONTROL, expect_equal, run_case

@@ -1,4 +1,4 @@
-"""A cursor that was declared before an ERASE still returns the erased row. Control: it is declared afterward."""
+"""A cursor that was declared before an ERASE must not return the erased row. Control: it is declared afterward."""
 from _store_tools import Nodes, create_directory
 from harness import IS_CONTROL, expect_equal, run_case
 

@@ -1,4 +1,4 @@
-"""A purge removes a statement that names no table from `system.commits`. Control: no purge runs."""
+"""A purge must keep a statement that names no table in `system.commits`. Control: no purge runs."""
 from _store_tools import Nodes, create_directory, fetch_rows
 from harness import IS_CONTROL, expect_equal, run_case
 

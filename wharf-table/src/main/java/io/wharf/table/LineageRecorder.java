@@ -32,7 +32,8 @@ final class LineageRecorder {
 
   /** Must be called before the editor applies {@code change}. */
   void recordChange(Change change) {
-    if (change instanceof Change.CopyRows(long tableId, List<Long> sourceIds, boolean isExhaustive)) {
+    if (change
+        instanceof Change.CopyRows(long tableId, List<Long> sourceIds, boolean isExhaustive)) {
       filledTableIds.add(tableId);
       Name target = findName(tableId);
       if (isExhaustive && !loadedNames.isEmpty() && loadedNames.getLast().equals(target)) {
@@ -54,7 +55,8 @@ final class LineageRecorder {
       if (table != null && !Name.of(table).equals(Name.of(altered))) {
         Name name = TableLineage.getName(table);
         lostNames.add(name);
-        addEvent(new Event(name, Kind.RENAME, TableLineage.getName(altered), 0, ""), editor.sequence);
+        addEvent(
+            new Event(name, Kind.RENAME, TableLineage.getName(altered), 0, ""), editor.sequence);
       }
     } else if (change instanceof Change.DropTable(long tableId)) {
       TableDefinition table = findUserTable(tableId);
@@ -104,7 +106,8 @@ final class LineageRecorder {
     addEvent(Event.of(name, Kind.REASSIGNMENT), events.reassignmentSequence());
     if (EraseDomains.isMember(table)) {
       addEvent(
-          new Event(name, Kind.MEMBERSHIP, name, EraseDomains.getDomainId(table), key.name()), editor.sequence);
+          new Event(name, Kind.MEMBERSHIP, name, EraseDomains.getDomainId(table), key.name()),
+          editor.sequence);
     }
   }
 

@@ -60,7 +60,8 @@ public record TableLineage(long startSequence, TreePMap<Event, Long> sequencesBy
         Comparator.comparing(Event::name)
             .thenComparing(Event::kind)
             .thenComparing(Event::target)
-            .thenComparingLong(Event::domainId).thenComparing(Event::keyName);
+            .thenComparingLong(Event::domainId)
+            .thenComparing(Event::keyName);
 
     static Event of(Name name, Kind kind) {
       return new Event(name, kind, name, 0, "");

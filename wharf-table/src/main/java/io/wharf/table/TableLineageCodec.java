@@ -11,7 +11,9 @@ final class TableLineageCodec {
 
   static Stored.Checkpoint.Lineage encode(TableLineage lineage) {
     Stored.Checkpoint.Lineage.Builder stored =
-        Stored.Checkpoint.Lineage.newBuilder().setStartSequence(lineage.startSequence()).setHasAllLoads(true);
+        Stored.Checkpoint.Lineage.newBuilder()
+            .setStartSequence(lineage.startSequence())
+            .setHasAllLoads(true);
     lineage
         .sequencesByEvent()
         .forEach(
@@ -23,7 +25,8 @@ final class TableLineageCodec {
                     .setName(event.name().name())
                     .setTargetSchemaName(event.target().schemaName())
                     .setTargetName(event.target().name())
-                    .setDomainId(event.domainId()).setKeyName(event.keyName())
+                    .setDomainId(event.domainId())
+                    .setKeyName(event.keyName())
                     .setSequence(sequence));
     return stored.build();
   }
@@ -39,10 +42,13 @@ final class TableLineageCodec {
               new Name(stored.getSchemaName(), stored.getName()),
               TableLineage.Kind.valueOf(stored.getKind()),
               new Name(stored.getTargetSchemaName(), stored.getTargetName()),
-              stored.getDomainId(), stored.getKeyName());
+              stored.getDomainId(),
+              stored.getKeyName());
       lineage = lineage.addEvent(event, stored.getSequence());
     }
-    return checkpoint.getLineage().getHasAllLoads() ? lineage : addUnknownLoads(lineage, checkpoint);
+    return checkpoint.getLineage().getHasAllLoads()
+        ? lineage
+        : addUnknownLoads(lineage, checkpoint);
   }
 
   /** Any table that the checkpoint names may have had a load just before it. */
@@ -53,12 +59,15 @@ final class TableLineageCodec {
     TableLineage complete = lineage;
     for (Map.Entry<Event, Long> event : lineage.sequencesByEvent().entrySet()) {
       complete =
-          complete.addEvent(Event.of(event.getKey().name(), TableLineage.Kind.LOAD), event.getValue());
+          complete.addEvent(
+              Event.of(event.getKey().name(), TableLineage.Kind.LOAD), event.getValue());
     }
     for (Stored.Checkpoint.Table table : checkpoint.getTablesList()) {
       Name name =
-          TableLineage.getName(table.getDefinition().getSchemaName(), table.getDefinition().getName());
-      complete = complete.addEvent(Event.of(name, TableLineage.Kind.LOAD), checkpoint.getSequence());
+          TableLineage.getName(
+              table.getDefinition().getSchemaName(), table.getDefinition().getName());
+      complete =
+          complete.addEvent(Event.of(name, TableLineage.Kind.LOAD), checkpoint.getSequence());
     }
     return complete;
   }

@@ -113,7 +113,8 @@ final class CursorErasures implements AutoCloseable {
     if (tables.stream()
         .map(ScannedTable::definition)
         .allMatch(
-            table -> listOwners(table, known).isEmpty() && known.getErasures(table.id()).isEmpty())) {
+            table ->
+                listOwners(table, known).isEmpty() && known.getErasures(table.id()).isEmpty())) {
       return;
     }
     Snapshot newest = transactions.getNewestSnapshot(true);
@@ -161,8 +162,7 @@ final class CursorErasures implements AutoCloseable {
           if (TableKind.of(table) == TableKind.USER) {
             scannedTables.add(new ScannedTable(table, scans));
             for (TombstoneSet set : TableKeys.listTombstoneSets(table)) {
-              positions.put(
-                  new SetUse(tableId, set.id()), getPosition(committed, set));
+              positions.put(new SetUse(tableId, set.id()), getPosition(committed, set));
             }
           }
         });
@@ -227,7 +227,9 @@ final class CursorErasures implements AutoCloseable {
             : sharesSecret || EraseDomains.isDomain(owner)
                 ? TableKeys.findEraseKey(table)
                 : table.findField(ownerKey.name());
-    if (key == null || !(key.type().equals(ownerKey.type()) || EraseDomains.areCompatible(key.type(), ownerKey.type()))) {
+    if (key == null
+        || !(key.type().equals(ownerKey.type())
+            || EraseDomains.areCompatible(key.type(), ownerKey.type()))) {
       throw createError(table, "that version lacks the column of the erase key");
     }
     Set<Variable> outputs = ResultKeys.findKeyOutputs(root, table.id(), key.id());
@@ -285,7 +287,9 @@ final class CursorErasures implements AutoCloseable {
     }
   }
 
-  /** Returns the only column. The query's own catalog would retain each snapshot that this reads. */
+  /**
+   * Returns the only column. The query's own catalog would retain each snapshot that this reads.
+   */
   private List<Value> runQuery(LogicalStatement.Query query) {
     StatementScope ownScope = scope.withChanges(List.of());
     List<Value> values = new ArrayList<>();

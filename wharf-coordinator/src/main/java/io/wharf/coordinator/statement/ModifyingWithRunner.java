@@ -50,7 +50,8 @@ final class ModifyingWithRunner {
         if (write != null && write.rowCount() > 0) {
           scope
               .transactions()
-              .recordChanges(List.of(), RowSources.planCopy(scope, table, modifiedIds.stream(), false));
+              .recordChanges(
+                  List.of(), RowSources.planCopy(scope, table, modifiedIds.stream(), false));
         }
         modifiedIds.add(table.id());
         scope

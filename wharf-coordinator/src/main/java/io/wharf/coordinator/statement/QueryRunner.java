@@ -87,10 +87,12 @@ public final class QueryRunner {
     CursorErasures erasures = new CursorErasures(executor, scope, select.query().root(), plan);
     Execution execution = startQuery(scope, select.query(), plan).execution();
     return Results.ofCursor(
-        select.resultColumns(),
-        execution,
-        execution.openSpoolingCursor(() -> createSpoolOptions(scope.transactions().getSettings())),
-        rowCount -> "SELECT " + rowCount).withErasures(erasures);
+            select.resultColumns(),
+            execution,
+            execution.openSpoolingCursor(
+                () -> createSpoolOptions(scope.transactions().getSettings())),
+            rowCount -> "SELECT " + rowCount)
+        .withErasures(erasures);
   }
 
   private SpoolOptions createSpoolOptions(Settings settings) {

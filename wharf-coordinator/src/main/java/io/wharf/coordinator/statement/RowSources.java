@@ -36,7 +36,8 @@ final class RowSources {
                 Stream.of(planned.modification().root()),
                 planned.plan().fragments().stream().map(Fragment::root))
             .flatMap(root -> PlanNodes.collect(root, PlanNode.Scan.class).stream())
-            .map(PlanNode.Scan::tableId), isExhaustive);
+            .map(PlanNode.Scan::tableId),
+        isExhaustive);
   }
 
   /** Omits the copies that the lineage has, so that a recurring MERGE logs no more. */
@@ -63,7 +64,9 @@ final class RowSources {
                           && snapshot.getLineage().hasCopy(source.getDefinition(), target));
                 })
             .toList();
-    return sourceIds.isEmpty() && !isExhaustive ? List.of() : List.of(new Change.CopyRows(target.id(), sourceIds, isExhaustive));
+    return sourceIds.isEmpty() && !isExhaustive
+        ? List.of()
+        : List.of(new Change.CopyRows(target.id(), sourceIds, isExhaustive));
   }
 
   private static boolean isCommitted(StatementScope scope, long tableId) {

@@ -25,7 +25,9 @@ public record LaterTombstones(TombstoneSet set, long startSequence, long endSequ
     return createQuery(scanHashes(state), maxCount, state);
   }
 
-  /** Returns the query for one {@code key} that has a tombstone and passes {@code scan}'s filter. */
+  /**
+   * Returns the query for one {@code key} that has a tombstone and passes {@code scan}'s filter.
+   */
   public LogicalStatement.Query bindMatch(PlanNode.Scan scan, Field key, BindContext context) {
     BindState state = new BindState(context, new ParameterTypes(List.of()));
     Map<Variable, Variable> renaming = new HashMap<>();

@@ -133,8 +133,9 @@ final class TableSuccessors {
   }
 
   /**
-   * Returns the live tables with later erasures that have all columns of {@code table}, and to which
-   * a client may have moved its rows. The log cannot tell such rows from any others of a client.
+   * Returns the live tables with later erasures that have all columns of {@code table}, and to
+   * which a client may have moved its rows. The log cannot tell such rows from any others of a
+   * client.
    */
   List<TableDefinition> listErasedReloadTargets() {
     return streamLiveTables(graph.findReloadNames(Name.of(table)))

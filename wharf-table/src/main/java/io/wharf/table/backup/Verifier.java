@@ -74,7 +74,10 @@ public final class Verifier {
           .forEach(corruptions::add);
     }
     return new Report(
-        report.objectCount(), report.byteCount(), corruptions.stream().distinct().toList(), lostSequence);
+        report.objectCount(),
+        report.byteCount(),
+        corruptions.stream().distinct().toList(),
+        lostSequence);
   }
 
   /** If the log cannot be replayed, adds that to {@code corruptions} and returns what it found. */

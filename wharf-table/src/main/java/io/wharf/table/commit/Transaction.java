@@ -191,7 +191,9 @@ public final class Transaction {
                         && write.addedFiles().isEmpty()
                         && write.positionDeletes().isEmpty()))
             .toList();
-    if (!effective.stream().allMatch(change -> change instanceof Change.WriteRows || change instanceof Change.CopyRows)) {
+    if (!effective.stream()
+        .allMatch(
+            change -> change instanceof Change.WriteRows || change instanceof Change.CopyRows)) {
       int keptCount = changes.size() - (supersedesLastChange(effective) ? 1 : 0);
       DefinitionLimit.requireTransactionFits(changes.subList(0, keptCount), effective);
       overlay = updateOverlay().overlay(effective);

@@ -89,7 +89,8 @@ public final class ChangeCodec {
               stored.setCopyRows(
                   Stored.Change.CopyRows.newBuilder()
                       .setTableId(tableId)
-                      .addAllSourceIds(sourceIds).setIsExhaustive(isExhaustive));
+                      .addAllSourceIds(sourceIds)
+                      .setIsExhaustive(isExhaustive));
           case Change.LedgerChange ledgerChange -> LedgerChangeCodec.encode(ledgerChange);
           case Change.AddResidualCopies added ->
               stored.setAddResidualCopies(
@@ -173,7 +174,8 @@ public final class ChangeCodec {
       case COPY_ROWS ->
           new Change.CopyRows(
               stored.getCopyRows().getTableId(),
-              List.copyOf(stored.getCopyRows().getSourceIdsList()), stored.getCopyRows().getIsExhaustive());
+              List.copyOf(stored.getCopyRows().getSourceIdsList()),
+              stored.getCopyRows().getIsExhaustive());
       case RECORD_ADOPTION -> LedgerChangeCodec.decodeAdoption(stored.getRecordAdoption());
       case EDIT_ADOPTIONS -> LedgerChangeCodec.decodeEdit(stored.getEditAdoptions());
       case ADD_LEDGER_DIGESTS -> LedgerChangeCodec.decodeAddition(stored.getAddLedgerDigests());

@@ -97,7 +97,8 @@ final class LogHistory {
 
   /**
    * Drops the entries up to {@code sequence}, and the snapshots before it. The statements that
-   * change no table other than those that {@code isSparedTable} accepts stay in {@link #listCommits}.
+   * change no table other than those that {@code isSparedTable} accepts stay in {@link
+   * #listCommits}.
    */
   void removeUpTo(long sequence, Snapshot latest, LongPredicate isSparedTable) {
     getCommits(0, sequence).forEach(commit -> sparedCommits.add(removeAuditRecords(commit)));

@@ -140,7 +140,9 @@ class ErasedCursorTest extends InProcessClusterTest {
 
     second.execute("ERASE FROM typed WHERE name = '%s3'".formatted(prefix));
 
-    assertThat(first.queryRows("FETCH ALL FROM c")).hasSize(4).noneMatch(row -> row.startsWith("3"));
+    assertThat(first.queryRows("FETCH ALL FROM c"))
+        .hasSize(4)
+        .noneMatch(row -> row.startsWith("3"));
   }
 
   @Test
@@ -180,7 +182,8 @@ class ErasedCursorTest extends InProcessClusterTest {
   void failsFetchAfterDropOfTombstones() {
     first.execute(SET_KEY, "DECLARE c CURSOR WITH HOLD FOR " + QUERY);
 
-    second.execute(ERASE, "BEGIN", "SET LOCAL wharf.ignore_erasures = on", "DROP TABLE t", "COMMIT");
+    second.execute(
+        ERASE, "BEGIN", "SET LOCAL wharf.ignore_erasures = on", "DROP TABLE t", "COMMIT");
 
     assertThat(first.tryExecute("FETCH ALL FROM c")).isEqualTo("72000");
   }
@@ -188,7 +191,9 @@ class ErasedCursorTest extends InProcessClusterTest {
   @Test
   void keepsPinnedSnapshotOnlyUntilCommit() {
     first.execute(
-        SET_KEY, "BEGIN ISOLATION LEVEL REPEATABLE READ", "DECLARE c CURSOR WITH HOLD FOR " + QUERY);
+        SET_KEY,
+        "BEGIN ISOLATION LEVEL REPEATABLE READ",
+        "DECLARE c CURSOR WITH HOLD FOR " + QUERY);
 
     second.execute("ERASE FROM t WHERE id IN (2, 3)");
 

@@ -169,8 +169,7 @@ class RestoreLineageTest {
         "CREATE TEMP TABLE staged AS SELECT buyer FROM other WHERE buyer = 1; INSERT INTO staged VALUES (42); INSERT INTO sales TABLE staged"
       })
   void refusesTableThatLaterLoadMayContinue(String load) throws IOException {
-    runAroundBackup(
-        "|" + CREATE_SALES + load + "; DROP TABLE raw; ERASE FROM sales WHERE id = 42");
+    runAroundBackup("|" + CREATE_SALES + load + "; DROP TABLE raw; ERASE FROM sales WHERE id = 42");
 
     assertRefusal();
   }
@@ -218,7 +217,12 @@ class RestoreLineageTest {
       strings = {
         "|INSERT INTO member VALUES (8); DROP TABLE raw; ERASE FROM DOMAIN d WHERE VALUE = 8|7, 42",
         JOIN_RAW + "|INSERT INTO member VALUES (8); DROP TABLE raw;" + ERASE_DOMAIN + "|7",
-        JOIN_RAW + "|ALTER TABLE raw RENAME customer TO client;" + SWAP_RAW + SWAP_RAW + ERASE_DOMAIN + "|7"
+        JOIN_RAW
+            + "|ALTER TABLE raw RENAME customer TO client;"
+            + SWAP_RAW
+            + SWAP_RAW
+            + ERASE_DOMAIN
+            + "|7"
       })
   void acceptsTableBesideLoadsAndRenamedKeys(String script) throws IOException {
     runAroundBackup(script);
@@ -310,14 +314,11 @@ class RestoreLineageTest {
   private void editCheckpoint(Consumer<Stored.Checkpoint.Builder> edit) throws IOException {
     String name = writeCheckpoint();
     Stored.Checkpoint.Builder checkpoint =
-        Envelope.CHECKPOINT.unwrap(
-            name, cluster.store.getExisting(name), Stored.Checkpoint.parser()).toBuilder();
+        Envelope.CHECKPOINT
+            .unwrap(name, cluster.store.getExisting(name), Stored.Checkpoint.parser())
+            .toBuilder();
     edit.accept(checkpoint);
-    cluster.store.put(
-        name,
-        List.of(
-            ByteBuffer.wrap(
-                Envelope.CHECKPOINT.wrap(checkpoint.build()))));
+    cluster.store.put(name, List.of(ByteBuffer.wrap(Envelope.CHECKPOINT.wrap(checkpoint.build()))));
   }
 
   private String writeCheckpoint() throws IOException {

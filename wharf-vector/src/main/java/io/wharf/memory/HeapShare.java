@@ -29,6 +29,8 @@ public enum HeapShare {
   FILE_DIRECTORY(Category.CACHE, 12),
   SENT_FILES(Category.EXPENDABLE_CACHE, 32),
 
+  /** The pages of the files whose bucket slices other workers are fetching. */
+  DIVIDED_FILES(Category.CACHE, 32),
   CLIENTS(Category.STATEMENTS, 4),
   PIPELINED_MESSAGES(Category.STATEMENTS, 16),
   LONG_PLANS(Category.STATEMENTS, 4),

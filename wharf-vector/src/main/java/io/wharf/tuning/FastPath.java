@@ -47,6 +47,8 @@ public enum FastPath {
   TOP_GROUPS(Kind.OPTIONAL, 50_000),
   /** Divides a scan by its table's buckets instead of shuffling its rows, from this many keys. */
   BUCKETED_SCAN(Kind.OPTIONAL, 100_000),
+  /** Aggregates cached slices of files by bucket instead of shuffling, from this many keys. */
+  BUCKET_SLICES(Kind.OPTIONAL, 16_384),
   /** Scans a few files without a bucket in every task, instead of shuffling their rows. */
   REPLICATED_RESIDUAL(Kind.OPTIONAL, 0),
   /**

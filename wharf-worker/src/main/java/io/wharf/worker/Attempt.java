@@ -8,6 +8,7 @@ import io.wharf.exec.pipeline.OperatorProfiler;
 import io.wharf.exec.pipeline.OperatorStatistics;
 import io.wharf.exec.pipeline.TaskContext;
 import io.wharf.exec.scan.BucketFilter;
+import io.wharf.exec.scan.BucketSliceScan;
 import io.wharf.exec.scan.MorselClaims;
 import io.wharf.exec.scan.ScanStatistics;
 import io.wharf.exec.scan.TableScan;
@@ -29,6 +30,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One task attempt on this node, from its start until its output is released. Thread-safe. */
@@ -59,6 +61,7 @@ final class Attempt implements TaskContext {
   private final PageBuffer results = PageBuffer.createForClient();
   private final BiFunction<PlanNode, Attempt, BatchSource> sourceFactory;
   private final List<TableScan> scans = new CopyOnWriteArrayList<>();
+  private final List<BucketSliceScan> sliceScans = new CopyOnWriteArrayList<>();
   private final List<ExchangeSource> exchangeInputs = new CopyOnWriteArrayList<>();
   private final AtomicInteger joinPartitionCount = new AtomicInteger();
   private final AtomicInteger finishedJoinPartitionCount = new AtomicInteger();
@@ -126,8 +129,9 @@ final class Attempt implements TaskContext {
   }
 
   ScanStatistics getScanStatistics() {
-    return scans.stream()
-        .map(TableScan::getStatistics)
+    return Stream.concat(
+            scans.stream().map(TableScan::getStatistics),
+            sliceScans.stream().map(BucketSliceScan::getStatistics))
         .reduce(ScanStatistics.ZERO, ScanStatistics::add);
   }
 
@@ -271,6 +275,8 @@ final class Attempt implements TaskContext {
       }
     } else if (source instanceof BucketFilter filter) {
       scans.add(filter.getScan());
+    } else if (source instanceof BucketSliceScan slices) {
+      sliceScans.add(slices);
     } else if (source instanceof ExchangeSource input) {
       exchangeInputs.add(input);
     }

@@ -34,6 +34,7 @@ public final class CacheRegistry {
   /** The elements of {@code caches} that tasks fill. */
   private final List<ManagedCache> taskCaches = new CopyOnWriteArrayList<>();
 
+  private final AtomicLong purgedSnapshotSequence = new AtomicLong();
   private final AtomicLong startedPurgeCount = new AtomicLong();
   private final AtomicLong endedPurgeCount = new AtomicLong();
 
@@ -97,6 +98,7 @@ public final class CacheRegistry {
             createMembershipTest(request.objectHashes()),
             createMembershipTest(request.unaffectedTableIds())
                 .and(id -> !missedTableIds.contains(id)));
+    purgedSnapshotSequence.accumulateAndGet(request.snapshotSequence(), Math::max);
     lastPurge = purge;
     startedPurgeCount.incrementAndGet();
     try {
@@ -110,6 +112,11 @@ public final class CacheRegistry {
     return directoryId;
   }
 
+  /** Returns whether the snapshot {@code sequence} may have files that a purge has evicted. */
+  boolean precedesPurge(long sequence) {
+    return sequence < purgedSnapshotSequence.get();
+  }
+
   LocalDirectoryId getDirectoryId() {
     return directoryId;
   }
@@ -117,7 +124,7 @@ public final class CacheRegistry {
   /** Empties every cache, as a purge of all tables and objects would. */
   void clearCaches() {
     long[] none = new long[0];
-    LocalDirectoryId _ = applyPurge(new RetainCachedFiles(none, none, none, Map.of()));
+    LocalDirectoryId _ = applyPurge(new RetainCachedFiles(0, none, none, none, Map.of()));
   }
 
   Acknowledgement applyDrop(EvictCachedFiles request) {

@@ -2,6 +2,7 @@ package io.wharf.worker;
 
 import static java.util.Objects.requireNonNull;
 
+import io.wharf.error.Completions;
 import io.wharf.error.WharfException;
 import io.wharf.exec.adopt.FileAdopter;
 import io.wharf.exec.adopt.StatisticsVerifier;
@@ -43,6 +44,7 @@ import io.wharf.protocol.task.AttemptId;
 import io.wharf.protocol.task.FetchDeletedPositions;
 import io.wharf.protocol.task.FetchFiles;
 import io.wharf.protocol.task.FetchScanProgress;
+import io.wharf.protocol.task.FetchSlices;
 import io.wharf.protocol.task.FileDescriptor;
 import io.wharf.protocol.task.FileImport;
 import io.wharf.protocol.task.FileList;
@@ -58,6 +60,7 @@ import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.RpcNode;
 import io.wharf.rpc.SystemClock;
 import io.wharf.sql.plan.PlanNode;
+import io.wharf.sql.plan.PlanNodes;
 import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.ObjectStore;
 import io.wharf.storage.file.FileVersion;
@@ -72,6 +75,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -106,6 +110,8 @@ public final class TaskService implements AutoCloseable {
   private final SpillQuotas spillQuotas;
   private final CacheReplicator replicator;
   private final CpuAccounts cpuAccounts;
+  private final SliceClient sliceClient;
+  private final AtomicInteger sliceJobCount = new AtomicInteger();
 
   /** Registers the runtime's handlers with {@code rpc}. */
   TaskService(
@@ -149,6 +155,12 @@ public final class TaskService implements AutoCloseable {
     this.replicator =
         new CacheReplicator(
             rpc, caches, scanService, fileDirectory, scheduler, configuration.cacheBytes());
+    this.sliceClient = new SliceClient(rpc, scanService, caches);
+    SliceServer sliceServer =
+        new SliceServer(rpc, SystemClock.INSTANCE, scanService, fileDirectory, this::runSliceJob);
+    caches.registerTaskCache(sliceServer);
+    rpc.register(
+        FetchSlices.class, request -> caches.callTask(() -> sliceServer.readSlices(request)));
     TaskRelay relay = new TaskRelay(rpc, SystemClock.INSTANCE, this::tryMergeOutputs);
     caches.registerCache(relay);
     rpc.register(RunTaskGroup.class, group -> relay.runGroup(group).join());
@@ -294,7 +306,11 @@ public final class TaskService implements AutoCloseable {
     trace.recordAdmission();
     caches.getHistory().recordPosition(task.statement().logPosition());
     Map<Integer, List<FileVersion>> files = new HashMap<>();
-    task.files().forEach((scanId, list) -> files.put(scanId, resolveFiles(task, scanId, list)));
+    Map<Integer, FileList> lists = new HashMap<>(task.files());
+    PlanNodes.collect(task.fragment().root(), PlanNode.Scan.class).stream()
+        .filter(PlanNode.Scan::readsSlices)
+        .forEach(scan -> lists.put(scan.getFileListId(), FileList.EMPTY));
+    lists.forEach((scanId, list) -> files.put(scanId, resolveFiles(task, scanId, list)));
     List<RejectedRow> rejectedRows = new ArrayList<>();
     Map<Integer, KeySet> keySets = new HashMap<>();
     task.keySets()
@@ -423,6 +439,9 @@ public final class TaskService implements AutoCloseable {
       List<FileVersion> files,
       Map<Integer, KeySet> keySets,
       Attempt attempt) {
+    if (scan.readsSlices()) {
+      return sliceClient.openScan(task, scan, attempt);
+    }
     if (scan.replicated()) {
       TableScan rows = scanService.openScan(scan, files, Map.of(), keySets, attempt);
       return scan.isReplicatedResidual() && !task.tableBuckets().isEmpty()
@@ -433,6 +452,18 @@ public final class TaskService implements AutoCloseable {
       replicator.recordScan(scan.tableId(), files);
     }
     return scanService.openScan(scan, files, task.rowRanges(), keySets, attempt);
+  }
+
+  /** Its attempt has a number that no task and no relay's merge has. */
+  private <T> T runSliceJob(StatementContext statement, Function<TaskContext, T> job) {
+    caches.getHistory().recordPosition(statement.logPosition());
+    return runMaintenance(
+        statement,
+        Integer.MIN_VALUE + (sliceJobCount.incrementAndGet() & (Integer.MAX_VALUE >> 1)),
+        context ->
+            Completions.join(
+                CompletableFuture.supplyAsync(
+                    () -> job.apply(context.task()), context.executor())));
   }
 
   /** See {@link TaskRelay.Merger}. */

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 class CacheRegistryTest {
   private static final RetainCachedFiles PURGE =
       new RetainCachedFiles(
-          new long[] {1, 3}, new long[] {20}, new long[] {8, 9}, Map.of(7L, 40L, 8L, 50L));
+          0, new long[] {1, 3}, new long[] {20}, new long[] {8, 9}, Map.of(7L, 40L, 8L, 50L));
 
   private final CacheRegistry registry = new CacheRegistry(null);
   private final List<FakeCache> caches = List.of(new FakeCache(), new FakeCache(), new FakeCache());

@@ -180,6 +180,7 @@ final class CacheEvictor {
                 ObjectReferences.visitTable(
                     table, name -> objectHashes.add(DiskCache.hashObjectName(name))));
     return new RetainCachedFiles(
+        snapshot.getSequence(),
         snapshot.getTables().stream()
             .flatMap(table -> table.getFiles().stream())
             .mapToLong(version -> version.file().id())

@@ -3,6 +3,7 @@ package io.wharf.coordinator.scheduler;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.exec.copy.RejectedRow;
+import io.wharf.exec.scan.ScanStatistics;
 import io.wharf.protocol.task.StatementContext;
 import io.wharf.protocol.task.TaskOutput;
 import io.wharf.rpc.Clock;
@@ -226,6 +227,14 @@ public final class Execution implements AutoCloseable {
   void abandon() {
     close();
     progress.publishEnd();
+  }
+
+  /** Runs the only stage on {@code files}, and returns the statistics of each bucket's task. */
+  List<ScanStatistics> runSliceLoad(SlicedFiles files) {
+    Stage stage = stages.getFirst();
+    stage.slicedFiles = files;
+    run();
+    return stage.tasks.stream().map(task -> task.getResult().reply().scanStatistics()).toList();
   }
 
   /** Returns once every final stage is complete. */

@@ -54,14 +54,26 @@ final class FileListEncoder {
 
   /** Lets the node of {@code attempt} fetch descriptors until {@link #endAttempt}. */
   void startAttempt(Attempt attempt) {
-    filesByRunningAttempt.put(attempt.getId(), attempt.task.getAssignment().files());
+    Stage stage = attempt.task.stage;
+    Map<Integer, List<FileVersion>> files = attempt.task.getAssignment().files();
+    if (stage.slicedFiles != null) {
+      files = new HashMap<>(files);
+      files.put(requireNonNull(stage.partitionedScan).getFileListId(), stage.slicedFiles.files);
+    }
+    filesByRunningAttempt.put(attempt.getId(), files);
   }
 
   void endAttempt(Attempt attempt, boolean hasSucceeded) {
     filesByRunningAttempt.remove(attempt.getId());
     if (hasSucceeded) {
+      SlicedFiles sliced = attempt.task.stage.slicedFiles;
       for (FileList list : attempt.request.files().values()) {
-        sentFiles.get(attempt.node).acknowledge(list, computeNodeLimit(sentFiles.estimatedSize()));
+        // A node reads slices without the descriptors of their files.
+        if (sliced == null || !list.equals(sliced.list)) {
+          sentFiles
+              .get(attempt.node)
+              .acknowledge(list, computeNodeLimit(sentFiles.estimatedSize()));
+        }
       }
     }
   }

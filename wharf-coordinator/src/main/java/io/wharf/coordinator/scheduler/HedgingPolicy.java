@@ -48,6 +48,10 @@ final class HedgingPolicy {
   private static final int MAX_HEDGES_PER_TASK = 2;
   private static final long MAX_WARM_INPUT_BYTES = 8 << 20;
   private static final long MAX_LONE_SCAN_ROW_COUNT = 4_000_000;
+
+  /** A hedge that has no second copy of its slices fetches them, which takes about this long. */
+  private static final long MIN_SLICE_FETCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   private static final int MAX_TASK_KIND_COUNT = 4096;
 
   /** Another worker would read each file of a large share from the store, and evict its own. */
@@ -111,6 +115,12 @@ final class HedgingPolicy {
         continue;
       }
       long elapsedNanos = nowNanos - attempt.startNanos;
+      SlicedFiles sliced = stage.slicedFiles;
+      if (sliced != null
+          && (sliced.isLoad()
+              || (!sliced.hasSecondCopies && elapsedNanos < MIN_SLICE_FETCH_DELAY_NANOS))) {
+        continue;
+      }
       List<SplitAssignment> assignments = List.of();
       if (elapsedNanos > NON_LOCAL_TIMEOUT_NANOS && hasBetterHolder(attempt)) {
         if (budget.tryAcquire(true)) {
@@ -245,7 +255,7 @@ final class HedgingPolicy {
       return false;
     }
     return stage.partitionedScan != null
-        ? worker.hasWarmReplicas()
+        ? stage.slicedFiles != null || worker.hasWarmReplicas()
         : stage.fragment.distribution() == Fragment.Distribution.EXCHANGE
             && task.getInputSize() <= MAX_WARM_INPUT_BYTES
             && (stage.initialTaskCount < nodes.listWorkers().size()

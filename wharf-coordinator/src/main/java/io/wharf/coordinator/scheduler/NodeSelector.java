@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.wharf.rpc.Membership;
 import io.wharf.rpc.NodeAddress;
+import io.wharf.rpc.Roster;
 import io.wharf.rpc.WorkerState;
 import io.wharf.sql.plan.PlanNode;
 import java.util.ArrayList;
@@ -32,6 +33,10 @@ final class NodeSelector {
 
   Router getRouter() {
     return router;
+  }
+
+  Roster getRoster() {
+    return membership.getRoster();
   }
 
   WorkerGrid getGrid() {
@@ -103,6 +108,12 @@ final class NodeSelector {
     return worker == null ? node.equals(coordinator) : worker.isAvailable() && !worker.isSlow();
   }
 
+  /** Returns whether {@code node} is a worker that takes new tasks, even if it is slow. */
+  boolean takesTasks(NodeAddress node) {
+    WorkerState worker = membership.findWorker(node);
+    return worker != null && worker.isAvailable();
+  }
+
   /** Returns whether {@code task} is a scan on a node that does not hold its first file. */
   boolean isNonLocal(Task task) {
     Long placementId = task.findPlacementId();
@@ -131,6 +142,9 @@ final class NodeSelector {
       Stage stage, SplitAssignment assignment, Set<NodeAddress> excluded) {
     if (!mayTryAnotherWorker(excluded)) {
       return List.of();
+    }
+    if (stage.slicedFiles != null) {
+      return stage.slicedFiles.divideBuckets(assignment, this, excluded);
     }
     if (!stage.bucketedScans.isEmpty()) {
       return BucketPlacement.divideBuckets(stage, assignment, router, excluded);

@@ -300,6 +300,7 @@ final class QueryStateMachine {
     }
     if (task.stage.isComplete() && !task.stage.isDelivering) {
       hedging.recordEnd(task.stage);
+      BucketSlices.recordEnd(task.stage);
       StageReport.logIfSlow(task.stage, attempt.getId().statementId(), endNanos);
       StageTrace.logStage(task.stage, stages, attempt.getId().statementId(), endNanos);
     }

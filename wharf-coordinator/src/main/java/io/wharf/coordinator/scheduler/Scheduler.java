@@ -3,6 +3,7 @@ package io.wharf.coordinator.scheduler;
 import io.wharf.error.WharfException;
 import io.wharf.exec.morsel.CpuAccount;
 import io.wharf.exec.morsel.Priority;
+import io.wharf.exec.scan.ScanStatistics;
 import io.wharf.memory.HeapShare;
 import io.wharf.protocol.task.FindEndedStatements;
 import io.wharf.protocol.task.RunTask;
@@ -70,6 +71,7 @@ public final class Scheduler implements AutoCloseable {
   private final HedgingPolicy hedging;
   private final FileListEncoder fileLists;
   private final CacheWarmer warmer;
+  private final BucketSlices slices;
   private final Set<UUID> liveStatementIds = ConcurrentHashMap.newKeySet();
   private final ScanAdmission admission =
       new ScanAdmission(HeapShare.HEAP_BYTES / HEAP_BYTES_PER_SCANNED_FILE, ADMISSION_TIMEOUT);
@@ -99,6 +101,7 @@ public final class Scheduler implements AutoCloseable {
     this.hedging = new HedgingPolicy(nodes);
     this.fileLists = new FileListEncoder(transport);
     this.warmer = new CacheWarmer(transport, nodes, clock, store.isRemote());
+    this.slices = new BucketSlices(this);
     transport.register(
         FindEndedStatements.class,
         request ->
@@ -220,6 +223,21 @@ public final class Scheduler implements AutoCloseable {
         cancellation);
   }
 
+  /** Runs a load of {@code files}, and returns the statistics of each bucket's task. */
+  List<ScanStatistics> loadSlices(
+      Fragment fragment, SlicedFiles files, StatementContext context, Cancellation cancellation) {
+    PlanInputs inputs = PlanInputs.ofFiles((_, _) -> List.of(), LocalInputs.NONE, null);
+    try (ScanAdmission.Ticket ticket = admission.createTicket(context.userName(), false);
+        Execution execution =
+            createExecution(List.of(fragment), inputs, context, ticket, cancellation)) {
+      return execution.runSliceLoad(files);
+    }
+  }
+
+  public BucketSlices getSlices() {
+    return slices;
+  }
+
   private Execution execute(
       List<Fragment> fragments,
       PlanInputs inputs,
@@ -310,6 +328,7 @@ public final class Scheduler implements AutoCloseable {
   @Override
   public void close() {
     nodes.getRouter().close();
+    slices.close();
   }
 
   <R> R callWithRetries(long fileId, Request<R> request, Cancellation cancellation) {

@@ -69,6 +69,9 @@ final class Stage {
   /** Null unless this stage writes one of the levels of such an exchange. */
   @Nullable TwoLevelExchange twoLevelExchange;
 
+  /** Null unless its tasks read bucket slices of these files, and list no files of their own. */
+  @Nullable SlicedFiles slicedFiles;
+
   private final Map<Integer, Optional<MergedKeySet>> keySets = new HashMap<>();
 
   /** By exchange id, the bytes of all tasks before each bucket. */
@@ -240,6 +243,9 @@ final class Stage {
     if (fragment.distribution() == Fragment.Distribution.EXCHANGE) {
       return sumInputBytes(assignment.firstBucket(), assignment.endBucket())
           / assignment.slice().count();
+    }
+    if (slicedFiles != null) {
+      return slicedFiles.estimateRowCount(assignment.tableBuckets());
     }
     long rowCount = 0;
     if (partitionedScan != null) {

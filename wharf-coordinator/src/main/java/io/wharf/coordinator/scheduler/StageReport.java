@@ -96,6 +96,11 @@ final class StageReport {
                   scan.scannedRowCount(),
                   scan.outputRowCount(),
                   scan.storeBytes()));
+      if (scan.sliceCount() > 0) {
+        lines.add(
+            "bucket slices: %d, fetched: %d"
+                .formatted(scan.sliceCount(), scan.fetchedSliceCount()));
+      }
       if (scan.cachedFileCount() > 0) {
         lines.add(
             "result cache hits: %d files, updated for deletes: %d"

@@ -130,6 +130,9 @@ final class Task {
 
   /** Returns an id in the shard of its first bucket or file, or null if it scans neither. */
   @Nullable Long findPlacementId() {
+    if (stage.slicedFiles != null) {
+      return null;
+    }
     if (!assignment.tableBuckets().isEmpty()) {
       return (long) assignment.tableBuckets().getFirst();
     }

@@ -6,6 +6,7 @@ import io.wharf.error.WharfException;
 import io.wharf.protocol.task.AbandonProducer;
 import io.wharf.protocol.task.AttemptId;
 import io.wharf.protocol.task.ExchangePages;
+import io.wharf.protocol.task.FileList;
 import io.wharf.protocol.task.PushTargets;
 import io.wharf.protocol.task.ReleaseAttempts;
 import io.wharf.protocol.task.ReleaseSplits;
@@ -26,6 +27,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -136,18 +138,26 @@ final class TaskDispatcher implements TaskCommands {
     }
     Call relay = chooseRelay(calls);
     Set<Integer> dividedIds = relay.attempt.task.stage.listDividedInputIds();
+    Stage stage = relay.attempt.task.stage;
+    // All tasks have the same list of sliced files, which the template carries once.
+    Set<Integer> ownListIds = new HashSet<>(relay.attempt.request.files().keySet());
+    if (stage.slicedFiles != null) {
+      ownListIds.remove(requireNonNull(stage.partitionedScan).getFileListId());
+    }
     List<RunTaskGroup.Member> members = new ArrayList<>();
     for (Call call : calls) {
       call.attempt.relay = relay.attempt.node;
       RunTask request = call.attempt.request;
       Map<Integer, ExchangePages> inputs = new HashMap<>(request.inputs());
       inputs.keySet().retainAll(dividedIds);
+      Map<Integer, FileList> files = new HashMap<>(request.files());
+      files.keySet().retainAll(ownListIds);
       members.add(
           new RunTaskGroup.Member(
               call.attempt.node,
               request.attemptNumber(),
               request.taskIndex(),
-              request.files(),
+              files,
               request.tableBuckets(),
               inputs,
               request.pushTargets()));
@@ -155,6 +165,8 @@ final class TaskDispatcher implements TaskCommands {
     RunTask relayed = relay.attempt.request;
     Map<Integer, ExchangePages> noInputs = new HashMap<>();
     dividedIds.forEach(exchangeId -> noInputs.put(exchangeId, ExchangePages.EMPTY));
+    Map<Integer, FileList> noFiles = new HashMap<>();
+    ownListIds.forEach(listId -> noFiles.put(listId, FileList.EMPTY));
     // The merge is an attempt too, with a number that no task has.
     RunTask template =
         relayed.withMember(
@@ -162,7 +174,7 @@ final class TaskDispatcher implements TaskCommands {
                 relay.attempt.node,
                 ~relayed.attemptNumber(),
                 0,
-                Map.of(),
+                noFiles,
                 List.of(),
                 noInputs,
                 PushTargets.NONE));

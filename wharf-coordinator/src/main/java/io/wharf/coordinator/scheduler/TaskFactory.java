@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 import io.wharf.exec.scan.KeySet;
 import io.wharf.protocol.task.ExchangePages;
 import io.wharf.protocol.task.FileImport;
+import io.wharf.protocol.task.FileList;
 import io.wharf.protocol.task.PushTargets;
 import io.wharf.protocol.task.RunTask;
 import io.wharf.protocol.task.StatementContext;
 import io.wharf.rpc.Membership;
 import io.wharf.rpc.NodeAddress;
+import io.wharf.sql.collection.Lists;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
@@ -22,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +64,9 @@ final class TaskFactory {
   private final ScanAdmission.Ticket ticket;
   private final Cancellation cancellation;
   private final int maxBucketCount;
+
+  /** By scan id. A sliced scan and its residual must agree, whenever their stages start. */
+  private final Map<Integer, BucketSlices.Division> divisions = new HashMap<>();
 
   TaskFactory(
       Scheduler scheduler,
@@ -131,6 +137,10 @@ final class TaskFactory {
         }
       }
     }
+    Map<Integer, FileList> files = scheduler.getFileLists().encodeFiles(assignment);
+    if (stage.slicedFiles != null) {
+      files.put(requireNonNull(stage.partitionedScan).getFileListId(), stage.slicedFiles.list);
+    }
     boolean gathered =
         stage.consumers.stream()
             .allMatch(consumer -> consumer.fragment.distribution() == Fragment.Distribution.SINGLE);
@@ -147,7 +157,7 @@ final class TaskFactory {
         stage.initialTaskCount,
         stage.bucketCount,
         inlineBytes,
-        scheduler.getFileLists().encodeFiles(assignment),
+        files,
         assignment.rowRanges(),
         assignment.tableBuckets(),
         pages,
@@ -160,6 +170,9 @@ final class TaskFactory {
   }
 
   private List<FileVersion> listFiles(Stage stage, PlanNode.Scan scan) {
+    if (scan.buckets() != null && scan.buckets().isSliced()) {
+      return listUnslicedFiles(stage, scan);
+    }
     Map<Integer, KeySet> keySets = new HashMap<>();
     for (PlanNode.DynamicFilter filter : scan.dynamicFilters()) {
       MergedKeySet keySet = findKeySet(stage, filter);
@@ -176,6 +189,23 @@ final class TaskFactory {
       }
     }
     return files;
+  }
+
+  /** Returns the files of a residual. Those of a sliced scan go to its stage, and not to tasks. */
+  private List<FileVersion> listUnslicedFiles(Stage stage, PlanNode.Scan scan) {
+    if (stage.slicedFiles != null) {
+      return List.of();
+    }
+    BucketSlices.Division division =
+        divisions.computeIfAbsent(
+            scan.scanId(),
+            _ ->
+                scheduler.getSlices().divideFiles(scan, inputs.fileLister().apply(scan, Map.of())));
+    if (scan.readsSlices()) {
+      stage.slicedFiles = division.sliced();
+      return List.of();
+    }
+    return division.residual();
   }
 
   /**
@@ -210,6 +240,15 @@ final class TaskFactory {
     List<SplitAssignment> assignments = new ArrayList<>();
     SplitAssignment whole =
         SplitAssignment.createWhole(scheduler.getNodes().getCoordinator(), files, 1, null);
+    if (stage.slicedFiles != null) {
+      List<Integer> buckets = IntStream.range(0, stage.getTableBucketCount()).boxed().toList();
+      return scheduler
+          .getNodes()
+          .moveAssignment(stage, whole.withTableBuckets(buckets, files), Set.of());
+    }
+    if (stage.partitionedScan != null && stage.partitionedScan.isSliceResidual()) {
+      return divideSliceResidual(stage, stage.partitionedScan, whole);
+    }
     if (stage.partitionedScan != null) {
       return scheduler
           .getNodes()
@@ -230,6 +269,22 @@ final class TaskFactory {
                   fileImport == null ? null : selectShare(fileImport, index, assignmentCount)));
     }
     return assignments;
+  }
+
+  private List<SplitAssignment> divideSliceResidual(
+      Stage stage, PlanNode.Scan scan, SplitAssignment whole) {
+    Map<Boolean, List<FileVersion>> filesByLocality =
+        BucketSlices.partitionByLocality(whole.getFiles(scan));
+    List<SplitAssignment> remote =
+        scheduler
+            .getNodes()
+            .moveAssignment(
+                stage, whole.withFiles(scan, requireNonNull(filesByLocality.get(false))), Set.of());
+    List<FileVersion> localFiles = requireNonNull(filesByLocality.get(true));
+    // Without a remote task, the coordinator scans all files.
+    return remote.isEmpty() || localFiles.isEmpty()
+        ? remote
+        : Lists.concatenate(remote, List.of(whole.withFiles(scan, localFiles)));
   }
 
   private static FileImport selectShare(FileImport all, int index, int assignmentCount) {

@@ -6,6 +6,8 @@ import io.wharf.error.WharfException;
 import io.wharf.exec.cache.DataCache;
 import io.wharf.exec.cache.PlanKeys;
 import io.wharf.exec.join.PackedTableSize;
+import io.wharf.schema.Bucketing;
+import io.wharf.schema.Field;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
@@ -64,6 +66,21 @@ final class QueryStatistics implements Statistics {
   @Override
   public @Nullable BucketLayout findBucketLayout(PlanNode.Scan scan, Map<Integer, Domain> domains) {
     return scope.catalog().findBucketLayout(scan, domains);
+  }
+
+  @Override
+  public @Nullable Bucketing findSliceBuckets(
+      PlanNode.Scan scan, Map<Integer, Domain> domains, Field key) {
+    return scope.transactions().getTransaction().hasChanges()
+        ? null
+        : executor
+            .getSlices()
+            .planScan(
+                scope.catalog().getTable(scan),
+                scope.catalog().getSnapshot().getSequence(),
+                scan,
+                domains,
+                key);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.wharf.coordinator.statement;
 
 import io.wharf.coordinator.catalog.SnapshotCatalog;
+import io.wharf.coordinator.scheduler.BucketSlices;
 import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.coordinator.scheduler.FileFinder;
 import io.wharf.coordinator.scheduler.PlanInputs;
@@ -55,6 +56,10 @@ public final class StatementExecutor {
 
   int getWorkerCount() {
     return scheduler.getWorkerCount();
+  }
+
+  BucketSlices getSlices() {
+    return scheduler.getSlices();
   }
 
   /** Runs a plan that reads only tables and system tables. */

@@ -68,7 +68,8 @@ public final class KeyRangeAggregation implements Producer {
     if (!(FastPath.KEY_RANGE_AGGREGATION.isEnabled()
         && leaf instanceof PlanNode.UnionAll union
         && union.inputs().getFirst() instanceof PlanNode.Scan scan
-        && scan.buckets() instanceof PlanNode.ScanBuckets(Variable key, _, _)
+        && scan.buckets() instanceof PlanNode.ScanBuckets(Variable key, _, _, boolean isSliced)
+        && !isSliced
         && key.type().getPhysicalType() == PhysicalType.LONG)) {
       return null;
     }

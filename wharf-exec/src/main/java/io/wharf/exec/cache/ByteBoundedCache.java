@@ -7,12 +7,14 @@ import io.wharf.error.CancellationScope;
 import io.wharf.error.Completions;
 import io.wharf.exec.morsel.MorselScheduler;
 import io.wharf.exec.morsel.PurgeFence;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BinaryOperator;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * cached, because its value may hold purged rows.
  */
 public final class ByteBoundedCache {
-  private static final int ENTRY_OVERHEAD_BYTES = 200;
+  public static final int ENTRY_OVERHEAD_BYTES = 200;
 
   /** A lender keeps one in this many of its bytes free, so few additions change the loan. */
   private static final int UNLENT_RATIO = 16;
@@ -53,6 +55,9 @@ public final class ByteBoundedCache {
   /** The cache that may use the space that this one leaves free, or null if there is none. */
   private final @Nullable ByteBoundedCache borrower;
 
+  /** Whether it has no share of its own, and takes its space from {@link #borrower} instead. */
+  private final boolean isTenant;
+
   private final AtomicLong purgeCount = new AtomicLong();
   private final PurgeFence fence = new PurgeFence();
   private final AtomicLong borrowedBytes = new AtomicLong();
@@ -62,10 +67,28 @@ public final class ByteBoundedCache {
   private long lentBytes;
 
   ByteBoundedCache(long maxBytes, @Nullable ByteBoundedCache borrower) {
+    this(maxBytes, borrower, false, Caffeine.newBuilder());
+  }
+
+  /**
+   * Returns a cache whose entries lower the limit of {@code host}, and expire after {@code
+   * idleTimeout} without a use. Its owner calls {@link #removeExpiredEntries} now and then.
+   */
+  static ByteBoundedCache createTenant(long maxBytes, ByteBoundedCache host, Duration idleTimeout) {
+    return new ByteBoundedCache(
+        maxBytes, host, true, Caffeine.newBuilder().expireAfterAccess(idleTimeout));
+  }
+
+  private ByteBoundedCache(
+      long maxBytes,
+      @Nullable ByteBoundedCache borrower,
+      boolean isTenant,
+      Caffeine<Object, Object> builder) {
+    this.isTenant = isTenant;
     this.ownBytes = maxBytes;
     this.borrower = borrower;
     this.entries =
-        Caffeine.newBuilder()
+        builder
             .maximumWeight(maxBytes)
             .executor(Runnable::run)
             .<Key<?>, Object>weigher(ByteBoundedCache::computeWeight)
@@ -87,7 +110,10 @@ public final class ByteBoundedCache {
   private synchronized void updateLoan() {
     if (borrower != null) {
       bytesAddedSinceLoan.set(0);
-      long freeBytes = Math.max(0, ownBytes - ownBytes / UNLENT_RATIO - getRetainedBytes());
+      long freeBytes =
+          isTenant
+              ? -getRetainedBytes()
+              : Math.max(0, ownBytes - ownBytes / UNLENT_RATIO - getRetainedBytes());
       borrower.borrowedBytes.addAndGet(freeBytes - lentBytes);
       borrower.growLimit(freeBytes - lentBytes);
       lentBytes = freeBytes;
@@ -114,8 +140,18 @@ public final class ByteBoundedCache {
     entries.invalidate(key);
   }
 
+  public void removeIf(Predicate<Key<?>> filter) {
+    entries.asMap().keySet().removeIf(filter);
+    updateLoan();
+  }
+
+  void removeExpiredEntries() {
+    entries.cleanUp();
+    updateLoan();
+  }
+
   public long getMaxBytes() {
-    return ownBytes + borrowedBytes.get();
+    return Math.max(0, ownBytes + borrowedBytes.get());
   }
 
   /**
@@ -137,11 +173,12 @@ public final class ByteBoundedCache {
   }
 
   private void setLimit(long bytes) {
+    long maxBytes = getMaxBytes();
     entries
         .policy()
         .eviction()
         .orElseThrow()
-        .setMaximum(Math.clamp(bytes, ownBytes / 3, getMaxBytes()));
+        .setMaximum(Math.clamp(bytes, Math.min(ownBytes / 3, maxBytes), maxBytes));
   }
 
   long getRetainedBytes() {

@@ -22,6 +22,14 @@ public final class ColumnPacker {
   private static final int MIN_ROWS_PER_SORTED_ENTRY = 32;
 
   private long[] scratch = {};
+  private boolean isTight;
+
+  /** Returns a packer that stores wide integers in as few bits as they need. */
+  public static ColumnPacker createTight() {
+    ColumnPacker packer = new ColumnPacker();
+    packer.isTight = true;
+    return packer;
+  }
 
   /**
    * Returns a packed copy of rows [0, rowCount) of {@code column}, where {@code rowCount} is
@@ -66,7 +74,7 @@ public final class ColumnPacker {
 
   private PackedIntegers packLongs(long[] values, int rowCount, long @Nullable [] nullWords) {
     if (nullWords == null) {
-      return new PackedIntegers(values, rowCount, null);
+      return new PackedIntegers(values, rowCount, null, isTight);
     }
     System.arraycopy(values, 0, getScratch(rowCount), 0, rowCount);
     return packScratch(rowCount, nullWords);
@@ -86,7 +94,7 @@ public final class ColumnPacker {
         scratch[row] = scratch[row == 0 ? firstValueRow : row - 1];
       }
     }
-    return new PackedIntegers(scratch, rowCount, nullWords);
+    return new PackedIntegers(scratch, rowCount, nullWords, isTight);
   }
 
   private static void encodeDoubles(double[] values, int rowCount, long[] keys) {

@@ -46,6 +46,14 @@ public final class DataCache implements ManagedCache {
   /** One join table may take one in this many bytes of its cache. */
   public static final int MAX_JOIN_TABLE_RATIO = 2;
 
+  /** A bucket slice that nothing has read for this long gives its space back to the columns. */
+  public static final Duration SLICE_IDLE_TIMEOUT = Duration.ofMinutes(20);
+
+  private static final long SLICE_EXPIRY_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /** Bucket slices may take one in this many bytes, which the columns then lose. */
+  private static final int MAX_SLICE_RATIO = 2;
+
   private static final int ADMISSION_COST_WITH_FREE_SPACE = 4;
   private static final int ADMISSION_COST_WHEN_FULL = 2 * FULL_READ_COST;
   private static final int READS_PER_INDEX_PROBE = 2;
@@ -96,6 +104,8 @@ public final class DataCache implements ManagedCache {
   private final ByteBoundedCache cache;
   private final ByteBoundedCache results;
   private final ByteBoundedCache joinTables;
+  private final ByteBoundedCache slices;
+  private volatile long sliceExpiryNanos = System.nanoTime();
   private final Cache<ByteBoundedCache.Key<?>, AtomicInteger> partialReadCosts =
       Caffeine.newBuilder()
           .maximumSize(MAX_TRACKED_KEYS)
@@ -239,6 +249,8 @@ public final class DataCache implements ManagedCache {
     this.results = new ByteBoundedCache(resultBytes, cache);
     this.contents = new ByteBoundedCache(contentBytes, cache);
     this.joinTables = new ByteBoundedCache(joinTableBytes, cache);
+    this.slices =
+        ByteBoundedCache.createTenant(getMaxSliceBytes(maxBytes), cache, SLICE_IDLE_TIMEOUT);
     this.bundler = new FileBundler(maxBytes / BUNDLED_FILE_RATIO, cache);
   }
 
@@ -247,13 +259,23 @@ public final class DataCache implements ManagedCache {
     return maxBytes / JOIN_TABLE_SHARE_RATIO / MAX_JOIN_TABLE_RATIO;
   }
 
+  /** Returns the most bytes of bucket slices that a cache of {@code maxBytes} keeps. */
+  public static long getMaxSliceBytes(long maxBytes) {
+    return maxBytes / MAX_SLICE_RATIO;
+  }
+
+  public ByteBoundedCache getSlices() {
+    return slices;
+  }
+
   /** Returns the bytes that file content and results retain. */
   public long getRetainedBytes() {
     return cache.getRetainedBytes()
         + contents.getRetainedBytes()
         + localIndexes.getRetainedBytes()
         + results.getRetainedBytes()
-        + joinTables.getRetainedBytes();
+        + joinTables.getRetainedBytes()
+        + slices.getRetainedBytes();
   }
 
   /** Returns the cache of filtered join tables and partial results. */
@@ -281,6 +303,7 @@ public final class DataCache implements ManagedCache {
     localIndexes.retainFiles(isLive, isUnaffectedTable);
     results.retainFiles(isLive, isUnaffectedTable);
     joinTables.retainFiles(isLive, isUnaffectedTable);
+    slices.retainFiles(isLive, isUnaffectedTable);
   }
 
   /**
@@ -289,7 +312,7 @@ public final class DataCache implements ManagedCache {
   @Override
   public long shrinkLimit(long bytes) {
     long evictedBytes = 0;
-    for (ByteBoundedCache part : List.of(cache, contents, localIndexes, joinTables)) {
+    for (ByteBoundedCache part : List.of(cache, contents, localIndexes, joinTables, slices)) {
       if (evictedBytes < bytes) {
         evictedBytes += part.shrinkLimit(bytes - evictedBytes);
       }
@@ -299,12 +322,18 @@ public final class DataCache implements ManagedCache {
 
   @Override
   public void growLimit(long bytes) {
-    List.of(cache, contents, localIndexes, joinTables).forEach(part -> part.growLimit(bytes));
+    List.of(cache, contents, localIndexes, joinTables, slices)
+        .forEach(part -> part.growLimit(bytes));
   }
 
   /** See {@link StoreReader#recordScan}. */
   public void recordScan() {
     store.recordScan();
+    long nowNanos = System.nanoTime();
+    if (nowNanos - sliceExpiryNanos > SLICE_EXPIRY_INTERVAL_NANOS) {
+      sliceExpiryNanos = nowNanos;
+      slices.removeExpiredEntries();
+    }
   }
 
   public FileBundler getBundler() {
@@ -680,5 +709,6 @@ public final class DataCache implements ManagedCache {
     cache.evictFiles(isEvicted);
     contents.evictFiles(isEvicted);
     localIndexes.evictFiles(isEvicted);
+    slices.evictFiles(isEvicted);
   }
 }

@@ -7,7 +7,10 @@ import static jdk.incubator.vector.VectorOperators.LT;
 import static jdk.incubator.vector.VectorOperators.S2I;
 import static jdk.incubator.vector.VectorOperators.S2L;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
@@ -42,6 +45,8 @@ abstract sealed class IntegerArray {
   /** Takes the place of the width in the stored form of {@link Scaled}. */
   private static final int SCALED_TAG = 0;
 
+  private static final int BITS_TAG = -1;
+
   final long base;
 
   private IntegerArray(long base) {
@@ -71,10 +76,25 @@ abstract sealed class IntegerArray {
     return new OfLongs(values, count);
   }
 
+  /**
+   * Like {@link #pack}, but saves space at the cost of slower filters on values of over 2 bytes.
+   */
+  static IntegerArray packTightly(long[] values, int count, long minimum, long maximum) {
+    int bitCount = Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum);
+    IntegerArray aligned = pack(values, count, minimum, maximum);
+    // It must save a quarter of the bytes.
+    return bitCount > Short.SIZE
+            && 4L * bitCount * count / Byte.SIZE <= 3 * aligned.getRetainedBytes()
+            && bitCount <= OfBits.MAX_BIT_COUNT
+        ? new OfBits(values, count, minimum, bitCount)
+        : aligned;
+  }
+
   static IntegerArray readFrom(ByteBuffer input) {
     int width = input.getInt();
     return switch (width) {
       case SCALED_TAG -> new Scaled(input.getLong(), readFrom(input));
+      case BITS_TAG -> new OfBits(input);
       case Byte.BYTES -> new OfBytes(input);
       case Short.BYTES -> new OfShorts(input);
       case Integer.BYTES -> new OfInts(input);
@@ -474,6 +494,80 @@ abstract sealed class IntegerArray {
               .intoArray(target, index + i);
         }
         index += length;
+      }
+    }
+  }
+
+  /** Unsigned offsets of any width, each of which is read as one unaligned word. */
+  private static final class OfBits extends IntegerArray {
+    static final int MAX_BIT_COUNT = Long.SIZE - Byte.SIZE;
+
+    private static final VarHandle LONG_VIEW =
+        MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+    private final int bitCount;
+    private final byte[] offsets;
+
+    OfBits(ByteBuffer input) {
+      super(input.getLong());
+      bitCount = input.getInt();
+      offsets = ColumnCodec.readBytes(input);
+    }
+
+    OfBits(long[] values, int count, long base, int bitCount) {
+      super(base);
+      this.bitCount = bitCount;
+      offsets = new byte[Math.ceilDiv(count, Long.SIZE) * Long.BYTES * bitCount + Long.BYTES];
+      long pendingBits = 0;
+      for (int row = 0, bit = 0; row < count; row++, bit += bitCount) {
+        long word = pendingBits | (values[row] - base) << (bit & 7);
+        LONG_VIEW.set(offsets, bit >>> 3, word);
+        pendingBits = word >>> (((bit & 7) + bitCount) & ~7);
+      }
+    }
+
+    @Override
+    void writeTo(ByteBuffer output) {
+      ColumnCodec.writeBytes(output.putInt(BITS_TAG).putLong(base).putInt(bitCount), offsets);
+    }
+
+    @Override
+    long getRetainedBytes() {
+      return offsets.length;
+    }
+
+    @Override
+    void matchRange(long low, long high, long[] mask, int startWord, int endWord, long[] matches) {
+      for (int word = startWord; word < endWord; word++) {
+        long misses = 0;
+        for (int lane = 0; lane < Long.SIZE; lane++) {
+          long value = get((word << 6) + lane);
+          misses |= ((value - low) | (high - value)) >>> 63 << lane;
+        }
+        matches[word] |= ~misses;
+      }
+    }
+
+    @Override
+    long get(int row) {
+      int bit = row * bitCount;
+      long word = (long) LONG_VIEW.get(offsets, bit >>> 3);
+      return base + ((word >>> (bit & 7)) & (-1L >>> -bitCount));
+    }
+
+    @Override
+    void gather(int[] rows, int count, long[] target) {
+      for (int i = 0; i < count; i++) {
+        target[i] = get(rows[i]);
+      }
+    }
+
+    @Override
+    void widenRuns(int[] runEdges, int edgeCount, long[] target) {
+      for (int edge = 0, index = 0; edge < edgeCount; edge += 2) {
+        for (int row = runEdges[edge]; row < runEdges[edge + 1]; row++) {
+          target[index++] = get(row);
+        }
       }
     }
   }

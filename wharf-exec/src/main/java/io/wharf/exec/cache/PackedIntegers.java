@@ -36,6 +36,11 @@ public final class PackedIntegers {
 
   /** Packs {@code values[0, rowCount)}. {@code nullWords} is null if no row is NULL. */
   PackedIntegers(long[] values, int rowCount, long @Nullable [] nullWords) {
+    this(values, rowCount, nullWords, false);
+  }
+
+  /** See {@link IntegerArray#packTightly} for {@code isTight}. */
+  PackedIntegers(long[] values, int rowCount, long @Nullable [] nullWords, boolean isTight) {
     this.nullWords = nullWords;
     blockBounds = new long[2 * Math.ceilDiv(rowCount, BLOCK_ROWS)];
     long least = Long.MAX_VALUE;
@@ -48,7 +53,10 @@ public final class PackedIntegers {
     }
     minimum = least;
     maximum = greatest;
-    array = IntegerArray.pack(values, rowCount, least, greatest);
+    array =
+        isTight
+            ? IntegerArray.packTightly(values, rowCount, least, greatest)
+            : IntegerArray.pack(values, rowCount, least, greatest);
   }
 
   PackedIntegers(ByteBuffer input) {

@@ -101,7 +101,7 @@ public final class ScanService {
   }
 
   /** Returns a scan of {@code fields} without a filter. */
-  static PlanNode.Scan createPlainScan(List<Field> fields) {
+  public static PlanNode.Scan createPlainScan(List<Field> fields) {
     List<PlanNode.ScanColumn> columns = new ArrayList<>();
     for (Field field : fields) {
       columns.add(

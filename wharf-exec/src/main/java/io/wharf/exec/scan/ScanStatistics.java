@@ -8,6 +8,9 @@ package io.wharf.exec.scan;
  * @param storeBytes the bytes that were read from the store
  * @param cachedFileCount the files whose partial results came from the cache
  * @param updatedFileCount those of them from whose results newly deleted rows were removed
+ * @param sliceCount the {@link BucketSlice}s that were read instead of files
+ * @param fetchedSliceCount those of them that were not cached
+ * @param sliceBytes what all of them weigh in the cache
  */
 public record ScanStatistics(
     long fileCount,
@@ -15,8 +18,11 @@ public record ScanStatistics(
     long outputRowCount,
     long storeBytes,
     long cachedFileCount,
-    long updatedFileCount) {
-  public static final ScanStatistics ZERO = new ScanStatistics(0, 0, 0, 0, 0, 0);
+    long updatedFileCount,
+    long sliceCount,
+    long fetchedSliceCount,
+    long sliceBytes) {
+  public static final ScanStatistics ZERO = new ScanStatistics(0, 0, 0, 0, 0, 0, 0, 0, 0);
 
   public ScanStatistics add(ScanStatistics other) {
     return new ScanStatistics(
@@ -25,6 +31,9 @@ public record ScanStatistics(
         outputRowCount + other.outputRowCount,
         storeBytes + other.storeBytes,
         cachedFileCount + other.cachedFileCount,
-        updatedFileCount + other.updatedFileCount);
+        updatedFileCount + other.updatedFileCount,
+        sliceCount + other.sliceCount,
+        fetchedSliceCount + other.fetchedSliceCount,
+        sliceBytes + other.sliceBytes);
   }
 }

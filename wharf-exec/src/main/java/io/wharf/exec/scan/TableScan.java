@@ -345,7 +345,10 @@ public final class TableScan implements BatchSource {
         outputRowCount.sum(),
         storeBytes.sum(),
         cachedFileCount.sum(),
-        updatedFileCount.sum());
+        updatedFileCount.sum(),
+        0,
+        0,
+        0);
   }
 
   /**

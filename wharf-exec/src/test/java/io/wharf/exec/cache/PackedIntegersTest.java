@@ -29,6 +29,24 @@ class PackedIntegersTest {
     PackedIntegers packed = new PackedIntegers(stored.flip());
 
     assertThat(packed.getRetainedBytes() / ROW_COUNT).isEqualTo(expectedWidth);
+    assertRangesMatch(packed, values, random);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"16, 16", "17, 17", "24, 24", "25, 32", "34, 34", "47, 47", "49, 64"})
+  void packsWideValuesInTheirBits(int bitCount, int expectedBitCount) {
+    SplittableRandom random = new SplittableRandom(1);
+    long[] values = random.longs(ROW_COUNT, -77, (1L << bitCount) - 77).toArray();
+    ByteBuffer stored = ByteBuffer.allocate(9 * ROW_COUNT);
+    new PackedIntegers(values, ROW_COUNT, null, true).writeTo(stored);
+    PackedIntegers packed = new PackedIntegers(stored.flip());
+
+    assertThat(Byte.SIZE * packed.getRetainedBytes() / ROW_COUNT).isEqualTo(expectedBitCount);
+    assertRangesMatch(packed, values, random);
+  }
+
+  private static void assertRangesMatch(
+      PackedIntegers packed, long[] values, SplittableRandom random) {
     assertThat(selectRange(packed, Long.MIN_VALUE, Long.MAX_VALUE)).isEqualTo(values);
     for (int attempt = 0; attempt < 200; attempt++) {
       long first = values[random.nextInt(ROW_COUNT)];

@@ -25,6 +25,9 @@ public record FileList(
     Map<Integer, FileDescriptor> newFiles,
     Map<Long, DeletionVector> newDeletionVectors,
     long[] addedPositions) {
+  public static final FileList EMPTY =
+      new FileList(new long[0], new long[0], Map.of(), Map.of(), new long[0]);
+
   /** More positions take more bytes than the file's descriptor. */
   private static final int MAX_ENCODED_POSITIONS_PER_FILE = 64;
 

@@ -48,6 +48,8 @@ public record RunTask(
   public RunTask withMember(RunTaskGroup.Member member) {
     Map<Integer, ExchangePages> allInputs = new HashMap<>(inputs);
     allInputs.putAll(member.inputs());
+    Map<Integer, FileList> allFiles = new HashMap<>(files);
+    allFiles.putAll(member.files());
     return new RunTask(
         statement,
         member.attemptNumber(),
@@ -56,7 +58,7 @@ public record RunTask(
         taskCount,
         bucketCount,
         inlineBytes,
-        member.files(),
+        allFiles,
         Map.of(),
         member.tableBuckets(),
         allInputs,

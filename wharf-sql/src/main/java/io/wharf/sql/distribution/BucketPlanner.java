@@ -88,12 +88,10 @@ final class BucketPlanner {
    * calls have states. The buckets' counts then add up, so no set leaves its task.
    */
   @Nullable DistinctCounts tryCountDistinctKeys(Aggregate aggregate, List<Branch> inputs) {
-    List<Variable> arguments = aggregate.listDistinctCountArguments();
-    if (arguments.size() != 1
-        || !aggregate.calls().stream().allMatch(BucketPlanner::hasDisjointStep)) {
-      return null;
-    }
-    Branch divided = tryDivide(inputs, arguments);
+    Branch divided =
+        countsOneDistinctKey(aggregate)
+            ? tryDivide(inputs, aggregate.listDistinctCountArguments())
+            : null;
     if (divided == null) {
       return null;
     }
@@ -120,6 +118,12 @@ final class BucketPlanner {
         new Aggregate(merged, aggregate.keys(), finalCalls, Step.FINAL));
   }
 
+  /** Returns whether all DISTINCT calls count one column, and the other calls have states. */
+  static boolean countsOneDistinctKey(Aggregate aggregate) {
+    return aggregate.listDistinctCountArguments().size() == 1
+        && aggregate.calls().stream().allMatch(BucketPlanner::hasDisjointStep);
+  }
+
   private static boolean hasDisjointStep(AggregateCall call) {
     return call.ordering().isEmpty()
         && (call.isDistinctCount()
@@ -138,9 +142,28 @@ final class BucketPlanner {
       return input;
     }
     FastPath.BUCKETED_SCAN.recordUse();
+    return divideScan(input.root(), candidate);
+  }
+
+  /**
+   * Returns {@code root}, which streams {@code scan}, with that scan divided by {@code buckets}.
+   */
+  Branch divideScan(PlanNode root, Scan scan, ScanBuckets buckets) {
+    return divideScan(root, new Candidate(scan, buckets, /* replicatesResidual= */ false));
+  }
+
+  /** Returns whether one of {@code keys} of {@code root} is {@code column} of its {@code scan}. */
+  static boolean groupsByColumn(PlanNode root, Scan scan, Variable column, List<Variable> keys) {
+    return replaceScan(root, new Branch(scan, Distribution.SOURCE, List.of(Set.of(column)), null))
+        .isGroupedBy(keys);
+  }
+
+  private Branch divideScan(PlanNode root, Candidate candidate) {
     Scan scan = candidate.scan();
     ScanBuckets buckets = candidate.buckets();
-    Scan residualScan = scan.withBuckets(new ScanBuckets(buckets.key(), buckets.bucketing(), true));
+    Scan residualScan =
+        scan.withBuckets(
+            new ScanBuckets(buckets.key(), buckets.bucketing(), true, buckets.isSliced()));
     PlanNode residual =
         candidate.replicatesResidual() && FastPath.REPLICATED_RESIDUAL.tryUse()
             ? residualScan.toReplicated()
@@ -149,7 +172,7 @@ final class BucketPlanner {
                 Exchange.Kind.BUCKET,
                 List.of(buckets.key()));
     return replaceScan(
-        input.root(),
+        root,
         candidate.createBranch(
             new PlanNode.UnionAll(List.of(scan.withBuckets(buckets), residual), scan.outputs())));
   }
@@ -198,7 +221,7 @@ final class BucketPlanner {
           && scan.outputs().contains(key)
           && !key.type().hasUnequalEquivalents()) {
         Candidate candidate =
-            new Candidate(scan, new ScanBuckets(key, bucketing, false), replicatesResidual);
+            new Candidate(scan, new ScanBuckets(key, bucketing, false, false), replicatesResidual);
         if (replaceScan(root, candidate.createBranch(scan)).isGroupedBy(keys)
             && FastPath.BUCKETED_SCAN.admits(estimateKeyCount(scan, column))) {
           return candidate;

@@ -64,6 +64,7 @@ final class Fragmenter {
   private final DynamicFilterPlanner dynamicFilters;
   private final JoinDistributor joins;
   private final BucketPlanner buckets;
+  private final SlicePlanner slices;
   private final int workerCount;
   private final boolean hasTarget;
   private final Map<Integer, FragmentGraph.Producer> sharedProducers = new HashMap<>();
@@ -77,6 +78,7 @@ final class Fragmenter {
     this.graph = graph;
     this.workerCount = Math.max(1, statistics.getWorkerCount());
     this.buckets = new BucketPlanner(context, statistics, graph);
+    this.slices = new SlicePlanner(context, statistics, buckets);
     this.hasTarget = targetScanId.isPresent();
     this.dynamicFilters = new DynamicFilterPlanner(context, targetScanId);
     this.joins = new JoinDistributor(this, graph, buckets, dynamicFilters, context, workerCount);
@@ -170,6 +172,14 @@ final class Fragmenter {
   }
 
   private Branch distributeAggregate(Aggregate aggregate, List<Branch> inputs) {
+    Branch sliced = slices.tryDivide(aggregate, inputs);
+    if (sliced != null) {
+      Branch groups = distributeAggregate(aggregate, List.of(sliced));
+      // The buckets of a table's files are on other workers than those of slices.
+      return groups.buckets() == null
+          ? groups
+          : Branch.ofUnpartitioned(groups.root(), groups.distribution());
+    }
     List<Variable> keys = aggregate.keys();
     if (isGroupedBy(inputs, keys) || buckets.groupsByBucket(aggregate, inputs)) {
       return groupRows(inputs, keys).append(aggregate);
@@ -310,6 +320,7 @@ final class Fragmenter {
     TopGroupPlanner topGroups =
         hasTarget ? null : TopGroupPlanner.tryCreate(sort, rowCount, context, workerCount);
     if (topGroups == null
+        || slices.canDivide(topGroups.getAggregate())
         || buckets.groupsByBucket(
             topGroups.getAggregate(),
             List.of(

@@ -199,6 +199,12 @@ public final class PlanPrinter {
     if (buckets == null) {
       return "";
     }
+    if (buckets.isSliced()) {
+      return buckets.isResidual()
+          ? " [files without slices]"
+          : " [%d bucket slices of %s]"
+              .formatted(buckets.bucketing().bucketCount(), expressions.print(buckets.key()));
+    }
     return buckets.isResidual()
         ? " [files without a bucket]"
         : " [%d buckets of %s]"

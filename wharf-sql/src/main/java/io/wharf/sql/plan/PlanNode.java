@@ -2,6 +2,7 @@ package io.wharf.sql.plan;
 
 import static io.wharf.sql.collection.Lists.concatenate;
 import static io.wharf.sql.collection.Lists.mapAll;
+import static java.util.Objects.requireNonNull;
 
 import io.wharf.schema.Bucketing;
 import io.wharf.schema.Field;
@@ -31,8 +32,11 @@ public sealed interface PlanNode {
    * that have a bucket, in tasks that get whole buckets. The residual one reads all other files,
    * and sends their rows to those tasks. If it is replicated, each of those tasks runs it instead,
    * and keeps the rows of its own buckets. Both scans have the same scan id.
+   *
+   * @param isSliced whether the first scan reads instead the files of which the workers cache a
+   *     slice for each bucket. The scheduler decides which files those are.
    */
-  record ScanBuckets(Variable key, Bucketing bucketing, boolean isResidual) {}
+  record ScanBuckets(Variable key, Bucketing bucketing, boolean isResidual, boolean isSliced) {}
 
   /**
    * The live rows of a table that satisfy {@code filter}.
@@ -60,6 +64,24 @@ public sealed interface PlanNode {
     /** Returns whether every task reads all of its files, and keeps the rows of its buckets. */
     public boolean isReplicatedResidual() {
       return replicated && buckets != null;
+    }
+
+    public boolean readsSlices() {
+      return buckets != null && buckets.isSliced() && !buckets.isResidual();
+    }
+
+    public boolean isSliceResidual() {
+      return buckets != null && buckets.isSliced() && buckets.isResidual();
+    }
+
+    /** Returns the field by whose buckets the scan is divided. */
+    public Field getBucketKeyField() {
+      Variable key = requireNonNull(buckets).key();
+      return columns.stream()
+          .filter(column -> column.variable().equals(key))
+          .findFirst()
+          .orElseThrow()
+          .field();
     }
 
     /** Returns the id under which tasks receive its files. It is unique in a fragment. */

@@ -1,6 +1,7 @@
 package io.wharf.sql.plan;
 
 import io.wharf.schema.Bucketing;
+import io.wharf.schema.Field;
 import io.wharf.statistics.ColumnStatistics;
 import io.wharf.statistics.Domain;
 import io.wharf.type.Value;
@@ -29,6 +30,15 @@ public interface Statistics {
    * domains} are already in.
    */
   @Nullable BucketLayout findBucketLayout(PlanNode.Scan scan, Map<Integer, Domain> domains);
+
+  /**
+   * Counts a query that aggregates the rows of {@code scan} by {@code key}. Returns null unless the
+   * workers cache most of the rows in {@code domains} as slices by the buckets of that key.
+   */
+  default @Nullable Bucketing findSliceBuckets(
+      PlanNode.Scan scan, Map<Integer, Domain> domains, Field key) {
+    return null;
+  }
 
   int getWorkerCount();
 

@@ -1,0 +1,125 @@
+package io.wharf.exec.scan;
+
+import io.wharf.exec.cache.RowSelection;
+import io.wharf.statistics.ColumnStatistics;
+import io.wharf.statistics.Domain;
+import io.wharf.type.Value;
+import io.wharf.vector.BatchSink;
+import io.wharf.vector.BatchSource;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One task's share of a scan, as the {@link BucketSlice}s of its buckets. Thread-safe. */
+public final class BucketSliceScan implements BatchSource {
+  /** The rows that a short slice counts for in a morsel. */
+  private static final int MIN_CHUNK_WEIGHT = 512;
+
+  private record SliceChunk(BucketSlice slice, int index, int rowCount) {}
+
+  private final TableScan scan;
+  private final List<BucketSlice> slices;
+  private final List<List<SliceChunk>> morsels = new ArrayList<>();
+
+  /**
+   * Creates a scan of complete {@code slices}, which have the fields of all of its columns.
+   *
+   * @param scan has no files, and provides the filter
+   */
+  public BucketSliceScan(TableScan scan, List<BucketSlice> slices) {
+    this.scan = scan;
+    this.slices = slices;
+    int morselWeight = BucketSlice.CHUNK_ROWS;
+    for (BucketSlice slice : slices) {
+      for (int index = 0; (long) index * BucketSlice.CHUNK_ROWS < slice.getRowCount(); index++) {
+        int rowCount =
+            Math.min(BucketSlice.CHUNK_ROWS, slice.getRowCount() - index * BucketSlice.CHUNK_ROWS);
+        if (morselWeight + rowCount > BucketSlice.CHUNK_ROWS) {
+          morsels.add(new ArrayList<>());
+          morselWeight = 0;
+        }
+        morsels.getLast().add(new SliceChunk(slice, index, rowCount));
+        morselWeight += Math.max(MIN_CHUNK_WEIGHT, rowCount);
+      }
+    }
+  }
+
+  @Override
+  public int getMorselCount() {
+    return morsels.size();
+  }
+
+  @Override
+  public Reader openReader() {
+    SegmentFilter filter = new SegmentFilter(scan);
+    return (morselIndex, sink) -> {
+      scan.context.checkCanceled();
+      ScanWorkspace workspace = ScanWorkspace.acquire();
+      boolean needsInput = true;
+      for (SliceChunk chunk : morsels.get(morselIndex)) {
+        needsInput = needsInput && readChunk(chunk, filter, workspace, sink);
+      }
+      workspace.release();
+      return needsInput;
+    };
+  }
+
+  /** Returns the work of the morsels that have been read. */
+  public ScanStatistics getStatistics() {
+    long byteCount = 0;
+    long fetchedCount = 0;
+    for (BucketSlice slice : slices) {
+      byteCount += slice.getRetainedBytes();
+      fetchedCount += slice.hasFetchedRows() ? 1 : 0;
+    }
+    return scan.getStatistics()
+        .add(new ScanStatistics(0, 0, 0, 0, 0, 0, slices.size(), fetchedCount, byteCount));
+  }
+
+  private boolean readChunk(
+      SliceChunk chunk, SegmentFilter filter, ScanWorkspace workspace, BatchSink sink) {
+    ScanColumns columns = new ChunkColumns(chunk, workspace);
+    workspace.mask.selectAll(chunk.rowCount());
+    workspace.mask.removePositions(
+        chunk.slice().getDeletedRows(), chunk.index() * BucketSlice.CHUNK_ROWS);
+    int liveCount = workspace.mask.countRows();
+    int matchCount = filter.apply(columns, workspace, liveCount);
+    scan.addRowCounts(liveCount, matchCount);
+    RowSelection selection = workspace.selection;
+    for (selection.start(workspace.mask); matchCount > 0 && selection.advance(workspace.mask); ) {
+      if (!sink.accept(columns.read(scan.outputIndexes, selection))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private final class ChunkColumns implements ScanColumns {
+    private final SliceChunk chunk;
+    private final ScanWorkspace workspace;
+
+    ChunkColumns(SliceChunk chunk, ScanWorkspace workspace) {
+      this.chunk = chunk;
+      this.workspace = workspace;
+    }
+
+    @Override
+    public ColumnCursor getCursor(int columnIndex) {
+      BucketSlice.Chunk values = chunk.slice().getChunk(columnIndex, chunk.index());
+      return values.packed() == null
+          ? new ColumnCursor.Linear(values.constant(), 0, workspace.getBuffers(columnIndex))
+          : new ColumnCursor.Resident(values.packed(), workspace.getBuffers(columnIndex));
+    }
+
+    @Override
+    public boolean isCoveredBy(int columnIndex, Domain domain) {
+      BucketSlice.Chunk values = chunk.slice().getChunk(columnIndex, chunk.index());
+      if (values.packed() != null) {
+        return false;
+      }
+      Value constant = Value.of(values.constant());
+      int fieldId = scan.filter.getFields().get(columnIndex).id();
+      return ScanFilter.covers(
+          domain, new ColumnStatistics(fieldId, constant, constant, 0, 0, null), chunk.rowCount());
+    }
+  }
+}

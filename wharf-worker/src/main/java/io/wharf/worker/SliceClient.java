@@ -1,0 +1,267 @@
+package io.wharf.worker;
+
+import static java.util.Objects.requireNonNull;
+
+import io.wharf.error.Completions;
+import io.wharf.exec.cache.ByteBoundedCache;
+import io.wharf.exec.morsel.MorselScheduler;
+import io.wharf.exec.morsel.Priority;
+import io.wharf.exec.pipeline.TaskContext;
+import io.wharf.exec.scan.BucketSlice;
+import io.wharf.exec.scan.BucketSliceScan;
+import io.wharf.exec.scan.ScanService;
+import io.wharf.protocol.task.FetchSlices;
+import io.wharf.protocol.task.FileList;
+import io.wharf.protocol.task.LocateFiles;
+import io.wharf.protocol.task.RunTask;
+import io.wharf.rpc.NodeAddress;
+import io.wharf.rpc.Transport;
+import io.wharf.schema.Field;
+import io.wharf.sql.collection.Lists;
+import io.wharf.sql.plan.PlanNode;
+import io.wharf.tuning.FastPath;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/**
+ * Opens the scans of {@link BucketSlice}s, and fetches what the cache lacks from the holders of the
+ * files. Thread-safe.
+ *
+ * <p>Invariant: a query needs no other worker. If a holder fails or is late, this node reads the
+ * file itself. A background load fails instead, because all workers would read that file.
+ */
+final class SliceClient {
+  private static final int MAX_QUERY_FETCH_COUNT = 32;
+
+  /** The network has no priorities, so a load keeps little in flight. */
+  private static final int MAX_LOAD_FETCH_COUNT = 4;
+
+  private static final Duration QUERY_FETCH_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration LOAD_FETCH_TIMEOUT = Duration.ofMinutes(1);
+  private static final int[] NO_POSITIONS = {};
+
+  private record Fetch(NodeAddress holder, FetchSlices request) {}
+
+  private record RunningFetch(Fetch fetch, CompletableFuture<List<FetchSlices.Content>> reply) {}
+
+  private final Transport transport;
+  private final ScanService scanService;
+  private final CacheRegistry caches;
+  private final ByteBoundedCache cache;
+
+  /** Coordinators load the same slices at about the same time. The later one finds them cached. */
+  private final Semaphore loadPermit = new Semaphore(1, true);
+
+  private volatile int loadedBucketCount;
+
+  SliceClient(Transport transport, ScanService scanService, CacheRegistry caches) {
+    this.caches = caches;
+    this.transport = transport;
+    this.scanService = scanService;
+    this.cache = scanService.getCache().getSlices();
+  }
+
+  /** Returns the rows of the task's buckets, once this node has all of them. */
+  BucketSliceScan openScan(RunTask task, PlanNode.Scan scan, TaskContext context) {
+    boolean isLoad = task.statement().priority() == Priority.BACKGROUND;
+    if (!isLoad) {
+      return openSlices(task, scan, context);
+    }
+    MorselScheduler.callBlocking(
+        () -> {
+          Completions.acquirePermits(loadPermit, 1, context::checkCanceled);
+          return true;
+        });
+    try {
+      int bucketCount = requireNonNull(scan.buckets()).bucketing().bucketCount();
+      if (loadedBucketCount != bucketCount) {
+        BucketSlice.retainBucketCount(cache, bucketCount);
+        loadedBucketCount = bucketCount;
+      }
+      return openSlices(task, scan, context);
+    } finally {
+      loadPermit.release();
+    }
+  }
+
+  private BucketSliceScan openSlices(RunTask task, PlanNode.Scan scan, TaskContext context) {
+    FileList files = requireNonNull(task.files().get(scan.getFileListId()));
+    int[][] addedPositions = listAddedPositions(files);
+    List<Field> fields = Lists.mapAll(scan.columns(), PlanNode.ScanColumn::field);
+    Field key = scan.getBucketKeyField();
+    int bucketCount = requireNonNull(scan.buckets()).bucketing().bucketCount();
+    List<BucketSlice> allSlices = new ArrayList<>();
+    List<Integer> buckets =
+        task.tableBuckets().isEmpty()
+            ? IntStream.range(0, bucketCount).boxed().toList()
+            : task.tableBuckets();
+    for (int bucket : buckets) {
+      List<BucketSlice> slices = new ArrayList<>();
+      List<FetchSlices.Part> parts = new ArrayList<>();
+      for (int index = 0; index < files.fileIds().length; index++) {
+        long fileId = files.fileIds()[index];
+        long tag = files.versionTags()[index];
+        BucketSlice slice =
+            new BucketSlice(
+                cache,
+                new BucketSlice.Id(fileId, key, bucketCount, bucket),
+                fields,
+                FileList.getCardinality(tag),
+                addedPositions[index]);
+        slices.add(slice);
+        if (slice.needsRows() || slice.needsDeletedPositions()) {
+          parts.add(
+              new FetchSlices.Part(
+                  index,
+                  fileId,
+                  tag,
+                  slice.needsRows(),
+                  slice.listMissingFields(),
+                  slice.needsDeletedPositions()));
+        }
+      }
+      if (!parts.isEmpty()) {
+        fetchSlices(
+            new FetchSlices(
+                task.statement(),
+                task.attemptNumber(),
+                scan.getFileListId(),
+                key,
+                bucketCount,
+                bucket,
+                parts),
+            slices,
+            context);
+      }
+      allSlices.addAll(slices);
+    }
+    boolean _ =
+        FastPath.BUCKET_SLICES.recordUseIf(
+            !allSlices.isEmpty() && task.statement().priority() != Priority.BACKGROUND);
+    return new BucketSliceScan(
+        scanService.openScan(scan, List.of(), Map.of(), Map.of(), context), allSlices);
+  }
+
+  private static int[][] listAddedPositions(FileList files) {
+    int[][] positions = new int[files.fileIds().length][];
+    Arrays.fill(positions, NO_POSITIONS);
+    for (int start = 0, end; start < files.addedPositions().length; start = end) {
+      end = files.findEndOfChangedFile(start);
+      int[] added = new int[end - start];
+      for (int offset = 0; offset < added.length; offset++) {
+        added[offset] = (int) files.addedPositions()[start + offset];
+      }
+      positions[files.getChangedFileIndex(start)] = added;
+    }
+    return positions;
+  }
+
+  /** Completes {@code slices}, which lack the parts of {@code request}. */
+  private void fetchSlices(FetchSlices request, List<BucketSlice> slices, TaskContext context) {
+    Deque<Fetch> pending = planFetches(request, context);
+    List<RunningFetch> running = new ArrayList<>();
+    int maxRunningCount = request.isBulk() ? MAX_LOAD_FETCH_COUNT : MAX_QUERY_FETCH_COUNT;
+    while (!pending.isEmpty() || !running.isEmpty()) {
+      while (!pending.isEmpty() && running.size() < maxRunningCount) {
+        running.add(startFetch(pending.removeFirst()));
+      }
+      RunningFetch ended = awaitAny(running, context);
+      running.remove(ended);
+      Fetch fetch = ended.fetch();
+      if (ended.reply().isCompletedExceptionally()
+          && !request.isBulk()
+          && !fetch.holder().equals(transport.getAddress())) {
+        pending.addFirst(new Fetch(transport.getAddress(), fetch.request()));
+        continue;
+      }
+      List<FetchSlices.Content> contents = Completions.join(ended.reply());
+      List<FetchSlices.Part> parts = fetch.request().parts();
+      for (int i = 0; i < contents.size(); i++) {
+        addContent(request, parts.get(i), contents.get(i), slices.get(parts.get(i).index()));
+        MorselScheduler.yieldIfPreempted();
+      }
+      if (contents.size() < parts.size()) {
+        pending.addLast(
+            new Fetch(
+                fetch.holder(), request.withParts(parts.subList(contents.size(), parts.size()))));
+      }
+    }
+  }
+
+  private Deque<Fetch> planFetches(FetchSlices request, TaskContext context) {
+    long[] fileIds = request.parts().stream().mapToLong(FetchSlices.Part::fileId).toArray();
+    List<NodeAddress> holders =
+        awaitReply(
+            transport.call(request.statement().coordinator(), new LocateFiles(fileIds)), context);
+    Map<NodeAddress, List<FetchSlices.Part>> partsByHolder = new LinkedHashMap<>();
+    for (int i = 0; i < fileIds.length; i++) {
+      partsByHolder
+          .computeIfAbsent(holders.get(i), _ -> new ArrayList<>())
+          .add(request.parts().get(i));
+    }
+    List<Fetch> fetches = new ArrayList<>();
+    partsByHolder.forEach(
+        (holder, parts) -> fetches.add(new Fetch(holder, request.withParts(parts))));
+    // Each bucket starts at another holder, so that none serves all at once.
+    Collections.rotate(fetches, request.bucket() * fetches.size() / request.bucketCount());
+    return new ArrayDeque<>(fetches);
+  }
+
+  private RunningFetch startFetch(Fetch fetch) {
+    CompletableFuture<List<FetchSlices.Content>> reply =
+        transport.call(fetch.holder(), fetch.request());
+    Duration timeout = fetch.request().isBulk() ? LOAD_FETCH_TIMEOUT : QUERY_FETCH_TIMEOUT;
+    return new RunningFetch(
+        fetch,
+        fetch.holder().equals(transport.getAddress())
+            ? reply
+            : reply.orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS));
+  }
+
+  private static RunningFetch awaitAny(List<RunningFetch> running, TaskContext context) {
+    while (true) {
+      for (RunningFetch fetch : running) {
+        if (fetch.reply().isDone()) {
+          return fetch;
+        }
+      }
+      boolean _ =
+          awaitReply(
+              CompletableFuture.anyOf(
+                      running.stream()
+                          .map(RunningFetch::reply)
+                          .toArray(CompletableFuture<?>[]::new))
+                  .handle((_, _) -> true),
+              context);
+    }
+  }
+
+  private static <T> T awaitReply(CompletableFuture<T> reply, TaskContext context) {
+    return MorselScheduler.callBlocking(() -> Completions.await(reply, context::checkCanceled));
+  }
+
+  private void addContent(
+      FetchSlices request, FetchSlices.Part part, FetchSlices.Content content, BucketSlice slice) {
+    if (part.needsRows()) {
+      // A holder that the purge has yet to reach may have sent erased rows.
+      slice.addRows(
+          request.listPageFields(part.fields()),
+          content.rowPages(),
+          !caches.precedesPurge(request.statement().startSequence()));
+    }
+    if (part.needsDeletedPositions()) {
+      slice.addDeletedPositions(content.deletedPages());
+    }
+  }
+}

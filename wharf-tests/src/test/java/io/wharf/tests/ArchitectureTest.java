@@ -25,6 +25,7 @@ class ArchitectureTest {
           "AttemptRegistry",
           "Backoff",
           "ClientMemory",
+          "CpuAccounts",
           "DiskColumns",
           "FileFinder",
           "FileListEncoder",
@@ -42,8 +43,7 @@ class ArchitectureTest {
           "SessionFactory",
           "SpillQuotas",
           "TableMonitor",
-          "TaskMemory",
-          "TaskService");
+          "TaskMemory");
 
   /** The {@link ManagedCache} that owns each of them invalidates it. */
   private static final Set<String> OWNED_CACHES =

@@ -67,6 +67,8 @@ public enum FastPath {
   SHUFFLED_AGGREGATION(Kind.REQUIRED, 100_001),
   /** Runs a stage on workers instead of the coordinator, from this many input bytes. */
   REMOTE_EXCHANGE(Kind.REQUIRED, (2 << 20) + 1),
+  /** Makes a long task's fetches yield to short statements, from this many input bytes. */
+  BULK_REPLY_WINDOW(Kind.OPTIONAL, 512 << 10),
   /** Streams a task's rows for the client instead of returning them, from this many bytes. */
   STREAMED_RESULT(Kind.REQUIRED, 1 << 20),
   /** Starts a stage's tasks through relays, from this many tasks. */

@@ -5,6 +5,8 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Scheduler;
 import io.wharf.error.Completions;
 import io.wharf.error.WharfException;
+import io.wharf.protocol.task.AcknowledgePages;
+import io.wharf.tuning.FastPath;
 import io.wharf.protocol.task.FetchPages;
 import io.wharf.protocol.task.ProbePeer;
 import io.wharf.protocol.task.PushPages;
@@ -79,7 +81,7 @@ final class ExchangeClient implements AutoCloseable {
       NodeAddress producer, FetchPages request, NodeAddress coordinator) {
     NodeAddress self = transport.getAddress();
     if (producer.equals(self) || producer.equals(coordinator) || self.equals(coordinator)) {
-      return transport.call(producer, request);
+      return callProducer(producer, request);
     }
     RelayPages relayRequest = new RelayPages(producer, request);
     if (unreachablePeers.contains(producer)) {
@@ -94,13 +96,22 @@ final class ExchangeClient implements AutoCloseable {
     closed = true;
   }
 
+  /** See {@link ReplyWindow}. */
+  private CompletableFuture<List<byte[]>> callProducer(NodeAddress producer, FetchPages request) {
+    CompletableFuture<List<byte[]>> reply = transport.call(producer, request);
+    if (request.isBulk() && FastPath.BULK_REPLY_WINDOW.isEnabled()) {
+      var _ = reply.thenRun(() -> transport.notify(producer, new AcknowledgePages(request)));
+    }
+    return reply;
+  }
+
   private List<byte[]> handleRelay(RelayPages relay) {
     Semaphore permits =
         relayPermits.computeIfAbsent(
             relay.producer(), _ -> new Semaphore(MAX_RELAYS_PER_PRODUCER, true));
     permits.acquireUninterruptibly();
     try {
-      return Completions.join(transport.call(relay.producer(), relay.request()));
+      return Completions.join(callProducer(relay.producer(), relay.request()));
     } finally {
       permits.release();
     }
@@ -152,7 +163,7 @@ final class ExchangeClient implements AutoCloseable {
     CompletableFuture<List<byte[]>> start() {
       directFetches.add(this);
       var _ = result.whenComplete((_, _) -> directFetches.remove(this));
-      awaitReply(transport.call(request.producer(), request.request()));
+      awaitReply(callProducer(request.producer(), request.request()));
       return result;
     }
 

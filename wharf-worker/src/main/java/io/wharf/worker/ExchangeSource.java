@@ -6,6 +6,8 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.morsel.MorselScheduler;
+import io.wharf.exec.morsel.StoreThrottle;
+import io.wharf.tuning.FastPath;
 import io.wharf.protocol.task.AttemptId;
 import io.wharf.protocol.task.ExchangePages;
 import io.wharf.protocol.task.FetchPages;
@@ -41,7 +43,7 @@ final class ExchangeSource implements BatchSource {
    * A longer input is read only this far ahead. Whatever it has in flight is queued on the network
    * before the messages of short queries.
    */
-  private static final int BULK_READ_AHEAD_BYTES =
+  static final int BULK_READ_AHEAD_BYTES =
       Math.min(READ_AHEAD_BYTES, CORE_COUNT * (512 << 10));
 
   /** A smaller fetch counts as this size, which bounds the number in flight. */
@@ -107,7 +109,10 @@ final class ExchangeSource implements BatchSource {
     this.losses = losses;
     this.task = task;
     this.input = requireNonNull(task.inputs().get(exchangeId));
-    boolean isBulk = Arrays.stream(input.byteCounts()).sum() > READ_AHEAD_BYTES;
+    long byteCount = Arrays.stream(input.byteCounts()).sum();
+    boolean isBulk =
+        byteCount > FastPath.BULK_REPLY_WINDOW.scaleLimit(READ_AHEAD_BYTES)
+            || (StoreThrottle.isBulkJob() && FastPath.BULK_REPLY_WINDOW.admits(byteCount));
     this.maxReadAheadBytes = isBulk ? BULK_READ_AHEAD_BYTES : READ_AHEAD_BYTES;
     List<byte[]> inlinePages = new ArrayList<>(input.inlinePages());
     int producerCount = input.nodes().size();

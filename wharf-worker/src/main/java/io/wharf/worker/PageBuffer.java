@@ -141,15 +141,22 @@ final class PageBuffer {
 
   /** Returns the pages [firstPage, endPage). */
   List<byte[]> readPages(long firstPage, long endPage) {
-    List<Page> range;
+    return Lists.mapAll(listPages(firstPage, endPage), page -> page.content().loadBytes());
+  }
+
+  /** Returns the size of the pages [firstPage, endPage), without loading them. */
+  long countBytes(long firstPage, long endPage) {
+    return listPages(firstPage, endPage).stream().mapToLong(Page::byteCount).sum();
+  }
+
+  private List<Page> listPages(long firstPage, long endPage) {
     lock.lock();
     try {
       throwIfFailed();
-      range = List.copyOf(pages.subList(toIndex(firstPage), toIndex(endPage)));
+      return List.copyOf(pages.subList(toIndex(firstPage), toIndex(endPage)));
     } finally {
       lock.unlock();
     }
-    return Lists.mapAll(range, page -> page.content().loadBytes());
   }
 
   /**

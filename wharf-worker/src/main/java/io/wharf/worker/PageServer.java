@@ -1,5 +1,9 @@
 package io.wharf.worker;
 
+import io.wharf.exec.morsel.StoreThrottle;
+import io.wharf.protocol.task.AcknowledgePages;
+import io.wharf.rpc.Acknowledgement;
+import java.time.Duration;
 import io.wharf.protocol.task.ExchangeOutput;
 import io.wharf.protocol.task.FetchPages;
 import io.wharf.protocol.task.FetchResults;
@@ -16,15 +20,27 @@ final class PageServer {
   /** A larger bucket is fetched at the pace of its reader. */
   private static final int MAX_PUSHED_BUCKET_BYTES = 240 << 10;
 
+  /** Far above the time that a full window takes on a working link. */
+  private static final Duration ACKNOWLEDGEMENT_TIMEOUT = Duration.ofMillis(200);
+
   private final Transport transport;
+  private final StoreThrottle throttle;
+  private final ReplyWindow bulkReplies =
+      new ReplyWindow(ExchangeSource.BULK_READ_AHEAD_BYTES, ACKNOWLEDGEMENT_TIMEOUT);
   private final AttemptRegistry attempts;
 
   /** Registers the handlers of fetches. */
-  PageServer(Transport transport, AttemptRegistry attempts) {
+  PageServer(Transport transport, AttemptRegistry attempts, StoreThrottle throttle) {
     this.transport = transport;
+    this.throttle = throttle;
     this.attempts = attempts;
-    transport.register(
-        FetchPages.class, request -> readPages(attempts.get(request.attempt()), request));
+    transport.register(FetchPages.class, this::serveFetch);
+    transport.registerNonBlocking(
+        AcknowledgePages.class,
+        acknowledgement -> {
+          bulkReplies.acknowledgeReply(acknowledgement.request());
+          return Acknowledgement.INSTANCE;
+        });
     transport.register(FetchResults.class, this::readResults);
   }
 
@@ -57,6 +73,19 @@ final class PageServer {
         transport.notify(nodes.get((index + 1) % nodes.size()), push);
       }
     }
+  }
+
+  /** While short statements run, a bulk reply waits for room on the link and for a free core. */
+  private List<byte[]> serveFetch(FetchPages request) {
+    if (request.isBulk() && throttle.isContended() && FastPath.BULK_REPLY_WINDOW.tryUse()) {
+      long byteCount =
+          attempts
+              .get(request.attempt())
+              .getExchangeBuffer(request.exchangeId())
+              .countBytes(request.firstPage(), request.endPage());
+      bulkReplies.admitReply(request, byteCount, throttle::yieldToShortTasks);
+    }
+    return readPages(attempts.get(request.attempt()), request);
   }
 
   private static List<byte[]> readPages(Attempt attempt, FetchPages request) {

@@ -148,7 +148,7 @@ public final class TaskService implements AutoCloseable {
     caches.registerTaskCache(storedKeySets);
     this.attempts = new AttemptRegistry(rpc);
     this.cpuAccounts = new CpuAccounts(new CpuTimeReports(rpc)::createRecorder, System::nanoTime);
-    this.pageServer = new PageServer(rpc, attempts);
+    this.pageServer = new PageServer(rpc, attempts, scheduler.getStoreThrottle());
     this.spillQuotas = new SpillQuotas(spillDirectory);
     this.reclaimableMemory = new ReclaimableMemory(caches, attempts);
     HeapGuard.addNode(reclaimableMemory);

@@ -163,6 +163,10 @@ public final class MorselScheduler implements AutoCloseable {
         new StoreThrottle(slotCount, () -> shortLane.runningCount.get() >= slotCount);
   }
 
+  public StoreThrottle getStoreThrottle() {
+    return storeThrottle;
+  }
+
   public int getSlotCount() {
     return slotCount;
   }

@@ -40,6 +40,18 @@ public final class StoreThrottle {
     contentionEndNanos = System.nanoTime() + CONTENTION_NANOS;
   }
 
+  /** Returns whether a short task has ended within the last seconds. */
+  public boolean isContended() {
+    return System.nanoTime() - contentionEndNanos < 0;
+  }
+
+  /** Waits for a bounded time while short tasks occupy all cores. */
+  public void yieldToShortTasks() {
+    for (int i = 0; i < MAX_DELAY_MILLIS && isShortLaneFull.getAsBoolean(); i++) {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
+    }
+  }
+
   /** Runs {@code action} on another thread, whose requests count as the caller's. */
   public static void startThread(Runnable action) {
     StoreThrottle throttle = findCurrent();
@@ -68,16 +80,14 @@ public final class StoreThrottle {
   }
 
   private <T> T call(Semaphore permits, Supplier<T> request) {
-    if (System.nanoTime() - contentionEndNanos >= 0) {
+    if (!isContended()) {
       return request.get();
     }
     return MorselScheduler.callBlocking(
         () -> {
           Completions.acquirePermits(permits, 1, CancellationScope::throwIfCanceled);
           try {
-            for (int i = 0; i < MAX_DELAY_MILLIS && isShortLaneFull.getAsBoolean(); i++) {
-              LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
-            }
+            yieldToShortTasks();
             return request.get();
           } finally {
             permits.release();

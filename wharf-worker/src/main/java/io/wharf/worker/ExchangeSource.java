@@ -7,7 +7,6 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.morsel.MorselScheduler;
 import io.wharf.exec.morsel.StoreThrottle;
-import io.wharf.tuning.FastPath;
 import io.wharf.protocol.task.AttemptId;
 import io.wharf.protocol.task.ExchangePages;
 import io.wharf.protocol.task.FetchPages;
@@ -16,6 +15,7 @@ import io.wharf.rpc.NodeAddress;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.tuning.BusyTimer;
+import io.wharf.tuning.FastPath;
 import io.wharf.vector.BatchCodec;
 import io.wharf.vector.BatchSource;
 import java.io.Reader;
@@ -43,8 +43,7 @@ final class ExchangeSource implements BatchSource {
    * A longer input is read only this far ahead. Whatever it has in flight is queued on the network
    * before the messages of short queries.
    */
-  static final int BULK_READ_AHEAD_BYTES =
-      Math.min(READ_AHEAD_BYTES, CORE_COUNT * (512 << 10));
+  static final int BULK_READ_AHEAD_BYTES = Math.min(READ_AHEAD_BYTES, CORE_COUNT * (512 << 10));
 
   /** A smaller fetch counts as this size, which bounds the number in flight. */
   private static final int MIN_FETCH_BYTES = 16 << 10;

@@ -2,17 +2,17 @@ package io.wharf.worker;
 
 import io.wharf.exec.morsel.StoreThrottle;
 import io.wharf.protocol.task.AcknowledgePages;
-import io.wharf.rpc.Acknowledgement;
-import java.time.Duration;
 import io.wharf.protocol.task.ExchangeOutput;
 import io.wharf.protocol.task.FetchPages;
 import io.wharf.protocol.task.FetchResults;
 import io.wharf.protocol.task.PushPages;
 import io.wharf.protocol.task.RunTask;
 import io.wharf.protocol.task.TaskOutput;
+import io.wharf.rpc.Acknowledgement;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.Transport;
 import io.wharf.tuning.FastPath;
+import java.time.Duration;
 import java.util.List;
 
 /** Sends the pages of this node's {@link PageBuffer}s to their readers. Thread-safe. */

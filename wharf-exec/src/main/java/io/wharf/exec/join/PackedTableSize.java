@@ -23,7 +23,7 @@ public record PackedTableSize(long scannedRowCount, long keySpan) {
     // A PackedIndex covers whole blocks of keys, at both ends of the range.
     long maxSpan = Math.max(0, computeMaxDenseRange(scannedRowCount) - 2L * Long.SIZE);
     return FastPath.SPARSE_JOIN_TABLE.admits(scannedRowCount)
-        && Long.compareUnsigned(keySpan, maxSpan) >= 0;
+        && Long.compareUnsigned(keySpan, FastPath.SPARSE_JOIN_TABLE.scaleLimit(maxSpan)) >= 0;
   }
 
   /** {@code payloadCount} is the number of distinct rows without their keys, at most 2,048. */

@@ -117,14 +117,14 @@ final class SparseIndex extends UniqueKeyIndex {
     // The copies may become stale, but they bring the buckets into the processor's cache together.
     rows.loadBuckets(level, rowCount);
     int remainingCount = 0;
-    int absenceSigns = -1;
+    long matches = 0;
     for (int row = 0; row < rowCount; row++) {
       long hash = hashes[row];
       int id = ids[row];
       long levelHash = hash * layout.multiplier;
       int bucketIndex = layout.getBucket(levelHash);
       long bucket = buckets[bucketIndex];
-      absenceSigns &= layout.findId(bucket, levelHash);
+      matches |= layout.selectMatch(bucket, levelHash);
       long fullMask = layout.getFullSign(bucket) >> 63;
       buckets[bucketIndex] =
           (bucket & fullMask) | (layout.addSlot(bucket, levelHash, id) & ~fullMask);
@@ -132,7 +132,7 @@ final class SparseIndex extends UniqueKeyIndex {
       ids[remainingCount] = id;
       remainingCount -= (int) fullMask;
     }
-    return absenceSigns < 0 ? remainingCount : -1;
+    return matches == 0 ? remainingCount : -1;
   }
 
   private boolean tryAddLevel() {
@@ -229,15 +229,19 @@ final class SparseIndex extends UniqueKeyIndex {
     long[] buckets = rows.buckets;
     int[] rowIndexes = rows.tags;
     rows.loadBuckets(level, rowCount);
+    // This loop vectorizes. It leaves the id plus one, and the sign bit if the search goes on.
+    for (int i = 0; i < rowCount; i++) {
+      long id = layout.extractId(layout.selectMatch(buckets[i], hashes[i] * layout.multiplier));
+      buckets[i] = id | ((id - 1) & layout.getFullSign(buckets[i]) & Long.MIN_VALUE);
+    }
     int remainingCount = 0;
     for (int i = 0; i < rowCount; i++) {
-      long hash = hashes[i];
+      long outcome = buckets[i];
       int row = rowIndexes[i];
-      int id = layout.findId(buckets[i], hash * layout.multiplier);
-      ids[row] = id;
-      hashes[remainingCount] = hash;
+      ids[row] = (int) outcome - 1;
+      hashes[remainingCount] = hashes[i];
       rowIndexes[remainingCount] = row;
-      remainingCount += (int) ((id & layout.getFullSign(buckets[i])) >>> 63);
+      remainingCount += (int) (outcome >>> 63);
     }
     return remainingCount;
   }

@@ -40,6 +40,9 @@ final class SparseLevel {
   /** The lowest bit of each slot. */
   private final long slotStarts;
 
+  private final long idStarts;
+  private final long allRemainders;
+  private final int lastSlotShift;
   private final long remainderMask;
   private final long idMask;
 
@@ -65,6 +68,9 @@ final class SparseLevel {
       starts |= 1L << (slot * slotBits);
     }
     slotStarts = starts;
+    idStarts = starts << remainderBits;
+    allRemainders = starts * remainderMask;
+    lastSlotShift = (slotCount - 1) * slotBits;
   }
 
   /** Returns the smallest layout for ids below {@code idLimit}. {@code hashBits} is 32 to 64. */
@@ -115,20 +121,23 @@ final class SparseLevel {
     return (int) (((levelHash >>> Integer.SIZE) * bucketCount) >>> Integer.SIZE);
   }
 
-  /** Returns the id of {@code levelHash} in its {@code bucket}, or {@link BuildPages#NO_ROW}. */
-  int findId(long bucket, long levelHash) {
-    long remainders = remainderMask * slotStarts;
-    long differences = (bucket ^ (getRemainder(levelHash) * slotStarts)) & remainders;
+  /** Clears all of {@code bucket} but the id of {@code levelHash}, so 0 means that it is absent. */
+  long selectMatch(long bucket, long levelHash) {
+    long differences = (bucket ^ (getRemainder(levelHash) * slotStarts)) & allRemainders;
     // The sum carries into the lowest bit of the id exactly where a remainder differs.
-    long matches = ~(differences + remainders) & (slotStarts << remainderBits);
-    // An empty slot may match too, but it is above the filled ones and yields NO_ROW.
-    long fromFirstMatch = bucket & (matches | -matches);
-    return (int) ((fromFirstMatch >>> Long.numberOfTrailingZeros(matches)) & idMask) - 1;
+    long matches = ~(differences + allRemainders) & idStarts;
+    return bucket & (matches * idMask);
+  }
+
+  /** Returns the id plus one in a result of {@link #selectMatch}, or 0 if nothing matched. */
+  long extractId(long match) {
+    // The product has the sum of all slots in the last one.
+    return ((match * slotStarts) >>> (lastSlotShift + remainderBits)) & idMask;
   }
 
   /** Returns a negative number if {@code bucket} has no free slot, and otherwise 0. */
   long getFullSign(long bucket) {
-    long lastSlot = bucket >>> ((slotCount - 1) * slotBits);
+    long lastSlot = bucket >>> lastSlotShift;
     return lastSlot | -lastSlot;
   }
 

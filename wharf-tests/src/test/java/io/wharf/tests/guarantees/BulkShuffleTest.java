@@ -29,7 +29,9 @@ class BulkShuffleTest {
       SqlClient reader = cluster.connect(0);
       String options = "WITH (partitioning = 'part', auto_compaction = false)";
       writer.execute(
-          "CREATE TABLE source " + options + " AS SELECT id / 10000 AS part, id, md5(id::text) AS note FROM generate_series(0, 899999) id",
+          "CREATE TABLE source "
+              + options
+              + " AS SELECT id / 10000 AS part, id, md5(id::text) AS note FROM generate_series(0, 899999) id",
           "CREATE TABLE target (part integer, id integer, note text) " + options);
       reader.execute("SET wharf.result_cache = off");
       String shortQuery = "SELECT count(*) FROM source WHERE id % 1000 = 1";
@@ -37,12 +39,14 @@ class BulkShuffleTest {
       WINDOW.setThreshold(1);
       long useCount = WINDOW.getUseCount();
       InProcessCluster.Pause pause =
-          cluster.pauseNextCall(call -> call.nodeName().startsWith("worker") && call.writes(".parquet"));
+          cluster.pauseNextCall(
+              call -> call.nodeName().startsWith("worker") && call.writes(".parquet"));
 
       CompletableFuture<Void> insert =
           CompletableFuture.runAsync(
               () -> writer.execute("INSERT INTO target SELECT id % 50, id, note FROM source"));
-      CompletableFuture<Void> loss = pause.reached().thenAcceptAsync(call -> cluster.killNode(call.nodeName()));
+      CompletableFuture<Void> loss =
+          pause.reached().thenAcceptAsync(call -> cluster.killNode(call.nodeName()));
       while (!insert.isDone()) {
         assertThat(reader.query(shortQuery)).isEqualTo("900");
       }

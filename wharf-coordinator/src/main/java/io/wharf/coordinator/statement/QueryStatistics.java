@@ -115,6 +115,11 @@ final class QueryStatistics implements Statistics {
             <= DataCache.getMaxJoinTableBytes(executor.getMinWorkerCacheBytes());
   }
 
+  @Override
+  public boolean recordsReadSet() {
+    return scope.transactions().getTransaction().pinsSnapshot();
+  }
+
   /** After a failure the query's own tasks read the rows, and report the error if they meet it. */
   @Override
   public @Nullable List<Value> tryEvaluateColumn(PlanNode plan) {

@@ -71,6 +71,11 @@ final class JoinDistributor {
   }
 
   Branch distribute(Join join) {
+    Join lifted = sampledDimensions.liftBuildFilter(join);
+    if (lifted != null && Plans.isRepeatable(join.right()) && isPackableBySample(lifted)) {
+      Branch probe = graph.merge(fragmenter.distribute(lifted.left()));
+      return attachBuild(lifted, probe, replicate(lifted.right()), List.of());
+    }
     List<DynamicFilterSource> dynamicFilterSources =
         dynamicFilters.planDynamicFilterSources(join, isCachedLookup(join), findSmallBuild(join));
     List<Branch> probes = fragmenter.distribute(join.left());
@@ -85,7 +90,7 @@ final class JoinDistributor {
                     FastPath.EXCHANGED_BUILD_SIDE.scaleLimit(
                         (long) computeMaxReplicatedRowCount(join, probes)))
             || isKept(join, probes)
-            || isPackableBySample(join, probes))) {
+            || (streamsFromFiles(join, probes) && isPackableBySample(join)))) {
       return attachBuild(join, graph.merge(probes), replicate(join.right()), List.of());
     }
     List<Branch> builds = fragmenter.distribute(join.right());
@@ -269,8 +274,8 @@ final class JoinDistributor {
    * columns into a few bits for each row, and caches it. Such a build side may be much larger.
    */
   private double computeMaxReplicatedRowCount(Join join, List<Branch> probes) {
-    List<Variable> payload = findPackedPayload(join, probes);
-    if (payload == null) {
+    List<Variable> payload = findPackedPayload(join);
+    if (payload == null || !areSources(probes)) {
       return MAX_REPLICATED_ROW_COUNT;
     }
     double probeRowCount = estimator.estimateRowCount(join.left());
@@ -294,20 +299,25 @@ final class JoinDistributor {
   }
 
   /** A probe side in buckets needs no copy: each worker gets only its part of the build side. */
-  private boolean isPackableBySample(Join join, List<Branch> probes) {
-    List<Variable> payload = findPackedPayload(join, probes);
+  private boolean streamsFromFiles(Join join, List<Branch> probes) {
+    return areSources(probes)
+        && buckets.findBuckets(probes, mapAll(join.keys(), JoinKey::left)) == null;
+  }
+
+  private static boolean areSources(List<Branch> probes) {
+    return probes.stream().allMatch(probe -> probe.distribution() == Fragment.Distribution.SOURCE);
+  }
+
+  private boolean isPackableBySample(Join join) {
+    List<Variable> payload = findPackedPayload(join);
     return payload != null
         && isReplicable(join.right(), Double.POSITIVE_INFINITY)
-        && buckets.findBuckets(probes, List.of(join.keys().getFirst().left())) == null
         && sampledDimensions.shouldPack(join, replicate(join.right()), payload);
   }
 
   /** Returns the build columns that {@code join} reads, or null if it allows no packed table. */
-  private static @Nullable List<Variable> findPackedPayload(Join join, List<Branch> probes) {
-    if (join.keys().size() != 1
-        || join.keys().getFirst().nullsEqual()
-        || probes.stream()
-            .anyMatch(probe -> probe.distribution() != Fragment.Distribution.SOURCE)) {
+  private static @Nullable List<Variable> findPackedPayload(Join join) {
+    if (join.keys().size() != 1 || join.keys().getFirst().nullsEqual()) {
       return null;
     }
     Set<Variable> used = new HashSet<>(join.outputs());

@@ -4,7 +4,9 @@ import io.wharf.sql.optimizer.CardinalityEstimator;
 import io.wharf.sql.optimizer.OptimizerContext;
 import io.wharf.sql.optimizer.Plans;
 import io.wharf.sql.plan.AggregateCall;
+import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expression.Constant;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Aggregate;
 import io.wharf.sql.plan.PlanNode.Join;
@@ -17,7 +19,10 @@ import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import io.wharf.vector.Batch;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,12 +40,43 @@ final class SampledDimensions {
   /** Reading and packing this many build rows takes less time than shuffling one probe row. */
   private static final double PACKED_ROWS_PER_SHUFFLED_ROW = 8;
 
+  /** The keys of a filter that keeps less of a table are cheaper to send to the probe side. */
+  private static final double MIN_LIFTED_FILTER_SELECTIVITY = 1.0 / 32;
+
   private final OptimizerContext context;
   private final int workerCount;
 
   SampledDimensions(OptimizerContext context, int workerCount) {
     this.context = context;
     this.workerCount = workerCount;
+  }
+
+  /**
+   * Returns {@code join} with the filter of its build scan as its condition, or null if that cannot
+   * be faster. The packed table of all rows then serves every constant of the filter.
+   */
+  @Nullable Join liftBuildFilter(Join join) {
+    CardinalityEstimator estimator = context.getEstimator();
+    Statistics statistics = context.getStatistics();
+    PlanNode.Scan probeScan = Plans.findStreamedScan(join.left());
+    if (!(join.right() instanceof PlanNode.Scan scan)
+        || scan.filter().equals(Expression.TRUE)
+        || !join.condition().equals(Expression.TRUE)
+        || join.kind().tracksBuildMatches()
+        || join.kind() == PlanNode.JoinKind.MARK
+        || probeScan == null
+        || !FastPath.SPARSE_JOIN_TABLE.admits(estimator.estimateScannedRowCount(scan))
+        || statistics.recordsReadSet()
+        || statistics.findBucketLayout(probeScan, Map.of()) != null) {
+      return null;
+    }
+    Set<Variable> outputs = new LinkedHashSet<>(scan.outputs());
+    outputs.addAll(Expressions.collectVariables(scan.filter()));
+    PlanNode.Scan wholeScan = scan.withFilter(Expression.TRUE).withOutputs(List.copyOf(outputs));
+    return estimator.estimateRowCount(scan)
+            >= MIN_LIFTED_FILTER_SELECTIVITY * (double) statistics.estimateRowCount(scan, Map.of())
+        ? join.withInputs(join.left(), wholeScan).withCondition(scan.filter())
+        : null;
   }
 
   /**

@@ -63,6 +63,11 @@ public interface Statistics {
     return false;
   }
 
+  /** Returns false only if no commit is checked against the rows that the statement scans. */
+  default boolean recordsReadSet() {
+    return true;
+  }
+
   /**
    * Returns the only column of the rows of {@code plan} in the statement's snapshot, or null if
    * they cannot be computed while planning. Its scans are replicated, and have no dynamic filter.

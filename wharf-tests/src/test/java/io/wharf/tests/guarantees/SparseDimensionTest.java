@@ -82,6 +82,36 @@ class SparseDimensionTest {
         "SELECT count(*), sum(k) FROM facts f WHERE NOT EXISTS (SELECT FROM %s d WHERE f.k = d.k)");
   }
 
+  @Test
+  void sharesOneTableAmongFilters() {
+    createDimension(KEY + ", 'label' || nullif(id % 7, 1)");
+    long useCount = FastPath.SPARSE_JOIN_TABLE.getUseCount();
+    for (String template :
+        List.of(
+            "SELECT count(*), sum(f.k) FROM facts f JOIN %s d ON f.k = d.k WHERE label = 'label2'",
+            "SELECT count(*), sum(f.k) FROM facts f JOIN %s d ON f.k = d.k WHERE label IN ('label3', 'label4')",
+            "SELECT label, count(*) FROM facts f LEFT JOIN %s d ON f.k = d.k AND label <> 'label5' GROUP BY 1 ORDER BY 1",
+            "SELECT count(*), sum(k) FROM facts f WHERE k IN (SELECT k FROM %s d WHERE label > 'label4')",
+            "SELECT count(*), sum(k) FROM facts f WHERE NOT EXISTS (SELECT FROM %s d WHERE f.k = d.k AND label IS NULL)")) {
+      assertThat(client.query("EXPLAIN " + template.formatted("dimension")))
+          .contains("dimension [replicated]");
+      compareWithExchangedJoin(template);
+    }
+    assertThat(FastPath.SPARSE_JOIN_TABLE.getUseCount() - useCount).isBetween(1L, 40L);
+  }
+
+  /** Without its filter and its key set, the query would conflict with writers of other rows. */
+  @Test
+  void keepsFilterOnScanInSerializableTransaction() {
+    createDimension(KEY + ", 'label' || id % 7");
+    client.execute("BEGIN ISOLATION LEVEL SERIALIZABLE");
+    String plan =
+        client.query(
+            "EXPLAIN SELECT count(*) FROM facts JOIN dimension USING (k) WHERE label = 'label2'");
+    client.execute("ROLLBACK");
+    assertThat(plan).containsPattern("Scan dimension[^|;\\n]* where label = 'label2'");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"id / 2 * 250007, 'label' || id % 7", KEY + ", 'label' || id"})
   void exchangesTableWhoseFirstRowsRepeatKeysOrHaveManyLabels(String columns) {

@@ -1,5 +1,6 @@
 package io.wharf.simulator;
 
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import java.net.URI;
 import java.util.Arrays;
 import java.util.List;
@@ -11,7 +12,8 @@ import software.amazon.awssdk.http.SdkHttpRequest;
 
 /**
  * Sends a node's requests straight to the server that holds the object, which otherwise passes
- * through a second server. The AWS SDK loads it from this jar, and it acts only if the system
+ * through a second server. A listing costs its server a request to each other one, so listings are
+ * spread by their prefix. The AWS SDK loads it from this jar, and it acts only if the system
  * property {@code wharf.simulator.shards} has the servers' {@code --shards}.
  */
 public final class ShardRouter implements ExecutionInterceptor {
@@ -25,7 +27,10 @@ public final class ShardRouter implements ExecutionInterceptor {
   public SdkHttpRequest modifyHttpRequest(
       Context.ModifyHttpRequest context, ExecutionAttributes attributes) {
     SdkHttpRequest request = context.httpRequest();
-    Optional<String> key = context.request().getValueForField("Key", String.class);
+    Optional<String> key =
+        context.request() instanceof ListObjectsV2Request listing
+            ? Optional.ofNullable(listing.prefix())
+            : context.request().getValueForField("Key", String.class);
     if (shardUrls.isEmpty() || key.isEmpty()) {
       return request;
     }

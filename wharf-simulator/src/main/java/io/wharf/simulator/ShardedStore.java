@@ -1,5 +1,8 @@
 package io.wharf.simulator;
 
+import java.util.stream.Gatherers;
+import java.util.Collection;
+import java.io.UncheckedIOException;
 import static java.util.stream.Collectors.groupingBy;
 
 import io.wharf.storage.ObjectStore;
@@ -48,9 +51,7 @@ record ShardedStore(List<ObjectStore> shards) implements ObjectStore {
   @Override
   public List<ObjectInfo> listAfter(String prefix, String startName) throws IOException {
     List<ObjectInfo> objects = new ArrayList<>();
-    for (ObjectStore shard : shards) {
-      objects.addAll(shard.listAfter(prefix, startName));
-    }
+    callConcurrently(shards, shard -> shard.listAfter(prefix, startName)).forEach(objects::addAll);
     objects.sort(Comparator.comparing(ObjectInfo::name));
     return objects;
   }
@@ -62,15 +63,43 @@ record ShardedStore(List<ObjectStore> shards) implements ObjectStore {
 
   @Override
   public void deleteAll(List<String> names) throws IOException {
-    for (List<String> group :
-        names.stream().collect(groupingBy(name -> getShardIndex(name, shards.size()))).values()) {
-      getShard(group.getFirst()).deleteAll(group);
-    }
+    List<Integer> _ =
+        callConcurrently(
+            names.stream().collect(groupingBy(name -> getShardIndex(name, shards.size()))).values(),
+            group -> {
+              getShard(group.getFirst()).deleteAll(group);
+              return group.size();
+            });
   }
 
   @Override
   public void close() {
     shards.forEach(ObjectStore::close);
+  }
+
+  private interface ShardCall<T, R> {
+    R call(T argument) throws IOException;
+  }
+
+  /** A request for all shards takes one round trip, as it does in a real store. */
+  private static <T, R> List<R> callConcurrently(Collection<T> arguments, ShardCall<T, R> call)
+      throws IOException {
+    try {
+      return arguments.stream()
+          .gather(
+              Gatherers.<T, R>mapConcurrent(
+                  Math.max(1, arguments.size()),
+                  argument -> {
+                    try {
+                      return call.call(argument);
+                    } catch (IOException e) {
+                      throw new UncheckedIOException(e);
+                    }
+                  }))
+          .toList();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
   }
 
   private ObjectStore getShard(String name) {

@@ -116,6 +116,7 @@ The reviews and independent tests that the entries mention were run by models.
 
 - [failure-handling](failure-handling.md): the first review and tests of failure handling.
 - [correlated-loss](correlated-loss.md): distinguishing a lost zone from a task that kills workers.
+- [zone-loss-under-load](zone-loss-under-load.md): combining the scans of a lost zone, and sparing its workers when they return.
 - [slow-workers](slow-workers.md): avoiding a worker that is slow but alive.
 - [slow-coordinator](slow-coordinator.md): moving leadership and clients away from a slow coordinator.
 - [lost-coordinator](lost-coordinator.md): removing a lost coordinator from the membership view.

@@ -1,6 +1,5 @@
 package io.wharf.simulator;
 
-import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import java.net.URI;
 import java.util.Arrays;
 import java.util.List;
@@ -9,6 +8,7 @@ import software.amazon.awssdk.core.interceptor.Context;
 import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
 import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
 import software.amazon.awssdk.http.SdkHttpRequest;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 
 /**
  * Sends a node's requests straight to the server that holds the object, which otherwise passes

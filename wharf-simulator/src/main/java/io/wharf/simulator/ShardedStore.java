@@ -1,16 +1,16 @@
 package io.wharf.simulator;
 
-import java.util.stream.Gatherers;
-import java.util.Collection;
-import java.io.UncheckedIOException;
 import static java.util.stream.Collectors.groupingBy;
 
 import io.wharf.storage.ObjectStore;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**

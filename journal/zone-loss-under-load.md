@@ -1,0 +1,35 @@
+# Losing a zone during a MERGE
+
+**Problem.** On 100 workers at 40 queries/s, a zone lost power during the MERGE and returned with empty disks after 78 s. Dashboard p99 rose to 17 s, 271 reads were shed,
+the MERGE took 190 s instead of 48, and its scan grew from 113 to 1,266 tasks. [correlated-loss](correlated-loss.md) had already kept such a loss from failing statements.
+
+## The number of tasks
+
+Each lost task was divided among the second replicas of its files, which are deliberately spread over all other workers. So 34 lost tasks of 40 files became about 1,000 tasks of one or two.
+Every survivor then ran 15 tasks of the MERGE at once, each with buffers for 100 buckets, and every consumer fetched from all of them. The simulation shows it with 48 workers:
+
+| Option | Scan tasks after an exit; after silence |
+|---|--:|
+| Move each task by itself | 473; 472 |
+| Combine the tasks whose workers are suspected, after a wait for further losses | 369; 113 |
+| Also those whose exit a relay has reported, in groups with equal counts of attempts and failures | 201; 113 |
+| The same, with all first failures in one group (`LostScanCombiner`). Chosen | 124; 113 |
+
+The least possible is 80. The rest are stolen splits, and tasks that lost their relay.
+
+- **A wrong first version** also combined the tasks of young statements, without a wait. All files then inherited the failures of the worst task, and went to workers that were still dying,
+  so `killedThirdOfWorkersFailsNoQuery` failed with 58030. Now only statements older than 2 s combine, and no file inherits more failed nodes than its own task had.
+- **Cost.** Such a statement repeats a lost scan 500 ms later.
+- **Not covered.** Scans by bucket, scans that send rows to the client, and scans whose consumers already read slices of them still move task by task.
+
+## Exchanges without the zone
+
+The grid of a two-level exchange was the roster, so a third of its positions fell to substitutes, the same ones in every query. Returned workers got exchange tasks at once, while they were
+loading their shards and had compiled little, and every wide query waited for the slowest of them.
+
+A worker now counts as **joining** until most of its shards have been handed over. Direct exchanges and retries avoid it, and the grid leaves out a zone in which most workers are down or joining.
+A grid of the individual live workers was rejected without a trial: each change gives every worker new peers, and a returning zone would change it once for each worker.
+
+**Cost.** Long statements do not use joining workers for their exchanges either. They still steal splits for them.
+
+**Tests.** `DegradedClusterTest.lostZoneAddsFewTasksToLongScan` and `returnedZoneRunsNoTaskUntilItHasItsShards`.

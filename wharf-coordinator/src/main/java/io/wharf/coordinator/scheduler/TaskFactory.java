@@ -49,6 +49,7 @@ final class TaskFactory {
 
   private static final int MIN_SCANNED_ROWS_PER_BUCKET = 6 << 10;
   private static final int MIN_BUCKET_COUNT = 32;
+  private static final int WORKERS_PER_SPARE_WORKER = 6;
 
   /** Output for the coordinator may be larger: it would have to fetch all of it anyway. */
   private static final int GATHERED_STAGE_INLINE_BYTES = 64 << 20;
@@ -81,7 +82,18 @@ final class TaskFactory {
     this.scheduler = scheduler;
     this.inputs = inputs;
     this.context = context;
-    this.maxBucketCount = Math.max(1, scheduler.getWorkerCount());
+    this.maxBucketCount = Math.max(1, countConsumers(scheduler, context));
+  }
+
+  /**
+   * The tasks of a change's exchanges take seconds, and cannot be divided. So on many workers the
+   * slowest get none, and no other gets two buckets if some more turn slow meanwhile.
+   */
+  private static int countConsumers(Scheduler scheduler, StatementContext context) {
+    int workerCount = scheduler.getWorkerCount();
+    return context.modifiesRows() && FastPath.TASK_RELAY.admits(workerCount)
+        ? workerCount - workerCount / WORKERS_PER_SPARE_WORKER
+        : workerCount;
   }
 
   /** Gives {@code stage}, whose input is complete, its tasks. It may wait for admission. */
@@ -95,7 +107,11 @@ final class TaskFactory {
           case SOURCE -> divideSource(stage, files);
           case EXCHANGE ->
               SkewedPartitionSplitter.balance(
-                  stage, divideBuckets(stage, files), scheduler.getNodes().listWorkers());
+                  stage,
+                  divideBuckets(stage, files),
+                  context.modifiesRows()
+                      ? scheduler.getNodes().listFastWorkers(maxBucketCount)
+                      : scheduler.getNodes().listWorkers());
         };
     if (assignments.isEmpty()) {
       assignments =

@@ -27,7 +27,10 @@ import java.util.function.Function;
  * the same result, so they may come from a key set that is out of date.
  */
 final class KeyRangeExchanges {
-  /** A clustered file overlaps at most one in this many of the ranges, or two. */
+  /** The number of tasks is chosen later, and each gets about equally many ranges. */
+  private static final int RANGES_PER_WORKER = 8;
+
+  /** A clustered file overlaps at most one in this many of the ranges, or two workers' share. */
   private static final int CLUSTERED_RANGE_RATIO = 8;
 
   private final Map<Integer, KeySet> keySetsByFilterId;
@@ -95,7 +98,7 @@ final class KeyRangeExchanges {
       for (PlanNode.DynamicFilter filter : scan.dynamicFilters()) {
         KeySet keys = keySetsByFilterId.get(filter.filterId());
         if (keys != null && filter.keys().equals(exchange.keys()) && hasOneLongKey(exchange)) {
-          List<Long> bounds = keys.listQuantiles(workerCount);
+          List<Long> bounds = keys.listQuantiles(workerCount * RANGES_PER_WORKER);
           return !bounds.isEmpty() && isClustered(scan, filter, bounds) ? bounds : List.of();
         }
       }
@@ -114,7 +117,7 @@ final class KeyRangeExchanges {
     if (!key.field().hasFileStatistics()) {
       return false;
     }
-    int maxRangeCount = Math.max(2, workerCount / CLUSTERED_RANGE_RATIO);
+    int maxRangeCount = RANGES_PER_WORKER * Math.max(2, workerCount / CLUSTERED_RANGE_RATIO);
     long clusteredRowCount = 0;
     long rowCount = 0;
     for (FileVersion version : fileLister.apply(scan)) {

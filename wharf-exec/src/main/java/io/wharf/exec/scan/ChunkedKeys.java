@@ -6,8 +6,10 @@ import io.wharf.exec.morsel.MorselScheduler;
 import io.wharf.exec.scan.ChunkDirectory.Chunk;
 import io.wharf.statistics.Domain;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,10 @@ final class ChunkedKeys implements SortedKeys {
   private static final int MIN_LOOKUP_RUN_LENGTH = 64;
 
   private static final int CHUNKS_PER_FILTER_READ = 128;
+
+  /** A file whose bounds overlap more chunks may have rows in only a few of them. */
+  private static final int MAX_PREFETCHED_CHUNKS_PER_FILE = 8;
+
   private static final int READ_AHEAD_KEYS = 1 << 18;
 
   private final ChunkDirectory directory;
@@ -50,7 +56,7 @@ final class ChunkedKeys implements SortedKeys {
     this.chunkCache =
         Caffeine.newBuilder()
             .maximumWeight(memoryBytes)
-            .<Integer, ResidentKeys>weigher((_, keys) -> estimateBytes(keys.toArray()))
+            .<Integer, ResidentKeys>weigher((index, _) -> estimateBytes(chunks.get(index)))
             .executor(Runnable::run)
             .build(index -> new ResidentKeys(store.readChunks(List.of(chunks.get(index)))));
   }
@@ -75,6 +81,33 @@ final class ChunkedKeys implements SortedKeys {
     return low <= chunk.firstKey()
         || chunk.lastKey() <= high
         || getChunk(index).mayContainBetween(low, high);
+  }
+
+  /** The bounds of the key in one file, of which a scan reads {@code rowCount} rows. */
+  record FileBounds(long low, long high, int rowCount) {}
+
+  /**
+   * Loads concurrently the chunks that a scan of {@code files} would otherwise wait for one by one,
+   * as far as they fit into half of the memory limit.
+   */
+  void prefetchChunks(List<FileBounds> files) {
+    Set<Integer> missing = new LinkedHashSet<>();
+    long byteCount = 0;
+    for (FileBounds file : files) {
+      int start = directory.findChunk(file.low());
+      int count = directory.selectChunks(file.low(), file.high()).size();
+      if (count > Math.min(MAX_PREFETCHED_CHUNKS_PER_FILE, file.rowCount())) {
+        continue;
+      }
+      for (int index = start; index < start + count && byteCount < memoryBytes / 2; index++) {
+        if (chunkCache.getIfPresent(index) == null && missing.add(index)) {
+          byteCount += estimateBytes(chunks.get(index));
+        }
+      }
+    }
+    if (missing.size() > 1 && wholeSet == null) {
+      List<ResidentKeys> _ = KeySetStore.readConcurrently(List.copyOf(missing), chunkCache::get);
+    }
   }
 
   @Override
@@ -218,8 +251,9 @@ final class ChunkedKeys implements SortedKeys {
     return filter;
   }
 
-  private static int estimateBytes(long[] keys) {
-    long bitmapBytes = LongLookup.usesBitmap(keys) ? (keys[keys.length - 1] - keys[0]) / 8 : 0;
-    return Math.toIntExact((long) keys.length * EXACT_BYTES_PER_KEY + bitmapBytes);
+  private static int estimateBytes(Chunk chunk) {
+    long span = chunk.lastKey() - chunk.firstKey();
+    long bitmapBytes = LongLookup.usesBitmap(chunk.keyCount(), span) ? span / 8 : 0;
+    return Math.toIntExact((long) chunk.keyCount() * EXACT_BYTES_PER_KEY + bitmapBytes);
   }
 }

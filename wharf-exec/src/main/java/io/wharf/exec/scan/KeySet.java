@@ -48,8 +48,7 @@ public final class KeySet {
   private static final int UNION_BYTES_PER_KEY = 24;
 
   private static final int MAX_DOMAIN_RANGES = 1024;
-  private static final int MIN_KEYS_PER_QUANTILE = 4;
-  private static final int RANGES_PER_QUANTILE = 64;
+  private static final int RANGES_PER_QUANTILE = 8;
 
   private final List<Type> types;
   private final SortedKeys keys;
@@ -157,7 +156,7 @@ public final class KeySet {
    * has too few keys.
    */
   public List<Long> listQuantiles(int partCount) {
-    if (!holdsValues(types) || getSize() < (long) partCount * MIN_KEYS_PER_QUANTILE) {
+    if (!holdsValues(types) || getSize() < partCount) {
       return List.of();
     }
     List<Domain.Range> ranges = keys.listRanges(partCount * RANGES_PER_QUANTILE);

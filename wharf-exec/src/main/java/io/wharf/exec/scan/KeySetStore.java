@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import java.util.zip.CRC32C;
 
 /** Writes key sets to the store as chunks, and reads them. Thread-safe. */
@@ -135,15 +136,22 @@ public final class KeySetStore {
 
   /** Reads the groups of chunks concurrently. */
   private List<long[]> readObjects(List<List<Chunk>> groups) {
+    return readConcurrently(groups, this::readChunks);
+  }
+
+  /**
+   * Returns the results of {@code reader}, which waits for the store, in the order of its inputs.
+   */
+  static <I, T> List<T> readConcurrently(List<I> inputs, Function<I, T> reader) {
     Semaphore permits = new Semaphore(MAX_CONCURRENT_READS);
     return MorselScheduler.callBlocking(
         () -> {
-          List<CompletableFuture<long[]>> reads = new ArrayList<>();
-          for (List<Chunk> group : groups) {
+          List<CompletableFuture<T>> reads = new ArrayList<>();
+          for (I input : inputs) {
             permits.acquireUninterruptibly();
             reads.add(
                 CompletableFuture.supplyAsync(
-                        () -> readChunks(group), CancellationScope::startThread)
+                        () -> reader.apply(input), CancellationScope::startThread)
                     .whenComplete((_, _) -> permits.release()));
           }
           return reads.stream().map(Completions::join).toList();

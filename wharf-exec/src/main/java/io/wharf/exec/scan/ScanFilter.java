@@ -14,6 +14,7 @@ import io.wharf.sql.plan.Variable;
 import io.wharf.statistics.ColumnStatistics;
 import io.wharf.statistics.Domain;
 import io.wharf.storage.file.DataFile;
+import io.wharf.storage.file.FileVersion;
 import io.wharf.storage.index.KeyIndex;
 import io.wharf.table.format.PackedStatistics;
 import io.wharf.tuning.FastPath;
@@ -149,6 +150,27 @@ public final class ScanFilter {
     }
     conjuncts.addAll(residuals);
     indexProbes.sort(Comparator.comparingInt(probe -> probe.keys().length));
+  }
+
+  /** Loads the parts of stored key sets that a scan of {@code files} will need. */
+  void prefetchKeys(List<FileVersion> files) {
+    for (Restriction restriction : restrictions) {
+      if (restriction instanceof KeyRestriction(int columnIndex, KeySet keys, int _)
+          && KeySet.holdsValues(keys.getTypes())
+          && keys.getKeys() instanceof ChunkedKeys chunkedKeys) {
+        List<ChunkedKeys.FileBounds> bounds = new ArrayList<>();
+        for (FileVersion version : files) {
+          ColumnStatistics statistics =
+              PackedStatistics.findAndRetain(version.file(), fields.get(columnIndex));
+          if (statistics != null
+              && statistics.minimum() instanceof Value.LongValue(long low)
+              && statistics.maximum() instanceof Value.LongValue(long high)) {
+            bounds.add(new ChunkedKeys.FileBounds(low, high, version.getLiveRowCount()));
+          }
+        }
+        chunkedKeys.prefetchChunks(bounds);
+      }
+    }
   }
 
   List<Field> getFields() {

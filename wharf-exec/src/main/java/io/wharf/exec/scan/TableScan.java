@@ -120,6 +120,7 @@ public final class TableScan implements BatchSource {
     this.filter = new ScanFilter(node, keySets);
     this.outputIndexes = filter.getColumnIndexes(node.outputs());
     this.hotColumns = new boolean[node.columns().size()];
+    filter.prefetchKeys(files);
     for (FileVersion version : readsDeletedRows() ? files : bundleSmallFiles(files)) {
       int rowCount =
           readsDeletedRows() ? version.deleted().cardinality() : version.getLiveRowCount();

@@ -102,6 +102,23 @@ final class KeySetStoreTest {
   }
 
   @Test
+  void prefetchReadsTheChunksOfNarrowFilesOnce() {
+    KeySet set = writeKeys(LongStream.range(0, 100_000).map(key -> 3 * key).toArray());
+    ChunkedKeys keys = (ChunkedKeys) store.open(set, 1 << 30).getKeys();
+
+    keys.prefetchChunks(
+        List.of(
+            new ChunkedKeys.FileBounds(31, 31, 1),
+            new ChunkedKeys.FileBounds(150_010, 150_590, 500),
+            new ChunkedKeys.FileBounds(0, 299_999, 500)));
+
+    assertThat(readCount).hasValue(3);
+    assertThat(keys.mayContainBetween(31, 31)).isFalse();
+    assertThat(selectRows(keys, LongStream.range(150_010, 150_310).toArray(), true)).hasSize(100);
+    assertThat(readCount).hasValue(3);
+  }
+
+  @Test
   void unionOfManyScatteredRunsDoesNotReadEveryRunForEveryRange() {
     List<long[]> runs = Stream.generate(() -> random.longs(2000).toArray()).limit(500).toList();
 

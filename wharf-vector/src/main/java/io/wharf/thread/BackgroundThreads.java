@@ -10,11 +10,12 @@ import java.lang.invoke.MethodHandle;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 
 /**
- * Gives long jobs, their I/O and the JIT compilers a lower priority in Linux's scheduler. A machine
+ * Gives long jobs, their I/O, the JIT compilers and the concurrent garbage collector a lower priority in Linux's scheduler. A machine
  * with few cores can leave none free, so a short task would otherwise get an equal share with each
  * of them. Until {@link #enable}, no thread is a background thread. See journal/one-core.md.
  * Thread-safe.
@@ -25,6 +26,19 @@ import java.util.concurrent.Executors;
 public final class BackgroundThreads {
   /** A thread gets about a ninth of the CPU time of one whose nice value is this much lower. */
   private static final int NICE_INCREMENT = 10;
+
+  /** The young generation must be collected before long jobs have filled the heap. */
+  private static final int YOUNG_COLLECTOR_NICE_INCREMENT = 5;
+
+  /** By a part of a JVM thread's name, which the kernel cuts to 15 characters. */
+  private static final Map<String, Integer> NICE_INCREMENTS_BY_NAME =
+      Map.of(
+          " CompilerThre",
+          NICE_INCREMENT,
+          "ZWorkerOld",
+          NICE_INCREMENT,
+          "ZWorkerYoung",
+          YOUNG_COLLECTOR_NICE_INCREMENT);
 
   private static final int PRIO_PROCESS = 0;
   private static final int CURRENT_THREAD_ID = 0;
@@ -51,16 +65,20 @@ public final class BackgroundThreads {
 
   private BackgroundThreads() {}
 
-  /** Lowers the compiler threads, and makes the other methods effective. Needs Linux to do so. */
+  /** Lowers the JVM's own threads, and makes the other methods effective. Needs Linux to do so. */
   public static void enable() throws IOException {
     if (!Files.isDirectory(THREAD_DIRECTORY)) {
       return;
     }
     try (DirectoryStream<Path> threads = Files.newDirectoryStream(THREAD_DIRECTORY)) {
       for (Path thread : threads) {
-        if (isCompilerThread(thread)) {
-          lowerPriority(Integer.parseInt(thread.getFileName().toString()));
-        }
+        String name = readThreadName(thread);
+        NICE_INCREMENTS_BY_NAME.forEach(
+            (namePart, increment) -> {
+              if (name.contains(namePart)) {
+                lowerPriority(Integer.parseInt(thread.getFileName().toString()), increment);
+              }
+            });
       }
     }
     isEnabled = true;
@@ -70,7 +88,7 @@ public final class BackgroundThreads {
   public static void lowerCurrentThread() {
     if (isEnabled && !IS_BACKGROUND.get()) {
       IS_BACKGROUND.set(true);
-      lowerPriority(CURRENT_THREAD_ID);
+      lowerPriority(CURRENT_THREAD_ID, NICE_INCREMENT);
     }
   }
 
@@ -110,24 +128,25 @@ public final class BackgroundThreads {
   }
 
   /** A refusal, as by a sandbox, only leaves the priority as it is. */
-  private static void lowerPriority(int threadId) {
+  private static void lowerPriority(int threadId, int increment) {
     try {
       int processId = (int) ProcessHandle.current().pid();
       int nice = (int) Native.GET_PRIORITY.invokeExact(PRIO_PROCESS, processId);
-      int _ = (int) Native.SET_PRIORITY.invokeExact(PRIO_PROCESS, threadId, nice + NICE_INCREMENT);
+      int _ = (int) Native.SET_PRIORITY.invokeExact(PRIO_PROCESS, threadId, nice + increment);
     } catch (Throwable e) {
       throw new IllegalStateException("setpriority failed for thread " + threadId, e);
     }
   }
 
-  private static boolean isCompilerThread(Path thread) throws IOException {
+  /** Returns an empty name if the thread has exited. */
+  private static String readThreadName(Path thread) throws IOException {
     try {
-      return Files.readString(thread.resolve("comm"), ISO_8859_1).contains(" CompilerThre");
+      return Files.readString(thread.resolve("comm"), ISO_8859_1);
     } catch (IOException e) {
       if (Files.exists(thread)) {
         throw e;
       }
-      return false;
+      return "";
     }
   }
 }

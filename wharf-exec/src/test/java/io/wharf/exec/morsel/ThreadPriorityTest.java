@@ -24,11 +24,12 @@ class ThreadPriorityTest {
   private static final int NICE_FIELD_INDEX = 16;
 
   @Test
-  void lowersOnlyLongJobsAndTheirRequestsAndTheCompilers() throws IOException {
+  void lowersOnlyLongJobsAndTheirRequestsAndTheCompilersAndCollectors() throws IOException {
     Process process =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "--enable-native-access=ALL-UNNAMED",
+                "-XX:+UseZGC",
                 "-XX:-UseDynamicNumberOfCompilerThreads",
                 "-Djdk.virtualThreadScheduler.parallelism=1",
                 "-cp",
@@ -45,8 +46,9 @@ class ThreadPriorityTest {
             "demoted: lower",
             "short after demoted: normal",
             "request of short: normal",
-            "compiler: lower")
-        .doesNotContain("compiler: normal");
+            "compiler: lower",
+            "collector: lower")
+        .doesNotContain("compiler: normal", "collector: normal");
   }
 
   static void main() throws IOException {
@@ -57,8 +59,9 @@ class ThreadPriorityTest {
         Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
       threads
           .map(ThreadPriorityTest::readStatus)
-          .filter(status -> status.contains("Compiler"))
-          .forEach(status -> System.out.println("compiler: " + describePriority(status)));
+          .filter(status -> status.contains("Compiler") || status.contains("ZWorker"))
+          .map(status -> (status.contains("Compiler") ? "compiler: " : "collector: ") + describePriority(status))
+          .forEach(System.out::println);
       Executor shortJobs = scheduler.createExecutor(Priority.INTERACTIVE);
       Executor longJobs = scheduler.createExecutor(Priority.BACKGROUND);
       printPriority("long", longJobs);

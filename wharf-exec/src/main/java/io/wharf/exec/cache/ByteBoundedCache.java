@@ -7,6 +7,7 @@ import io.wharf.error.CancellationScope;
 import io.wharf.error.Completions;
 import io.wharf.exec.morsel.MorselScheduler;
 import io.wharf.exec.morsel.PurgeFence;
+import io.wharf.exec.morsel.StoreThrottle;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Values of several types under one byte limit. Thread-safe.
  *
- * <p>Concurrent loads of a key are shared. A load runs on its first caller's thread and outside the
+ * <p>Concurrent loads of a key are shared, except that no query waits for bulk work. A load runs on its first caller's thread and outside the
  * cache's locks, so its I/O delays no other key. A load that overlaps {@link #retainFiles} is not
  * cached, because its value may hold purged rows.
  */
@@ -48,9 +49,11 @@ public final class ByteBoundedCache {
     }
   }
 
+  private record Load(CompletableFuture<Object> value, boolean isBulk) {}
+
   private final long ownBytes;
   private final Cache<Key<?>, Object> entries;
-  private final Map<Key<?>, CompletableFuture<Object>> runningLoads = new ConcurrentHashMap<>();
+  private final Map<Key<?>, Load> runningLoads = new ConcurrentHashMap<>();
 
   /** The cache that may use the space that this one leaves free, or null if there is none. */
   private final @Nullable ByteBoundedCache borrower;
@@ -217,14 +220,18 @@ public final class ByteBoundedCache {
   }
 
   private <V> V load(Key<V> key, Supplier<V> loader) {
-    CompletableFuture<Object> ownLoad = new CompletableFuture<>();
-    CompletableFuture<Object> otherLoad = runningLoads.putIfAbsent(key, ownLoad);
+    Load ownLoad = new Load(new CompletableFuture<>(), StoreThrottle.isBulkJob());
+    Load otherLoad = runningLoads.putIfAbsent(key, ownLoad);
+    if (otherLoad != null && otherLoad.isBulk() && !ownLoad.isBulk()) {
+      // A bulk job may wait for seconds, for the store and for the CPU.
+      return loader.get();
+    }
     if (otherLoad != null) {
-      CompletableFuture<Boolean> isLoaded = otherLoad.handle((_, failure) -> failure == null);
+      CompletableFuture<Boolean> isLoaded = otherLoad.value().handle((_, failure) -> failure == null);
       // A failure may be particular to the other task, such as its cancellation.
       return MorselScheduler.callBlocking(
               () -> Completions.await(isLoaded, CancellationScope::throwIfCanceled))
-          ? key.getValueClass().cast(otherLoad.join())
+          ? key.getValueClass().cast(otherLoad.value().join())
           : loader.get();
     }
     try {
@@ -238,10 +245,10 @@ public final class ByteBoundedCache {
           remove(key);
         }
       }
-      ownLoad.complete(value);
+      ownLoad.value().complete(value);
       return value;
     } catch (RuntimeException | Error e) {
-      ownLoad.completeExceptionally(e);
+      ownLoad.value().completeExceptionally(e);
       throw e;
     } finally {
       runningLoads.remove(key, ownLoad);

@@ -2,6 +2,8 @@ package io.wharf.exec.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wharf.exec.morsel.MorselScheduler;
+import io.wharf.exec.morsel.Priority;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -46,6 +48,17 @@ final class ByteBoundedCacheTest {
   @Test
   void sharesConcurrentLoad() {
     assertThat(getDuringLoad(() -> "first").join()).isEqualTo("first");
+  }
+
+  @Test
+  void queryDoesNotWaitForTheLoadOfABulkJob() {
+    try (MorselScheduler scheduler = new MorselScheduler(1, 1)) {
+      CompletableFuture<String> result =
+          scheduler.submit(Priority.BACKGROUND, () -> getDuringLoad(() -> "first")).join();
+
+      assertThat(result.join()).isEqualTo("second");
+      assertThat(cache.find(new TextKey(1))).isEqualTo("first");
+    }
   }
 
   @Test

@@ -15,10 +15,10 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 
 /**
- * Gives long jobs, their I/O, the JIT compilers and the concurrent garbage collector a lower priority in Linux's scheduler. A machine
- * with few cores can leave none free, so a short task would otherwise get an equal share with each
- * of them. Until {@link #enable}, no thread is a background thread. See journal/one-core.md.
- * Thread-safe.
+ * Gives long jobs, their I/O, the JIT compilers and the concurrent garbage collector a lower
+ * priority in Linux's scheduler. A machine with few cores can leave none free, so a short task
+ * would otherwise get an equal share with each of them. Until {@link #enable}, no thread is a
+ * background thread. See journal/one-core.md. Thread-safe.
  *
  * <p>An unprivileged thread cannot raise its priority again, and the threads that it starts inherit
  * it. See setpriority(2).

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
@@ -49,6 +50,12 @@ final class CacheReplicator {
 
   /** A file that was scanned only once is not copied. */
   private static final double MIN_HOT_SCORE = 1.01;
+
+  /**
+   * The score of a scan every 8 s. In a full cache, the copies of colder files would evict each
+   * other and the columns of queries at each refresh, so they stay on the local disk.
+   */
+  private static final double MIN_EVICTING_SCORE = 100;
 
   private static final double MIN_TRACKED_SCORE = 0.1;
   private static final double MAX_CACHE_FRACTION = 0.8;
@@ -288,12 +295,10 @@ final class CacheReplicator {
     FileVersion version = fileDirectory.addFile(request.file());
     loadPermits.acquireUninterruptibly();
     try {
-      scanService
-          .warm(
-              List.of(version),
-              request.fields(),
-              scheduler.createExecutor(Priority.BACKGROUND),
-              () -> 1)
+      boolean mayEvict = request.scanScore() >= MIN_EVICTING_SCORE;
+      CompletableFuture.runAsync(
+              () -> scanService.warmFile(version, request.fields(), mayEvict),
+              scheduler.createExecutor(Priority.BACKGROUND))
           .join();
     } finally {
       loadPermits.release();

@@ -22,9 +22,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Values of several types under one byte limit. Thread-safe.
  *
- * <p>Concurrent loads of a key are shared, except that no query waits for bulk work. A load runs on its first caller's thread and outside the
- * cache's locks, so its I/O delays no other key. A load that overlaps {@link #retainFiles} is not
- * cached, because its value may hold purged rows.
+ * <p>Concurrent loads of a key are shared, except that no query waits for bulk work. A load runs on
+ * its first caller's thread and outside the cache's locks, so its I/O delays no other key. A load
+ * that overlaps {@link #retainFiles} is not cached, because its value may hold purged rows.
  */
 public final class ByteBoundedCache {
   public static final int ENTRY_OVERHEAD_BYTES = 200;
@@ -227,7 +227,8 @@ public final class ByteBoundedCache {
       return loader.get();
     }
     if (otherLoad != null) {
-      CompletableFuture<Boolean> isLoaded = otherLoad.value().handle((_, failure) -> failure == null);
+      CompletableFuture<Boolean> isLoaded =
+          otherLoad.value().handle((_, failure) -> failure == null);
       // A failure may be particular to the other task, such as its cancellation.
       return MorselScheduler.callBlocking(
               () -> Completions.await(isLoaded, CancellationScope::throwIfCanceled))

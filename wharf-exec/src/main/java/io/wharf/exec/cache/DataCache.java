@@ -61,6 +61,9 @@ public final class DataCache implements ManagedCache {
   /** Building a block filter costs about this many scans of its column. */
   private static final int LOOKUPS_PER_FILTER_BUILD = 3;
 
+  /** In a full cache, a filter displaces columns, and is soon evicted unless it is used often. */
+  private static final int LOOKUPS_PER_FILTER_BUILD_WHEN_FULL = 32;
+
   private static final int MAX_TRACKED_KEYS = 200_000;
   private static final Duration COST_RETENTION = Duration.ofMinutes(10);
 
@@ -543,7 +546,7 @@ public final class DataCache implements ManagedCache {
     BlockFilterKey filterKey = new BlockFilterKey(key);
     return cache.peek(filterKey) == null
         && partialReadCosts.get(filterKey, _ -> new AtomicInteger()).incrementAndGet()
-            >= LOOKUPS_PER_FILTER_BUILD;
+            >= (isFull() ? LOOKUPS_PER_FILTER_BUILD_WHEN_FULL : LOOKUPS_PER_FILTER_BUILD);
   }
 
   public void addBlockFilter(ColumnKey key, Supplier<BlockFilter> builder) {

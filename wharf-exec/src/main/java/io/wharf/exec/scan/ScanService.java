@@ -17,9 +17,12 @@ import io.wharf.storage.RangeReader;
 import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.DeletionVector;
 import io.wharf.storage.file.FileVersion;
+import io.wharf.storage.parquet.ByteRange;
 import io.wharf.storage.parquet.ColumnChunk;
 import io.wharf.vector.BatchSink;
 import io.wharf.vector.BatchSource;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -187,7 +190,7 @@ public final class ScanService {
         CompletableFuture<Void> copy =
             CompletableFuture.runAsync(() -> copyNewFile(version, fields), executor);
         for (Field field : fields) {
-          jobs.add(copy.thenRunAsync(() -> warmFile(version, List.of(field)), executor));
+          jobs.add(copy.thenRunAsync(() -> warmFile(version, List.of(field), true), executor));
         }
       }
     }
@@ -203,7 +206,7 @@ public final class ScanService {
       }
       MorselScheduler.yieldIfPreempted();
       copyNewFile(version, fields);
-      warmFile(version, fields);
+      warmFile(version, fields, true);
     }
   }
 
@@ -233,7 +236,12 @@ public final class ScanService {
     return cache.getRetainedBytes();
   }
 
-  private void warmFile(FileVersion version, List<Field> fields) {
+  /**
+   * Loads the footer, key index, deleted rows and {@code fields} of one file.
+   *
+   * @param mayEvict false to put the fields only on the local disk while memory is full
+   */
+  public void warmFile(FileVersion version, List<Field> fields, boolean mayEvict) {
     DataFile file = version.file();
     LongAdder storeBytes = new LongAdder();
     List<RoaringBitmap> _ = cache.getDeletedPositions(version.deleted(), storeBytes);
@@ -253,8 +261,13 @@ public final class ScanService {
     for (CachedFile.Segment segment : cachedFile.segments()) {
       for (Field field : fields) {
         ColumnChunk chunk = cachedFile.findChunk(segment, field);
-        if (chunk != null && !chunk.getStatistics().isConstantLong()) {
-          MorselScheduler.yieldIfPreempted();
+        if (chunk == null || chunk.getStatistics().isConstantLong()) {
+          continue;
+        }
+        MorselScheduler.yieldIfPreempted();
+        if (!mayEvict && cache.isFull()) {
+          copyChunkToDisk(input, chunk);
+        } else {
           PackedColumn _ =
               cache.getColumn(
                   DataCache.ColumnKey.of(file.id(), segment.firstPosition(), field),
@@ -263,5 +276,19 @@ public final class ScanService {
       }
     }
     workspace.release();
+  }
+
+  private static void copyChunkToDisk(RangeReader input, ColumnChunk chunk) {
+    try {
+      for (ByteRange range : chunk.listRanges()) {
+        // The miss of a prefetch also starts a copy of the whole file, with any larger ranges.
+        if (input.needsNetwork(range.startOffset(), range.endOffset())) {
+          int length = (int) Math.min(range.getLength(), ChunkPrefetch.MAX_BYTES);
+          input.prefetch(range.startOffset(), length);
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

@@ -60,7 +60,10 @@ class ThreadPriorityTest {
       threads
           .map(ThreadPriorityTest::readStatus)
           .filter(status -> status.contains("Compiler") || status.contains("ZWorker"))
-          .map(status -> (status.contains("Compiler") ? "compiler: " : "collector: ") + describePriority(status))
+          .map(
+              status ->
+                  (status.contains("Compiler") ? "compiler: " : "collector: ")
+                      + describePriority(status))
           .forEach(System.out::println);
       Executor shortJobs = scheduler.createExecutor(Priority.INTERACTIVE);
       Executor longJobs = scheduler.createExecutor(Priority.BACKGROUND);

@@ -109,6 +109,22 @@ final class ScanCachingTest {
     assertThat(lookUpRow(service, 190_000, 0).storeBytes()).isZero();
   }
 
+  @Test
+  void coldCopyEvictsNothingButReachesTheDisk(@TempDir Path directory) throws IOException {
+    ScanService service =
+        new ScanService(
+            new StoreReader(warehouse.store, true, new DiskCache(directory, "a", 1 << 30), _ -> {}),
+            9L * ROW_COUNT);
+    service.warmFile(file, FIELDS.subList(1, 2), /* mayEvict= */ true);
+    long cachedBytes = service.getCachedBytes();
+    assertThat(service.getCache().isFull()).isTrue();
+
+    service.warmFile(file, FIELDS, /* mayEvict= */ false);
+
+    assertThat(service.getCachedBytes()).isEqualTo(cachedBytes);
+    assertThat(lookUpRow(service, 190_000, 1).storeBytes()).isZero();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void lookupInWarmedNewFileReadsNothingFromTheStore(boolean hasHotField, @TempDir Path directory)

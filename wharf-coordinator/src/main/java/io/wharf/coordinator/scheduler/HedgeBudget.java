@@ -8,6 +8,13 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
  */
 final class HedgeBudget {
   private static final double TOKENS_PER_TASK = 0.05;
+
+  /**
+   * A hedge that wins returns most of its token. So up to a quarter of the tasks are hedged while
+   * machines stall at random, but hardly more in an overload, in which few hedges win.
+   */
+  private static final double TOKENS_PER_WIN = 0.8;
+
   private static final double MAX_TOKENS = 128;
 
   @GuardedBy("this")
@@ -15,6 +22,10 @@ final class HedgeBudget {
 
   synchronized void recordTasks(int taskCount) {
     tokens = Math.min(MAX_TOKENS, tokens + TOKENS_PER_TASK * taskCount);
+  }
+
+  synchronized void recordWin() {
+    tokens = Math.min(MAX_TOKENS, tokens + TOKENS_PER_WIN);
   }
 
   synchronized boolean tryAcquire(boolean isUrgent) {

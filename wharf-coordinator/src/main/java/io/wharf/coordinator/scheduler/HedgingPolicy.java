@@ -95,6 +95,11 @@ final class HedgingPolicy {
     }
   }
 
+  /** Reports that the hedges of a task have finished before its attempt. */
+  void recordWin() {
+    budget.recordWin();
+  }
+
   private void recordTask(NodeAddress node, boolean wasLate) {
     WorkerState worker = nodes.findWorker(node);
     if (worker != null) {

@@ -296,6 +296,7 @@ final class QueryStateMachine {
     }
     Task hedged = task.hedgedTask;
     if (hedged != null && hedged.hedges.stream().allMatch(Task::isFinished)) {
+      hedging.recordWin();
       abandonAttempt(requireNonNull(hedged.findRunningAttempt()));
     }
     if (task.stage.isComplete() && !task.stage.isDelivering) {

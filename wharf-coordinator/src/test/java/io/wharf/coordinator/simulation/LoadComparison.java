@@ -62,6 +62,28 @@ class LoadComparison {
   }
 
   @ParameterizedTest
+  @CsvSource({"100, 6", "300, 6", "100, 150"})
+  void printSharedHosts(int workerCount, int rate) {
+    Seeds.runSeed(
+        1,
+        loop -> {
+          LoadScenario scenario = new LoadScenario(loop, 1, workerCount);
+          int durationSeconds = Math.max(4, 240 / rate);
+          scenario.scheduleDescheduling(durationSeconds);
+          scenario.runQueries(rate, durationSeconds);
+          scenario.awaitQueries();
+          System.out.printf(
+              "simulated: shared hosts, workers %d, queries/s %d: p50 %.0f ms, p80 %.0f ms, p95 %.0f ms, work %.3f%n",
+              workerCount,
+              rate,
+              scenario.getLatencyMillis(0.5),
+              scenario.getLatencyMillis(0.8),
+              scenario.getLatencyMillis(0.95),
+              scenario.getWorkAmplification());
+        });
+  }
+
+  @ParameterizedTest
   @CsvSource({"40, 256, false", "40, 8, false", "40, 8, true"})
   void printRecovery(int workerCount, int slotCount, boolean admitsNewestFirst) {
     Seeds.runSeed(

@@ -111,6 +111,22 @@ final class LoadScenario {
     }
   }
 
+  /**
+   * Draws the times at which hosts deschedule the workers' machines, as traces of 300 shared
+   * machines showed them: for 25 ms on average, and for up to a third of the time.
+   */
+  void scheduleDescheduling(int durationSeconds) {
+    for (SimulatedCluster.Worker worker : cluster.workers.values()) {
+      double pausesPerSecond = loop.getRandom().nextDouble(1, 13);
+      for (long nanos = drawIntervalNanos(pausesPerSecond);
+          nanos < SECONDS.toNanos(durationSeconds);
+          nanos += drawIntervalNanos(pausesPerSecond)) {
+        long pauseNanos = drawIntervalNanos(40);
+        loop.schedule(nanos, () -> worker.pause(pauseNanos));
+      }
+    }
+  }
+
   /** Gives the files so few rows that a shuffle on many workers has two levels. */
   void shrinkFiles() {
     query =

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** The CPU time that the nodes have reported for this coordinator's plans. Not thread-safe. */
@@ -50,13 +51,13 @@ final class CpuTimes {
   }
 
   /** Keeps the times of the running statements and of {@code ended}, which is read after those. */
-  void retainTimes(Stream<StatementProgress> ended) {
+  void retainTimes(Supplier<List<StatementProgress>> ended) {
     Set<UUID> planIds = new HashSet<>();
     monitoring
         .registry()
         .listRunning()
         .forEach(query -> planIds.addAll(query.getProgress().listPlanIds()));
-    ended.forEach(statement -> planIds.addAll(statement.listPlanIds()));
+    ended.get().forEach(statement -> planIds.addAll(statement.listPlanIds()));
     nanosByPlanId.keySet().retainAll(planIds);
   }
 }

@@ -50,7 +50,8 @@ final class HistoryRows {
     return row;
   }
 
-  List<Value> createRow(EndedStatement statement, long cpuNanos) {
+  /** {@code cpuNanos} is null in a provisional row. */
+  List<Value> createRow(EndedStatement statement, @Nullable Long cpuNanos) {
     QueryStatus status = statement.status();
     StatementProgress progress = statement.progress();
     SqlState failure = status.failure() == null ? null : status.failure().sqlState();
@@ -74,7 +75,7 @@ final class HistoryRows {
         toMillis(progress.getQueuedNanos()),
         toMillis(progress.getBlockedNanos()),
         toText(status.findOpposingId()),
-        toMillis(cpuNanos),
+        cpuNanos == null ? Value.NULL : toMillis(cpuNanos),
         Value.of(Math.max(progress.getScannedRowCount(), status.countScannedRows())),
         Value.of(progress.getStoreBytes()),
         status.isSlow() && !status.stages().isEmpty() ? Value.of(formatPlan(status)) : Value.NULL,

@@ -3,7 +3,6 @@ package io.wharf.coordinator.history;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.wharf.coordinator.commit.CommitService;
 import io.wharf.coordinator.monitoring.Monitoring;
-import io.wharf.coordinator.progress.StatementProgress;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.memory.HeapShare;
@@ -24,13 +23,14 @@ import io.wharf.worker.Node;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Optional;
+import java.util.Set;
+import java.util.HashSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -63,9 +63,10 @@ public final class HistoryWriter {
   private final ObjectStore store;
   private final NodeAddress address;
   private final CpuTimes cpuTimes;
-  private final Queue<EndedStatement> statements = new ConcurrentLinkedQueue<>();
+  private final StatementQueue statements;
+  private final HistorySpool statementSpool;
   private final AtomicLong queuedBytes = new AtomicLong();
-  private final AuditSpool auditSpool;
+  private final HistorySpool auditSpool;
   private final Map<String, Long> httpLoginMillisByClient = new ConcurrentHashMap<>();
   private final AtomicLong droppedRowCount = new AtomicLong();
   private final Semaphore flushRequests = new Semaphore(0);
@@ -80,7 +81,7 @@ public final class HistoryWriter {
 
   /** Null unless the pending rows are those of an earlier process's request. */
   @GuardedBy("this")
-  private AuditSpool.@Nullable RequestId recoveredId;
+  private HistorySpool.@Nullable RequestId recoveredId;
 
   /** The statement id of the latest request. Null before the first, and once the log refuses it. */
   private final AtomicReference<@Nullable UUID> unrefusedId = new AtomicReference<>();
@@ -95,16 +96,14 @@ public final class HistoryWriter {
     this.store = node.store();
     this.address = node.rpc().getAddress();
     this.cpuTimes = new CpuTimes(address, membership, monitoring);
+    UUID warehouseId = commits.getLastKnownSnapshot().getWarehouseId();
     this.auditSpool =
-        new AuditSpool(
-            localDirectory.resolve("audit-" + commits.getLastKnownSnapshot().getWarehouseId()));
-    AuditSpool.RecoveredBatch batch = auditSpool.recoverRows();
-    if (batch != null && batch.rows().isEmpty()) {
-      auditSpool.deleteBatch();
-    } else if (batch != null) {
-      pendingRows.put(HistoryTables.AUDIT_LOG, batch.rows());
-      recoveredId = batch.requestId();
-    }
+        new HistorySpool(localDirectory.resolve("audit-" + warehouseId), HistoryTables.AUDIT_LOG);
+    this.statementSpool =
+        new HistorySpool(
+            localDirectory.resolve("statements-" + warehouseId), HistoryTables.QUERY_HISTORY);
+    this.statements = new StatementQueue(statementSpool, this::createProvisionalRows);
+    recoverBatches();
     monitoring
         .metrics()
         .addCounter(
@@ -112,6 +111,34 @@ public final class HistoryWriter {
             "Rows of the query history and the audit log that did not fit into memory",
             droppedRowCount::get);
     commits.addListener(this::recordRefusals);
+  }
+
+  /** A request is sent only after all its batches have its id, so other ids were never committed. */
+  private synchronized void recoverBatches() {
+    Set<Optional<HistorySpool.RequestId>> ids = new HashSet<>();
+    for (HistorySpool spool : List.of(auditSpool, statementSpool)) {
+              HistorySpool.RecoveredBatch batch = spool.recoverRows();
+              if (batch != null && batch.rows().isEmpty()) {
+                spool.deleteBatch();
+              } else if (batch != null) {
+                pendingRows.put(spool.getTable(), batch.rows());
+                ids.add(Optional.ofNullable(batch.requestId()));
+              }
+            }
+    recoveredId = ids.size() == 1 ? ids.iterator().next().orElse(null) : null;
+  }
+
+  private boolean recordsStatements() {
+    return HistoryMaintenance.getRetentionDays(
+            commits.getLastKnownSnapshot(), HistoryTables.QUERY_HISTORY)
+        > 0;
+  }
+
+  private List<List<Value>> createProvisionalRows(List<EndedStatement> ended) {
+    HistoryRows rows = new HistoryRows(address, commits.getLastKnownSnapshot().getTime());
+    return recordsStatements()
+        ? Lists.mapAll(ended, statement -> rows.createRow(statement, null))
+        : List.of();
   }
 
   /** The SQLSTATE does not tell a logged refusal from a failure that leaves the outcome unknown. */
@@ -123,7 +150,7 @@ public final class HistoryWriter {
     }
   }
 
-  /** Costs the statement one append to a queue. */
+  /** Costs the statement its provisional row, and an unsynced append to a local file. */
   void recordStatement(EndedStatement statement) {
     long byteCount = statement.estimateHeapBytes();
     long totalBytes = queuedBytes.addAndGet(byteCount);
@@ -132,7 +159,7 @@ public final class HistoryWriter {
       droppedRowCount.incrementAndGet();
       return;
     }
-    statements.add(statement);
+    statements.addStatement(statement);
     if (totalBytes >= MAX_QUEUED_BYTES / 4 && totalBytes - byteCount < MAX_QUEUED_BYTES / 4) {
       flushRequests.release();
     }
@@ -203,33 +230,21 @@ public final class HistoryWriter {
 
   @GuardedBy("this")
   private void convertQueuedRecords() {
-    List<EndedStatement> ended = new ArrayList<>();
-    long retainedBytes = 0;
-    for (int count = statements.size(); count > 0; count--) {
-      EndedStatement statement = statements.remove();
-      // A write waits for the outcome of its transaction.
-      if (statement.progress().getChangeState() == StatementProgress.ChangeState.UNCOMMITTED
-          && retainedBytes < MAX_QUEUED_BYTES / 8) {
-        retainedBytes += statement.estimateHeapBytes();
-        statements.add(statement);
-      } else {
-        ended.add(statement);
-        queuedBytes.addAndGet(-statement.estimateHeapBytes());
-      }
-    }
-
-    HistoryRows rows = new HistoryRows(address, commits.getLastKnownSnapshot().getTime());
-    if (!ended.isEmpty()
-        && HistoryMaintenance.getRetentionDays(
-                commits.getLastKnownSnapshot(), HistoryTables.QUERY_HISTORY)
-            > 0) {
+    StatementQueue.Batch batch = statements.startBatch(MAX_QUEUED_BYTES / 8);
+    batch.statements().forEach(statement -> queuedBytes.addAndGet(-statement.estimateHeapBytes()));
+    if (!recordsStatements() || (batch.statements().isEmpty() && batch.recoveredRows().isEmpty())) {
+      statementSpool.deleteBatch();
+    } else {
+      HistoryRows rows = new HistoryRows(address, commits.getLastKnownSnapshot().getTime());
       cpuTimes.fetchTimes();
       pendingRows.put(
           HistoryTables.QUERY_HISTORY,
-          Lists.mapAll(
-              ended,
-              statement -> rows.createRow(statement, cpuTimes.sumNanos(statement.progress()))));
-      cpuTimes.retainTimes(statements.stream().map(EndedStatement::progress));
+          Lists.concatenate(
+              batch.recoveredRows(),
+              Lists.mapAll(
+                  batch.statements(),
+                  statement -> rows.createRow(statement, cpuTimes.sumNanos(statement.progress())))));
+      cpuTimes.retainTimes(statements::listProgress);
     }
 
     List<List<Value>> auditRows = auditSpool.startBatch();
@@ -247,8 +262,10 @@ public final class HistoryWriter {
     CommitRequest request = unresolvedRequest;
     if (request == null || unrefusedId.get() == null) {
       request = createRequest();
-      auditSpool.recordRequest(
-          new AuditSpool.RequestId(request.summary().id(), request.snapshotSequence()));
+      HistorySpool.RequestId id =
+          new HistorySpool.RequestId(request.summary().id(), request.snapshotSequence());
+      auditSpool.recordRequest(id);
+      statementSpool.recordRequest(id);
       unrefusedId.set(request.summary().id());
     }
     try {
@@ -271,6 +288,7 @@ public final class HistoryWriter {
     recoveredId = null;
     pendingRows.clear();
     auditSpool.deleteBatch();
+    statementSpool.deleteBatch();
   }
 
   @GuardedBy("this")
@@ -290,10 +308,10 @@ public final class HistoryWriter {
                                 ? HistoryFiles.storeFile(file, store)
                                 : file),
                     Map.of())));
-    AuditSpool.RequestId id =
+    HistorySpool.RequestId id =
         recoveredId != null
             ? recoveredId
-            : new AuditSpool.RequestId(UUID.randomUUID(), snapshot.getSequence());
+            : new HistorySpool.RequestId(UUID.randomUUID(), snapshot.getSequence());
     return CommitRequest.of(
         new StatementSummary(id.statementId(), COMMAND_TAG, 0, null),
         Math.min(id.snapshotSequence(), snapshot.getSequence()),

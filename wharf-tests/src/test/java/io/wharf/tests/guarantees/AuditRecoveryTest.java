@@ -1,5 +1,6 @@
 package io.wharf.tests.guarantees;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.coordinator.history.Actor;
@@ -15,6 +16,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Starts a coordinator on the audit files that a crash would have left. */
 class AuditRecoveryTest {
@@ -71,6 +74,52 @@ class AuditRecoveryTest {
 
       // The flush has committed both events, and the restored file adds its complete one.
       assertThat(cluster.connect(1).query(ACTIONS)).isEqualTo("EVENT 1, EVENT 1, EVENT 2");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void storesStatementOnceAfterCrash(boolean isDuringCommit) throws IOException {
+    try (InProcessCluster cluster = new InProcessCluster(directory)) {
+      SqlClient client = cluster.connect(0);
+      client.execute("CREATE TABLE t (id integer)");
+      Path auditSpool = getSpoolDirectory(cluster);
+      Path spool =
+          auditSpool.resolveSibling(
+              auditSpool.getFileName().toString().replace("audit-", "statements-"));
+      Map<Path, byte[]> files = new ConcurrentHashMap<>();
+      synchronized (cluster.getCoordinator(0).getHistory()) {
+        cluster.getCoordinator(0).getHistory().flush();
+        client.execute("SELECT 'secret' AS recorded");
+        if (isDuringCommit) {
+          cluster.setInterceptor(
+              call -> {
+                if (call.appendsToLog()) {
+                  Map<Path, byte[]> current = readFiles(spool);
+                  current.keySet().removeIf(path -> !path.getFileName().toString().contains("_"));
+                  files.putAll(current);
+                }
+                return call.action().call();
+              });
+        } else {
+          files.putAll(readFiles(spool));
+        }
+        cluster.getCoordinator(0).getHistory().flush();
+        cluster.removeInterceptor();
+      }
+      assertThat(files.values())
+          .singleElement()
+          .satisfies(bytes -> assertThat(bytes).asString(ISO_8859_1).doesNotContain("secret"));
+
+      restartWithFiles(cluster, files);
+
+      // The flush has committed the final row. Only a file without a request id adds another.
+      assertThat(
+              cluster
+                  .connect(1)
+                  .query(
+                      "SELECT cpu_ms IS NULL FROM system.query_history WHERE query = 'SELECT ? AS recorded' ORDER BY 1"))
+          .isEqualTo(isDuringCommit ? "f" : "f, t");
     }
   }
 

@@ -9,6 +9,9 @@ offset.
 
 **Fix.** Both parse in the session's zone, and a lookup also tries an integer with two digits.
 
-**Cost.** More lookups. Other spellings of format 4, such as `month=001`, cannot be recovered from a digest.
+**Cost.** More lookups. A digest does not reveal the other spellings of format 4.
 
-**Test.** `ChangedFilesTest.refusesCopyUnderAnotherSpellingOfAnInstant` and `refusesCopyOfFileThatWasRecordedOnlyWithPaddedInteger`.
+**Second fix.** For `month=001`, a lookup also pads all integers of a path to each width from 3 to 6. A width for each directory was rejected, since the lookups would multiply.
+Under any other spelling, [the comparison of rows](rewritten-file-doubles-rows.md) finds a file whose rows are live.
+
+**Test.** `ChangedFilesTest.refusesCopyUnderAnotherSpellingOfAnInstant`, `refusesCopyOfFileThatWasRecordedOnlyWithPaddedInteger` and `refusesCopyOfDeletedRowsThatWereRecordedOnlyWithWiderInteger`.

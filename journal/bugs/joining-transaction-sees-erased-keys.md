@@ -8,6 +8,8 @@
 
 **Fix.** In a transaction block, or before another statement of its message, the statement deletes them from reads that are not validated. The commit repeats the deletion under its reservation.
 
-**Cost.** A second scan of the key's column, if the domain has tombstones. The statements of an extended-protocol batch without `BEGIN` still see the rows, because a statement cannot tell whether another follows.
+**Cost.** A second scan of the key's column, if the domain has tombstones.
 
-**Test.** `KeyCopyTest.joiningTransactionSeesNoErasedKeyAndBlocksNoRequest` and `laterStatementOfJoiningMessageSeesNoErasedKey`.
+**Second fix.** The statements of an extended-protocol batch without `BEGIN` still saw the rows. Once the joining statement has run, it now deletes them unless the next message has arrived and is a Sync.
+
+**Test.** `KeyCopyTest.joiningTransactionSeesNoErasedKeyAndBlocksNoRequest`, `laterStatementOfJoiningMessageSeesNoErasedKey` and `laterStatementOfJoiningBatchSeesNoErasedKey`.

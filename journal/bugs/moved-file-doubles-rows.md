@@ -14,7 +14,6 @@ Recording the content alone was rejected, since equal small files in different p
 [repeats the lookups](concurrent-adoptions-of-moved-file.md).
 
 **Cost.** One more digest for each file in a partition directory. A file that another engine rewrote, or whose rows came as CSV or by
-INSERT, still counts as new: it shares no bytes with the earlier input, and equal rows may be legitimate duplicates, so no rule can
-tell. A move to a directory of a different column is not recognized either.
+INSERT, still counted as new until [a later fix](rewritten-file-doubles-rows.md). A move to a directory of a different column is not recognized either.
 
-**Test.** `ChangedFilesTest`. `changed_file_is_not_recognized.py` shows the rewritten file, and is expected to fail.
+**Test.** `ChangedFilesTest`.

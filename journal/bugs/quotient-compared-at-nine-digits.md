@@ -5,5 +5,9 @@
 - **Cause:** [an earlier fix](inexact-values-print-alike.md) took every value of such a column for a rounded copy of the quotient.
 - **Fix:** a comparison rounds to the column's scale only if the result has more than 6 fractional digits, which is monotonic and can be hashed. For columns that mix both kinds, the earlier fix is undone: it merged quotients that print differently.
 - **Still open:** the column does not record whether it rounded. A typed 3.333333333 and a stored `10 / 3.0` are the same bytes, and PostgreSQL equates only the second with the quotient, so no comparison can be right for both. A stored quotient that rounds to 6 digits or fewer differs from its expression, which takes a divisor of about 2,000 or more. Any rounded one differs in set operations and mixed columns. A complete fix needs more digits in the stored type.
+- **No comparison rule exists.** In the reproduction, rows 1 and 3 differ only in `id`: both store 3.333333333, 10.00 and 3. Every predicate on those values gives both one answer, and PostgreSQL selects only row 1. So the stored value must differ.
+  A flag in a spare digit would not do, since a dump and its reload must keep the value, and a user can then type it.
+- **Failed attempt:** 16 fractional digits for new columns, the quotient's own scale. Both queries of the reproduction were then right, but ordinary statements broke, so it was undone. The column refused `1e24`, and the product of two such columns
+  became inexact: `10 * 3` printed as `30.00000000000000000000`, and `5e9 * 5e9` failed with 22003. Existing columns would also have kept the bug. Only a scale for each value avoids both, and Parquet and Iceberg have none.
 - **Cost:** up to three more roundings for each such comparison.
 - **Tests:** `inexact-comparisons.sql`. `plain_numeric_rounds_quotient.py` is expected to fail.

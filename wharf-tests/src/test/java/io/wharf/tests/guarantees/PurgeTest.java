@@ -747,13 +747,13 @@ class PurgeTest {
     }
     try (Stream<Path> files = Files.walk(directory)) {
       for (Path file : files.filter(Files::isRegularFile).toList()) {
-        if (directory.relativize(file).toString().contains("/audit-")) {
+        if (directory.relativize(file).toString().matches(".*/(audit|statements)-.*")) {
           try {
             if (containsValue(Files.readAllBytes(file))) {
               traces.add(file.toString());
             }
           } catch (NoSuchFileException _) {
-            // A flush has moved these audit records to the store.
+            // A flush has moved these rows of the history to the store.
           }
           continue;
         }

@@ -23,12 +23,12 @@ import io.wharf.worker.Node;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Optional;
-import java.util.Set;
-import java.util.HashSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -113,18 +113,20 @@ public final class HistoryWriter {
     commits.addListener(this::recordRefusals);
   }
 
-  /** A request is sent only after all its batches have its id, so other ids were never committed. */
+  /**
+   * A request is sent only after all its batches have its id, so other ids were never committed.
+   */
   private synchronized void recoverBatches() {
     Set<Optional<HistorySpool.RequestId>> ids = new HashSet<>();
     for (HistorySpool spool : List.of(auditSpool, statementSpool)) {
-              HistorySpool.RecoveredBatch batch = spool.recoverRows();
-              if (batch != null && batch.rows().isEmpty()) {
-                spool.deleteBatch();
-              } else if (batch != null) {
-                pendingRows.put(spool.getTable(), batch.rows());
-                ids.add(Optional.ofNullable(batch.requestId()));
-              }
-            }
+      HistorySpool.RecoveredBatch batch = spool.recoverRows();
+      if (batch != null && batch.rows().isEmpty()) {
+        spool.deleteBatch();
+      } else if (batch != null) {
+        pendingRows.put(spool.getTable(), batch.rows());
+        ids.add(Optional.ofNullable(batch.requestId()));
+      }
+    }
     recoveredId = ids.size() == 1 ? ids.iterator().next().orElse(null) : null;
   }
 
@@ -243,7 +245,8 @@ public final class HistoryWriter {
               batch.recoveredRows(),
               Lists.mapAll(
                   batch.statements(),
-                  statement -> rows.createRow(statement, cpuTimes.sumNanos(statement.progress())))));
+                  statement ->
+                      rows.createRow(statement, cpuTimes.sumNanos(statement.progress())))));
       cpuTimes.retainTimes(statements::listProgress);
     }
 

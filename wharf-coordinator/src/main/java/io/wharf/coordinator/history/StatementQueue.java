@@ -101,7 +101,9 @@ final class StatementQueue {
   List<StatementProgress> listProgress() {
     lock.lock();
     try {
-      return Stream.concat(spooled.stream(), unspooled.stream()).map(EndedStatement::progress).toList();
+      return Stream.concat(spooled.stream(), unspooled.stream())
+          .map(EndedStatement::progress)
+          .toList();
     } finally {
       lock.unlock();
     }

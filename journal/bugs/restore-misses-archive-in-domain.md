@@ -10,6 +10,6 @@
 
 **Failed or rejected attempts.** None.
 
-**Cost.** A new dbt model in a domain can cause a refusal of older backups, if its rebuilt source is outside the domain and may hold an erased key.
+**Cost.** A new dbt model in a domain can [still cause](restore-refuses-new-model.md) a refusal of older backups, if its rebuilt source is outside the domain and may hold an erased key.
 
 **Test.** `RestoreLineageTest.refusesTableThatMayKeepErasedRows`.

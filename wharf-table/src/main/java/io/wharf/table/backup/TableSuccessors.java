@@ -39,8 +39,7 @@ final class TableSuccessors {
   /** The names whose erasures and key reassignments count. */
   private final Set<Name> names;
 
-  /** Those of {@link #names} whose domains count. */
-  private final Set<Name> memberNames;
+  private final Set<Name> successorNames;
 
   /** The successors' names, without those that follow a copy to a member of the backup. */
   private final Set<Name> replacementNames;
@@ -54,13 +53,12 @@ final class TableSuccessors {
     hasKeptName = holder != null && holder.getDefinition().id() == table.id();
     isUnrecorded = !hasKeptName && !graph.isComplete();
     boolean hasOwnKey = TableKeys.findEraseKey(table) != null && !EraseDomains.isMember(table);
-    Set<Name> successorNames =
+    successorNames =
         isUnrecorded ? graph.getLiveNames() : graph.findSuccessorNames(Name.of(table), _ -> true);
     names = new HashSet<>(successorNames);
     if (hasOwnKey || !hasKeptName) {
       names.addAll(graph.findNewDerivedNames(Name.of(table)));
     }
-    memberNames = hasKeptName ? successorNames : names;
     replacementNames = graph.findSuccessorNames(Name.of(table), name -> !isSavedMember(name));
   }
 
@@ -100,13 +98,38 @@ final class TableSuccessors {
             ? new DomainIndex(newer)
                 .listDomains().stream().map(TableDefinition::id).anyMatch(hasLaterErasures)
             : hasMember(
-                memberNames,
+                listMemberNames(),
                 hasLaterErasures,
                 member -> !isPlainCopy(member) || mayKeepErasedRows.test(member)))
         || hasMember(
             replacementNames,
             isForeign.and(id -> countTombstones(newer, id) > 0),
             mayKeepErasedRows);
+  }
+
+  /** Returns those of {@link #names} whose domains count. */
+  private Set<Name> listMemberNames() {
+    Set<Name> memberNames = new HashSet<>(successorNames);
+    if (!hasKeptName) {
+      names.stream().filter(name -> !hasKeysOfOtherMember(name)).forEach(memberNames::add);
+    }
+    return memberNames;
+  }
+
+  /**
+   * Returns whether the members under {@code name} were also filled from another member of the
+   * backup, and have a key column that {@code table} lacks. They are no archive of {@code table}.
+   */
+  private boolean hasKeysOfOtherMember(Name name) {
+    List<String> keyNames =
+        Stream.concat(
+                graph.streamLaterEvents(Set.of(name), Kind.MEMBERSHIP).map(Event::keyName),
+                streamLiveTables(Set.of(name)).map(TableSuccessors::getKeyName))
+            .toList();
+    return !keyNames.isEmpty()
+        && keyNames.stream().allMatch(key -> !key.isEmpty() && table.findField(key) == null)
+        && graph.findSourceNames(name).stream()
+            .anyMatch(source -> !source.equals(Name.of(table)) && isSavedMember(source));
   }
 
   private boolean hasMember(
@@ -154,12 +177,12 @@ final class TableSuccessors {
 
   /** Returns whether a member that replaced {@code table} had its erase key in another column. */
   boolean hasMovedKey(Field key) {
-    Set<Name> successorNames =
+    Set<Name> tracedNames =
         graph.findTracedSuccessorNames(Name.of(table), name -> !isSavedMember(name));
     // The names that the key's column has had, if it was only renamed.
     Set<String> keyNames = new HashSet<>(Set.of(key.name()));
     for (TableDefinition member :
-        streamLiveTables(successorNames).filter(EraseDomains::isMember).toList()) {
+        streamLiveTables(tracedNames).filter(EraseDomains::isMember).toList()) {
       String keyName = getKeyName(member);
       if (!keyName.equals(key.name())
           && (table.findField(keyName) != null || member.findField(key.name()) != null)) {
@@ -172,7 +195,7 @@ final class TableSuccessors {
       keyNames.add(getKeyName(present.getDefinition()));
     }
     return graph
-        .streamLaterEvents(successorNames, Kind.MEMBERSHIP)
+        .streamLaterEvents(tracedNames, Kind.MEMBERSHIP)
         .anyMatch(event -> !keyNames.contains(event.keyName()));
   }
 

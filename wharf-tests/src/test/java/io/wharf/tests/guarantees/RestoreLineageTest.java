@@ -194,6 +194,12 @@ class RestoreLineageTest {
   @ValueSource(
       strings = {
         "|INSERT INTO member VALUES (7), (42); DROP TABLE raw;" + ERASE_DOMAIN,
+        "|CREATE TABLE archive AS SELECT raw.* FROM raw JOIN member USING (customer);"
+            + SWAP_RAW
+            + ERASE_DOMAIN,
+        "ALTER TABLE raw RENAME customer TO buyer|CREATE TABLE archive (LIKE member INCLUDING ALL); INSERT INTO archive TABLE raw;"
+            + SWAP_RAW
+            + ERASE_DOMAIN,
         ADD_SELLER
             + "|CREATE TABLE sales (customer bigint, seller bigint) WITH (erase_key = 'customer', erase_domain = 'd');"
             + "INSERT INTO sales VALUES (42); DROP TABLE raw;"
@@ -230,6 +236,26 @@ class RestoreLineageTest {
     Restore.run(backup, restored, cluster.store, false);
 
     assertRestoredRows(script.substring(script.lastIndexOf('|') + 1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"TABLE member", "SELECT member.customer FROM member, raw WHERE product = 7"})
+  void acceptsRebuiltSourceOfNewModelThatCopiesMemberKeys(String query) throws IOException {
+    String swapModel =
+        "BEGIN; CREATE TABLE model_tmp AS %s; ALTER TABLE model RENAME TO model_old; ALTER TABLE model_tmp RENAME TO model; COMMIT; DROP TABLE model_old;"
+            .formatted(query);
+    runAroundBackup(
+        "ALTER TABLE raw RENAME customer TO product|CREATE TABLE model AS %s;".formatted(query)
+            + (SWAP_RAW
+                    + SWAP_MEMBER.replace("USING (customer)", "ON product = 7")
+                    + swapModel
+                    + ERASE_DOMAIN)
+                .repeat(2));
+
+    Restore.run(backup, restored, cluster.store, false);
+
+    assertRestoredRows("7, 42");
   }
 
   @Test

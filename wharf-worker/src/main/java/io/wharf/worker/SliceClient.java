@@ -29,6 +29,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -38,8 +39,8 @@ import java.util.stream.IntStream;
  * Opens the scans of {@link BucketSlice}s, and fetches what the cache lacks from the holders of the
  * files. Thread-safe.
  *
- * <p>Invariant: a query needs no other worker. If a holder fails or is late, this node reads the
- * file itself. A background load fails instead, because all workers would read that file.
+ * <p>Invariant: a query needs no other worker. If a holder fails or is late, the next one is asked,
+ * and then this node reads the file itself. A background load fails instead.
  */
 final class SliceClient {
   private static final int MAX_QUERY_FETCH_COUNT = 32;
@@ -51,7 +52,7 @@ final class SliceClient {
   private static final Duration LOAD_FETCH_TIMEOUT = Duration.ofMinutes(1);
   private static final int[] NO_POSITIONS = {};
 
-  private record Fetch(NodeAddress holder, FetchSlices request) {}
+  private record Fetch(NodeAddress holder, FetchSlices request, boolean isRetry) {}
 
   private record RunningFetch(Fetch fetch, CompletableFuture<List<FetchSlices.Content>> reply) {}
 
@@ -169,7 +170,7 @@ final class SliceClient {
 
   /** Completes {@code slices}, which lack the parts of {@code request}. */
   private void fetchSlices(FetchSlices request, List<BucketSlice> slices, TaskContext context) {
-    Deque<Fetch> pending = planFetches(request, context);
+    Deque<Fetch> pending = planFetches(request, Set.of(), context);
     List<RunningFetch> running = new ArrayList<>();
     int maxRunningCount = request.isBulk() ? MAX_LOAD_FETCH_COUNT : MAX_QUERY_FETCH_COUNT;
     while (!pending.isEmpty() || !running.isEmpty()) {
@@ -182,7 +183,10 @@ final class SliceClient {
       if (ended.reply().isCompletedExceptionally()
           && !request.isBulk()
           && !fetch.holder().equals(transport.getAddress())) {
-        pending.addFirst(new Fetch(transport.getAddress(), fetch.request()));
+        pending.addAll(
+            fetch.isRetry()
+                ? List.of(new Fetch(transport.getAddress(), fetch.request(), true))
+                : planFetches(fetch.request(), Set.of(fetch.holder()), context));
         continue;
       }
       List<FetchSlices.Content> contents = Completions.join(ended.reply());
@@ -194,16 +198,21 @@ final class SliceClient {
       if (contents.size() < parts.size()) {
         pending.addLast(
             new Fetch(
-                fetch.holder(), request.withParts(parts.subList(contents.size(), parts.size()))));
+                fetch.holder(),
+                request.withParts(parts.subList(contents.size(), parts.size())),
+                fetch.isRetry()));
       }
     }
   }
 
-  private Deque<Fetch> planFetches(FetchSlices request, TaskContext context) {
+  private Deque<Fetch> planFetches(
+      FetchSlices request, Set<NodeAddress> failedHolders, TaskContext context) {
     long[] fileIds = request.parts().stream().mapToLong(FetchSlices.Part::fileId).toArray();
     List<NodeAddress> holders =
         awaitReply(
-            transport.call(request.statement().coordinator(), new LocateFiles(fileIds)), context);
+            transport.call(
+                request.statement().coordinator(), new LocateFiles(fileIds, failedHolders)),
+            context);
     Map<NodeAddress, List<FetchSlices.Part>> partsByHolder = new LinkedHashMap<>();
     for (int i = 0; i < fileIds.length; i++) {
       partsByHolder
@@ -212,7 +221,8 @@ final class SliceClient {
     }
     List<Fetch> fetches = new ArrayList<>();
     partsByHolder.forEach(
-        (holder, parts) -> fetches.add(new Fetch(holder, request.withParts(parts))));
+        (holder, parts) ->
+            fetches.add(new Fetch(holder, request.withParts(parts), !failedHolders.isEmpty())));
     // Each bucket starts at another holder, so that none serves all at once.
     Collections.rotate(fetches, request.bucket() * fetches.size() / request.bucketCount());
     return new ArrayDeque<>(fetches);

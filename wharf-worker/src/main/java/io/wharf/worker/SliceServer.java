@@ -141,7 +141,9 @@ final class SliceServer implements ManagedCache {
           file, file.pagesByBucket.join().stream().mapToLong(SliceServer::countBytes).sum());
       clock.repeat(IDLE_TIMEOUT.dividedBy(4), () -> removeIdleFiles(key));
     }
-    return Completions.join(file.pagesByBucket);
+    // A failure may be particular to the other request, whose attempt may have ended.
+    List<List<byte[]>> pages = file.pagesByBucket.exceptionally(_ -> List.of()).join();
+    return pages.isEmpty() ? getPages(key, loader) : pages;
   }
 
   private synchronized DividedFile openFile(Key key, DividedFile absentFile) {

@@ -228,7 +228,7 @@ public final class BucketSlices {
 
   private List<NodeAddress> locateFiles(LocateFiles request) {
     return Arrays.stream(request.fileIds())
-        .mapToObj(fileId -> nodes.chooseNode(fileId, Set.of()))
+        .mapToObj(fileId -> nodes.chooseNode(fileId, request.excluded()))
         .toList();
   }
 

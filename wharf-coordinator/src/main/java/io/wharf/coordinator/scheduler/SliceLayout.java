@@ -40,7 +40,7 @@ final class SliceLayout {
   private static final int INITIAL_BYTES_PER_VALUE = 6;
 
   /** What the owners of one copy of a file's slices have loaded, and when they started. */
-  record Record(Set<Field> fields, DeletionVector deleted, long loadNanos) {
+  record LoadRecord(Set<Field> fields, DeletionVector deleted, long loadNanos) {
     /** Returns whether the two versions of the file differ only in their inline positions. */
     boolean hasVectorsOf(FileVersion version) {
       return deleted.storedVectors().equals(version.deleted().storedVectors());
@@ -61,7 +61,7 @@ final class SliceLayout {
   private final List<NodeAddress> workers;
 
   /** By copy and file id. */
-  private final List<Map<Long, Record>> records =
+  private final List<Map<Long, LoadRecord>> records =
       List.of(new ConcurrentHashMap<>(), new ConcurrentHashMap<>());
 
   private volatile @Nullable Sample sample;
@@ -89,8 +89,8 @@ final class SliceLayout {
   }
 
   /** Returns null unless that copy of the slices of {@code version} has all {@code fields}. */
-  @Nullable Record findRecord(int copy, FileVersion version, Set<Field> fields, long nowNanos) {
-    Record record = records.get(copy).get(version.file().id());
+  @Nullable LoadRecord findRecord(int copy, FileVersion version, Set<Field> fields, long nowNanos) {
+    LoadRecord record = records.get(copy).get(version.file().id());
     return record != null
             && version.committed()
             && nowNanos - record.loadNanos() < RECORD_TIMEOUT_NANOS
@@ -101,7 +101,9 @@ final class SliceLayout {
 
   void addRecords(int copy, List<FileVersion> files, Set<Field> fields, long loadNanos) {
     for (FileVersion version : files) {
-      records.get(copy).put(version.file().id(), new Record(fields, version.deleted(), loadNanos));
+      records
+          .get(copy)
+          .put(version.file().id(), new LoadRecord(fields, version.deleted(), loadNanos));
     }
   }
 

@@ -161,7 +161,7 @@ final class SliceLoadPlanner {
     Map<WorkerState, Long> rowCountsByHolder = new HashMap<>();
     for (RankedFile candidate : candidates) {
       FileVersion version = candidate.version();
-      SliceLayout.Record record = layout.findRecord(copy, version, fields, nowNanos);
+      SliceLayout.LoadRecord record = layout.findRecord(copy, version, fields, nowNanos);
       if (record != null && isCurrent(record, version)) {
         continue;
       }
@@ -178,7 +178,7 @@ final class SliceLoadPlanner {
     return batch.isEmpty() ? null : new Load(copy, batch);
   }
 
-  private boolean isCurrent(SliceLayout.Record record, FileVersion version) {
+  private boolean isCurrent(SliceLayout.LoadRecord record, FileVersion version) {
     return nowNanos - record.loadNanos() < SliceLayout.RECORD_TIMEOUT_NANOS / 2
         && record.hasVectorsOf(version)
         && version.deleted().cardinality() - record.deleted().cardinality()
@@ -186,7 +186,7 @@ final class SliceLoadPlanner {
   }
 
   private static long estimateFetchedRows(
-      SliceLayout.@Nullable Record record, FileVersion version) {
+      SliceLayout.@Nullable LoadRecord record, FileVersion version) {
     int rowCount = version.file().rowCount();
     return record == null
         ? rowCount

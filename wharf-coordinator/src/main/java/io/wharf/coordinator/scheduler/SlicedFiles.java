@@ -67,8 +67,8 @@ final class SlicedFiles {
       FileVersion version = files.get(index);
       fileIds[index] = version.file().id();
       versionTags[index] = FileList.computeVersionTag(version);
-      SliceLayout.Record first = layout.findRecord(0, version, fields, nowNanos);
-      SliceLayout.Record second = layout.findRecord(1, version, fields, nowNanos);
+      SliceLayout.LoadRecord first = layout.findRecord(0, version, fields, nowNanos);
+      SliceLayout.LoadRecord second = layout.findRecord(1, version, fields, nowNanos);
       totalRowCount += version.file().rowCount();
       singleCopyRowCount += second == null ? version.file().rowCount() : 0;
       hasChange |= first != null && !first.hasVectorsOf(version);
@@ -95,12 +95,12 @@ final class SlicedFiles {
   /** Returns the oldest loaded version that few inline positions turn into {@code version}. */
   private static DeletionVector chooseBase(
       FileVersion version,
-      SliceLayout.@Nullable Record first,
-      SliceLayout.@Nullable Record second,
+      SliceLayout.@Nullable LoadRecord first,
+      SliceLayout.@Nullable LoadRecord second,
       int maxAddedCount) {
     DeletionVector deleted = version.deleted();
     DeletionVector base = deleted;
-    for (SliceLayout.Record record : Arrays.asList(first, second)) {
+    for (SliceLayout.LoadRecord record : Arrays.asList(first, second)) {
       if (record != null
           && record.deleted().cardinality() < base.cardinality()
           && deleted.cardinality() - record.deleted().cardinality() <= maxAddedCount

@@ -1,11 +1,13 @@
 package io.wharf.sql.distribution;
 
+import static io.wharf.sql.collection.Lists.concatenate;
 import static io.wharf.sql.collection.Lists.mapAll;
 
 import io.wharf.schema.Bucketing;
 import io.wharf.schema.PartitionField;
 import io.wharf.sql.optimizer.DomainExtractor;
 import io.wharf.sql.optimizer.OptimizerContext;
+import io.wharf.sql.optimizer.Plans;
 import io.wharf.sql.plan.AggregateCall;
 import io.wharf.sql.plan.Exchange;
 import io.wharf.sql.plan.Fragment.Distribution;
@@ -86,8 +88,11 @@ final class BucketPlanner {
   /**
    * Returns null unless all DISTINCT calls count the bucket key of {@code inputs}, and the other
    * calls have states. The buckets' counts then add up, so no set leaves its task.
+   *
+   * @param rangeKeys functions of the counted key, by which each task divides its sets further
    */
-  @Nullable DistinctCounts tryCountDistinctKeys(Aggregate aggregate, List<Branch> inputs) {
+  @Nullable DistinctCounts tryCountDistinctKeys(
+      Aggregate aggregate, List<Branch> inputs, List<Variable> rangeKeys) {
     Branch divided =
         countsOneDistinctKey(aggregate)
             ? tryDivide(inputs, aggregate.listDistinctCountArguments())
@@ -105,16 +110,26 @@ final class BucketPlanner {
       disjointCalls.add(call.withOutput(state));
       finalCalls.add(call.withoutDistinct(List.of()).withState(state));
     }
-    Aggregate disjoint =
-        new Aggregate(aggregate.input(), aggregate.keys(), disjointCalls, Step.DISJOINT);
+    Branch counts =
+        divided.append(
+            new Aggregate(
+                divided.root(),
+                concatenate(aggregate.keys(), rangeKeys),
+                disjointCalls,
+                Step.DISJOINT));
+    if (!rangeKeys.isEmpty()) {
+      List<Variable> columns =
+          concatenate(aggregate.keys(), mapAll(disjointCalls, AggregateCall::output));
+      counts = counts.append(Plans.selectColumns(counts.root(), columns));
+    }
     Aggregate merged =
         new Aggregate(
-            disjoint,
+            counts.root(),
             aggregate.keys(),
             mapAll(finalCalls, call -> call.withOutput(call.arguments().getFirst())),
             Step.INTERMEDIATE);
     return new DistinctCounts(
-        Branch.ofUnpartitioned(divided.append(disjoint).append(merged).root(), Distribution.SOURCE),
+        Branch.ofUnpartitioned(merged, Distribution.SOURCE),
         new Aggregate(merged, aggregate.keys(), finalCalls, Step.FINAL));
   }
 

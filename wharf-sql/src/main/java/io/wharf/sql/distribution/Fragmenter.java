@@ -1,6 +1,7 @@
 package io.wharf.sql.distribution;
 
 import static io.wharf.sql.collection.Lists.mapAll;
+import static java.util.Objects.requireNonNull;
 
 import io.wharf.sql.optimizer.CardinalityEstimator;
 import io.wharf.sql.optimizer.OptimizerContext;
@@ -174,20 +175,16 @@ final class Fragmenter {
   private Branch distributeAggregate(Aggregate aggregate, List<Branch> inputs) {
     Branch sliced = slices.tryDivide(aggregate, inputs);
     if (sliced != null) {
-      Branch groups = distributeAggregate(aggregate, List.of(sliced));
-      // The buckets of a table's files are on other workers than those of slices.
-      return groups.buckets() == null
-          ? groups
-          : Branch.ofUnpartitioned(groups.root(), groups.distribution());
+      return aggregateSlices(aggregate, sliced);
     }
     List<Variable> keys = aggregate.keys();
     if (isGroupedBy(inputs, keys) || buckets.groupsByBucket(aggregate, inputs)) {
       return groupRows(inputs, keys).append(aggregate);
     }
-    BucketPlanner.DistinctCounts counts = buckets.tryCountDistinctKeys(aggregate, inputs);
+    BucketPlanner.DistinctCounts counts =
+        buckets.tryCountDistinctKeys(aggregate, inputs, List.of());
     if (counts != null) {
-      return groupRows(List.of(counts.states()), gathersStates(aggregate) ? List.of() : keys)
-          .append(counts.total());
+      return sumCounts(aggregate, counts);
     }
     boolean isIrreducible = hasIrreducibleStates(aggregate);
     if ((isIrreducible && !hasPercentilesOfRanges(aggregate))
@@ -202,6 +199,31 @@ final class Fragmenter {
     Branch ranges =
         aggregateInTwoSteps(split.byRange(), appendToAll(inputs, split.byRange().input()), false);
     return groupRows(List.of(ranges), gathers ? List.of() : keys).append(split.total());
+  }
+
+  /** {@code input} is divided by a key of {@code aggregate}, or by its DISTINCT argument. */
+  private Branch aggregateSlices(Aggregate aggregate, Branch input) {
+    if (input.isGroupedBy(aggregate.keys())) {
+      // No join may pair these buckets with those of a table's files, which other workers hold.
+      return Branch.ofUnpartitioned(input.append(aggregate).root(), Distribution.SOURCE);
+    }
+    DistinctSplitter.Split split =
+        slices.hasLargeSets(aggregate)
+            ? DistinctSplitter.trySplit(aggregate, context, workerCount)
+            : null;
+    return sumCounts(
+        aggregate,
+        requireNonNull(
+            buckets.tryCountDistinctKeys(
+                aggregate,
+                List.of(split == null ? input : input.append(split.byRange().input())),
+                split == null ? List.of() : List.of(split.byRange().keys().getLast()))));
+  }
+
+  private Branch sumCounts(Aggregate aggregate, BucketPlanner.DistinctCounts counts) {
+    return groupRows(
+            List.of(counts.states()), gathersStates(aggregate) ? List.of() : aggregate.keys())
+        .append(counts.total());
   }
 
   private boolean gathersStates(Aggregate aggregate) {

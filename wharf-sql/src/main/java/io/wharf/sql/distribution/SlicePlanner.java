@@ -1,5 +1,7 @@
 package io.wharf.sql.distribution;
 
+import static io.wharf.sql.collection.Lists.concatenate;
+
 import io.wharf.schema.Bucketing;
 import io.wharf.schema.PartitionField;
 import io.wharf.sql.optimizer.CardinalityEstimator;
@@ -29,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SlicePlanner {
   private static final int MAX_COLUMN_COUNT = 12;
+  private static final int MAX_UNSPLIT_VALUE_COUNT = 1 << 19;
 
   private record Candidate(Scan scan, ScanBuckets buckets) {}
 
@@ -60,6 +63,20 @@ final class SlicePlanner {
     return candidate == null
         ? null
         : buckets.divideScan(inputs.getFirst().root(), candidate.scan(), candidate.buckets());
+  }
+
+  /** Returns whether a task's distinct sets need all of its threads, or may have to spill. */
+  boolean hasLargeSets(Aggregate aggregate) {
+    List<Variable> columns = concatenate(aggregate.keys(), aggregate.listDistinctCountArguments());
+    return estimateGroupCount(aggregate, columns)
+        > (double) FastPath.BUCKET_SLICES.scaleLimit(MAX_UNSPLIT_VALUE_COUNT)
+            * statistics.getWorkerCount();
+  }
+
+  private double estimateGroupCount(Aggregate aggregate, List<Variable> keys) {
+    return context
+        .getEstimator()
+        .estimateRowCount(new Aggregate(aggregate.input(), keys, List.of(), PlanNode.Step.SINGLE));
   }
 
   private @Nullable Candidate findCandidate(Aggregate aggregate, List<Branch> inputs) {
@@ -126,9 +143,7 @@ final class SlicePlanner {
     ScanColumn bestColumn = null;
     double bestCount = 0;
     for (Variable key : keys) {
-      double valueCount =
-          estimator.estimateRowCount(
-              new Aggregate(aggregate.input(), List.of(key), List.of(), PlanNode.Step.SINGLE));
+      double valueCount = estimateGroupCount(aggregate, List.of(key));
       if (valueCount <= bestCount
           || !FastPath.BUCKET_SLICES.admits(valueCount)
           || !estimator.hasDistinctCount(key)

@@ -3,6 +3,7 @@ package io.wharf.sql.distribution;
 import static java.util.Objects.requireNonNull;
 
 import io.wharf.schema.Bucketing;
+import io.wharf.schema.Field;
 import io.wharf.sql.plan.PlanNode.Scan;
 import io.wharf.sql.plan.Statistics;
 import io.wharf.statistics.ColumnStatistics;
@@ -13,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Statistics with a row count for each table and a range from 0 for some columns. No file is
- * pruned. The table {@code bucketed} has 300 buckets of its first column, and a small residual.
+ * pruned. The table {@code bucketed} has 300 buckets of its first column, and a small residual. The
+ * workers have slices of the table {@code sliced} by any key.
  *
  * @param distinctCounts keyed by column name
  */
@@ -50,6 +52,13 @@ record FakeStatistics(
     return scan.tableName().endsWith("bucketed")
         ? new BucketLayout(
             new Bucketing(scan.columns().getFirst().field().id(), 300, Map.of()), true)
+        : null;
+  }
+
+  @Override
+  public @Nullable Bucketing findSliceBuckets(Scan scan, Map<Integer, Domain> domains, Field key) {
+    return scan.tableName().endsWith("sliced")
+        ? new Bucketing(key.id(), workerCount, Map.of())
         : null;
   }
 

@@ -24,6 +24,7 @@ class LargeClusterPlannerTest {
           CREATE TABLE accounts (account_id bigint, tier text, balance integer);
           CREATE TABLE stores (store_id integer, region text);
           CREATE TABLE bucketed (account_id bigint);
+          CREATE TABLE sliced (account_id bigint, store_id integer, note text);
           """);
 
   @Test
@@ -65,6 +66,31 @@ class LargeClusterPlannerTest {
                 template.formatted("account_id", "count(DISTINCT amount)", "DESC", 20),
                 template.formatted("store_id", "sum(amount)", "DESC", 20)))
         .noneMatch(sql -> explain(sql).contains("TopKeys"));
+  }
+
+  @Test
+  void readsSlicesOnlyByAStoredKeyOfManyValues() {
+    String template = "SELECT %s, count(*) FROM sliced GROUP BY 1 ORDER BY 2 DESC LIMIT 5";
+    assertThat(explainSliced(template.formatted("account_id"), 60_000_000))
+        .contains("[300 bucket slices of account_id]")
+        .doesNotContain("[hash", "TopKeys");
+    assertThat(List.of("store_id", "note", "account_id + 1"))
+        .noneMatch(key -> explainSliced(template.formatted(key), 60_000_000).contains("slices"));
+  }
+
+  @Test
+  void splitsLargeSetsOfSlicesSoThatTheyCanSpill() {
+    String sql = "SELECT store_id, count(DISTINCT account_id) FROM sliced GROUP BY 1";
+    assertThat(explainSliced(sql, 60_000_000)).contains("Aggregate [disjoint] by store_id:");
+    assertThat(explainSliced(sql, 6_000_000_000L))
+        .contains("Aggregate [disjoint] by store_id, account_id_range:")
+        .contains("Aggregate [intermediate] by store_id:");
+  }
+
+  private String explainSliced(String sql, long rowCount) {
+    return formatPlan(
+        createPlan(
+            sql, new FakeStatistics(Map.of("sliced", rowCount), STATISTICS.distinctCounts(), 300)));
   }
 
   @Test

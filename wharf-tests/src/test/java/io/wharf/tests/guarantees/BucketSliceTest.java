@@ -2,6 +2,7 @@ package io.wharf.tests.guarantees;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wharf.tuning.FastPath;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -124,6 +125,20 @@ class BucketSliceTest {
     assertThat(runQueries(client)).isEqualTo(computeExpectedAnswers(client));
     awaitSlices(client);
     assertSlicedAnswers(client);
+  }
+
+  @Test
+  void splitsLargeSetsByRange() {
+    List<String> expected = computeExpectedAnswers(client);
+    List<FastPath> paths = List.of(FastPath.BUCKET_SLICES, FastPath.SPLIT_DISTINCT_COUNT);
+    try {
+      paths.forEach(path -> path.setThreshold(2));
+      assertThat(explainQuery(client, QUERIES.getFirst()))
+          .contains(SLICED_SCAN, "[disjoint] by level, customer_range");
+      assertThat(runQueries(client)).isEqualTo(expected);
+    } finally {
+      paths.forEach(path -> path.setThreshold(path.getDefaultThreshold()));
+    }
   }
 
   @Test

@@ -91,6 +91,7 @@ The reviews and independent tests that the entries mention were run by models.
 - [fused-stages](fused-stages.md): one task for a short query, which gained nothing and was removed.
 - [short-query-cost](short-query-cost.md): the fixed cost of a short query.
 - [few-bytes](few-bytes.md): moving fewer bytes between workers.
+- [bucket-slices](bucket-slices.md): caching columns by the hash of a key, so that repeated aggregations need no shuffle.
 - [two-level-exchange](two-level-exchange.md): fewer connections in a shuffle of hundreds of workers.
 - [distributed-execution](distributed-execution.md): avoiding collapse on hundreds of workers.
 - [many-machines](many-machines.md): the first runs on hundreds of machines.

@@ -1,4 +1,4 @@
-"""A skewed join still runs beside an input that is empty only after a join or HAVING, or if the plan reads a materialized view."""
+"""A skewed join ran beside an input that was empty only after a join or HAVING, or if the plan read a materialized view."""
 import psycopg
 
 from harness import IS_CONTROL, Cluster, expect_equal, run_case

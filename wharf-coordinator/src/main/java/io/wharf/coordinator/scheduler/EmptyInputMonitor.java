@@ -1,6 +1,7 @@
 package io.wharf.coordinator.scheduler;
 
 import io.wharf.error.WharfException;
+import io.wharf.sql.distribution.EmptinessProbe;
 import io.wharf.sql.distribution.SkippableInput;
 import io.wharf.sql.distribution.SkippableInputFinder;
 import io.wharf.sql.plan.Fragment;
@@ -24,21 +25,34 @@ import org.slf4j.LoggerFactory;
 final class EmptyInputMonitor implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(EmptyInputMonitor.class);
 
+  /**
+   * A probe of several operators may be slow itself. It ends at one in this many parts of the
+   * execution's age, and starts again once that age has grown by this factor.
+   */
+  private static final int PROBE_TIME_RATIO = 3;
+
   /** An input whose skipping would end the stage of {@code fragmentId}. */
   private record Candidate(int fragmentId, SkippableInput input) {}
 
   private final List<Fragment> plan;
-  private final Function<Fragment, Execution> probeStarter;
+  private final Function<List<Fragment>, Execution> probeStarter;
   private final Cancellation cancellation;
   private final Set<Integer> examinedFragmentIds = new HashSet<>();
-  private final Set<Integer> rejectedScanIds = new HashSet<>();
+  private final Set<EmptinessProbe> rejectedProbes = new HashSet<>();
   private final Queue<Candidate> candidates = new ArrayDeque<>();
+
+  /** The candidates whose probes took too long, and the execution's age at which they return. */
+  private final Queue<Candidate> deferredCandidates = new ArrayDeque<>();
+
+  private long retryAgeNanos;
 
   /** The probe of the first candidate; null if it has not started. */
   private @Nullable Execution probe;
 
   EmptyInputMonitor(
-      List<Fragment> plan, Function<Fragment, Execution> probeStarter, Cancellation cancellation) {
+      List<Fragment> plan,
+      Function<List<Fragment>, Execution> probeStarter,
+      Cancellation cancellation) {
     this.plan = plan;
     this.probeStarter = probeStarter;
     this.cancellation = cancellation;
@@ -54,26 +68,38 @@ final class EmptyInputMonitor implements AutoCloseable {
             .forEach(input -> candidates.add(new Candidate(fragmentId, input)));
       }
     }
+    if (!deferredCandidates.isEmpty() && execution.getAgeNanos() >= retryAgeNanos) {
+      candidates.addAll(deferredCandidates);
+      deferredCandidates.clear();
+    }
     for (; !candidates.isEmpty(); candidates.remove()) {
       Candidate candidate = candidates.element();
-      int scanId = candidate.input().requiredScan().scanId();
-      if (slowIds.contains(candidate.fragmentId()) && !rejectedScanIds.contains(scanId)) {
+      EmptinessProbe probePlan = candidate.input().probe();
+      if (slowIds.contains(candidate.fragmentId())
+          && (probe != null || !rejectedProbes.contains(probePlan))) {
         try {
-          Execution running =
-              probe == null ? probeStarter.apply(candidate.input().createProbe()) : probe;
+          Execution running = probe == null ? probeStarter.apply(probePlan.fragments()) : probe;
           probe = running;
           if (!running.advance(/* mayWait= */ false)) {
-            return null;
+            if (probePlan.isOneScan()
+                || running.getAgeNanos() < execution.getAgeNanos() / PROBE_TIME_RATIO) {
+              return null;
+            }
+            deferredCandidates.add(candidate);
+            retryAgeNanos = PROBE_TIME_RATIO * execution.getAgeNanos();
+            close();
+            continue;
           }
           if (running.sumRowCounts(_ -> true) == 0) {
             return candidate.input();
           }
         } catch (WharfException e) {
-          // The scan's filter may fail on a row that the execution would never read.
+          // An expression may fail on a row that the execution would never read.
           cancellation.throwIfRequested();
-          LOGGER.debug("the probe of scan {} failed with {}", scanId, e.getSqlState());
+          LOGGER.debug(
+              "the probe of scans {} failed with {}", probePlan.listScanIds(), e.getSqlState());
         }
-        rejectedScanIds.add(scanId);
+        rejectedProbes.add(probePlan);
       }
       close();
     }
@@ -89,11 +115,12 @@ final class EmptyInputMonitor implements AutoCloseable {
     }
   }
 
-  /** The input of COPY can be read only once. */
+  /** The input of COPY can be read only once, unlike the groups of a view. */
   private boolean isRestartable() {
     return plan.stream()
-        .noneMatch(
-            fragment ->
-                PlanNodes.containsMatch(fragment.root(), PlanNode.ExternalInput.class::isInstance));
+        .flatMap(
+            fragment -> PlanNodes.collect(fragment.root(), PlanNode.ExternalInput.class).stream())
+        .allMatch(
+            input -> input.sourceName().startsWith(PlanNode.ExternalInput.VIEW_SOURCE_PREFIX));
   }
 }

@@ -58,7 +58,7 @@ public final class Execution implements AutoCloseable {
 
   private final Set<Integer> skippedScanIds = new HashSet<>();
 
-  /** The scans whose emptiness permitted a skip. */
+  /** The scans of the probes whose emptiness permitted a skip. */
   private final Set<Integer> emptyScanIds = new HashSet<>();
 
   /** The key sets of skipped inputs, which were not computed. */
@@ -172,7 +172,10 @@ public final class Execution implements AutoCloseable {
         .orElseGet(() -> Optional.of(requireNonNull(knownKeySets.get(filterId))));
   }
 
-  /** Returns whether an input was skipped because the scan has no row, even without key sets. */
+  /**
+   * Returns whether an input was skipped because a probe that reads the scan without key sets was
+   * empty.
+   */
   public boolean dependsOnEmptyScan(int scanId) {
     return emptyScanIds.contains(scanId);
   }
@@ -309,6 +312,10 @@ public final class Execution implements AutoCloseable {
     return false;
   }
 
+  long getAgeNanos() {
+    return clock.getNanos() - startNanos;
+  }
+
   /** Returns the running joins that have taken longer than repeating all earlier work would. */
   List<Integer> listSlowJoinFragmentIds() {
     long nowNanos = clock.getNanos();
@@ -329,7 +336,7 @@ public final class Execution implements AutoCloseable {
 
   /** Records that the fragments of this execution are {@code original} without {@code input}. */
   void recordSkippedInput(SkippableInput input, List<Fragment> original) {
-    emptyScanIds.add(input.requiredScan().scanId());
+    emptyScanIds.addAll(input.probe().listScanIds());
     skippedScanIds.addAll(input.listSkippedScanIds(original));
     hiddenFilterIds.addAll(input.listSkippedFilterIds(original));
     skippedFragmentIds.addAll(input.emptiedIds());

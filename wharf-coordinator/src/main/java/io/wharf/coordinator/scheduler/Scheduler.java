@@ -189,8 +189,7 @@ public final class Scheduler implements AutoCloseable {
               new EmptyInputMonitor(
                   remainingPlan,
                   probe ->
-                      createExecution(
-                          List.of(probe), inputs, contexts.get(), probeTicket, cancellation),
+                      createExecution(probe, inputs, contexts.get(), probeTicket, cancellation),
                   cancellation)) {
         while (skipped == null) {
           if (execution.advance(/* mayWait= */ true)) {

@@ -4,6 +4,7 @@ import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.coordinator.scheduler.PlanInputs;
 import io.wharf.exec.morsel.MorselSource;
 import io.wharf.sql.collection.Lists;
+import io.wharf.sql.distribution.SkippableInput;
 import io.wharf.sql.distribution.SkippableInputFinder;
 import io.wharf.sql.explain.PlanPrinter;
 import io.wharf.sql.plan.Exchange;
@@ -247,7 +248,8 @@ public final class RewrittenQuery {
             fragment ->
                 finder.findInputs(fragment.id(), statement.cancellation()::throwIfRequested))
         .flatMap(List::stream)
-        .anyMatch(input -> scanIds.contains(input.requiredScan().scanId()));
+        .map(SkippableInput::probe)
+        .anyMatch(probe -> probe.isOneScan() && scanIds.containsAll(probe.listScanIds()));
   }
 
   /**
@@ -255,7 +257,7 @@ public final class RewrittenQuery {
    */
   private void replaceFragment(Aggregation aggregation, List<Batch> output) {
     Fragment fragment = aggregation.fragment();
-    String name = "view " + fragment.id();
+    String name = PlanNode.ExternalInput.VIEW_SOURCE_PREFIX + fragment.id();
     outputsBySource.put(name, output);
     int index = Lists.mapAll(fragments, Fragment::id).indexOf(fragment.id());
     int consumerIndex = findInlinableConsumer(aggregation);

@@ -1,6 +1,5 @@
 package io.wharf.sql.distribution;
 
-import io.wharf.sql.optimizer.RowLimit;
 import io.wharf.sql.plan.Fragment;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Scan;
@@ -10,34 +9,14 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * An input of a join that cannot change the join's result if {@code requiredScan}, in the other
- * input, has no rows even without its dynamic filters.
+ * An input of a join that cannot change the join's result if {@code probe}, of all or a part of the
+ * other input, counts no row.
  *
  * @param emptiedIds the fragments that send the input's rows to the join's fragment
  * @param removedIds the fragments that only those depend on
  */
-public record SkippableInput(Scan requiredScan, Set<Integer> emptiedIds, Set<Integer> removedIds) {
-  /** Returns a fragment that counts no row if and only if the input may be skipped. */
-  public Fragment createProbe() {
-    Scan scan =
-        new Scan(
-            requiredScan.scanId(),
-            requiredScan.tableId(),
-            requiredScan.tableName(),
-            requiredScan.version(),
-            requiredScan.columns(),
-            requiredScan.filter(),
-            /* dynamicFilters= */ List.of(),
-            /* replicated= */ false,
-            /* outputs= */ List.of(),
-            /* buckets= */ null);
-    return new Fragment(
-        0,
-        RowLimit.keepFirstRows(scan, List.of(), 1),
-        Fragment.Distribution.SOURCE,
-        Fragment.ToExchanges.ROW_COUNT);
-  }
-
+public record SkippableInput(
+    EmptinessProbe probe, Set<Integer> emptiedIds, Set<Integer> removedIds) {
   public boolean skipsFragment(int fragmentId) {
     return emptiedIds.contains(fragmentId) || removedIds.contains(fragmentId);
   }
@@ -45,7 +24,7 @@ public record SkippableInput(Scan requiredScan, Set<Integer> emptiedIds, Set<Int
   /**
    * Returns the ids of the scans whose rows are skipped: those of skipped fragments, and those that
    * a skipped fragment's key set filters. Their rows reach only the join, so they cannot change the
-   * result while {@code requiredScan} is empty. That scan may be among them.
+   * result while the probe counts no row. Its own scans may be among them.
    */
   public Set<Integer> listSkippedScanIds(List<Fragment> fragments) {
     Set<Integer> filterIds = listSkippedFilterIds(fragments);

@@ -11,6 +11,7 @@ import io.wharf.sql.plan.PlanNode.Join;
 import io.wharf.sql.plan.PlanNode.Scan;
 import io.wharf.sql.plan.PlanNodes;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -19,7 +20,7 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Finds the join inputs of a distributed plan that an empty scan would make unnecessary.
+ * Finds the join inputs of a distributed plan that an empty input would make unnecessary.
  *
  * <p>Invariant: each operator between a skipped exchange and its join emits nothing without input.
  * Skipping therefore creates no row, such as a count of 0, on which an expression could fail.
@@ -46,7 +47,10 @@ public final class SkippableInputFinder {
     }
   }
 
-  /** Returns the inputs whose skipping would end the work of a join in {@code fragmentId}. */
+  /**
+   * Returns the inputs whose skipping would end the work of a join in {@code fragmentId}. Those
+   * that one empty scan permits to skip come first.
+   */
   public List<SkippableInput> findInputs(int fragmentId, Runnable cancellationCheck) {
     List<SkippableInput> inputs = new ArrayList<>();
     for (Fragment fragment : fragments.reversed()) {
@@ -63,12 +67,19 @@ public final class SkippableInputFinder {
               || removedIds.contains(fragmentId)
               || (fragment.id() == fragmentId
                   && PlanNodes.containsMatch(skipped, Join.class::isInstance))) {
-            listRequiredScans(skipsLeft ? join.right() : join.left())
-                .forEach(scan -> inputs.add(new SkippableInput(scan, emptiedIds, removedIds)));
+            PlanNode required = skipsLeft ? join.right() : join.left();
+            listRequiredScans(required).stream()
+                .map(EmptinessProbe::ofScan)
+                .forEach(probe -> inputs.add(new SkippableInput(probe, emptiedIds, removedIds)));
+            EmptinessProbe probe = EmptinessProbe.tryCreate(required, fragment, fragments);
+            if (probe != null) {
+              inputs.add(new SkippableInput(probe, emptiedIds, removedIds));
+            }
           }
         }
       }
     }
+    inputs.sort(Comparator.comparing(input -> !input.probe().isOneScan()));
     return inputs;
   }
 

@@ -196,6 +196,9 @@ public sealed interface PlanNode {
     /** The start of the source names of the rows that the entries of a writing WITH return. */
     public static final String RETURNING_SOURCE_PREFIX = "returning ";
 
+    /** The start of the source names of the groups that a query takes from a view. */
+    public static final String VIEW_SOURCE_PREFIX = "view ";
+
     /**
      * The column indexes of two bigints that sort the rows as the source has them. A plan reads
      * both or neither, after all other columns.

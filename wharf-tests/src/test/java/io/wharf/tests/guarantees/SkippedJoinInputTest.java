@@ -12,12 +12,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A slow join input is skipped only beside an empty scan, which stays in the read set. */
 final class SkippedJoinInputTest {
   /** It has 10^11 pairs, but too few rows for a write to reserve its read set. */
   private static final String HUGE_SOURCE =
       "(SELECT a.id, max(b.id # c.id # d.id) AS m FROM few a JOIN few b USING (k) JOIN few c USING (k) JOIN few d USING (k) GROUP BY 1) s";
+
+  /** The planner takes its keys to be uniform, so only its running time shows that it is huge. */
+  private static final String SKEWED_SOURCE =
+      "(SELECT a.id % 1000 AS id, max(a.id # b.id) AS m FROM skewed a JOIN skewed b USING (k) GROUP BY 1) s";
 
   private static InProcessCluster cluster;
   private SqlClient client;
@@ -29,6 +34,7 @@ final class SkippedJoinInputTest {
       owner.execute(
           "CREATE TABLE few AS SELECT id, id % 2 AS k FROM generate_series(1, 1000) id",
           "CREATE TABLE target AS SELECT id, md5(id::text) AS note FROM generate_series(1, 100) id",
+          "CREATE TABLE skewed AS SELECT id, CASE WHEN id % 3 = 0 THEN id ELSE 0 END AS k FROM generate_series(10001, 910000) id",
           "CREATE TABLE audit (id integer)");
     }
   }
@@ -150,6 +156,44 @@ final class SkippedJoinInputTest {
                   JOIN (SELECT a.id % 1000 AS id, max(a.id # b.id) AS m FROM skewed_keys a JOIN skewed_keys b USING (k) GROUP BY 1) s USING (id)"""))
           .isEqualTo("0 0");
     }
+  }
+
+  /** No scan is empty. The last input is aggregated in the fragment of the join. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT t.id FROM target t JOIN (SELECT md5(note) AS note FROM target) hashed USING (note)",
+        "SELECT id FROM target GROUP BY id HAVING count(*) > 1",
+        "SELECT id FROM generate_series(1, 300000) id GROUP BY id HAVING count(*) > 1"
+      })
+  void skipsInputBesideEmptyJoinOrHaving(String emptyInput) {
+    assertThat(
+            client.query(
+                "SELECT count(m) FROM (%s) e JOIN %s USING (id)"
+                    .formatted(emptyInput, SKEWED_SOURCE)))
+        .isEqualTo("0");
+  }
+
+  /** The inserted row repeats an id, so it would pass HAVING. */
+  @ParameterizedTest
+  @CsvSource({"target, '(5000, ''a''), (5000, ''b'')', 40001", "skewed, '(5000, 7)', 00000"})
+  void conflictsWithRowsThatAnEmptyHavingDependsOn(
+      String table, String rows, String expectedState) {
+    String insert =
+        "INSERT INTO audit SELECT m FROM (SELECT id FROM target GROUP BY id HAVING count(*) > 1) e JOIN %s USING (id)";
+    assertThat(commitAfterInsert(insert.formatted(SKEWED_SOURCE), table, rows))
+        .isEqualTo(expectedState);
+  }
+
+  @Test
+  void keepsSlowInputBesideHavingWithOneRow() {
+    assertThat(
+            client.query(
+                """
+                SELECT count(m) FROM (SELECT id FROM target GROUP BY id HAVING min(note) = md5('1')) e JOIN (
+                  SELECT a.id, max(pg_sleep(3 * a.id * b.id)) AS m FROM few a JOIN few b USING (k)
+                  WHERE a.id = 1 AND b.id = 1 GROUP BY 1) s USING (id)"""))
+        .isEqualTo("1");
   }
 
   @Test

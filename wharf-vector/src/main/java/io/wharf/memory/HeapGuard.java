@@ -32,6 +32,10 @@ public final class HeapGuard {
   private static final long MAX_BYTES = HeapShare.HEAP_BYTES;
   private static final long PERCENT = MAX_BYTES / 100;
   private static final long COLLECTION_USED_BYTES = 90 * PERCENT;
+
+  /** The soft limit makes the JVM start a collection at about 80%. */
+  private static final long LATE_COLLECTION_USED_BYTES = 84 * PERCENT;
+
   private static final long ALLOCATION_LIVE_BYTES = 85 * PERCENT;
   private static final long FAILURE_LIVE_BYTES = 80 * PERCENT;
   private static final long TARGET_LIVE_BYTES = 72 * PERCENT;
@@ -90,6 +94,7 @@ public final class HeapGuard {
       Thread.ofPlatform().daemon().name("heap-guard").unstarted(HeapGuard::monitorHeap);
   private static volatile boolean isRunning;
   private static volatile boolean isCollecting;
+  private static volatile boolean isCollectorBehind;
 
   private static volatile long pressureEndNanos = System.nanoTime();
 
@@ -141,6 +146,11 @@ public final class HeapGuard {
 
   public static boolean isCollecting() {
     return isCollecting;
+  }
+
+  /** Returns whether threads allocate faster than the JVM's concurrent collection frees memory. */
+  public static boolean isCollectorBehind() {
+    return isCollectorBehind;
   }
 
   /** Returns whether the heap is, or recently was, nearly full. Fewer tasks should then start. */
@@ -210,6 +220,7 @@ public final class HeapGuard {
       while (isRunning) {
         long fillNanos = (COLLECTION_USED_BYTES - getUsedBytes()) / MAX_BYTES_PER_NANOSECOND;
         LockSupport.parkNanos(Math.clamp(fillNanos, POLL_NANOS, MAX_POLL_NANOS));
+        isCollectorBehind = getUsedBytes() > LATE_COLLECTION_USED_BYTES;
         if ((REQUESTED_BYTES.get() > 0 || isNearlyFull()) && collectAndReclaim()) {
           restoreNanos = System.nanoTime();
         } else if (System.nanoTime() - restoreNanos > RESTORE_INTERVAL_NANOS) {

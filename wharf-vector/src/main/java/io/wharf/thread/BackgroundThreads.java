@@ -92,6 +92,10 @@ public final class BackgroundThreads {
     }
   }
 
+  public static boolean isEnabled() {
+    return isEnabled;
+  }
+
   public static boolean isCurrentThreadLowered() {
     return isEnabled && !Thread.currentThread().isVirtual() && IS_BACKGROUND.get();
   }

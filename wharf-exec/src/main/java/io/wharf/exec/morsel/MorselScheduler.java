@@ -515,7 +515,8 @@ public final class MorselScheduler implements AutoCloseable {
         current.account().runningTimer.addActivities(-1);
         pause(nowNanos);
         current.account().runningTimer.addActivities(1);
-      } else if (level > 0) {
+      } else if (level > 0 || (HeapGuard.isCollectorBehind() && BackgroundThreads.isEnabled())) {
+        // A collector with a lowered priority would let saturating short jobs fill the heap.
         Thread.yield();
       }
       checkpointNanos = System.nanoTime();

@@ -36,6 +36,10 @@ public final class SpillQuota {
     return new SpillQuota(Math.min(tempFileLimitBytes, limitBytes / 4 * 3), this, () -> true);
   }
 
+  public long getLimitBytes() {
+    return limitBytes;
+  }
+
   /** Reserves {@code bytes}, or throws 53400 at a statement's limit and 53100 at the node's. */
   void reserveBytes(long bytes) {
     long total = usedBytes.addAndGet(bytes);

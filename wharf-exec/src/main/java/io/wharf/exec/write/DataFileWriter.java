@@ -42,7 +42,8 @@ import org.jspecify.annotations.Nullable;
  * <p>All threads append to one buffer per partition, so a partition gets one file unless it reaches
  * {@code target_file_rows} or memory runs short. Then the thread that noticed writes a file, which
  * slows the input down. It prefers a partition that no thread is appending to: input that is
- * clustered by partition streams through in bounded memory, still with one file for each.
+ * clustered by partition streams through in bounded memory, still with one file for each. Small
+ * partitions that still receive rows are spilled instead.
  */
 public final class DataFileWriter implements AutoCloseable {
   /**
@@ -60,6 +61,9 @@ public final class DataFileWriter implements AutoCloseable {
 
   /** When memory is short, one in this many partitions is written, so that their PUTs overlap. */
   private static final int PARTITIONS_PER_FLUSHED_ONE = 8;
+
+  /** A partition is spilled up to one in this many bytes of the largest file. */
+  private static final int SPILLED_FILE_RATIO = 8;
 
   /** The partitions that the tasks of one statement may write together. */
   private static final int MAX_STATEMENT_PARTITION_COUNT = 200_000;
@@ -91,6 +95,9 @@ public final class DataFileWriter implements AutoCloseable {
   private final AtomicInteger nextSinkIndex = new AtomicInteger();
   private final Queue<DataFile> files = new ConcurrentLinkedQueue<>();
   private final WriterMemory memory;
+  private final WriterSpiller spiller;
+
+  private final AtomicLong receivedRowCount = new AtomicLong();
   private final long maxPartitionCount;
   private final long maxMetadataBytes;
   private final AtomicLong inlineAllowance;
@@ -138,6 +145,7 @@ public final class DataFileWriter implements AutoCloseable {
             / Math.min(context.task().getTaskCount(), MAX_METADATA_SHARE_COUNT);
     this.inlineAllowance = new AtomicLong(maxStatementInlineBytes / context.task().getTaskCount());
     this.memory = new WriterMemory(context.task().getMemoryPool());
+    this.spiller = new WriterSpiller(context.task());
   }
 
   /** Returns a sink for one thread. */
@@ -175,6 +183,7 @@ public final class DataFileWriter implements AutoCloseable {
   @Override
   public void close() {
     memory.close();
+    spiller.close();
   }
 
   private void writeQueuedFiles(Queue<PendingFile> queue, int coresPerFile) {
@@ -195,8 +204,9 @@ public final class DataFileWriter implements AutoCloseable {
   private void writeFile(PendingFile file, int coreCount) {
     int partCount =
         Math.max(1, Math.min(coreCount, file.rows().getRowCount() / MIN_PARALLEL_PART_ROWS));
-    boolean isInOrder = file.rows().prepareWrite();
-    try (WriterMemory.Write write = memory.startWrite(file.bytes(), isInOrder);
+    long spilledBytes = file.rows().getSpilledBytes();
+    boolean isInOrder = spilledBytes == 0 && file.rows().prepareWrite();
+    try (WriterMemory.Write write = memory.startWrite(file.bytes(), spilledBytes, isInOrder);
         DataFileEncoder encoder =
             new DataFileEncoder(
                 table,
@@ -232,7 +242,7 @@ public final class DataFileWriter implements AutoCloseable {
     files.addAll(written);
   }
 
-  private void limitMemory() {
+  private void limitMemory(RowBuffer.Producer producer) {
     while (true) {
       boolean reserved = memory.tryReserve();
       if (reserved && memory.getBufferedBytes() < STREAMING_THRESHOLD_BYTES) {
@@ -243,29 +253,43 @@ public final class DataFileWriter implements AutoCloseable {
           partition -> partition.rowCount >= MIN_IDLE_FILE_ROWS && isIdle(partition))) {
         continue;
       }
-      if (reserved || (!memory.awaitWrite() && !memory.tryReserve() && !writeLargestPartitions())) {
+      if (reserved || (!memory.awaitWrite() && !memory.tryReserve() && !flushLargestPartitions(producer))) {
         return;
       }
     }
   }
 
   /**
-   * Writes a share of the partitions, so that many small ones cost few searches. Returns false if
-   * none has rows.
+   * Frees the memory of a share of the partitions, so that many small ones cost few searches. Those
+   * that have received none of the latest rows are probably complete, and are written. If
+   * they hold little, the largest ones are spilled or written. Returns false if none has rows.
    */
-  private boolean writeLargestPartitions() {
-    List<Map.Entry<Partition, Integer>> rowCounts =
+  private boolean flushLargestPartitions(RowBuffer.Producer producer) {
+    List<Map.Entry<Partition, Long>> sizes =
         partitions.values().stream()
-            .map(partition -> Map.entry(partition, partition.rowCount))
-            .filter(entry -> entry.getValue() > 0)
+            .filter(partition -> partition.rowCount > 0)
+            .map(partition -> Map.entry(partition, partition.accountedBytes))
             .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
             .toList();
+    long shareRowCount =
+        sizes.stream().mapToLong(entry -> entry.getKey().rowCount).sum()
+            / PARTITIONS_PER_FLUSHED_ONE;
+    long maxStaleRowCount = receivedRowCount.get() - Math.max(shareRowCount, 2 * Batch.MAX_ROWS);
+    List<Partition> stale =
+        sizes.stream()
+            .map(Map.Entry::getKey)
+            .filter(partition -> partition.lastReceivedRowCount < maxStaleRowCount)
+            .toList();
     List<PendingFile> detached = new ArrayList<>();
-    rowCounts
-        .subList(0, Math.ceilDiv(rowCounts.size(), PARTITIONS_PER_FLUSHED_ONE))
-        .forEach(entry -> entry.getKey().detachRows(detached));
+    if (stale.stream().mapToLong(partition -> partition.rowCount).sum() > shareRowCount) {
+      stale.forEach(partition -> partition.detachRows(detached));
+    } else {
+      sizes
+          .subList(0, Math.ceilDiv(sizes.size(), PARTITIONS_PER_FLUSHED_ONE))
+          .forEach(entry -> entry.getKey().spillOrDetachRows(entry.getValue(), producer, detached));
+    }
     var _ = MorselScheduler.callBlocking(writeConcurrently(detached)::join);
-    return !rowCounts.isEmpty();
+    return !sizes.isEmpty();
   }
 
   private boolean isSmallBucket(PendingFile file) {
@@ -289,8 +313,10 @@ public final class DataFileWriter implements AutoCloseable {
     RowBuffer.Producer producer = new RowBuffer.Producer(layout, Integer.MAX_VALUE);
     smallFiles.forEach(
         (values, buckets) -> {
-          if (buckets.size() == 1) {
-            files.add(buckets.getFirst());
+          if (buckets.size() == 1
+              || buckets.stream().mapToLong(bucket -> bucket.rows().getSpilledBytes()).sum()
+                  > memory.getMaxFileBytes()) {
+            files.addAll(buckets);
             return;
           }
           RowBuffer rows = new RowBuffer(layout);
@@ -352,8 +378,11 @@ public final class DataFileWriter implements AutoCloseable {
   private final class Partition {
     private final List<Value> values;
     private @Nullable RowBuffer buffer;
-    private long accountedBytes;
+    private volatile long accountedBytes;
     private volatile int rowCount;
+
+    /** The value of {@code receivedRowCount} at the latest append. */
+    private volatile long lastReceivedRowCount;
 
     Partition(List<Value> values) {
       this.values = values;
@@ -385,6 +414,22 @@ public final class DataFileWriter implements AutoCloseable {
         if (rowCount == targetRowCount || accountedBytes >= memory.getMaxFileBytes()) {
           detachRows(detached);
         }
+      }
+    }
+
+    /** Does nothing if another thread has freed some of {@code expectedBytes} meanwhile. */
+    synchronized void spillOrDetachRows(long expectedBytes, RowBuffer.Producer producer, List<PendingFile> detached) {
+      if (accountedBytes < expectedBytes) {
+        return;
+      }
+      RowBuffer rows = buffer;
+      if (rows != null
+          && rowCount < MIN_IDLE_FILE_ROWS
+          && accountedBytes + rows.getSpilledBytes() < memory.getMaxFileBytes() / SPILLED_FILE_RATIO
+          && rows.trySpill(spiller, producer)) {
+        updateCounts();
+      } else {
+        detachRows(detached);
       }
     }
 
@@ -428,10 +473,12 @@ public final class DataFileWriter implements AutoCloseable {
       requireNotNull(stored);
       Set<Partition> batchPartitions = new HashSet<>();
       List<PendingFile> fullFiles = new ArrayList<>();
+      receivedRowCount.addAndGet(batch.rowCount());
       splitter.split(
           batch,
           (values, rows, offset, count) -> {
             Partition partition = partitions.computeIfAbsent(values, Partition::new);
+            partition.lastReceivedRowCount = receivedRowCount.get();
             batchPartitions.add(partition);
             boolean wholeChunk = count == batch.rowCount() && count >= RowBuffer.MIN_CHUNK_ROWS;
             if (!(wholeChunk && partition.tryAppendChunk(producer.encode(stored), producer))) {
@@ -441,7 +488,7 @@ public final class DataFileWriter implements AutoCloseable {
       requireFewPartitions();
       activePartitions = batchPartitions;
       fullFiles.forEach(DataFileWriter.this::writeFile);
-      limitMemory();
+      limitMemory(producer);
       return true;
     }
 

@@ -1,5 +1,7 @@
 package io.wharf.exec.write;
 
+import java.util.stream.Stream;
+import java.util.Iterator;
 import io.wharf.exec.morsel.MorselScheduler;
 import io.wharf.exec.sort.RowComparator;
 import io.wharf.exec.sort.RowSorter;
@@ -40,6 +42,9 @@ final class RowBuffer {
   /** Encoded rows; those of one {@code producerIndex} are written consecutively. */
   record Chunk(int producerIndex, int rowCount, byte[] rows, byte[] sortKeys) {}
 
+  private record SpilledChunk(
+      int producerIndex, int rowCount, WriterSpiller.Block rows, WriterSpiller.Block sortKeys) {}
+
   /** The columns of buffered rows, and their order in a file. */
   static final class Layout {
     private final List<Type> types;
@@ -78,7 +83,13 @@ final class RowBuffer {
 
   private final Layout layout;
   private final List<Chunk> chunks = new ArrayList<>();
-  private final BatchBuilder stagedRows;
+
+  /** They precede {@code chunks}. */
+  private final List<SpilledChunk> spilledChunks = new ArrayList<>();
+
+  private BatchBuilder stagedRows;
+  private int spilledRowCount;
+  private long spilledBytes;
   private int chunkRowCount;
   private long chunkBytes;
 
@@ -91,18 +102,75 @@ final class RowBuffer {
   }
 
   int getRowCount() {
-    return chunkRowCount + stagedRows.getRowCount();
+    return spilledRowCount + chunkRowCount + stagedRows.getRowCount();
+  }
+
+  /** Returns what {@link #prepareWrite} adds to {@link #getRetainedBytes}. */
+  long getSpilledBytes() {
+    return spilledBytes;
+  }
+
+  /** Moves the rows in memory to disk. Returns false if there is none, or the spiller refuses. */
+  boolean trySpill(WriterSpiller spiller, Producer producer) {
+    encodeStagedRows(producer);
+    if (chunks.isEmpty()) {
+      return false;
+    }
+    Iterator<WriterSpiller.Block> blocks =
+        spiller
+            .trySpill(
+                chunks.stream().flatMap(chunk -> Stream.of(chunk.rows(), chunk.sortKeys())).toList())
+            .iterator();
+    if (!blocks.hasNext()) {
+      return false;
+    }
+    for (Chunk chunk : chunks) {
+      spilledChunks.add(
+          new SpilledChunk(chunk.producerIndex(), chunk.rowCount(), blocks.next(), blocks.next()));
+    }
+    spilledBytes += estimateChunkBytes();
+    spilledRowCount += chunkRowCount;
+    chunks.clear();
+    chunkRowCount = 0;
+    chunkBytes = 0;
+    stagedRows = new BatchBuilder(layout.types);
+    return true;
+  }
+
+  private void restoreChunks() {
+    if (spilledChunks.isEmpty()) {
+      return;
+    }
+    List<Chunk> laterChunks = List.copyOf(chunks);
+    chunks.clear();
+    for (SpilledChunk chunk : spilledChunks) {
+      MorselScheduler.yieldIfPreempted();
+      addChunk(
+          new Chunk(
+              chunk.producerIndex(),
+              chunk.rowCount(),
+              chunk.rows().takeBytes(),
+              chunk.sortKeys().takeBytes()));
+    }
+    chunks.addAll(laterChunks);
+    spilledChunks.clear();
+    spilledRowCount = 0;
+    spilledBytes = 0;
   }
 
   /** Returns an estimate that counts at least what sorting needs for each row. */
   long getRetainedBytes() {
-    return Math.max(
-            chunkBytes,
-            (long) chunkRowCount
-                * (RowSorter.SCRATCH_BYTES_PER_ROW + Long.BYTES * layout.types.size())
-                / 2)
+    return estimateChunkBytes()
         + stagedRows.getRetainedBytes()
-        + (long) OBJECT_BYTES_PER_COLUMN * (layout.types.size() + 1);
+        + (long) OBJECT_BYTES_PER_COLUMN * (layout.types.size() + 1 + spilledChunks.size());
+  }
+
+  private long estimateChunkBytes() {
+    return Math.max(
+        chunkBytes,
+        (long) chunkRowCount
+            * (RowSorter.SCRATCH_BYTES_PER_ROW + Long.BYTES * layout.types.size())
+            / 2);
   }
 
   void appendChunk(Chunk chunk, Producer producer) {
@@ -114,6 +182,9 @@ final class RowBuffer {
   void appendBuffer(RowBuffer other, Producer producer) {
     other.encodeStagedRows(producer);
     other.chunks.forEach(this::addChunk);
+    spilledChunks.addAll(other.spilledChunks);
+    spilledRowCount += other.spilledRowCount;
+    spilledBytes += other.spilledBytes;
   }
 
   void appendSelected(Batch batch, int[] rows, int offset, int count, Producer producer) {
@@ -129,6 +200,7 @@ final class RowBuffer {
    * they are encoded, instead of all being decoded.
    */
   boolean prepareWrite() {
+    restoreChunks();
     encodeStagedRows(new Producer(layout, Integer.MAX_VALUE));
     chunks.sort(Comparator.comparingInt(Chunk::producerIndex));
     isInOrder = isInOrder || layout.sortKeys.isEmpty() || areKeysAscending();

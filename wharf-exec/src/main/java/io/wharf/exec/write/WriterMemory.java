@@ -70,10 +70,14 @@ final class WriterMemory implements AutoCloseable {
     return bufferedBytes.get() <= maxBufferedBytes && tryResize(0);
   }
 
-  /** Waits for the working memory of a file, unless no other write could release any. */
-  Write startWrite(long fileBytes, boolean isInOrder) {
+  /**
+   * Waits for the working memory of a file that has {@code fileBytes} in memory and {@code
+   * spilledBytes} on disk, unless no other write could release any.
+   */
+  Write startWrite(long fileBytes, long spilledBytes, boolean isInOrder) {
     long requiredBytes =
-        isInOrder ? fileBytes / ORDERED_WORKING_MEMORY_RATIO : WORKING_MEMORY_FACTOR * fileBytes;
+        RowBuffer.WRITE_MEMORY_FACTOR * spilledBytes + (
+        isInOrder ? fileBytes / ORDERED_WORKING_MEMORY_RATIO : WORKING_MEMORY_FACTOR * fileBytes);
     while (!tryStartWrite(requiredBytes)) {
       boolean _ = awaitWrite();
     }

@@ -37,7 +37,7 @@ import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
 /** An in-memory store that writes and scans the files of one table. */
-public final class TestWarehouse extends SingleTaskContext {
+public class TestWarehouse extends SingleTaskContext {
   public static final long START_SEQUENCE = 7;
 
   public final MemoryObjectStore store = new MemoryObjectStore();

@@ -1,5 +1,7 @@
 package io.wharf.exec.write;
 
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -152,6 +154,48 @@ final class DataFileWriterTest {
                 createRows(120_000, 240_000, row -> row % 5)));
 
     assertThat(files).hasSizeBetween(6, 30);
+  }
+
+  /** Without spilling, the 200 partitions get more than 400 files. */
+  @Test
+  void spillsSmallPartitionsThatStillReceiveRows(@TempDir Path directory) {
+    List<DataFile> files =
+        writeAndVerify(
+            createSpillingWarehouse(directory),
+            List.of(
+                createRows(0, 300_000, row -> row % 200),
+                createRows(300_000, 600_000, row -> row % 200)));
+
+    assertThat(files).hasSize(200);
+  }
+
+  @Test
+  void writesCompleteSmallPartitionsInsteadOfSpillingThem() {
+    List<DataFile> files =
+        writeAndVerify(
+            createWarehouse(1_000_000, 8 << 20),
+            List.of(createRows(0, 600_000, row -> row / 20_000 * 10 + row % 10)));
+
+    assertThat(files).hasSize(300);
+  }
+
+  @Test
+  void writesSmallerFilesIfSpillingFails(@TempDir Path directory) {
+    List<DataFile> files =
+        writeAndVerify(
+            createSpillingWarehouse(directory.resolve("missing")),
+            List.of(createRows(0, 600_000, row -> row % 200)));
+
+    assertThat(files).hasSizeGreaterThan(400);
+  }
+
+  private static TestWarehouse createSpillingWarehouse(Path directory) {
+    return new TestWarehouse(createWarehouse(1_000_000, 1).table, 8 << 20) {
+      @Override
+      public Path getSpillDirectory() {
+        return directory;
+      }
+    };
   }
 
   @Test

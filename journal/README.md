@@ -26,6 +26,7 @@ The reviews and independent tests that the entries mention were run by models.
 - [bulk-changes](bulk-changes.md): the speed of MERGE, UPDATE and COPY.
 - [write-stalls](write-stalls.md): slow writes beside a MERGE, and the time after its stages.
 - [large-key-sets](large-key-sets.md): distributing the keys of a large MERGE.
+- [merge-on-many-workers](merge-on-many-workers.md): range exchanges, and serving a MERGE's own objects from workers.
 - [upserts-and-batches](upserts-and-batches.md): ON CONFLICT, and executing a driver's batch as one statement.
 - [load-speed](load-speed.md): COPY on S3, and long VALUES lists.
 - [file-functions](file-functions.md): reading files in queries, location grants and parallel exports.

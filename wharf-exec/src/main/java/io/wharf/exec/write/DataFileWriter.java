@@ -253,7 +253,8 @@ public final class DataFileWriter implements AutoCloseable {
           partition -> partition.rowCount >= MIN_IDLE_FILE_ROWS && isIdle(partition))) {
         continue;
       }
-      if (reserved || (!memory.awaitWrite() && !memory.tryReserve() && !flushLargestPartitions(producer))) {
+      if (reserved
+          || (!memory.awaitWrite() && !memory.tryReserve() && !flushLargestPartitions(producer))) {
         return;
       }
     }
@@ -261,8 +262,8 @@ public final class DataFileWriter implements AutoCloseable {
 
   /**
    * Frees the memory of a share of the partitions, so that many small ones cost few searches. Those
-   * that have received none of the latest rows are probably complete, and are written. If
-   * they hold little, the largest ones are spilled or written. Returns false if none has rows.
+   * that have received none of the latest rows are probably complete, and are written. If they hold
+   * little, the largest ones are spilled or written. Returns false if none has rows.
    */
   private boolean flushLargestPartitions(RowBuffer.Producer producer) {
     List<Map.Entry<Partition, Long>> sizes =
@@ -418,7 +419,8 @@ public final class DataFileWriter implements AutoCloseable {
     }
 
     /** Does nothing if another thread has freed some of {@code expectedBytes} meanwhile. */
-    synchronized void spillOrDetachRows(long expectedBytes, RowBuffer.Producer producer, List<PendingFile> detached) {
+    synchronized void spillOrDetachRows(
+        long expectedBytes, RowBuffer.Producer producer, List<PendingFile> detached) {
       if (accountedBytes < expectedBytes) {
         return;
       }

@@ -1,7 +1,5 @@
 package io.wharf.exec.write;
 
-import java.util.stream.Stream;
-import java.util.Iterator;
 import io.wharf.exec.morsel.MorselScheduler;
 import io.wharf.exec.sort.RowComparator;
 import io.wharf.exec.sort.RowSorter;
@@ -17,8 +15,10 @@ import io.wharf.vector.Gatherer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,7 +119,9 @@ final class RowBuffer {
     Iterator<WriterSpiller.Block> blocks =
         spiller
             .trySpill(
-                chunks.stream().flatMap(chunk -> Stream.of(chunk.rows(), chunk.sortKeys())).toList())
+                chunks.stream()
+                    .flatMap(chunk -> Stream.of(chunk.rows(), chunk.sortKeys()))
+                    .toList())
             .iterator();
     if (!blocks.hasNext()) {
       return false;

@@ -76,8 +76,10 @@ final class WriterMemory implements AutoCloseable {
    */
   Write startWrite(long fileBytes, long spilledBytes, boolean isInOrder) {
     long requiredBytes =
-        RowBuffer.WRITE_MEMORY_FACTOR * spilledBytes + (
-        isInOrder ? fileBytes / ORDERED_WORKING_MEMORY_RATIO : WORKING_MEMORY_FACTOR * fileBytes);
+        RowBuffer.WRITE_MEMORY_FACTOR * spilledBytes
+            + (isInOrder
+                ? fileBytes / ORDERED_WORKING_MEMORY_RATIO
+                : WORKING_MEMORY_FACTOR * fileBytes);
     while (!tryStartWrite(requiredBytes)) {
       boolean _ = awaitWrite();
     }

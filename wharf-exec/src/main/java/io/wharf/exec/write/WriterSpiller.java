@@ -14,8 +14,8 @@ import org.slf4j.LoggerFactory;
  * Holds a writer's buffered chunks on the local disk, where their partitions would otherwise become
  * small files. Thread-safe.
  *
- * <p>Invariant: spilling is optional. It takes a bounded part of the statement's quota, and a failed
- * write only ends it, so a statement fails only if a spilled chunk cannot be read.
+ * <p>Invariant: spilling is optional. It takes a bounded part of the statement's quota, and a
+ * failed write only ends it, so a statement fails only if a spilled chunk cannot be read.
  */
 final class WriterSpiller implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(WriterSpiller.class);

@@ -1,0 +1,41 @@
+# A MERGE on many workers
+
+## Problem
+
+The nightly MERGE took 48 s on 100 one-core workers and 115 s on 300, although each worker has the same work at both sizes: 20 million target rows and 267,000 source rows.
+
+## Where the time went
+
+One run on 300 workers (c79f1518), beside the dashboards and A2. CPU time is the mean of the operators on one worker.
+
+| Phase | s | Half; 90% of the tasks, s | CPU, s | It waited for |
+|---|--:|--:|--:|---|
+| Prediction: scan of the source's key | 2.0 | 1.0; 1.3 | 0.1 | The store |
+| Prediction: merge of the key runs | 7.9 | | | The store: 80 merges read 300 runs each |
+| Scan of the target, beside that of the source | 48.9 | 33; 43 | 3.3 and 0.3 | The store, for about 17,000 reads of key chunks. Idle workers then took over splits, and read 13 GB more |
+| Join | 11.9 | 7.2; 9.1 | 0.7 | 600 fetches in each task. 31 workers counted as slow, so 31 tasks had two buckets |
+| Writers, beside the markers | 12.6 | 4.2; 6.0 | 0.9 and 0.1 | One worker had two large tasks |
+| Warming, beside the views' deltas | 26.3 | 8; 15 | 0.3 and the warming | The store: about 80 reads of deletion vectors for each worker |
+| Commit | 5.5 | | | 4.2 s were one check, which read key chunks one after another |
+
+The request counts are calculated from the plan. The operators need about 6 s of each core, which is 12 s beside dashboards that take half.
+
+**Wrong guess:** that the second scan of the source, or the cold string columns, mattered. The first costs 2 s, and the columns were in the disk caches.
+The time went to small objects that every worker reads a little of. Their requests grow with the square of the workers. The simulated store
+also gives each of its 48 servers a 48th of the request rate, and two thirds of the chunk reads went to 16 objects.
+
+On one machine, with 4 workers of 15 million rows, a repeated MERGE costs each worker 2.5 s of operator time, of which 45% is zstd for the pages of copied columns.
+The first one after a start costs the process 6 s more, presumably in the JIT compiler.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| **Serve new key sets and deletion vectors from the workers' memory** (`PEER_OBJECT_CACHE`) | Chosen. One mechanism removes all three kinds of reads, and a miss only reads the store |
+| Shuffle the markers to each file's owner | Not built. An owner would read one object, but its second replicas would still read 40 |
+| Smaller objects for merged keys | Not built. It spreads the reads over the store's servers, but keeps their number |
+| **Join by ranges of the key** (`KEY_RANGE_EXCHANGE`) | Chosen. The predicted key set gives the quantiles. Only the source's shuffle stays all-to-all, and most writers run on the node of their join task |
+| Send source rows to the owners of the files | Not built. It saves the target's shuffle, but unmatched rows need another exchange once files overlap, and each old file would get its own new one |
+| Write in the join's tasks | Not built. The partitions of inserted rows are unknown in advance, and a wrong guess writes one file for each task and partition |
+| **Load a scan's key chunks concurrently** | Chosen. It serves the target's scan and the commit's check |
+| **Give the slowest sixth of the workers no join or writer task** | Chosen from 33 workers on. Those tasks cannot be divided |

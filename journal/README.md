@@ -97,6 +97,7 @@ The reviews and independent tests that the entries mention were run by models.
 - [distributed-execution](distributed-execution.md): avoiding collapse on hundreds of workers.
 - [many-machines](many-machines.md): the first runs on hundreds of machines.
 - [buckets-on-many-machines](buckets-on-many-machines.md): what buckets gain on many machines.
+- [deadline-order](deadline-order.md): the order of a worker's short tasks.
 - [one-core](one-core.md): workers with one core.
 
 ## Caches and latency

@@ -37,3 +37,15 @@ Without the result cache, 16 closed-loop connections completed 272 queries/s. `m
 | p99, ms | 34 | 3,538 | 4,227 | 3,244 | 1,490 | 1,097 | 356 | 103 | 49 |
 
 Shedding began after 4.5 s. The burst's 2,341 answers took about 11 s, which is three quarters of the capacity; the refusals and the driver used the same cores.
+
+## Bursts and lookups
+
+On 100 workers, 10 s at 400 queries/s had 1,182 refusals, although D6 and D7 were only 600 of its queries. Shedding began when queries had been overdue for 3 s, which a burst of 1.2 times the capacity
+reaches. One overdue lookup also throttled its whole fingerprint.
+
+An overload now also needs a wait of 3 s, or a backlog that has lasted 12 s. A fingerprint is spared while it has over four timely answers a second for each overdue query, which [deadlines](deadline-order.md) make true of lookups.
+In the simulation of `LoadShedderTest`, 10 s at 1.3 times the capacity now have no refusal.
+
+**Never shedding within 10 s was rejected.** At three times the capacity, that backlog takes 40 s to drain beside the normal load, and the test requires 3.
+
+**The cost:** a client whose pool is exhausted keeps its backlog to itself, so its queries may never wait 3 s on the coordinator. A local burst of about 1.7 times the capacity on 400 connections then had a p99 of 6 s.

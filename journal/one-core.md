@@ -82,3 +82,44 @@ A drain that keeps serving until its files are copied was designed but not built
 - A lookup in an adopted file still decompresses the whole page of each uncached column.
 - Block filters are built on a query's path, also for a column whose spanning index has already chosen the files. That was a sixth of the pool's CPU time in the first minutes.
 - 50 writers reach 134 commits/s with store latency. An UPDATE alone takes 213 ms there, which limits 50 of them to 235 a second. The rest is not profiled.
+
+## The collector's priority
+
+On 300 workers, a short task held its slot for 1.8 times its CPU time. Of the 27% of a core that Java used, operators had 12 points, the network thread 5, request handlers 4, the compilers 3 and the collector 2.
+`system.query_history` counts only the first. The kernel and the tunnels took 16 points, and the host 12.
+
+The collector's mean share hid its effect. Two profiled workers were in a collection for 5 and 10% of the time: a minor one of mostly 50 to 400 ms every 3 to 5 s, and a major one of 0.3 to 1.9 s every 15 to 25 s.
+Meanwhile a short task got half of the core, so every wide query met many workers at half speed. Three episodes in which a task of D7 queued for over 300 ms were drawn at random, and each had a collection.
+
+The young generation's thread now runs at nice 5, and the old one's at nice 10. The earlier attempt had failed beside long jobs of normal priority.
+
+These are four local workers with one core and 1.4 GiB each, in 10 s at about 1.7 times their capacity. A row has the range of its workers, over the whole run.
+
+| Collector | Workers | Allocation stalls; longest | Highest heap use | Collections by `HeapGuard` |
+|---|--:|--:|--:|--:|
+| Normal priority | 3 | 0 | 81 to 85% | 0 |
+| Lowered | 2 | 9 and 18; 90 ms | 97 and 100% | 1 and 2 |
+| **Lowered, and short jobs yield above 84% of the heap** | 3 | 0 | 85 to 92% | 2 |
+
+So a saturated worker pays with more and longer collections.
+
+## Replicas in a full cache
+
+Two copies of 14 columns do not fit beside the other caches. Each replica was sent again every 31 rounds, which decoded its evicted columns and evicted others. That was 364 of 4,272 samples on two of the 300 workers,
+and did not decline in two minutes. In a full cache, a copy now enters memory only if its file is scanned about every 8 s, and otherwise stays on disk. Building block filters was another 64 samples,
+so in a full cache that takes 32 lookups instead of 3.
+
+A query also waited for a cache entry that a bulk job was loading, and so for that job's turn at `StoreThrottle`. It now loads its own copy. This was found by reading, and its gain is not measured.
+
+## JVM options that gained nothing
+
+Four local one-core workers each had another option, in one run of `mixed` for two minutes. The figures are CPU seconds.
+
+| Option | C2 | The whole process |
+|---|--:|--:|
+| Default | 29.9 | 78.0 |
+| Compact object headers | 28.7 | 79.1 |
+| No uncommon traps | 28.0 | 77.7 |
+| C2 after 5,000 calls instead of 400 | 20.3 | 70.6 |
+
+The last saves time only on a thread that runs at nice 10, and [slows the request path](jvm.md#lower-thresholds-for-code-that-runs-once-for-each-query), so it was not adopted.

@@ -8,7 +8,6 @@
 
 | Symptom | Suspected cause | Script |
 |---|---|---|
-| Four long scans of one user make other users' scans of over 1,024 files fail with 53000 | `ScanAdmission` admits in order of arrival | `manual/long_scans_block_other_users.py` |
 
 ## A valid statement fails
 
@@ -29,4 +28,3 @@
 |---|---|---|
 | An idle cursor makes a drain last until its timeout | `SpoolingCursor` releases a task's attempt only once the client has read its spool | `idle_cursor_blocks_drain.py` |
 | A LIMIT sorts all of a large series that a subquery filters or VALUES feeds. A regression | `OrderEnforcer.isStreamedInOrder` is false for both | `manual/limit_sorts_whole_series.py` |
-| After the loss of a zone, a dashboard reads files of up to 8,192 rows from the store | `CacheReplicator.updateScores` skips small files | `manual/small_files_have_no_replica.py` |

@@ -1,0 +1,45 @@
+# The order of a worker's short tasks
+
+## Problem
+
+On 100 one-core workers, lookups had a p99 near 1 s, and a burst of 400 queries/s had a p99 of 3.7 s and 1,182 refusals. The jobs of the short lane took turns.
+So under load every statement finished late, a lookup waited for one round of all shuffles, and each stage of a query queued again behind newer queries.
+
+In a traced run on 300 workers, the slowest 0.3% of D7's scan tasks took 632 ms on average. They computed for 37 ms, and waited 395 ms for the lane's only slot.
+The slowest 0.3% of D4's tasks took 152 ms, of which 85 ms were that wait. Neither kind waited for the store or for admission.
+
+## Design
+
+A statement's deadline is its start, plus four times its CPU time on this node. It is 3 s earlier while the statement is a lookup, which means that it has used under 3 ms here, or under 250 ms when multiplied by
+its number of tasks. The start comes from the coordinator's clock, so that a worker whose first task belongs to a later stage has the same order. A worker believes an age of at most 2 s.
+
+With one slot, a statement stays in the short lane for 240 ms of CPU time instead of 80. Beyond that it gets a ninth of the core and a lower priority. The deadline now keeps it from delaying newer statements.
+**This was meant for D7's slowest tasks, but only 61 of 148,844 traced ones had used 80 ms.** Its gain is not measured.
+
+## Options
+
+**These figures are simulated.** The model has 100 workers whose speeds differ by 20%, a barrier of 6 ms after each stage, and D4 to D7 with the CPU times of the 100-worker run, scaled to the load. It has no
+hedges, network or long statements. A cell has the p50 and p99 in ms, of three bursts of 10 s.
+
+| Order | D4 at 70% load | D6 | D7 | All queries' p99 | D4 at 100% load | D7 | All queries' p99 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Turns of 2 ms | 27; 89 | 71; 289 | 299; 843 | 515 | 284; 955 | 3,653; 7,978 | 5,456 |
+| Arrival of each task | 56; 221 | 149; 453 | 288; 713 | 438 | 910; 2,269 | 3,588; 5,938 | 4,533 |
+| Lookups, then the statement's start | 14; 189 | 131; 419 | 259; 536 | 396 | 16; 3,091 | 2,348; 3,736 | 3,441 |
+| **And four times the CPU time** | 13; 163 | 103; 402 | 296; 652 | 397 | 15; 3,087 | 2,340; 3,751 | 3,369 |
+| And 16 times the CPU time | 13; 39 | 51; 303 | 419; 928 | 630 | 15; 2,692 | 2,779; 4,530 | 3,543 |
+
+At the normal rate, all orders had a p99 of 84 to 92 ms. Without the CPU term, the first part of an analyst's scan would stop all dashboards on all workers at once.
+
+**The cost** is the p99 of D4 under a backlog: the lookup of a large customer is as wide as D6, and waits like it. A first limit of 100 ms for all tasks did that to more lookups.
+No order helps a burst that exceeds the cores: at 130% load, p99 was 6.9 s against 10.4 s.
+
+Two runs on four local workers decided nothing, because the machine's load average changed from 40 to 65 between them. The one with deadlines was slower, even for queries that use no worker.
+
+## Not built
+
+- **Longer kernel time slices for background threads,** so that Linux's EEVDF scheduler preempts them sooner. A waking thread already preempted one at nice 10 within 0.09 ms at p99.
+- **A network thread of lower priority for large transfers.** During shuffles, the network thread and the request handlers took 8 points more of the core than otherwise, and the kernel and tunnels about 15.
+  Sending fewer bytes removes both.
+- **Whole spanning indexes on the coordinator's disk.** On 300 workers, D4 spent about 50 of its 104 ms before its first task, presumably in the one store read of its probe. Each coordinator would copy about 7 GB while
+  it serves queries, and the index of the production table fits on no disk.

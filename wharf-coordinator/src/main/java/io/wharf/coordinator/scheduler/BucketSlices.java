@@ -41,6 +41,9 @@ public final class BucketSlices {
   /** The residual is shuffled directly and without partial aggregation, so it must be small. */
   private static final int MIN_ROWS_PER_RESIDUAL_ROW = 4;
 
+  /** Each task fetches from the holder of each, whereas a shuffle has two levels. */
+  private static final int MAX_RESIDUAL_FILE_COUNT = 32;
+
   /** The coordinator has the content of inline files, and scans this many rows of them itself. */
   private static final int MAX_LOCAL_ROW_COUNT = 1 << 18;
 
@@ -110,6 +113,7 @@ public final class BucketSlices {
         new SliceLoader.TableVersion(table, sequence),
         sliced == null || sliced.files.size() < stored.size() || sliced.hasChangedVectors);
     return sliced != null
+            && stored.size() - sliced.files.size() <= MAX_RESIDUAL_FILE_COUNT
             && countRows(division.residual())
                     * FastPath.BUCKET_SLICES.scaleLimit(MIN_ROWS_PER_RESIDUAL_ROW)
                 <= rowCount

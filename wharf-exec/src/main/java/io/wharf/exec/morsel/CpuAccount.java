@@ -20,8 +20,11 @@ public final class CpuAccount {
   private static final int FIRST_BACKGROUND_LEVEL = 2;
   private static final long MIN_BULK_NANOS = 1_500_000_000L;
 
+  /** All threads read the deadlines under the scheduler's lock, so they change only in steps. */
+  static final long DEADLINE_STEP_NANOS = 16_000_000;
+
   /** A statement yields to those that start within this multiple of its CPU time after it. */
-  static final int DEADLINE_NANOS_PER_CPU_NANO = 4;
+  private static final int DEADLINE_NANOS_PER_CPU_NANO = 4;
 
   /** A statement counts as a lookup while all tasks of its widest stage may have used this much. */
   private static final long MAX_LOOKUP_NANOS = 250_000_000;
@@ -46,6 +49,7 @@ public final class CpuAccount {
   private final AtomicLong usedNanos = new AtomicLong();
 
   private final long startNanos;
+  private volatile long deadlineNanos;
   private final AtomicLong lookupLimitNanos = new AtomicLong(MAX_LOOKUP_NANOS);
   private final LongConsumer chargeListener;
 
@@ -61,6 +65,7 @@ public final class CpuAccount {
   public CpuAccount(
       String userName, Priority priority, long startNanos, LongConsumer chargeListener) {
     this.startNanos = startNanos;
+    this.deadlineNanos = startNanos - LOOKUP_ADVANCE_NANOS;
     this.chargeListener = chargeListener;
     this.userName = userName;
     firstLevel = priority == Priority.INTERACTIVE ? 0 : FIRST_BACKGROUND_LEVEL;
@@ -91,6 +96,7 @@ public final class CpuAccount {
   public void recordStage(int taskCount) {
     long limitNanos = Math.max(MAX_LOOKUP_TASK_NANOS, MAX_LOOKUP_NANOS / Math.max(1, taskCount));
     lookupLimitNanos.accumulateAndGet(limitNanos, Math::min);
+    updateDeadline();
   }
 
   /**
@@ -100,10 +106,19 @@ public final class CpuAccount {
    * journal/deadline-order.md.
    */
   public long getDeadlineNanos() {
+    return deadlineNanos;
+  }
+
+  /** After a race between two updates, the next charge corrects the deadline. */
+  private void updateDeadline() {
     long nanos = usedNanos.get();
-    return startNanos
-        + DEADLINE_NANOS_PER_CPU_NANO * nanos
-        - (nanos < lookupLimitNanos.get() ? LOOKUP_ADVANCE_NANOS : 0);
+    long newNanos =
+        startNanos
+            + DEADLINE_NANOS_PER_CPU_NANO * nanos
+            - (nanos < lookupLimitNanos.get() ? LOOKUP_ADVANCE_NANOS : 0);
+    if (newNanos - deadlineNanos >= DEADLINE_STEP_NANOS) {
+      deadlineNanos = newNanos;
+    }
   }
 
   public long getUsedNanos() {
@@ -112,6 +127,7 @@ public final class CpuAccount {
 
   public void charge(long nanos) {
     usedNanos.addAndGet(nanos);
+    updateDeadline();
     chargeListener.accept(nanos);
   }
 

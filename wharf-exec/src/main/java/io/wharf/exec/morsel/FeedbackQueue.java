@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 final class FeedbackQueue<T> {
   static final int NO_LEVEL = -1;
 
+  /** Each poll compares all entries of level 0, so more are served by their position. */
+  static final int MAX_ORDERED_ENTRY_COUNT = 512;
+
   private final List<ArrayDeque<T>> levels =
       Stream.generate(ArrayDeque<T>::new).limit(CpuAccount.LEVEL_COUNT).toList();
   private final long[] virtualTimes = new long[CpuAccount.LEVEL_COUNT];
@@ -100,6 +103,9 @@ final class FeedbackQueue<T> {
 
   /** Returns the next entry of level 0, or null if it has none. */
   @Nullable T peekFirstLevel() {
-    return levels.getFirst().isEmpty() ? null : Collections.min(levels.getFirst(), firstLevelOrder);
+    ArrayDeque<T> entries = levels.getFirst();
+    return entries.isEmpty() || entries.size() > MAX_ORDERED_ENTRY_COUNT
+        ? entries.peek()
+        : Collections.min(entries, firstLevelOrder);
   }
 }

@@ -553,13 +553,13 @@ public final class MorselScheduler implements AutoCloseable {
       }
     }
 
-    /** Statements whose deadlines are closer than the cost of a slice change only after one. */
+    /** Statements whose deadlines are within one step change only at the end of a slice. */
     private boolean hasEarlierDeadline(Job current) {
       Entry next = lane.queue.peekFirstLevel(current.account().getUserName());
       return next != null
           && FastPath.DEADLINE_ORDER.isEnabled()
           && current.account().getDeadlineNanos() - next.job().account().getDeadlineNanos()
-              > CpuAccount.DEADLINE_NANOS_PER_CPU_NANO * MAX_SLICE_NANOS;
+              > CpuAccount.DEADLINE_STEP_NANOS;
     }
 
     /** Each job that takes turns needs a thread, so a statement's other jobs wait above a limit. */

@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -63,6 +65,23 @@ class DeadlineOrderTest {
                     Map.entry("scan", createAccount(0, 100, 150)),
                     Map.entry("shuffle", createAccount(100, 100, 10)))))
         .containsExactly("shuffle", "scan", "late shuffle");
+  }
+
+  @Test
+  void longQueueCostsABoundedNumberOfComparisons() {
+    AtomicLong comparisonCount = new AtomicLong();
+    FeedbackQueue<Integer> queue =
+        new FeedbackQueue<>(
+            (left, right) -> {
+              comparisonCount.incrementAndGet();
+              return left.compareTo(right);
+            });
+    IntStream.range(0, 20_000).forEach(entry -> queue.add(0, entry));
+
+    IntStream.range(0, 20_000).forEach(entry -> assertThat(queue.poll()).isEqualTo(entry));
+
+    assertThat(comparisonCount)
+        .hasValueLessThan((long) Math.pow(FeedbackQueue.MAX_ORDERED_ENTRY_COUNT, 2));
   }
 
   private static CpuAccount createAccount(int startMillis, int taskCount, int usedMillis) {

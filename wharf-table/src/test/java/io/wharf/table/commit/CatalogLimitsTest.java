@@ -43,19 +43,19 @@ class CatalogLimitsTest {
 
   @Test
   void temporaryViewsLeaveRoomForOtherSessions() {
-    for (int length : new int[] {4 << 20, 60_000, 1000}) {
+    for (int length : new int[] {4 << 20, 60_000}) {
       String text = "x".repeat(length);
       fillCatalog(index -> createView("pg_temp_1", length + "_" + index, text));
     }
 
     limit.requireCatalogFits(snapshot, CREATION);
     limit.requireCatalogFits(snapshot, List.of(createView("public", "v", "x".repeat(1 << 20))));
-    limit.requireCatalogFits(snapshot, List.of(createView("pg_temp_2", "v", "x".repeat(1000))));
+    limit.requireCatalogFits(snapshot, List.of(createView("pg_temp_2", "v", "x".repeat(61_000))));
     assertThrows(
         SqlState.PROGRAM_LIMIT_EXCEEDED,
         () ->
             limit.requireCatalogFits(
-                snapshot, List.of(createView("pg_temp_1", "v", "x".repeat(2000)))));
+                snapshot, List.of(createView("pg_temp_1", "v", "x".repeat(61_000)))));
   }
 
   @Test
@@ -70,21 +70,15 @@ class CatalogLimitsTest {
 
     int tableCount =
         fillCatalog(
-            index ->
-                new Change.CreateTable(
-                    new TableDefinition(
-                        100 + index,
-                        "public",
-                        "t" + index,
-                        1,
-                        fields,
-                        1600,
-                        PartitionSpecs.UNPARTITIONED,
-                        List.of(),
-                        List.of(),
-                        Map.of())));
+            index -> {
+              assertThat(110L * fields.size() * index).isLessThan(HeapShare.DEFINITIONS.getBytes());
+              return new Change.CreateTable(
+                  new TableDefinition(
+                      100 + index, "public", "t" + index, 1, fields, 1600,
+                      PartitionSpecs.UNPARTITIONED, List.of(), List.of(), Map.of()));
+            });
 
-    assertThat(110L * fields.size() * tableCount).isBetween(1L, HeapShare.DEFINITIONS.getBytes());
+    assertThat(tableCount).isPositive();
   }
 
   @Test

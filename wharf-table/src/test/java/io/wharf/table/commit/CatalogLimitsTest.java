@@ -74,8 +74,16 @@ class CatalogLimitsTest {
               assertThat(110L * fields.size() * index).isLessThan(HeapShare.DEFINITIONS.getBytes());
               return new Change.CreateTable(
                   new TableDefinition(
-                      100 + index, "public", "t" + index, 1, fields, 1600,
-                      PartitionSpecs.UNPARTITIONED, List.of(), List.of(), Map.of()));
+                      100 + index,
+                      "public",
+                      "t" + index,
+                      1,
+                      fields,
+                      1600,
+                      PartitionSpecs.UNPARTITIONED,
+                      List.of(),
+                      List.of(),
+                      Map.of()));
             });
 
     assertThat(tableCount).isPositive();

@@ -74,3 +74,9 @@ CREATE TABLE latest (hub integer PRIMARY KEY, id integer);
 WITH RECURSIVE h(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM h WHERE n < 3) INSERT INTO latest SELECT n, id FROM h, LATERAL (SELECT id FROM scans WHERE hub = n ORDER BY id DESC LIMIT 3) s ON CONFLICT DO NOTHING RETURNING id; -- rows: 36 37 38
 SELECT s.id FROM (SELECT id FROM scans ORDER BY id LIMIT 2) h(n), LATERAL (SELECT id FROM scans WHERE hub = n ORDER BY id % 7, id) s LIMIT 2; -- rows: 21 1
 SELECT string_agg(id::text, ',') FROM ((SELECT id FROM scans ORDER BY hub DESC, id LIMIT 2) UNION ALL (SELECT id FROM scans ORDER BY id DESC LIMIT 2) UNION ALL (SELECT id FROM scans ORDER BY id / 2, hub DESC LIMIT 3)) u; -- rows: 4,9,40,39,1,3,2
+
+-- case: row numbers follow the branches of a large UNION ALL
+CREATE TABLE large AS SELECT id FROM generate_series(1, 300000) id;
+CREATE TABLE small AS SELECT -id AS id FROM generate_series(1, 10) id;
+SELECT min(n), max(n) FROM (SELECT id, row_number() OVER () AS n FROM (SELECT id FROM large UNION ALL SELECT id FROM small UNION ALL SELECT id FROM large) u) s WHERE id < 0; -- rows: 300001|300010
+SELECT n FROM (SELECT id, row_number() OVER () AS n FROM (SELECT id FROM small UNION ALL SELECT 0 UNION ALL SELECT id FROM large) u) s WHERE id = 0; -- rows: 11

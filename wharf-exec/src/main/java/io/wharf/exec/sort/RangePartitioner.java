@@ -6,7 +6,9 @@ import io.wharf.exec.spill.Partitioning;
 import io.wharf.type.Type;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchBuilder;
+import io.wharf.vector.ColumnVector;
 import io.wharf.vector.Hashing;
+import io.wharf.vector.LongColumn;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -23,6 +25,10 @@ final class RangePartitioner implements RunPartitioner {
   private static final int SAMPLES_PER_RANGE = 16;
   private static final int DIRECTORY_BITS = 12;
 
+  /** So many adjacent rows with one prefix are assigned together if their keys are close. */
+  private static final int BLOCK_ROW_COUNT = 128;
+
+  private final List<SortColumn> sampleKeys = new ArrayList<>();
   private final RowComparator comparator;
   private final int rangeCount;
   private final int[] keyIndexes;
@@ -48,7 +54,6 @@ final class RangePartitioner implements RunPartitioner {
       Batch sample, long[] positions, List<SortColumn> keys, int maxRangeCount) {
     rangeCount = Math.min(maxRangeCount, positions.length);
     keyIndexes = keys.stream().mapToInt(SortColumn::index).toArray();
-    List<SortColumn> sampleKeys = new ArrayList<>();
     for (SortColumn key : keys) {
       sampleKeys.add(
           new SortColumn(sampleKeys.size(), key.type(), key.descending(), key.nullsFirst()));
@@ -153,12 +158,54 @@ final class RangePartitioner implements RunPartitioner {
     for (int step = firstStep; step > 0; step /= 2) {
       advanceRanges(bounds, step, prefixes, ranges);
     }
-    for (int row = 0; row < ranges.length; row++) {
-      if (bounds[ranges[row]] == prefixes[row]) {
-        ranges[row] = searchTiedSplitters(rows, row, toPosition(runIndex, row), ranges[row]);
+    for (int start = 0; start < ranges.length; start += BLOCK_ROW_COUNT) {
+      int end = Math.min(ranges.length, start + BLOCK_ROW_COUNT);
+      boolean startsWithTie =
+          bounds[ranges[start]] == prefixes[start] && prefixes[start] == prefixes[end - 1];
+      int commonRange =
+          startsWithTie ? findCommonRange(rows, start, end, runIndex, ranges[start]) : -1;
+      if (commonRange >= 0) {
+        Arrays.fill(ranges, start, end, commonRange);
+        continue;
+      }
+      for (int row = start; row < end; row++) {
+        if (bounds[ranges[row]] == prefixes[row]) {
+          ranges[row] = searchTiedSplitters(rows, row, toPosition(runIndex, row), ranges[row]);
+        }
       }
     }
     return Partitioning.groupRows(ranges, rangeCount);
+  }
+
+  /**
+   * Returns the range of all rows in [start, end), or -1 unless the bounds of their keys prove one.
+   * The first row has the prefix of the splitter {@code firstTied}. Rows that arrive nearly in
+   * order, such as those of a file or of a branch of UNION ALL, then need no search each.
+   */
+  private int findCommonRange(Batch rows, int start, int end, int runIndex, int firstTied) {
+    ColumnVector[] extremes = new ColumnVector[sampleKeys.size()];
+    for (SortColumn key : sampleKeys) {
+      if (!(rows.getColumn(key.index()) instanceof LongColumn column) || column.nulls() != null) {
+        return -1;
+      }
+      long minimum = Long.MAX_VALUE;
+      long maximum = Long.MIN_VALUE;
+      for (int row = start; row < end; row++) {
+        minimum = Math.min(minimum, column.values()[row]);
+        maximum = Math.max(maximum, column.values()[row]);
+      }
+      if (key.index() == 0 && minimum != maximum) {
+        return -1;
+      }
+      extremes[key.index()] =
+          LongColumn.ofUnbounded(
+              key.descending() ? new long[] {maximum, minimum} : new long[] {minimum, maximum},
+              null);
+    }
+    Batch limits = new Batch(2, extremes);
+    int first = searchTiedSplitters(limits, 0, toPosition(runIndex, start), firstTied);
+    int last = searchTiedSplitters(limits, 1, toPosition(runIndex, end - 1), firstTied);
+    return first == last ? first : -1;
   }
 
   /** Takes one step of each row's binary search, without a branch. */

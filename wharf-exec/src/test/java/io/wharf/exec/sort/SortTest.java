@@ -78,9 +78,36 @@ class SortTest extends OperatorTestBase {
     assertThat(fixture.getSpillFileCount()).isZero();
   }
 
+  /** The first key is constant in long stretches, and the others are nearly in order. */
+  @Test
+  void sortsClusteredRowsByRange() {
+    List<List<Value>> rows =
+        IntStream.range(0, 120_000)
+            .mapToObj(
+                row ->
+                    List.of(
+                        Value.of(row % 9973 == 0 ? 1 : row / 25_000 % 3),
+                        Value.of(random.nextInt(500) == 0 ? random.nextInt(400) : row / 300),
+                        Value.of(random.nextInt(4))))
+            .toList();
+    for (int round = 0; round < 6; round++) {
+      checkSort(
+          List.of(Type.BIGINT, Type.BIGINT, Type.BIGINT),
+          rows,
+          Long.MAX_VALUE,
+          1,
+          PlanFixture.AMPLE_BYTES);
+    }
+  }
+
   private void checkRandomSort(int rowCount, long count, long offset, long memoryBytes) {
     List<Type> types = RandomRows.pickKeyTypes(2, random);
     List<List<Value>> rows = RandomRows.generate(types, rowCount, 1 + random.nextInt(500), random);
+    checkSort(types, rows, count, offset, memoryBytes);
+  }
+
+  private void checkSort(
+      List<Type> types, List<List<Value>> rows, long count, long offset, long memoryBytes) {
     PlanNode input = fixture.createInput(types, rows, random);
     List<SortKey> keys =
         input.outputs().stream()

@@ -155,7 +155,9 @@ final class Fragmenter {
     if (rankLimit.isPresent()) {
       inputs = appendToAll(inputs, window.toRankFilter(rankLimit.getAsInt()));
     }
-    return List.of(groupRows(inputs, window.partitionKeys()).append(window));
+    return List.of(
+        groupRows(inputs, window.partitionKeys())
+            .append(BranchNumbering.removeSort(window, inputs)));
   }
 
   /** Distributes the parts of {@code node} that have the same rows in every iteration. */

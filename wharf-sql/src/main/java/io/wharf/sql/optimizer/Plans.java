@@ -227,6 +227,18 @@ public final class Plans {
     return node instanceof Filter filter ? findScanColumn(filter.input(), output) : null;
   }
 
+  /** Returns null unless a projection gives {@code column} of {@code node} one value. */
+  public static Expression.@Nullable Constant findConstant(PlanNode node, Variable column) {
+    if (node instanceof Project project) {
+      Expression definition = indexByVariable(project.assignments()).get(column);
+      if (definition instanceof Variable source) {
+        return findConstant(project.input(), source);
+      }
+      return definition instanceof Expression.Constant constant ? constant : null;
+    }
+    return node instanceof Filter filter ? findConstant(filter.input(), column) : null;
+  }
+
   /** Returns the scan whose tasks compute {@code node}, or null if its rows may be gathered. */
   public static @Nullable Scan findStreamedScan(PlanNode node) {
     if (node instanceof Project || node instanceof Filter || node instanceof Join) {

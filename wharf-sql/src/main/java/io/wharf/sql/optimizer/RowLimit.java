@@ -9,7 +9,6 @@ import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNode.Limit;
 import io.wharf.sql.plan.PlanNode.Sort;
 import io.wharf.sql.plan.SortKey;
-import io.wharf.sql.plan.Variable;
 import io.wharf.type.Type;
 import io.wharf.type.Value;
 import io.wharf.type.Value.LongValue;
@@ -43,23 +42,13 @@ public record RowLimit(long count, long offset) {
   public static PlanNode keepFirstRows(PlanNode input, List<SortKey> keys, long count) {
     // A branch of UNION ALL that is sorted only by its index can end early.
     List<SortKey> varyingKeys =
-        keys.stream().filter(key -> !isConstantColumn(input, key.variable())).toList();
+        keys.stream().filter(key -> Plans.findConstant(input, key.variable()) == null).toList();
     return count == UNLIMITED
         ? input
         : new Limit(
             varyingKeys.isEmpty() ? input : new Sort(input, varyingKeys),
             new Constant(Type.BIGINT, Value.of(count)),
             Plans.NO_BOUND);
-  }
-
-  private static boolean isConstantColumn(PlanNode node, Variable column) {
-    if (node instanceof PlanNode.Project project) {
-      Expression definition = Plans.indexByVariable(project.assignments()).get(column);
-      return definition instanceof Variable source
-          ? isConstantColumn(project.input(), source)
-          : definition instanceof Constant;
-    }
-    return node instanceof PlanNode.Filter filter && isConstantColumn(filter.input(), column);
   }
 
   private static long getBound(

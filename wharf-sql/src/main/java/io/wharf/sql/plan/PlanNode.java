@@ -486,7 +486,10 @@ public sealed interface PlanNode {
     }
   }
 
-  /** Concatenates inputs, whose columns correspond to {@code outputs} by index. */
+  /**
+   * Concatenates inputs, whose columns correspond to {@code outputs} by index. A task emits all
+   * rows of one input before any of the next.
+   */
   record UnionAll(List<PlanNode> inputs, List<Variable> outputs) implements PlanNode {}
 
   /**

@@ -53,10 +53,10 @@ final class ByteBoundedCacheTest {
   @Test
   void queryDoesNotWaitForTheLoadOfABulkJob() {
     try (MorselScheduler scheduler = new MorselScheduler(1, 1)) {
-      CompletableFuture<String> result =
-          scheduler.submit(Priority.BACKGROUND, () -> getDuringLoad(() -> "first")).join();
+      String result =
+          scheduler.submit(Priority.BACKGROUND, () -> getDuringLoad(() -> "first").join()).join();
 
-      assertThat(result.join()).isEqualTo("second");
+      assertThat(result).isEqualTo("second");
       assertThat(cache.find(new TextKey(1))).isEqualTo("first");
     }
   }

@@ -32,6 +32,11 @@ public final class CpuAccount {
   /** It also does while it has used less on this node, whatever its number of tasks. */
   private static final long MAX_LOOKUP_TASK_NANOS = 3_000_000;
 
+  /** A wide lookup may have most of its work in one task, whose sources then yield few rows. */
+  private static final long MAX_SELECTIVE_TASK_NANOS = 40_000_000;
+
+  private static final int MAX_SELECTIVE_ROW_COUNT = 256;
+
   /** A lookup precedes the statements that are older by up to this time, so that none starves. */
   private static final long LOOKUP_ADVANCE_NANOS = 3_000_000_000L;
 
@@ -51,6 +56,7 @@ public final class CpuAccount {
   private final long startNanos;
   private volatile long deadlineNanos;
   private final AtomicLong lookupLimitNanos = new AtomicLong(MAX_LOOKUP_NANOS);
+  private final AtomicLong sourceRowCount = new AtomicLong();
   private final LongConsumer chargeListener;
 
   public CpuAccount(String userName, Priority priority) {
@@ -99,6 +105,13 @@ public final class CpuAccount {
     updateDeadline();
   }
 
+  /** Reports that a scan or another source has passed on {@code rowCount} rows. */
+  public void recordSourceRows(int rowCount) {
+    if (sourceRowCount.get() <= MAX_SELECTIVE_ROW_COUNT) {
+      sourceRowCount.addAndGet(rowCount);
+    }
+  }
+
   /**
    * Returns the time by which a user's short statements are ordered. Only differences have a
    * meaning. Lookups come first, and then the oldest statements. So all workers finish the same
@@ -112,10 +125,12 @@ public final class CpuAccount {
   /** After a race between two updates, the next charge corrects the deadline. */
   private void updateDeadline() {
     long nanos = usedNanos.get();
+    boolean isLookup =
+        nanos < lookupLimitNanos.get()
+            || (nanos < MAX_SELECTIVE_TASK_NANOS
+                && sourceRowCount.get() <= MAX_SELECTIVE_ROW_COUNT);
     long newNanos =
-        startNanos
-            + DEADLINE_NANOS_PER_CPU_NANO * nanos
-            - (nanos < lookupLimitNanos.get() ? LOOKUP_ADVANCE_NANOS : 0);
+        startNanos + DEADLINE_NANOS_PER_CPU_NANO * nanos - (isLookup ? LOOKUP_ADVANCE_NANOS : 0);
     if (newNanos - deadlineNanos >= DEADLINE_STEP_NANOS) {
       deadlineNanos = newNanos;
     }

@@ -119,6 +119,7 @@ final class PipelineRun {
 
     @Override
     public boolean accept(Batch batch) {
+      runtime.recordSourceRows(batch.rowCount());
       runtime.checkpoint();
       return !stopped && BatchSplitter.emitSlices(batch, sink);
     }

@@ -173,6 +173,10 @@ public final class TaskRuntime {
                             .bindAndCall(() -> PurgeFence.callInTask(startNanos, action))));
   }
 
+  void recordSourceRows(int rowCount) {
+    account.recordSourceRows(rowCount);
+  }
+
   boolean isSaturated() {
     return scheduler.isSaturated(account) || !scheduler.hasMemoryForMoreJobs();
   }

@@ -47,6 +47,17 @@ class DeadlineOrderTest {
   }
 
   @Test
+  void wideStatementThatFindsFewRowsIsALookupForLonger() {
+    assertThat(
+            listServiceOrder(
+                List.of(
+                    Map.entry("shuffle", createAccount(0, 100, 10)),
+                    Map.entry("selective scan", createAccount(500, 100, 100, 1)),
+                    Map.entry("lookup", createAccount(1000, 100, 20, 1)))))
+        .containsExactly("lookup", "shuffle", "selective scan");
+  }
+
+  @Test
   void lookupsCannotStarveAnOldStatement() {
     assertThat(
             listServiceOrder(
@@ -85,10 +96,16 @@ class DeadlineOrderTest {
   }
 
   private static CpuAccount createAccount(int startMillis, int taskCount, int usedMillis) {
+    return createAccount(startMillis, taskCount, usedMillis, 100_000);
+  }
+
+  private static CpuAccount createAccount(
+      int startMillis, int taskCount, int usedMillis, int rowCount) {
     CpuAccount account =
         new CpuAccount(
             "dashboard", Priority.INTERACTIVE, Duration.ofMillis(startMillis).toNanos(), _ -> {});
     account.recordStage(taskCount);
+    account.recordSourceRows(rowCount);
     account.charge(Duration.ofMillis(usedMillis).toNanos());
     return account;
   }

@@ -46,7 +46,7 @@ final class SliceClient {
   private static final int MAX_QUERY_FETCH_COUNT = 32;
 
   /** The network has no priorities, so a load keeps little in flight. */
-  private static final int MAX_LOAD_FETCH_COUNT = 4;
+  private static final int MAX_LOAD_FETCH_COUNT = 8;
 
   private static final Duration QUERY_FETCH_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration LOAD_FETCH_TIMEOUT = Duration.ofMinutes(1);
@@ -62,7 +62,12 @@ final class SliceClient {
   private final ByteBoundedCache cache;
 
   /** Coordinators load the same slices at about the same time. The later one finds them cached. */
-  private final Semaphore loadPermit = new Semaphore(1, true);
+  private final Map<Priority, Semaphore> loadPermits =
+      Map.of(
+          Priority.INTERACTIVE,
+          new Semaphore(1, true),
+          Priority.BACKGROUND,
+          new Semaphore(1, true));
 
   private volatile int loadedBucketCount;
 
@@ -75,10 +80,10 @@ final class SliceClient {
 
   /** Returns the rows of the task's buckets, once this node has all of them. */
   BucketSliceScan openScan(RunTask task, PlanNode.Scan scan, TaskContext context) {
-    boolean isLoad = task.statement().priority() == Priority.BACKGROUND;
-    if (!isLoad) {
+    if (!isLoad(scan)) {
       return openSlices(task, scan, context);
     }
+    Semaphore loadPermit = requireNonNull(loadPermits.get(task.statement().priority()));
     MorselScheduler.callBlocking(
         () -> {
           Completions.acquirePermits(loadPermit, 1, context::checkCanceled);
@@ -94,6 +99,11 @@ final class SliceClient {
     } finally {
       loadPermit.release();
     }
+  }
+
+  /** A query reads at least the key. */
+  private static boolean isLoad(PlanNode.Scan scan) {
+    return scan.outputs().isEmpty();
   }
 
   private BucketSliceScan openSlices(RunTask task, PlanNode.Scan scan, TaskContext context) {
@@ -141,15 +151,14 @@ final class SliceClient {
                 key,
                 bucketCount,
                 bucket,
+                isLoad(scan),
                 parts),
             slices,
             context);
       }
       allSlices.addAll(slices);
     }
-    boolean _ =
-        FastPath.BUCKET_SLICES.recordUseIf(
-            !allSlices.isEmpty() && task.statement().priority() != Priority.BACKGROUND);
+    boolean _ = FastPath.BUCKET_SLICES.recordUseIf(!allSlices.isEmpty() && !isLoad(scan));
     return new BucketSliceScan(
         scanService.openScan(scan, List.of(), Map.of(), Map.of(), context), allSlices);
   }
@@ -172,7 +181,7 @@ final class SliceClient {
   private void fetchSlices(FetchSlices request, List<BucketSlice> slices, TaskContext context) {
     Deque<Fetch> pending = planFetches(request, Set.of(), context);
     List<RunningFetch> running = new ArrayList<>();
-    int maxRunningCount = request.isBulk() ? MAX_LOAD_FETCH_COUNT : MAX_QUERY_FETCH_COUNT;
+    int maxRunningCount = request.isLoad() ? MAX_LOAD_FETCH_COUNT : MAX_QUERY_FETCH_COUNT;
     while (!pending.isEmpty() || !running.isEmpty()) {
       while (!pending.isEmpty() && running.size() < maxRunningCount) {
         running.add(startFetch(pending.removeFirst()));
@@ -181,7 +190,7 @@ final class SliceClient {
       running.remove(ended);
       Fetch fetch = ended.fetch();
       if (ended.reply().isCompletedExceptionally()
-          && !request.isBulk()
+          && !request.isLoad()
           && !fetch.holder().equals(transport.getAddress())) {
         pending.addAll(
             fetch.isRetry()
@@ -231,7 +240,7 @@ final class SliceClient {
   private RunningFetch startFetch(Fetch fetch) {
     CompletableFuture<List<FetchSlices.Content>> reply =
         transport.call(fetch.holder(), fetch.request());
-    Duration timeout = fetch.request().isBulk() ? LOAD_FETCH_TIMEOUT : QUERY_FETCH_TIMEOUT;
+    Duration timeout = fetch.request().isLoad() ? LOAD_FETCH_TIMEOUT : QUERY_FETCH_TIMEOUT;
     return new RunningFetch(
         fetch,
         fetch.holder().equals(transport.getAddress())

@@ -111,7 +111,7 @@ final class SliceServer implements ManagedCache {
   private List<byte[]> readRows(FetchSlices request, FetchSlices.Part part) {
     Key key =
         new Key(part.fileId(), 0, request.listPageFields(part.fields()), request.bucketCount());
-    return request.isBulk()
+    return request.isLoad()
         ? getPages(key, () -> divideFile(request, part, key, true)).get(request.bucket())
         : divideFile(request, part, key, false).getFirst();
   }

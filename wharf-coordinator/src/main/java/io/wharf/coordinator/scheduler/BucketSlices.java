@@ -47,6 +47,9 @@ public final class BucketSlices {
   /** The coordinator has the content of inline files, and scans this many rows of them itself. */
   private static final int MAX_LOCAL_ROW_COUNT = 1 << 18;
 
+  /** The deleted positions that the tasks of a query carry. */
+  private static final int MAX_ADDED_POSITION_COUNT = 1 << 13;
+
   private static final int MAX_LAYOUT_COUNT = 64;
 
   /** A layout shrinks if over one task in this many fetched over one loaded slice in this many. */
@@ -111,7 +114,7 @@ public final class BucketSlices {
     SlicedFiles sliced = division.sliced();
     loader.requestRound(
         new SliceLoader.TableVersion(table, sequence),
-        sliced == null || sliced.files.size() < stored.size() || sliced.hasChangedVectors);
+        sliced == null || sliced.files.size() < stored.size());
     return sliced != null
             && stored.size() - sliced.files.size() <= MAX_RESIDUAL_FILE_COUNT
             && countRows(division.residual())
@@ -164,8 +167,16 @@ public final class BucketSlices {
     long nowNanos = scheduler.getClock().getNanos();
     List<FileVersion> sliced = new ArrayList<>();
     List<FileVersion> residual = new ArrayList<>();
+    int freePositionCount = MAX_ADDED_POSITION_COUNT;
     for (FileVersion version : files) {
-      (layout.findRecord(0, version, fields, nowNanos) != null ? sliced : residual).add(version);
+      // Fetching the deleted rows would take longer than a shuffle, and could not be hedged.
+      SliceLayout.LoadRecord record = layout.findRecord(0, version, fields, nowNanos);
+      if (record != null && record.canDerive(version, freePositionCount)) {
+        sliced.add(version);
+        freePositionCount -= record.countAddedPositions(version);
+      } else {
+        residual.add(version);
+      }
     }
     return new Division(
         sliced.isEmpty()

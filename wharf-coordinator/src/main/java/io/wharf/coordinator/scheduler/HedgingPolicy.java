@@ -49,9 +49,6 @@ final class HedgingPolicy {
   private static final long MAX_WARM_INPUT_BYTES = 8 << 20;
   private static final long MAX_LONE_SCAN_ROW_COUNT = 4_000_000;
 
-  /** A hedge that has no second copy of its slices fetches them, which takes about this long. */
-  private static final long MIN_SLICE_FETCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-
   private static final int MAX_TASK_KIND_COUNT = 4096;
 
   /** Another worker would read each file of a large share from the store, and evict its own. */
@@ -120,10 +117,10 @@ final class HedgingPolicy {
         continue;
       }
       long elapsedNanos = nowNanos - attempt.startNanos;
-      SlicedFiles sliced = stage.slicedFiles;
-      if (sliced != null
-          && (sliced.isLoad()
-              || (!sliced.hasSecondCopies && elapsedNanos < MIN_SLICE_FETCH_DELAY_NANOS))) {
+      // Without a second copy, a hedge would fetch all slices, which costs as much as the query.
+      if (stage.slicedFiles != null
+          && !stage.slicedFiles.hasSecondCopies
+          && (stage.slicedFiles.isLoad() || elapsedNanos < MIN_COLD_DELAY_NANOS)) {
         continue;
       }
       List<SplitAssignment> assignments = List.of();

@@ -41,6 +41,20 @@ final class SliceLayout {
 
   /** What the owners of one copy of a file's slices have loaded, and when they started. */
   record LoadRecord(Set<Field> fields, DeletionVector deleted, long loadNanos) {
+    /** Returns how many positions {@code version} deletes beyond the loaded one. */
+    int countAddedPositions(FileVersion version) {
+      return Math.max(0, version.deleted().cardinality() - deleted.cardinality());
+    }
+
+    /**
+     * Returns whether the owners can derive the deleted rows of {@code version} from at most {@code
+     * maxAddedCount} positions. They probably remember those of an older version.
+     */
+    boolean canDerive(FileVersion version, int maxAddedCount) {
+      int addedCount = countAddedPositions(version);
+      return addedCount == 0 || (addedCount <= maxAddedCount && hasVectorsOf(version));
+    }
+
     /** Returns whether the two versions of the file differ only in their inline positions. */
     boolean hasVectorsOf(FileVersion version) {
       return deleted.storedVectors().equals(version.deleted().storedVectors());

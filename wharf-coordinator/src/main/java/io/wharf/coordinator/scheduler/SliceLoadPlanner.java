@@ -41,16 +41,22 @@ final class SliceLoadPlanner {
   /** Queries carry the positions that were deleted since the load. */
   private static final int MAX_ADDED_POSITION_COUNT = 2;
 
+  /** Fewer such positions are not worth a round of tasks. */
+  private static final int MIN_LOADED_POSITION_COUNT = 512;
+
   /** A holder keeps the pages of all its files of one load. */
   private static final int CACHE_BYTES_PER_BATCH_ROW = 2048;
 
   private static final int CACHE_BYTES_PER_FILE_VALUE = 32;
   private static final int MAX_BATCH_FILE_COUNT = 4096;
 
-  /** The deleted rows of a file are taken to cost one in this many of its rows. */
-  private static final int DELETED_ROW_RATIO = 8;
+  /** Dividing a deleted row costs this many rows, and a file's at least one row in so many. */
+  private static final int ROWS_PER_DELETED_ROW = 4;
 
-  record Load(int copy, List<FileVersion> files) {}
+  private static final int MIN_FILE_COST_RATIO = 16;
+
+  /** It is {@code urgent} if queries shuffle until it ends. */
+  record Load(int copy, List<FileVersion> files, boolean urgent) {}
 
   private record RankedFile(FileVersion version, double useCount, double score) {
     /** Tables are usually partitioned by time, and queried for their newest rows. */
@@ -110,9 +116,9 @@ final class SliceLoadPlanner {
     layout.retainRecords(0, collectFileIds(chosen));
     layout.retainRecords(1, collectFileIds(takeRows(used, 1.5 * capacity / SECOND_COPY_RATIO)));
     layout.usedFraction = countRows(prefetches ? chosen : used) / totalCapacity;
-    Load load = selectBatch(0, used);
-    load = load != null ? load : selectBatch(1, copied);
-    return load != null || !prefetches ? load : selectBatch(0, chosen);
+    Load load = selectBatch(0, used, true);
+    load = load != null ? load : selectBatch(1, copied, false);
+    return load != null || !prefetches ? load : selectBatch(0, chosen, false);
   }
 
   private List<RankedFile> rankFiles(List<FileVersion> tableFiles) {
@@ -156,7 +162,10 @@ final class SliceLoadPlanner {
     return files.stream().map(file -> file.version().file().id()).collect(Collectors.toSet());
   }
 
-  private @Nullable Load selectBatch(int copy, List<RankedFile> candidates) {
+  private @Nullable Load selectBatch(int copy, List<RankedFile> candidates, boolean isUsed) {
+    boolean lacksSlices = false;
+    boolean isAged = false;
+    long addedPositionCount = 0;
     List<FileVersion> batch = new ArrayList<>();
     Map<WorkerState, Long> rowCountsByHolder = new HashMap<>();
     for (RankedFile candidate : candidates) {
@@ -170,26 +179,38 @@ final class SliceLoadPlanner {
           && rowCountsByHolder.getOrDefault(holder, 0L) <= cacheBytes / CACHE_BYTES_PER_BATCH_ROW) {
         batch.add(version);
         rowCountsByHolder.merge(holder, estimateFetchedRows(record, version), Long::sum);
+        lacksSlices |= record == null || !record.hasVectorsOf(version);
+        isAged |= record != null && isAged(record);
+        addedPositionCount += record == null ? 0 : record.countAddedPositions(version);
       }
       if (batch.size() == MAX_BATCH_FILE_COUNT) {
         break;
       }
     }
-    return batch.isEmpty() ? null : new Load(copy, batch);
+    return lacksSlices || isAged || addedPositionCount >= MIN_LOADED_POSITION_COUNT
+        ? new Load(copy, batch, isUsed && lacksSlices)
+        : null;
   }
 
   private boolean isCurrent(SliceLayout.LoadRecord record, FileVersion version) {
-    return nowNanos - record.loadNanos() < SliceLayout.RECORD_TIMEOUT_NANOS / 2
+    return !isAged(record)
         && record.hasVectorsOf(version)
-        && version.deleted().cardinality() - record.deleted().cardinality()
-            <= MAX_ADDED_POSITION_COUNT;
+        && record.countAddedPositions(version) <= MAX_ADDED_POSITION_COUNT;
+  }
+
+  private boolean isAged(SliceLayout.LoadRecord record) {
+    return nowNanos - record.loadNanos() >= SliceLayout.RECORD_TIMEOUT_NANOS / 2;
   }
 
   private static long estimateFetchedRows(
       SliceLayout.@Nullable LoadRecord record, FileVersion version) {
     int rowCount = version.file().rowCount();
-    return record == null
-        ? rowCount
-        : record.hasVectorsOf(version) ? 0 : rowCount / DELETED_ROW_RATIO;
+    if (record == null || record.hasVectorsOf(version)) {
+      return record == null ? rowCount : 0;
+    }
+    return Math.clamp(
+        (long) ROWS_PER_DELETED_ROW * version.deleted().cardinality(),
+        rowCount / MIN_FILE_COST_RATIO,
+        rowCount);
   }
 }

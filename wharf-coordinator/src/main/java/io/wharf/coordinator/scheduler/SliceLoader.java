@@ -140,7 +140,7 @@ final class SliceLoader {
         scheduler.createContext(
             new EvaluationContext(ZoneOffset.UTC, DateOrder.UNSPECIFIED, 0),
             table.sequence(),
-            Priority.BACKGROUND,
+            load.urgent() ? Priority.INTERACTIVE : Priority.BACKGROUND,
             false);
     List<ScanStatistics> statistics =
         scheduler.loadSlices(

@@ -26,10 +26,15 @@ final class SlicedFiles {
   static final int NO_COPY = -1;
 
   /** More deleted positions are fetched from the files' holders, which divide them by bucket. */
-  private static final int MAX_ADDED_POSITION_COUNT = 1 << 13;
+  private static final int MAX_ADDED_POSITION_COUNT = 1 << 15;
 
-  /** A hedge starts warm if it must fetch at most one row in this many. */
-  private static final int MIN_ROWS_PER_FETCHED_ROW = 8;
+  /** A second copy may lag behind the first by this many deleted positions of a file. */
+  private static final int MAX_SECOND_COPY_LAG = 16;
+
+  /** A hedge starts warm if it must fetch at most this many slices, and one row in so many. */
+  private static final int MAX_FETCHED_SLICE_COUNT = 4;
+
+  private static final int MIN_ROWS_PER_FETCHED_ROW = 64;
 
   final SliceLayout layout;
   final List<FileVersion> files;
@@ -39,9 +44,6 @@ final class SlicedFiles {
   final int loadedCopy;
 
   final boolean hasSecondCopies;
-
-  /** Whether the tasks may have to fetch deleted rows. */
-  final boolean hasChangedVectors;
 
   /** Its added positions are exactly those since a version that the owners have loaded. */
   final FileList list;
@@ -62,7 +64,7 @@ final class SlicedFiles {
     int freePositionCount = MAX_ADDED_POSITION_COUNT;
     long totalRowCount = 0;
     long singleCopyRowCount = 0;
-    boolean hasChange = false;
+    int singleCopyCount = 0;
     for (int index = 0; index < fileIds.length; index++) {
       FileVersion version = files.get(index);
       fileIds[index] = version.file().id();
@@ -70,8 +72,15 @@ final class SlicedFiles {
       SliceLayout.LoadRecord first = layout.findRecord(0, version, fields, nowNanos);
       SliceLayout.LoadRecord second = layout.findRecord(1, version, fields, nowNanos);
       totalRowCount += version.file().rowCount();
-      singleCopyRowCount += second == null ? version.file().rowCount() : 0;
-      hasChange |= first != null && !first.hasVectorsOf(version);
+      if (loadedCopy == NO_COPY
+          && (first == null
+              || second == null
+              || !second.canDerive(
+                  version, first.countAddedPositions(version) + MAX_SECOND_COPY_LAG))) {
+        second = null;
+        singleCopyCount++;
+        singleCopyRowCount += version.file().rowCount();
+      }
       DeletionVector deleted = version.deleted();
       DeletionVector base =
           chooseBase(
@@ -87,8 +96,10 @@ final class SlicedFiles {
       }
     }
     rowCount = totalRowCount;
-    hasChangedVectors = hasChange;
-    hasSecondCopies = singleCopyRowCount * MIN_ROWS_PER_FETCHED_ROW <= totalRowCount;
+    hasSecondCopies =
+        loadedCopy == NO_COPY
+            && singleCopyCount <= MAX_FETCHED_SLICE_COUNT
+            && singleCopyRowCount * MIN_ROWS_PER_FETCHED_ROW <= totalRowCount;
     list = new FileList(fileIds, versionTags, Map.of(), Map.of(), addedPositions.build().toArray());
   }
 
@@ -103,8 +114,7 @@ final class SlicedFiles {
     for (SliceLayout.LoadRecord record : Arrays.asList(first, second)) {
       if (record != null
           && record.deleted().cardinality() < base.cardinality()
-          && deleted.cardinality() - record.deleted().cardinality() <= maxAddedCount
-          && record.hasVectorsOf(version)) {
+          && record.canDerive(version, maxAddedCount)) {
         base = record.deleted();
       }
     }
@@ -151,7 +161,7 @@ final class SlicedFiles {
     return parts;
   }
 
-  /** A slow owner is faster than a worker that must fetch all slices. */
+  /** A slow owner keeps its task, which is hedged: the second owner has a bucket of its own. */
   private @Nullable NodeAddress chooseNode(
       int bucket, NodeSelector nodes, Set<NodeAddress> excluded) {
     NodeAddress first = layout.getOwner(Math.max(0, loadedCopy), bucket);
@@ -163,13 +173,11 @@ final class SlicedFiles {
       }
       return first;
     }
-    NodeAddress second = layout.getOwner(1, bucket);
-    boolean isSecondUsable = !excluded.contains(second) && nodes.takesTasks(second);
-    if (isFirstUsable
-        && !(hasSecondCopies && isSecondUsable && nodes.isSlow(first) && !nodes.isSlow(second))) {
+    if (isFirstUsable) {
       return first;
     }
-    if (isSecondUsable) {
+    NodeAddress second = layout.getOwner(1, bucket);
+    if (!excluded.contains(second) && nodes.takesTasks(second)) {
       return second;
     }
     WorkerState substitute = nodes.getRouter().findSubstitute(bucket, excluded);

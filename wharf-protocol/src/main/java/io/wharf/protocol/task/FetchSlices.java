@@ -1,6 +1,5 @@
 package io.wharf.protocol.task;
 
-import io.wharf.exec.morsel.Priority;
 import io.wharf.rpc.Request;
 import io.wharf.schema.Field;
 import java.util.List;
@@ -12,6 +11,7 @@ import java.util.stream.Stream;
  *
  * @param attemptNumber with {@code scanId}, the running attempt whose {@link FileList} names the
  *     files
+ * @param isLoad whether all workers ask for their buckets of these files, and no query waits
  */
 public record FetchSlices(
     StatementContext statement,
@@ -20,6 +20,7 @@ public record FetchSlices(
     Field key,
     int bucketCount,
     int bucket,
+    boolean isLoad,
     List<FetchSlices.Part> parts)
     implements Request<List<FetchSlices.Content>> {
   /**
@@ -50,11 +51,12 @@ public record FetchSlices(
   }
 
   public FetchSlices withParts(List<Part> newParts) {
-    return new FetchSlices(statement, attemptNumber, scanId, key, bucketCount, bucket, newParts);
+    return new FetchSlices(
+        statement, attemptNumber, scanId, key, bucketCount, bucket, isLoad, newParts);
   }
 
   @Override
   public boolean isBulk() {
-    return statement.priority() == Priority.BACKGROUND;
+    return isLoad;
   }
 }

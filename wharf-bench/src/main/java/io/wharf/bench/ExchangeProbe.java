@@ -20,6 +20,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 
@@ -58,6 +59,7 @@ public final class ExchangeProbe {
   private final Map<Integer, Socket> sockets = new ConcurrentHashMap<>();
   private final Map<Integer, ExecutorService> senders = new ConcurrentHashMap<>();
   private final Map<Barrier, Semaphore> arrivals = new ConcurrentHashMap<>();
+  private final LongAdder receivedBytes = new LongAdder();
 
   ExchangeProbe(List<InetSocketAddress> addresses, int index, ServerSocket server) {
     this.addresses = addresses;
@@ -117,6 +119,10 @@ public final class ExchangeProbe {
     int[] relays = listPeers(0, rowLength, workerCount / rowLength);
     sendAll(round, Step.START_ROW, relays, CONTROL_BYTES);
     awaitMessages(round, Step.ROW_REPLY, relays.length);
+  }
+
+  long getReceivedBytes() {
+    return receivedBytes.sum();
   }
 
   private void handleMessage(Round round, Step step) {
@@ -229,7 +235,9 @@ public final class ExchangeProbe {
         Round round =
             new Round(input.readLong(), input.readInt(), input.readInt(), input.readInt());
         Step step = Step.values()[input.readInt()];
-        input.readFully(new byte[input.readInt()]);
+        byte[] payload = new byte[input.readInt()];
+        input.readFully(payload);
+        receivedBytes.add(payload.length);
         Thread.startVirtualThread(() -> handleMessage(round, step));
       }
     } catch (EOFException _) {

@@ -11,7 +11,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class SentFilesTest {
-  private static final int NODE_COUNT = 300;
+  private static final int WORKER_COUNT = 300;
   private static final int FILES_PER_LIST = 100;
   private static final int LIST_COUNT = 200;
 
@@ -20,7 +20,7 @@ class SentFilesTest {
     SentFiles sent = new SentFiles(new RecentDeletions());
     for (int index = 0; index < LIST_COUNT; index++) {
       sent.acknowledge(
-          sent.encode(createList(index)), FileListEncoder.computeNodeLimit(NODE_COUNT));
+          sent.encode(createList(index)), FileListEncoder.computeNodeLimit(WORKER_COUNT));
       assertThat(sent.encode(createList(index)).newFiles()).isEmpty();
     }
 
@@ -29,7 +29,7 @@ class SentFilesTest {
       hintCount += FILES_PER_LIST - sent.encode(createList(index)).newFiles().size();
     }
 
-    assertThat(80 * hintCount * NODE_COUNT).isLessThan(HeapShare.SENT_FILES.getBytes());
+    assertThat(80 * hintCount * WORKER_COUNT).isLessThan(HeapShare.SENT_FILES.getBytes());
   }
 
   private static List<FileVersion> createList(long index) {

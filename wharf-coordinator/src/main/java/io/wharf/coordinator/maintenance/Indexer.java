@@ -42,6 +42,9 @@ public final class Indexer {
   /** A worker holds a part in memory, at about 3 bytes an entry. */
   private static final long PART_ENTRY_COUNT = 1 << 24;
 
+  /** A merge is divided among idle workers down to parts of this size. */
+  private static final long MIN_PART_ENTRY_COUNT = 1 << 20;
+
   private static final int TASKS_PER_WORKER = 2;
 
   /** A job has up to 32 runs, so this many jobs keep the workers' task slots busy. */
@@ -123,6 +126,10 @@ public final class Indexer {
     private final TableDefinition definition;
     private final int taskLimit = getTaskLimit();
 
+    /** The tasks among which a small job is divided. */
+    private final int minTaskCount =
+        Math.clamp(scheduler.getWorkerCount() / 2, 1, IndexingPolicy.MAX_INPUT_COUNT);
+
     /** No live file holds a row that was deleted by this sequence. */
     private final long purgedSequence;
 
@@ -184,7 +191,8 @@ public final class Indexer {
     }
 
     private boolean buildAndCommit(IndexingPolicy.Job job) {
-      List<SpanningIndex> runs = mapConcurrently(job.runs().stream(), this::indexFiles);
+      List<SpanningIndex> runs =
+          mapConcurrently(job.divideRuns(minTaskCount).stream(), this::indexFiles);
       if (runs.size() == 1 && job.indexes().isEmpty()) {
         return commit(List.of(), runs.getFirst());
       }
@@ -228,6 +236,7 @@ public final class Indexer {
     }
 
     private SpanningIndex mergeIndexes(List<SpanningIndex> inputs) {
+      long entryCount = inputs.stream().mapToLong(SpanningIndex::getEntryCount).sum();
       SpanningIndex index =
           planIndex(
               inputs.stream()
@@ -236,8 +245,9 @@ public final class Indexer {
               Math.max(
                   purgedSequence,
                   inputs.stream().mapToLong(SpanningIndex::readSequence).min().orElseThrow()),
-              inputs.stream().mapToLong(SpanningIndex::getEntryCount).sum(),
-              PART_ENTRY_COUNT);
+              entryCount,
+              Math.clamp(
+                  Math.ceilDiv(entryCount, minTaskCount), MIN_PART_ENTRY_COUNT, PART_ENTRY_COUNT));
       return index.withParts(
           mapConcurrently(
               IntStream.range(0, 1 << index.partBits()).boxed(),

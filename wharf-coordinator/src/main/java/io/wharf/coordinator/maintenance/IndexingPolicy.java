@@ -29,7 +29,8 @@ final class IndexingPolicy {
   private static final long MAX_FILE_ENTRY_COUNT = 1 << 25;
 
   private static final int MAX_RUN_FILE_COUNT = 2048;
-  private static final int MAX_INPUT_COUNT = 32;
+  private static final int MIN_DIVIDED_RUN_FILE_COUNT = 16;
+  static final int MAX_INPUT_COUNT = 32;
   private static final int MAX_INDEX_FILE_COUNT = MAX_RUN_FILE_COUNT * MAX_INPUT_COUNT;
   private static final long MAX_INDEX_ENTRY_COUNT = 1L << 35;
 
@@ -43,7 +44,23 @@ final class IndexingPolicy {
   private static final Duration REMOVED_FILE_RETENTION = Duration.ofDays(1);
 
   /** Replaces {@code indexes} by one that covers their live files and those of {@code runs}. */
-  record Job(List<SpanningIndex> indexes, List<List<FileVersion>> runs) {}
+  record Job(List<SpanningIndex> indexes, List<List<FileVersion>> runs) {
+    /**
+     * Returns up to {@code taskCount} smaller runs if there are fewer. A task reads its files one
+     * after another, and lookups ask the workers of all of them until the job commits.
+     */
+    List<List<FileVersion>> divideRuns(int taskCount) {
+      List<List<FileVersion>> divided = new ArrayList<>();
+      for (List<FileVersion> run : runs) {
+        int partCount =
+            Math.max(1, Math.min(taskCount / runs.size(), run.size() / MIN_DIVIDED_RUN_FILE_COUNT));
+        run.stream()
+            .gather(Gatherers.windowFixed(Math.ceilDiv(run.size(), partCount)))
+            .forEach(divided::add);
+      }
+      return divided;
+    }
+  }
 
   private final TableState table;
   private final TableDefinition definition;

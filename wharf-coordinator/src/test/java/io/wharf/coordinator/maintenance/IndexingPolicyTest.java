@@ -156,4 +156,17 @@ class IndexingPolicyTest {
     assertThat(chooseJobs(Duration.ofHours(23).toMillis())).isEmpty();
     assertThat(chooseJobs(Duration.ofHours(24).toMillis())).hasSize(1);
   }
+
+  @Test
+  void dividesTheRunsOfASmallJobAmongManyWorkers() {
+    addFiles(20_000, 5000, FIELD_IDS);
+    runJobs();
+    addFiles(700, 40_000, FIELD_IDS);
+    IndexingPolicy.Job job = chooseJobs(0).getLast();
+
+    assertThat(job.divideRuns(1)).hasSize(7).isEqualTo(job.runs());
+    assertThat(job.divideRuns(32)).hasSize(28);
+    assertThat(job.divideRuns(32).stream().flatMap(List::stream))
+        .containsExactlyElementsOf(job.runs().stream().flatMap(List::stream).toList());
+  }
 }

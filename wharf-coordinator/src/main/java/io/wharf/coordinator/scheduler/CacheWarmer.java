@@ -27,6 +27,12 @@ final class CacheWarmer {
   /** More small files than this are scanned in bundles, which do not use their cached columns. */
   private static final int MAX_WARMED_SMALL_FILES = 1024;
 
+  /**
+   * A change of so many rows waits only for the workers that own its files. The second replicas
+   * load them afterward, while the views' deltas are merged and the commit is validated.
+   */
+  private static final long MIN_BULK_ROW_COUNT = 1_000_000;
+
   private static final long MIN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long MAX_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final long TIMEOUT_NANOS_PER_ROW = 250;
@@ -50,7 +56,12 @@ final class CacheWarmer {
       Supplier<List<FileVersion>> files,
       Cancellation cancellation) {
     if (FastPath.CACHE_WARMING.tryUse(changedRowCount)) {
-      loadFiles(tableId, changedRowCount, files.get(), cancellation);
+      loadFiles(
+          tableId,
+          changedRowCount,
+          files.get(),
+          changedRowCount < MIN_BULK_ROW_COUNT,
+          cancellation);
     }
   }
 
@@ -60,10 +71,13 @@ final class CacheWarmer {
       var _ =
           sendFiles(
               tableId,
-              files.stream()
-                  .filter(file -> file.inlineContent() == null)
-                  .map(FileVersion::ofNewFile)
-                  .toList(),
+              nodes
+                  .getRouter()
+                  .groupByHolder(
+                      files.stream()
+                          .filter(file -> file.inlineContent() == null)
+                          .map(FileVersion::ofNewFile)
+                          .toList()),
               MIN_TIMEOUT_NANOS);
     }
   }
@@ -72,21 +86,17 @@ final class CacheWarmer {
   void warmReplacements(
       long tableId, long rowCount, List<FileVersion> files, Cancellation cancellation) {
     if (FastPath.CACHE_WARMING.tryUse(rowCount) || isStoreRemote) {
-      loadFiles(tableId, rowCount, files, cancellation);
+      loadFiles(tableId, rowCount, files, true, cancellation);
     }
   }
 
   private Map<NodeAddress, CompletableFuture<Acknowledgement>> sendFiles(
-      long tableId, List<FileVersion> files, long timeoutNanos) {
+      long tableId, Map<NodeAddress, List<FileVersion>> filesByHolder, long timeoutNanos) {
     Map<NodeAddress, CompletableFuture<Acknowledgement>> replies = new LinkedHashMap<>();
-    nodes
-        .getRouter()
-        .groupByHolder(files)
-        .forEach(
-            (holder, assignment) ->
-                replies.put(
-                    holder,
-                    transport.call(holder, WarmFiles.of(tableId, assignment, timeoutNanos))));
+    filesByHolder.forEach(
+        (holder, assignment) ->
+            replies.put(
+                holder, transport.call(holder, WarmFiles.of(tableId, assignment, timeoutNanos))));
     return replies;
   }
 
@@ -94,6 +104,7 @@ final class CacheWarmer {
       long tableId,
       long changedRowCount,
       List<FileVersion> changedFiles,
+      boolean awaitsSecondReplicas,
       Cancellation cancellation) {
     List<FileVersion> largeFiles =
         changedFiles.stream()
@@ -106,8 +117,13 @@ final class CacheWarmer {
     long startNanos = clock.getNanos();
     long timeoutNanos =
         Math.min(MAX_TIMEOUT_NANOS, MIN_TIMEOUT_NANOS + TIMEOUT_NANOS_PER_ROW * changedRowCount);
+    List<FileVersion> files = warmsSmallFiles ? changedFiles : largeFiles;
+    Router router = nodes.getRouter();
     Map<NodeAddress, CompletableFuture<Acknowledgement>> replies =
-        sendFiles(tableId, warmsSmallFiles ? changedFiles : largeFiles, timeoutNanos);
+        sendFiles(
+            tableId,
+            awaitsSecondReplicas ? router.groupByHolder(files) : router.groupByOwner(files),
+            timeoutNanos);
     replies.forEach(
         (holder, reply) -> {
           try {
@@ -126,5 +142,9 @@ final class CacheWarmer {
             }
           }
         });
+    long remainingNanos = timeoutNanos - (clock.getNanos() - startNanos);
+    if (!awaitsSecondReplicas && remainingNanos > 0) {
+      var _ = sendFiles(tableId, router.groupBySecondReplica(files), remainingNanos);
+    }
   }
 }

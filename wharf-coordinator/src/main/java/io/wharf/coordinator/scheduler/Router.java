@@ -122,6 +122,16 @@ final class Router implements AutoCloseable {
   /** Returns for each available worker the {@code files} of which it holds a copy. */
   Map<NodeAddress, List<FileVersion>> groupByHolder(List<FileVersion> files) {
     Map<NodeAddress, List<FileVersion>> assignments = groupByOwner(files);
+    groupBySecondReplica(files)
+        .forEach(
+            (node, copies) ->
+                assignments.computeIfAbsent(node, _ -> new ArrayList<>()).addAll(copies));
+    return assignments;
+  }
+
+  /** Returns what {@link #groupByHolder} adds to {@link #groupByOwner}. */
+  Map<NodeAddress, List<FileVersion>> groupBySecondReplica(List<FileVersion> files) {
+    Map<NodeAddress, List<FileVersion>> assignments = new LinkedHashMap<>();
     for (FileVersion version : files) {
       Holders holders = getHolders(version.file().id());
       WorkerState secondary = selectIfEligible(holders.secondary(), Set.of());

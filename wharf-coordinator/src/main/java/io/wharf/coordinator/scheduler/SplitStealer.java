@@ -39,6 +39,12 @@ final class SplitStealer {
 
   private static final int STRAGGLER_FACTOR = 2;
 
+  /**
+   * Other writers wait for a change, and its owners decode most columns from the file too. So its
+   * attempts are asked at any age, once a third of the workers are idle.
+   */
+  private static final int MAX_CHANGE_TASKS_PER_IDLE_WORKER = 2;
+
   private final NodeSelector nodes;
   private final TaskCommands commands;
 
@@ -64,10 +70,14 @@ final class SplitStealer {
         times != null
             ? Math.min(LONG_ATTEMPT_NANOS, STRAGGLER_FACTOR * times.medianNanos())
             : idleCount >= stage.listRunningAttempts().size() ? 0 : LONG_ATTEMPT_NANOS;
-    stage.listRunningAttempts().stream()
+    List<Attempt> attempts = stage.listRunningAttempts();
+    boolean helpsChanges = MAX_CHANGE_TASKS_PER_IDLE_WORKER * idleCount >= attempts.size();
+    attempts.stream()
+        .filter(attempt -> attempt.task.hedgedTask == null)
         .filter(
             attempt ->
-                attempt.task.hedgedTask == null && nowNanos - attempt.startNanos >= minAgeNanos)
+                nowNanos - attempt.startNanos >= minAgeNanos
+                    || (helpsChanges && attempt.request.statement().modifiesRows()))
         .filter(attempt -> nowNanos - attempt.splitRequestNanos >= REQUEST_INTERVAL_NANOS)
         .sorted(Comparator.comparingLong(attempt -> attempt.splitRequestNanos - nowNanos))
         .limit(idleCount)

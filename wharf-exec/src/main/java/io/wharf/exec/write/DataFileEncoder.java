@@ -52,6 +52,7 @@ final class DataFileEncoder implements AutoCloseable {
   private @Nullable SpillFile spilledPrefix;
 
   private long unencodedRowCount;
+  private int firstFileRowCount = Integer.MAX_VALUE;
   private LongConsumer encodingListener = _ -> {};
 
   private record OpenFile(ParquetWriter rows, KeyIndexWriter index) {}
@@ -94,9 +95,18 @@ final class DataFileEncoder implements AutoCloseable {
     encodingListener = listener;
   }
 
+  /** Ends the first file after {@code rowCount} rows at the latest. */
+  void limitFirstFile(int rowCount) {
+    firstFileRowCount = rowCount;
+  }
+
+  private int getMaxRowCount() {
+    return files.isEmpty() ? Math.min(firstFileRowCount, rowsPerFile) : rowsPerFile;
+  }
+
   /** Appends {@code rowCount} rows. If they make one file, each part is encoded by its own job. */
   void appendParts(List<Part> parts, int rowCount) {
-    if (parts.size() <= 1 || openFile != null || rowCount > rowsPerFile) {
+    if (parts.size() <= 1 || openFile != null || rowCount > getMaxRowCount()) {
       parts.forEach(part -> part.forEachBatch(this::append));
       return;
     }
@@ -137,11 +147,11 @@ final class DataFileEncoder implements AutoCloseable {
     for (int start = 0; start < batch.rowCount(); ) {
       OpenFile file = openFile != null ? openFile : createFile();
       openFile = file;
-      int count = Math.min(batch.rowCount() - start, rowsPerFile - file.rows().getRowCount());
+      int count = Math.min(batch.rowCount() - start, getMaxRowCount() - file.rows().getRowCount());
       Batch part = BatchSplitter.sliceBatch(batch, start, start + count);
       appendRows(file, part);
       start += count;
-      if (file.rows().getRowCount() == rowsPerFile
+      if (file.rows().getRowCount() == getMaxRowCount()
           || file.rows().getFileBytes() >= MAX_FILE_BYTES) {
         storeFile(file);
       }

@@ -90,6 +90,7 @@ public final class DataFileWriter implements AutoCloseable {
   private final int[] columnIndexes;
   private final RowBuffer.Layout layout;
   private final int targetRowCount;
+  private final boolean writesUpdatedRows;
   private final Map<List<Value>, Partition> partitions = new ConcurrentHashMap<>();
   private final List<Sink> sinks = new CopyOnWriteArrayList<>();
   private final AtomicInteger nextSinkIndex = new AtomicInteger();
@@ -125,6 +126,7 @@ public final class DataFileWriter implements AutoCloseable {
     this.fields = new ArrayList<>(table.fields());
     List<Variable> stored = new ArrayList<>(destination.columns().values());
     Variable rowId = destination.columns().rowId();
+    this.writesUpdatedRows = rowId != null;
     if (rowId != null) {
       fields.add(Field.ROW_ID.withUniqueName(fields));
       stored.add(rowId);
@@ -220,6 +222,11 @@ public final class DataFileWriter implements AutoCloseable {
           DESCRIPTOR_BYTES + (long) DESCRIPTOR_BYTES_PER_FIELD * fields.size());
       if (isInOrder) {
         encoder.setEncodingListener(file.rows().getRowCount(), write::retainOnly);
+      }
+      // The rows that a MERGE inserts usually have far higher keys than those that it updates. A
+      // file with both would have bounds that exclude no lookup.
+      if (writesUpdatedRows) {
+        file.rows().countRowsBeforeKeyGap().ifPresent(encoder::limitFirstFile);
       }
       int[] _ = file.rows().writeSorted(encoder, partCount);
       addFiles(encoder.finish().stream().map(FileCodec::compactFile).toList());

@@ -7,17 +7,22 @@ import io.wharf.exec.sort.SortColumn;
 import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
 import io.wharf.storage.parquet.ParquetWriter;
+import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchBuilder;
 import io.wharf.vector.BatchCodec;
 import io.wharf.vector.Gatherer;
+import io.wharf.vector.LongColumn;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +42,8 @@ final class RowBuffer {
   /** One job encodes this many rows and the rest of a chunk, which fit one row group. */
   private static final int MAX_PART_ROWS = ParquetWriter.ROW_GROUP_ROWS - 2 * Batch.MAX_ROWS;
 
+  private static final int MIN_ROWS_BESIDE_GAP = 256;
+  private static final int MIN_GAP_RATIO = 8;
   private static final int OBJECT_BYTES_PER_COLUMN = 256;
 
   /** Encoded rows; those of one {@code producerIndex} are written consecutively. */
@@ -207,6 +214,48 @@ final class RowBuffer {
     chunks.sort(Comparator.comparingInt(Chunk::producerIndex));
     isInOrder = isInOrder || layout.sortKeys.isEmpty() || areKeysAscending();
     return isInOrder;
+  }
+
+  /**
+   * Returns the number of rows below a gap in the first sort key that is far wider than the keys on
+   * its two sides, if each side has enough rows for a file. It ends the input.
+   */
+  OptionalInt countRowsBeforeKeyGap() {
+    if (layout.sortKeys.isEmpty()
+        || layout.sortKeys.getFirst().type().getPhysicalType() != PhysicalType.LONG) {
+      return OptionalInt.empty();
+    }
+    boolean _ = prepareWrite();
+    LongSummaryStatistics all = new LongSummaryStatistics();
+    if (!tryVisitKeys(all)) {
+      return OptionalInt.empty();
+    }
+    long middle = all.getMin() / 2 + all.getMax() / 2;
+    LongSummaryStatistics low = new LongSummaryStatistics();
+    LongSummaryStatistics high = new LongSummaryStatistics();
+    boolean _ = tryVisitKeys(key -> (key < middle ? low : high).accept(key));
+    double gap = (double) high.getMin() - (double) low.getMax();
+    double span = (double) all.getMax() - (double) all.getMin();
+    return Math.min(low.getCount(), high.getCount()) >= MIN_ROWS_BESIDE_GAP
+            && gap > MIN_GAP_RATIO * Math.max(span - gap, chunkRowCount)
+        ? OptionalInt.of((int) low.getCount())
+        : OptionalInt.empty();
+  }
+
+  /** Passes the values of the first sort key to {@code consumer}, or returns false at a NULL. */
+  private boolean tryVisitKeys(LongConsumer consumer) {
+    BatchCodec codec = new BatchCodec();
+    for (Chunk chunk : chunks) {
+      LongColumn keys = (LongColumn) codec.decodeTransient(chunk.sortKeys()).getColumn(0);
+      boolean[] nulls = keys.nulls();
+      for (int row = 0; row < chunk.rowCount(); row++) {
+        if (nulls != null && nulls[row]) {
+          return false;
+        }
+        consumer.accept(keys.values()[row]);
+      }
+    }
+    return true;
   }
 
   private boolean areKeysAscending() {

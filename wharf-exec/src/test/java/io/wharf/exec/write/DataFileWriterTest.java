@@ -31,9 +31,11 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -196,6 +198,21 @@ final class DataFileWriterTest {
         return directory;
       }
     };
+  }
+
+  @ParameterizedTest
+  @CsvSource({"300, 1000000, 2", "255, 1000000, 1", "300, 9000, 1"})
+  void separatesUpdatedRowsFromDistantKeys(int highRowCount, long firstHighKey, int fileCount) {
+    List<List<Value>> rows =
+        LongStream.concat(
+                LongStream.range(0, highRowCount).map(row -> firstHighKey + row),
+                LongStream.range(0, 5000))
+            .mapToObj(key -> List.of(Value.of(1), Value.of(key), Value.of("text"), Value.of(key)))
+            .toList();
+
+    assertThat(createWarehouse(1_000_000, 1L << 32).writeRows(rows))
+        .extracting(DataFile::rowCount)
+        .isEqualTo(fileCount == 1 ? List.of(rows.size()) : List.of(5000, highRowCount));
   }
 
   @Test

@@ -2,7 +2,10 @@ package io.wharf.schema;
 
 import io.wharf.tuning.FastPath;
 import io.wharf.type.Type;
+import io.wharf.type.TypeKind;
 import io.wharf.type.Value;
+import io.wharf.vector.ColumnVector;
+import io.wharf.vector.LongColumn;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -72,6 +75,23 @@ public record Bucketing(int fieldId, int bucketCount, Map<Integer, Integer> valu
   /** Returns the bucket of {@code key}, which may be NULL. */
   public static int computeBucket(Type type, Value key, int bucketCount) {
     return key.isNull() ? NULL_BUCKET : PartitionField.computeBucket(type, key, bucketCount);
+  }
+
+  /** Stores in {@code buckets} the {@link #computeBucket} of the first {@code rowCount} keys. */
+  public static void computeBuckets(
+      Type type, ColumnVector keys, int rowCount, int bucketCount, int[] buckets) {
+    if (keys instanceof LongColumn longs
+        && longs.nulls() == null
+        && type.kind() != TypeKind.DECIMAL) {
+      long[] values = longs.values();
+      for (int row = 0; row < rowCount; row++) {
+        buckets[row] = PartitionField.computeLongBucket(values[row], bucketCount);
+      }
+      return;
+    }
+    for (int row = 0; row < rowCount; row++) {
+      buckets[row] = computeBucket(type, keys.getValue(row), bucketCount);
+    }
   }
 
   /** Returns the bucket of a file's partition, or {@link #NO_BUCKET}. */

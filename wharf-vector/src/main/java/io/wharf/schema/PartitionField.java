@@ -96,6 +96,11 @@ public record PartitionField(int fieldId, Transform transform, int bucketCount) 
     return (hash & Integer.MAX_VALUE) % bucketCount;
   }
 
+  /** Like {@link #computeBucket}, for a 64-bit value that is no decimal. */
+  static int computeLongBucket(long value, int bucketCount) {
+    return (BUCKET_HASHER.hashLongToInt(value) & Integer.MAX_VALUE) % bucketCount;
+  }
+
   private static int hashDecimal(long high, long low) {
     return BUCKET_HASHER.hashBytesToInt(Int128.toBigInteger(high, low).toByteArray());
   }

@@ -149,11 +149,8 @@ final class ExchangeWriter implements BatchSink {
     int[] indexes = rowBuckets;
     int bucketCount = buckets.length;
     if (exchange.kind() == Exchange.Kind.BUCKET) {
-      for (int row = 0; row < keys.rowCount(); row++) {
-        indexes[row] =
-            Bucketing.computeBucket(
-                keyTypes.getFirst(), keys.getColumn(0).getValue(row), bucketCount);
-      }
+      Bucketing.computeBuckets(
+          keyTypes.getFirst(), keys.getColumn(0), keys.rowCount(), bucketCount, indexes);
       return;
     }
     if (exchange.kind() == Exchange.Kind.RANGE) {

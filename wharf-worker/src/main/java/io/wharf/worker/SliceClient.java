@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -68,6 +69,9 @@ final class SliceClient {
           new Semaphore(1, true),
           Priority.BACKGROUND,
           new Semaphore(1, true));
+
+  /** The first load opens all of its connections at once, instead of a few at a time. */
+  private final Set<NodeAddress> connectedHolders = ConcurrentHashMap.newKeySet();
 
   private volatile int loadedBucketCount;
 
@@ -232,6 +236,11 @@ final class SliceClient {
     partsByHolder.forEach(
         (holder, parts) ->
             fetches.add(new Fetch(holder, request.withParts(parts), !failedHolders.isEmpty())));
+    for (NodeAddress holder : request.isLoad() ? partsByHolder.keySet() : Set.<NodeAddress>of()) {
+      if (connectedHolders.add(holder)) {
+        transport.notify(holder, request.withParts(List.of()));
+      }
+    }
     // Each bucket starts at another holder, so that none serves all at once.
     Collections.rotate(fetches, request.bucket() * fetches.size() / request.bucketCount());
     return new ArrayDeque<>(fetches);

@@ -8,7 +8,6 @@ import io.wharf.sql.plan.PlanNode;
 import io.wharf.type.Type;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchSource;
-import io.wharf.vector.ColumnVector;
 import io.wharf.vector.Gatherer;
 import java.util.List;
 
@@ -53,14 +52,14 @@ public final class BucketFilter implements BatchSource {
   }
 
   private int selectRows(Batch batch, int[] rows) {
-    ColumnVector keys = batch.getColumn(keyIndex);
+    // Each row's bucket is read before a selected row overwrites it.
+    Bucketing.computeBuckets(
+        keyType, batch.getColumn(keyIndex), batch.rowCount(), isOwnBucket.length, rows);
     int count = 0;
     for (int row = 0; row < batch.rowCount(); row++) {
+      int bucket = rows[row];
       rows[count] = row;
-      count +=
-          isOwnBucket[Bucketing.computeBucket(keyType, keys.getValue(row), isOwnBucket.length)]
-              ? 1
-              : 0;
+      count += isOwnBucket[bucket] ? 1 : 0;
     }
     return count;
   }

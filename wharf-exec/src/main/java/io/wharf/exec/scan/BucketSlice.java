@@ -34,7 +34,13 @@ public final class BucketSlice {
   private static final int MAX_CHUNK_STRING_BYTES = 16 << 20;
 
   /** Identifies a slice in all versions of its file. */
-  public record Id(long fileId, Field key, int bucketCount, int bucket) {}
+  public record Id(long fileId, Field key, int bucketCount, int bucket) {
+    /** A task looks up thousands of keys, and the hash of a whole field is slow. */
+    @Override
+    public int hashCode() {
+      return 31 * (31 * Long.hashCode(fileId) + key.id()) + bucket;
+    }
+  }
 
   /** The key of a part of a slice in the cache. */
   private interface PartKey<V> extends ByteBoundedCache.Key<V> {
@@ -59,6 +65,11 @@ public final class BucketSlice {
   }
 
   private record ColumnKey(Id slice, Field field) implements PartKey<Column> {
+    @Override
+    public int hashCode() {
+      return 31 * slice.hashCode() + field.id();
+    }
+
     @Override
     public Class<Column> getValueClass() {
       return Column.class;

@@ -68,7 +68,8 @@ public final class BucketSliceScan implements BatchSource {
     long byteCount = 0;
     long fetchedCount = 0;
     for (BucketSlice slice : slices) {
-      byteCount += slice.getRetainedBytes();
+      // Only a load, which has no outputs, needs the sizes.
+      byteCount += scan.outputIndexes.length == 0 ? slice.getRetainedBytes() : 0;
       fetchedCount += slice.hasFetchedRows() ? 1 : 0;
     }
     return scan.getStatistics()

@@ -10,7 +10,7 @@ package io.wharf.exec.scan;
  * @param updatedFileCount those of them from whose results newly deleted rows were removed
  * @param sliceCount the {@link BucketSlice}s that were read instead of files
  * @param fetchedSliceCount those of them that were not cached
- * @param sliceBytes what all of them weigh in the cache
+ * @param sliceBytes what all of them weigh in the cache, if the scan loads them
  */
 public record ScanStatistics(
     long fileCount,

@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 
 /**
  * Asks a node for the rows of some files whose {@code key} is in one bucket. The reply has the
- * first of {@code parts}, and at least one.
+ * first of {@code parts}, and at least one if there is any.
  *
  * @param attemptNumber with {@code scanId}, the running attempt whose {@link FileList} names the
  *     files

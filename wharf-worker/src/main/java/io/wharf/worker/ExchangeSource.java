@@ -40,8 +40,8 @@ final class ExchangeSource implements BatchSource {
   private static final int READ_AHEAD_BYTES = 8 << 20;
 
   /**
-   * A longer input is read only this far ahead. Whatever it has in flight is queued on the network
-   * before the messages of short queries.
+   * A longer input has only this much in flight, because that is queued on the network before the
+   * messages of short queries. Each reply makes room for the next fetch, even while no reader runs.
    */
   static final int BULK_READ_AHEAD_BYTES = Math.min(READ_AHEAD_BYTES, CORE_COUNT * (512 << 10));
 
@@ -78,7 +78,7 @@ final class ExchangeSource implements BatchSource {
   private final ProducerLosses losses;
   private final FetchBudget budget;
   private final BusyTimer waitTimer;
-  private final int maxReadAheadBytes;
+  private final int maxInFlightBytes;
 
   /** The first morsels are fetched, and the others are inline. */
   private final List<Fetch> fetches = new ArrayList<>();
@@ -94,6 +94,9 @@ final class ExchangeSource implements BatchSource {
 
   @GuardedBy("this")
   private long readAheadBytes;
+
+  @GuardedBy("this")
+  private long inFlightBytes;
 
   ExchangeSource(
       RunTask task,
@@ -112,7 +115,7 @@ final class ExchangeSource implements BatchSource {
     boolean isBulk =
         byteCount > FastPath.BULK_REPLY_WINDOW.scaleLimit(READ_AHEAD_BYTES)
             || (StoreThrottle.isBulkJob() && FastPath.BULK_REPLY_WINDOW.admits(byteCount));
-    this.maxReadAheadBytes = isBulk ? BULK_READ_AHEAD_BYTES : READ_AHEAD_BYTES;
+    this.maxInFlightBytes = isBulk ? BULK_READ_AHEAD_BYTES : READ_AHEAD_BYTES;
     List<byte[]> inlinePages = new ArrayList<>(input.inlinePages());
     int producerCount = input.nodes().size();
     for (int i = 0; i < producerCount; i++) {
@@ -209,21 +212,39 @@ final class ExchangeSource implements BatchSource {
 
   /** Reads ahead of {@code morselIndex}, and returns its reply, or null if it has not started. */
   private synchronized @Nullable CompletableFuture<List<byte[]>> takeReply(int morselIndex) {
-    while (startedFetchCount < fetches.size()
-        && (startedFetchCount <= morselIndex || readAheadBytes < maxReadAheadBytes)) {
-      Fetch fetch = fetches.get(startedFetchCount);
-      if (!budget.tryReserveReadAhead(fetch.estimatedBytes())) {
-        startedFetchCount = Math.max(startedFetchCount, morselIndex + 1);
-        break;
-      }
-      replies.put(startedFetchCount++, startFetch(fetch));
-      readAheadBytes += fetch.estimatedBytes();
-    }
+    startFetches(morselIndex);
     CompletableFuture<List<byte[]>> reply = replies.remove(morselIndex);
     if (reply != null) {
       readAheadBytes -= fetches.get(morselIndex).estimatedBytes();
     }
     return reply;
+  }
+
+  /** Starts the fetches up to {@code neededIndex}, and further ones within the limits. */
+  private synchronized void startFetches(int neededIndex) {
+    while (startedFetchCount < fetches.size()
+        && (startedFetchCount <= neededIndex
+            || (readAheadBytes < READ_AHEAD_BYTES && inFlightBytes < maxInFlightBytes))) {
+      int index = startedFetchCount;
+      Fetch fetch = fetches.get(index);
+      if (!budget.tryReserveReadAhead(fetch.estimatedBytes())) {
+        startedFetchCount = Math.max(index, neededIndex + 1);
+        break;
+      }
+      startedFetchCount++;
+      readAheadBytes += fetch.estimatedBytes();
+      inFlightBytes += fetch.estimatedBytes();
+      CompletableFuture<List<byte[]>> reply = startFetch(fetch);
+      replies.put(index, reply);
+      var _ = reply.thenRun(() -> recordArrival(fetch));
+    }
+  }
+
+  private synchronized void recordArrival(Fetch fetch) {
+    inFlightBytes -= fetch.estimatedBytes();
+    if (maxInFlightBytes < READ_AHEAD_BYTES) {
+      startFetches(-1);
+    }
   }
 
   private CompletableFuture<List<byte[]>> startFetch(Fetch fetch) {

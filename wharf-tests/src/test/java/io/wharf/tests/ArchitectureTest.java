@@ -33,6 +33,7 @@ class ArchitectureTest {
           "HedgingPolicy",
           "KeyFinder",
           "HotFields",
+          "IndexPrefetcher",
           "LoadShedder",
           "NodeMonitor",
           "ParsedStatement",

@@ -53,11 +53,6 @@ public final class FileFinder {
 
   private static final Duration CORRUPTION_RETENTION = Duration.ofHours(1);
 
-  private static final Duration PREFETCH_INTERVAL = Duration.ofHours(1);
-
-  /** Of a larger index, only the directories are copied to disk, which saves one read of two. */
-  private static final long MAX_PREFETCHED_INDEX_BYTES = 256L << 20;
-
   private record Probe(SpanningIndex index, long hash) {}
 
   /** {@code fileCount} is the number of files that the probes may exclude. */
@@ -68,13 +63,13 @@ public final class FileFinder {
   private record RunningProbe(SpanningIndex index, Future<List<Long>> fileIds) {}
 
   private final StoreReader store;
-  private final Cache<Long, Boolean> prefetchedIndexIds =
-      Caffeine.newBuilder().expireAfterWrite(PREFETCH_INTERVAL).executor(Runnable::run).build();
+  private final IndexPrefetcher prefetcher;
   private final Cache<Long, Boolean> corruptIndexIds =
       Caffeine.newBuilder().expireAfterWrite(CORRUPTION_RETENTION).executor(Runnable::run).build();
 
   public FileFinder(StoreReader store) {
     this.store = store;
+    this.prefetcher = new IndexPrefetcher(store::fillDiskCache, store::getDiskCacheBytes);
   }
 
   /** Returns a superset of the files that hold rows of {@code scan} with its {@code keySets}. */
@@ -89,8 +84,12 @@ public final class FileFinder {
     if (probes.isEmpty()) {
       return table.prune(domains);
     }
+    store.recordScan();
     Set<Long> probedIndexIds = new HashSet<>();
-    probes.forEach(probe -> probedIndexIds.add(probe.index().id()));
+    for (Probe probe : probes) {
+      probedIndexIds.add(probe.index().id());
+      prefetcher.recordProbe(probe.index(), table.getSpanningIndexes());
+    }
     Set<Long> candidateFileIds = new HashSet<>();
     Duration timeout =
         MIN_PROBE_TIMEOUT.plus(PROBE_TIMEOUT_PER_FILE.multipliedBy(lookup.fileCount()));
@@ -189,7 +188,6 @@ public final class FileFinder {
 
   private List<Long> readFileIds(Probe probe) {
     List<Long> fileIds = new ArrayList<>();
-    prefetchIndex(probe.index());
     try {
       new SpanningIndexReader(
               part ->
@@ -206,20 +204,6 @@ public final class FileFinder {
       throw new UncheckedIOException(e);
     }
     return fileIds;
-  }
-
-  private void prefetchIndex(SpanningIndex index) {
-    if (prefetchedIndexIds.asMap().putIfAbsent(index.id(), true) != null) {
-      return;
-    }
-    boolean isSmall =
-        index.parts().stream().mapToLong(SpanningIndex.Part::byteSize).sum()
-            <= MAX_PREFETCHED_INDEX_BYTES;
-    for (SpanningIndex.Part part : index.parts()) {
-      store.fillDiskCache(
-          new ObjectVersion(
-              part.objectName(), index.id(), isSmall ? part.byteSize() : index.getEntriesOffset()));
-    }
   }
 
   private void recordFailure(TableState table, SpanningIndex index, WharfException failure) {

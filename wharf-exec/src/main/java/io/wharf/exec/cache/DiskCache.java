@@ -144,7 +144,7 @@ public final class DiskCache {
     return useTimes.policy().eviction().orElseThrow().weightedSize().orElseThrow();
   }
 
-  private long getLimitBytes() {
+  long getLimitBytes() {
     return useTimes.policy().eviction().orElseThrow().getMaximum();
   }
 

@@ -122,8 +122,13 @@ public final class StoreReader implements ManagedCache, AutoCloseable {
     }
   }
 
+  /** Returns the present limit of the disk cache, or 0 if there is none. */
+  public long getDiskCacheBytes() {
+    return disk == null ? 0 : disk.cache().getLimitBytes();
+  }
+
   /** Reports that queries arrive, which copies into the disk cache must not delay. */
-  void recordScan() {
+  public void recordScan() {
     if (disk != null) {
       disk.filler().recordScan();
     }

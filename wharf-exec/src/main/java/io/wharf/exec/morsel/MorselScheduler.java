@@ -515,8 +515,9 @@ public final class MorselScheduler implements AutoCloseable {
         current.account().runningTimer.addActivities(-1);
         pause(nowNanos);
         current.account().runningTimer.addActivities(1);
-      } else if (level > 0 || (HeapGuard.isCollectorBehind() && BackgroundThreads.isEnabled())) {
-        // A collector with a lowered priority would let saturating short jobs fill the heap.
+      } else if (BackgroundThreads.isEnabled() ? HeapGuard.isCollectorBehind() : level > 0) {
+        // Waking threads preempt a lowered job anyway, and its yields would leave the core to the
+        // compilers. But the collector is lowered too, and must not let the heap fill.
         Thread.yield();
       }
       checkpointNanos = System.nanoTime();

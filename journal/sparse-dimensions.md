@@ -41,9 +41,16 @@ Two size conditions of the planner were overridden, because one worker's share a
 | After a change of the dimension, which is packed again | 1.6 to 1.9 |
 | With the table kept, without the result cache | 0.66 to 0.71 |
 | The same with a new constant in `segment = ...` | 0.68 |
-| From the fourth run, with the files' aggregates cached | 0.03 to 0.05 |
+| With the files' aggregates cached | 0.02 to 0.07 |
+| The same, after 2% of the rows of every file were deleted | 0.26 |
 
-For comparison, each of the 300 workers spent 2.4 s of operator time on one shuffle, and sent and received 180 MB.
+Those aggregates first served only the fourth run: the first had no join table to name, and the second only counted a use. The run that packs a large table now stores them, which raised it from 1.6-1.9 to 2.5 s in one run at another load.
+Such a run releases no splits to idle workers.
+
+On 100 real workers with 10 million customers, before that change, the first A2 took 182 CPU seconds and 12.7 s, and read 2.7 GB from the store. The second took 59 CPU seconds, but 10.9 s on workers that were overloaded after the MERGE.
+Each figure is from one run.
+
+Before, each of the 300 workers spent 2.4 s of operator time on one shuffle, and sent and received 180 MB.
 
 | The index alone, ns for each row | Insert | Probe |
 |---|--:|--:|

@@ -34,6 +34,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -178,10 +179,13 @@ final class PlanCompiler {
 
   private Producer compilePartialAggregation(PlanNode.Aggregate node) {
     ThresholdPushdown.RowSelector selector = ThresholdPushdown.findSelector(node);
+    Supplier<Producer> uncached =
+        () -> new PartialAggregation(runtime, node, compileInput(node.input(), selector));
     Producer cached = selector == null ? CachedAggregation.tryCreate(runtime, node) : null;
-    return cached != null
-        ? cached
-        : new PartialAggregation(runtime, node, compileInput(node.input(), selector));
+    if (cached == null && selector == null) {
+      cached = CachedAggregation.tryCreateAfterPacking(runtime, node, uncached);
+    }
+    return cached != null ? cached : uncached.get();
   }
 
   private Producer compileSort(PlanNode.Sort sort, long rowOffset, long rowLimit) {

@@ -177,6 +177,21 @@ public final class CachedBuild {
                 new ProbeSink(runtime, layout, entry.table(), new boolean[0], null, null, sink));
   }
 
+  /**
+   * Returns an action that tries to pack and cache the table of {@code node}, or null unless that
+   * is large, may be packable and is not cached yet.
+   */
+  public static @Nullable Runnable findLargePacking(TaskRuntime runtime, PlanNode.Join node) {
+    JoinLayout layout = new JoinLayout(node);
+    CachedBuild build = tryCreate(runtime, node, layout);
+    return build != null
+            && build.mayBePackable
+            && FastPath.SPARSE_JOIN_TABLE.admits(build.countScannedRows())
+            && build.findEntry() == null
+        ? () -> build.tryPackTable(runtime, layout)
+        : null;
+  }
+
   /** Returns null if no table of the scan's file versions is cached. */
   @Nullable JoinTable findTable() {
     Entry entry = findEntry();

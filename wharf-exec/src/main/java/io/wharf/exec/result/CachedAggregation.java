@@ -88,11 +88,63 @@ public final class CachedAggregation implements Producer {
    */
   public static @Nullable CachedAggregation tryCreate(
       TaskRuntime runtime, PlanNode.Aggregate node) {
-    if (!runtime.getContext().usesResultCache()
-        || !PlanKeys.isReproducible(node)
-        || node.keepsValues()) {
+    return isCacheable(runtime, node)
+        ? tryCreate(runtime, node, /* admitsFirstUse= */ false)
+        : null;
+  }
+
+  /**
+   * Returns null unless {@code node} probes a large join table that must be packed first. Its files
+   * then get entries at once, because probing such a table costs far more than an entry does.
+   *
+   * @param uncached compiles the aggregation, for the case that the cache does not apply after all
+   */
+  public static @Nullable Producer tryCreateAfterPacking(
+      TaskRuntime runtime, PlanNode.Aggregate node, Supplier<Producer> uncached) {
+    List<PlanNode.Join> joins = new ArrayList<>();
+    PlanNode input = node.input();
+    while (input instanceof PlanNode.Join || RowOperators.isRowOperator(input)) {
+      if (input instanceof PlanNode.Join join) {
+        joins.add(join);
+      }
+      input = PlanNodes.getChildren(input).getFirst();
+    }
+    if (joins.isEmpty()
+        || !(input instanceof PlanNode.Scan scan)
+        || !isCacheable(runtime, node)
+        || runtime.openScan(scan).getMorselCount() == 0) {
       return null;
     }
+    List<Runnable> packings = new ArrayList<>();
+    for (PlanNode.Join join : joins) {
+      Runnable packing = CachedBuild.findLargePacking(runtime, join);
+      if (packing != null) {
+        packings.add(packing);
+      } else if (CachedBuild.findProbe(runtime, join) == null) {
+        return null;
+      }
+    }
+    if (packings.isEmpty()) {
+      return null;
+    }
+    return sinks ->
+        runtime
+            .runForEach(packings.size(), index -> packings.get(index).run())
+            .thenCompose(
+                _ -> {
+                  Producer cached = tryCreate(runtime, node, /* admitsFirstUse= */ true);
+                  return (cached != null ? cached : uncached.get()).produce(sinks);
+                });
+  }
+
+  private static boolean isCacheable(TaskRuntime runtime, PlanNode.Aggregate node) {
+    return runtime.getContext().usesResultCache()
+        && PlanKeys.isReproducible(node)
+        && !node.keepsValues();
+  }
+
+  private static @Nullable CachedAggregation tryCreate(
+      TaskRuntime runtime, PlanNode.Aggregate node, boolean admitsFirstUse) {
     EvaluationContext evaluation = runtime.getContext().getEvaluationContext();
     List<UnaryOperator<BatchSink>> operators = new ArrayList<>();
     List<Long> joinTableIds = new ArrayList<>();
@@ -115,7 +167,10 @@ public final class CachedAggregation implements Producer {
     }
     CachedAggregation aggregation = new CachedAggregation(runtime, node, scan, operators);
     aggregation.findCandidates(
-        removeScanFilter(node, scanNode), joinTableIds, evaluation.getConventions());
+        removeScanFilter(node, scanNode),
+        joinTableIds,
+        evaluation.getConventions(),
+        admitsFirstUse);
     return aggregation.candidates.isEmpty() ? null : aggregation;
   }
 
@@ -127,7 +182,10 @@ public final class CachedAggregation implements Producer {
   }
 
   private void findCandidates(
-      PlanNode plan, List<Long> joinTableIds, EvaluationContext.Conventions conventions) {
+      PlanNode plan,
+      List<Long> joinTableIds,
+      EvaluationContext.Conventions conventions,
+      boolean admitsFirstUse) {
     Map<List<Expression>, CachedPipeline> pipelines = new HashMap<>();
     for (FileVersion version : scan.getFiles()) {
       if (version.committed()
@@ -139,7 +197,8 @@ public final class CachedAggregation implements Producer {
                 conjuncts ->
                     CachedPipeline.acquire(
                         scan.getResultCache(),
-                        new CachedPipeline.Key(plan, conjuncts, joinTableIds, conventions)));
+                        new CachedPipeline.Key(plan, conjuncts, joinTableIds, conventions),
+                        admitsFirstUse));
         if (pipeline.usesEntries()) {
           FastPath.FILE_AGGREGATE_CACHE.recordUse();
           candidates.add(new Candidate(version, pipeline));

@@ -18,8 +18,9 @@ import org.jspecify.annotations.Nullable;
  * The cache entries of one pipeline, and the record of its use that decides whether it gets more.
  * Thread-safe.
  *
- * <p>A pipeline gets entries from its second use on, so one whose parameters never repeat costs
- * only this object. It leaves the cache once most of its rows were in files with too many groups.
+ * <p>A pipeline usually gets entries from its second use on, so one whose parameters never repeat
+ * costs only this object. It leaves the cache once most of its rows were in files with too many
+ * groups.
  */
 final class CachedPipeline {
   /**
@@ -91,9 +92,9 @@ final class CachedPipeline {
   }
 
   /** Returns the pipeline of {@code key}, and counts one use of it. */
-  static CachedPipeline acquire(ByteBoundedCache cache, Key key) {
+  static CachedPipeline acquire(ByteBoundedCache cache, Key key, boolean admitsFirstUse) {
     CachedPipeline pipeline = cache.get(key, () -> new CachedPipeline(cache, key.plan()));
-    pipeline.useCount.incrementAndGet();
+    pipeline.useCount.addAndGet(admitsFirstUse ? 2 : 1);
     return pipeline;
   }
 

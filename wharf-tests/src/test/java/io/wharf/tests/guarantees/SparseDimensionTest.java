@@ -83,6 +83,25 @@ class SparseDimensionTest {
   }
 
   @Test
+  void cachesAggregatesOfFilesFromTheQueryThatPacksTheTable() {
+    createDimension(KEY + ", 'label' || id % 7");
+    try (SqlClient caching = cluster.connect(0)) {
+      String sql = GROUPED_JOIN.formatted("dimension");
+      for (String change :
+          List.of(
+              "UPDATE dimension SET label = 'changed' WHERE k % 100 = 7",
+              "DELETE FROM dimension WHERE k % 100 = 8")) {
+        client.execute(change);
+        String expected = queryExchangedJoin(GROUPED_JOIN);
+        long useCount = FastPath.FILE_AGGREGATE_CACHE.getUseCount();
+        assertThat(caching.query(sql)).isEqualTo(expected);
+        assertThat(FastPath.FILE_AGGREGATE_CACHE.getUseCount()).isGreaterThan(useCount);
+        assertThat(caching.query(sql)).isEqualTo(expected);
+      }
+    }
+  }
+
+  @Test
   void sharesOneTableAmongFilters() {
     createDimension(KEY + ", 'label' || nullif(id % 7, 1)");
     long useCount = FastPath.SPARSE_JOIN_TABLE.getUseCount();

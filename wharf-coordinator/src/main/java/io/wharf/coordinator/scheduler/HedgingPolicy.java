@@ -117,10 +117,7 @@ final class HedgingPolicy {
         continue;
       }
       long elapsedNanos = nowNanos - attempt.startNanos;
-      // Without a second copy, a hedge would fetch all slices, which costs as much as the query.
-      if (stage.slicedFiles != null
-          && !stage.slicedFiles.hasSecondCopies
-          && (stage.slicedFiles.isLoad() || elapsedNanos < MIN_COLD_DELAY_NANOS)) {
+      if (stage.slicedFiles != null && !mayHedgeSlices(attempt, stage.slicedFiles, elapsedNanos)) {
         continue;
       }
       List<SplitAssignment> assignments = List.of();
@@ -150,6 +147,16 @@ final class HedgingPolicy {
       }
     }
     return hedges;
+  }
+
+  /** A hedge without a copy fetches its slices, which costs the cluster as much as a shuffle. */
+  private boolean mayHedgeSlices(Attempt attempt, SlicedFiles sliced, long elapsedNanos) {
+    Task task = attempt.task;
+    return !sliced.isLoad()
+        && (sliced.hasCopies(task, nodes, listExcludedNodes(attempt))
+            || (elapsedNanos > MIN_COLD_DELAY_NANOS
+                && task.stage.tasks.stream()
+                    .allMatch(other -> other.equals(task) || other.isFinished())));
   }
 
   /** Returns whether {@code attempt} is a hedge on a slow worker, or has a slow relay. */

@@ -176,6 +176,10 @@ final class QueryStateMachine {
       taskFactory.createTasks(stage);
       hedging.recordStart(stage);
     }
+    if (hasLostSlices(stage) && mayReset(stage)) {
+      resetStage(taskFactory.abandonSlices(stage));
+      return false;
+    }
     List<Task> started = new ArrayList<>();
     for (Task task : retries.listPlaceableTasks(stage)) {
       if (task.state.equals(new Task.Pending(true))
@@ -203,6 +207,20 @@ final class QueryStateMachine {
       stage.producers.forEach(
           producer -> discardOutput(producer, node -> !nodes.isReachable(node)));
     }
+  }
+
+  /** Each task without a copy would have all files scanned again, and one shuffle serves all. */
+  private boolean hasLostSlices(Stage stage) {
+    SlicedFiles sliced = stage.slicedFiles;
+    return sliced != null
+        && !sliced.isLoad()
+        && stage.listPendingTasks().stream()
+            .anyMatch(task -> !sliced.hasCopies(task, nodes, task.failedNodes));
+  }
+
+  private boolean mayReset(Stage stage) {
+    return !stage.isDelivering
+        && (stage.tasks.isEmpty() || stage.consumers.stream().allMatch(this::mayReset));
   }
 
   private void resetStage(Stage stage) {

@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -130,6 +131,19 @@ final class SlicedFiles {
     List<Integer> buckets = task.getAssignment().tableBuckets();
     return buckets.size() == 1
         && task.getResult().node().equals(layout.getOwner(0, buckets.getFirst()));
+  }
+
+  /** Returns whether each bucket of {@code task} has a copy on a worker that is not excluded. */
+  boolean hasCopies(Task task, NodeSelector nodes, Set<NodeAddress> excluded) {
+    Predicate<NodeAddress> isUsable = node -> !excluded.contains(node) && nodes.takesTasks(node);
+    List<Integer> buckets = task.getAssignment().tableBuckets();
+    // A task without a list of buckets has all of them.
+    return !buckets.isEmpty()
+        && buckets.stream()
+            .allMatch(
+                bucket ->
+                    isUsable.test(layout.getOwner(0, bucket))
+                        || (hasSecondCopies && isUsable.test(layout.getOwner(1, bucket))));
   }
 
   long estimateRowCount(List<Integer> buckets) {

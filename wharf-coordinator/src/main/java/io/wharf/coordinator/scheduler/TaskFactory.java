@@ -136,6 +136,25 @@ final class TaskFactory {
     stage.stealingRoundNanos = stage.startNanos;
   }
 
+  /**
+   * Makes all files of the sliced {@code stage} residual, and returns the stage that scans them.
+   */
+  Stage abandonSlices(Stage stage) {
+    int scanId = requireNonNull(stage.partitionedScan).scanId();
+    List<FileVersion> files =
+        Lists.concatenate(
+            requireNonNull(stage.slicedFiles).files,
+            requireNonNull(divisions.get(scanId)).residual());
+    divisions.put(scanId, new BucketSlices.Division(null, files));
+    stage.slicedFiles = null;
+    return stage.producers.stream()
+        .filter(
+            producer ->
+                producer.partitionedScan != null && producer.partitionedScan.scanId() == scanId)
+        .findFirst()
+        .orElseThrow();
+  }
+
   RunTask createRequest(Task task, int attemptNumber) {
     Stage stage = task.stage;
     SplitAssignment assignment = task.getAssignment();

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.wharf.tuning.FastPath;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -167,6 +169,26 @@ class BucketSliceTest {
 
     assertSlicedAnswers(client);
     assertThat(runQueries(client)).isNotEqualTo(changed);
+  }
+
+  @Test
+  void shufflesInsteadOfFetchingWhenBothOwnersAreLost() {
+    List<String> expected = computeExpectedAnswers(client);
+    List<String> workers =
+        IntStream.range(0, WORKER_COUNT)
+            .mapToObj(index -> "worker-" + index)
+            .sorted(Comparator.comparing(cluster::getAddress))
+            .toList();
+    SqlClient other = cluster.connect(1);
+    awaitSlices(other);
+    // Each coordinator probably learns of the loss from the query that it has planned.
+    cluster.killNode(workers.get(3));
+    cluster.killNode(workers.get(3 + WORKER_COUNT / 2));
+
+    CompletableFuture<List<String>> answers =
+        CompletableFuture.supplyAsync(() -> runQueries(other), Thread::startVirtualThread);
+    assertThat(explainQuery(client, QUERIES.getFirst())).doesNotContain("fetched:");
+    assertThat(answers.join()).isEqualTo(expected);
   }
 
   @Test

@@ -6,7 +6,10 @@ import io.wharf.tuning.FastPath;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -76,6 +79,30 @@ class WideMergeTest {
     assertThat(FastPath.KEY_RANGE_EXCHANGE.getUseCount()).isGreaterThan(rangeUseCount);
     assertThat(FastPath.PEER_OBJECT_CACHE.getUseCount()).isGreaterThan(peerUseCount);
     assertThat(client.query(SUMMARY)).isEqualTo(predictSummary());
+  }
+
+  @Test
+  void secondReplicasLoadTheFilesOfABulkWriteWithoutAQuery() {
+    Map<String, Set<String>> readersByFile = new ConcurrentHashMap<>();
+    cluster.setInterceptor(
+        call -> {
+          if (call.objectName().endsWith(".parquet")) {
+            Set<String> readers =
+                readersByFile.computeIfAbsent(
+                    call.objectName(), _ -> ConcurrentHashMap.newKeySet());
+            if (call.methodName().equals("readRange")) {
+              readers.add(call.nodeName());
+            }
+          }
+          return call.action().call();
+        });
+
+    client.execute("INSERT INTO t SELECT id, id / 100000, 0 FROM generate_series(0, 999999) id");
+
+    // A worker that another test has restarted may not hold its shards yet.
+    Concurrency.waitUntil(
+        "two workers have read most of the 10 new files",
+        () -> readersByFile.values().stream().filter(readers -> readers.size() >= 2).count() > 5);
   }
 
   @Test

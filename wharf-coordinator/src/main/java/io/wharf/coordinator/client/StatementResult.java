@@ -22,6 +22,11 @@ public interface StatementResult extends AutoCloseable {
    */
   default void resume() {}
 
+  /** Like {@link #resume}, but as part of the request that started the query: no ERASE applies. */
+  default void resumeFirstRequest() {
+    resume();
+  }
+
   /**
    * Returns whether {@code row} of {@code batch}, which {@link #nextBatch} has returned, was erased
    * before the last {@link #resume}. A caller that suspends must ask just before it uses a row.

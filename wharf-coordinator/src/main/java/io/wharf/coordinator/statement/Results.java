@@ -150,11 +150,16 @@ public final class Results implements StatementResult {
   }
 
   @Override
-  public void resume() {
+  public void resumeFirstRequest() {
     if (failure != null) {
       throw failure;
     }
     resumeActions.forEach(Runnable::run);
+  }
+
+  @Override
+  public void resume() {
+    resumeFirstRequest();
     if (erasures != null) {
       runOrClose(erasures::applyNewErasures);
     }

@@ -25,6 +25,7 @@ final class Portal implements AutoCloseable {
   private @Nullable WharfException startFailure; // Null unless startQuery has failed.
   private boolean started;
   private boolean completed;
+  private boolean isFirstRequest = true; // False after a Sync, a Query or any Execute.
   private @Nullable PortalCursor cursor; // Null unless rows may remain.
 
   /** {@code parameterTextLength} is the estimate of {@link ParameterSizes}. */
@@ -95,6 +96,11 @@ final class Portal implements AutoCloseable {
     }
   }
 
+  /** Makes each later Execute a fetch from an open cursor. */
+  void endFirstRequest() {
+    isFirstRequest = false;
+  }
+
   private PortalCursor startStatement(ClientSession session) {
     started = true;
     Prepared prepared = requireNonNull(statement.loadPrepared());
@@ -119,9 +125,13 @@ final class Portal implements AutoCloseable {
           "current transaction is aborted, commands ignored until end of transaction block");
     } else if (startFailure != null) {
       throw startFailure;
+    } else if (cursor != null && isFirstRequest && rowLimit == Long.MAX_VALUE) {
+      // Some drivers send Flush after each message of an ordinary query.
+      cursor.resumeFirstRequest();
     } else if (cursor != null) {
       cursor.resume();
     }
+    endFirstRequest();
     boolean returnsRows = statement.getResultColumns() != null;
     if (cursor == null && !(completed && returnsRows)) {
       throw new WharfException(

@@ -57,6 +57,10 @@ final class PortalCursor implements AutoCloseable {
     result.suspend();
   }
 
+  void resumeFirstRequest() {
+    result.resumeFirstRequest();
+  }
+
   void resume() {
     result.resume();
   }

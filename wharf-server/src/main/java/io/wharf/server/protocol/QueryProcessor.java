@@ -228,7 +228,13 @@ final class QueryProcessor implements AutoCloseable {
     }
     Portal executed = type == 'E' ? portals.get(message.duplicate().readString()) : null;
     for (Portal portal : portals.values()) {
-      if (portal.isUnstartedQuery() && !portal.equals(executed)) {
+      if (portal.equals(executed)) {
+        continue;
+      }
+      if (type != 'H') {
+        portal.endFirstRequest();
+      }
+      if (portal.isUnstartedQuery()) {
         runWithPlanMemory(portal.getPlannedTextLength(session), () -> portal.startQuery(session));
       }
     }

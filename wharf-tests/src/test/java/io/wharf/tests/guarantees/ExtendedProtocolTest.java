@@ -41,6 +41,24 @@ class ExtendedProtocolTest extends WireProtocolTest {
     assertThat(executePortal("p", 0)).isEqualTo("3, SELECT 1");
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, 0, '3, SELECT 1'", "false, 5, 72000", "true, 0, 72000"})
+  void flushAfterBindOpensNoCursor(boolean sendsSync, int rowLimit, String expected)
+      throws IOException {
+    runQuery("ALTER TABLE t SET (erase_key = 'id')");
+    runQuery("BEGIN");
+    bindPortal("p", "SELECT count(v) FROM t");
+    writeMessage('H');
+    readUntil('2');
+    if (sendsSync) {
+      sendSync();
+    }
+
+    second.execute("ERASE FROM t WHERE id = 2");
+
+    assertThat(executePortal("p", rowLimit)).isEqualTo(expected);
+  }
+
   @Test
   void bindHasNoEffectAndLeavesErrorsToExecute() throws IOException {
     runQuery("BEGIN");

@@ -101,7 +101,7 @@ final class TaskAdmission {
     account.recordStage(task.taskCount());
     // The first moments of a stream of heavy statements would otherwise occupy the short lane.
     if (scheduler.isRunningLongJobs() && longStatements.hasBacklog(statement.userName())) {
-      account.demote();
+      account.demoteUnlessLookup();
     }
     BooleanSupplier waitsForCpu = () -> account.getLevel() == 0 && scheduler.isSaturated(account);
     try (LongStatementSlots.Ticket ticket =

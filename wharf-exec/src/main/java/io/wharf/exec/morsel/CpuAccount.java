@@ -51,6 +51,7 @@ public final class CpuAccount {
 
   private final String userName;
   private volatile int firstLevel;
+  private volatile boolean isDemotionPending;
   private final AtomicLong usedNanos = new AtomicLong();
 
   private final long startNanos;
@@ -86,6 +87,26 @@ public final class CpuAccount {
     firstLevel = Math.max(getLevel(), 1);
   }
 
+  /** Calls {@link #demote} once the statement has done more here than a task of a lookup does. */
+  public void demoteUnlessLookup() {
+    isDemotionPending = true;
+    applyPendingDemotion();
+  }
+
+  private void applyPendingDemotion() {
+    if (isDemotionPending && !isLookupTask(usedNanos.get())) {
+      isDemotionPending = false;
+      demote();
+    }
+  }
+
+  private boolean isLookupTask(long nanos) {
+    return nanos
+        < (sourceRowCount.get() <= MAX_SELECTIVE_ROW_COUNT
+            ? MAX_SELECTIVE_TASK_NANOS
+            : MAX_LOOKUP_TASK_NANOS);
+  }
+
   /** Returns whether the statement has used more CPU time than a short one, whatever its level. */
   public boolean isLong() {
     return usedNanos.get() >= LEVEL_LIMIT_NANOS[0];
@@ -100,8 +121,7 @@ public final class CpuAccount {
 
   /** Reports that a stage of the statement has {@code taskCount} tasks on all nodes. */
   public void recordStage(int taskCount) {
-    long limitNanos = Math.max(MAX_LOOKUP_TASK_NANOS, MAX_LOOKUP_NANOS / Math.max(1, taskCount));
-    lookupLimitNanos.accumulateAndGet(limitNanos, Math::min);
+    lookupLimitNanos.accumulateAndGet(MAX_LOOKUP_NANOS / Math.max(1, taskCount), Math::min);
     updateDeadline();
   }
 
@@ -125,10 +145,7 @@ public final class CpuAccount {
   /** After a race between two updates, the next charge corrects the deadline. */
   private void updateDeadline() {
     long nanos = usedNanos.get();
-    boolean isLookup =
-        nanos < lookupLimitNanos.get()
-            || (nanos < MAX_SELECTIVE_TASK_NANOS
-                && sourceRowCount.get() <= MAX_SELECTIVE_ROW_COUNT);
+    boolean isLookup = nanos < lookupLimitNanos.get() || isLookupTask(nanos);
     long newNanos =
         startNanos + DEADLINE_NANOS_PER_CPU_NANO * nanos - (isLookup ? LOOKUP_ADVANCE_NANOS : 0);
     if (newNanos - deadlineNanos >= DEADLINE_STEP_NANOS) {
@@ -142,6 +159,7 @@ public final class CpuAccount {
 
   public void charge(long nanos) {
     usedNanos.addAndGet(nanos);
+    applyPendingDemotion();
     updateDeadline();
     chargeListener.accept(nanos);
   }

@@ -58,6 +58,20 @@ class DeadlineOrderTest {
   }
 
   @Test
+  void backlogOfLongStatementsDemotesNoLookup() {
+    CpuAccount lookup = createAccount(0, 1, 0, 1);
+    CpuAccount scan = createAccount(0, 1, 0, 100_000);
+
+    for (CpuAccount account : List.of(lookup, scan)) {
+      account.demoteUnlessLookup();
+      account.charge(Duration.ofMillis(20).toNanos());
+    }
+
+    assertThat(lookup.getLevel()).isZero();
+    assertThat(scan.isBulk()).isTrue();
+  }
+
+  @Test
   void lookupsCannotStarveAnOldStatement() {
     assertThat(
             listServiceOrder(

@@ -11,7 +11,7 @@ The slowest 0.3% of D4's tasks took 152 ms, of which 85 ms were that wait. Neith
 ## Design
 
 A statement's deadline is its start, plus four times its CPU time on this node. It is 3 s earlier while the statement is a lookup, which means that it has used under 3 ms here, or under 250 ms when multiplied by
-its number of tasks. The start comes from the coordinator's clock, so that a worker whose first task belongs to a later stage has the same order. A worker believes an age of at most 2 s.
+its number of tasks, or under 40 ms while its sources here have yielded at most 256 rows. The start comes from the coordinator's clock, so that a worker whose first task belongs to a later stage has the same order. A worker believes an age of at most 2 s.
 
 With one slot, a statement stays in the short lane for 240 ms of CPU time instead of 80. Beyond that it gets a ninth of the core and a lower priority. The deadline now keeps it from delaying newer statements.
 **This was meant for D7's slowest tasks, but only 61 of 148,844 traced ones had used 80 ms.** Its gain is not measured.
@@ -36,10 +36,26 @@ No order helps a burst that exceeds the cores: at 130% load, p99 was 6.9 s again
 
 Two runs on four local workers decided nothing, because the machine's load average changed from 40 to 65 between them. The one with deadlines was slower, even for queries that use no worker.
 
+## On 100 workers
+
+Each figure is from one traced run, whose build had many other changes.
+
+| Observation | Change |
+|---|---|
+| Before the MERGE, D4's tasks waited 4.5 ms for the slot at p99 | |
+| After it, lookups asked about 90 workers, so they lost their precedence after 3 ms. Their slowest 0.3% computed for 8 to 11 ms, and queued for 99 to 272 ms behind D6 and D7 | The rule of 40 ms and 256 rows |
+| D4 stayed that wide for 50 s, until a spanning index covered the new files. By calculation, seven tasks read them one after another, and two merged the runs | `Indexer` divides a small job among up to 32 tasks |
+| D4 took about 30 ms longer than its stage, and 50 on 300 workers, presumably for the store read of its index probe. A coordinator's disk cache held 272 MB | `IndexPrefetcher` copies large indexes whole if all of the table's fit. Those of the production table do not |
+| After a zone's loss, lookups of 1 to 5 ms waited for seconds. Probably over ten slow dashboards counted as a backlog of long statements, which demotes all new statements of their user | A statement is demoted only once it has done more than a lookup's task |
+
+**The gains of these changes were not measured by themselves.** D6 and D7 are still demoted in the last case, which can prolong the backlog that caused it.
+
+Each poll of the short lane compares all its entries under the scheduler's lock. So deadlines change only in steps of 16 ms, and a queue of over 512 entries is served by position.
+
 ## Not built
 
 - **Longer kernel time slices for background threads,** so that Linux's EEVDF scheduler preempts them sooner. A waking thread already preempted one at nice 10 within 0.09 ms at p99.
 - **A network thread of lower priority for large transfers.** During shuffles, the network thread and the request handlers took 8 points more of the core than otherwise, and the kernel and tunnels about 15.
   Sending fewer bytes removes both.
-- **Whole spanning indexes on the coordinator's disk.** On 300 workers, D4 spent about 50 of its 104 ms before its first task, presumably in the one store read of its probe. Each coordinator would copy about 7 GB while
-  it serves queries, and the index of the production table fits on no disk.
+- **Cheaper tasks outside the operators.** In a local burst, request handlers and the network thread took 13% of a worker's core, which is roughly 0.5 ms a task. Decoding plans, admission and timers were each under a fifth of it.
+- **Decompressing only the start of a page for one row.** D5 spends most of its 13 to 17 ms in Zstandard, on the single pages of adopted files. On average that would save half.

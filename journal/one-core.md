@@ -107,9 +107,19 @@ So a saturated worker pays with more and longer collections.
 
 Two copies of 14 columns do not fit beside the other caches. Each replica was sent again every 31 rounds, which decoded its evicted columns and evicted others. That was 364 of 4,272 samples on two of the 300 workers,
 and did not decline in two minutes. In a full cache, a copy now enters memory only if its file is scanned about every 8 s, and otherwise stays on disk. Building block filters was another 64 samples,
-so in a full cache that takes 32 lookups instead of 3.
+so in a full cache that takes 32 lookups instead of 3. In a later profile of two of 100 workers, loading replicas was 13 of 3,397 samples.
 
 A query also waited for a cache entry that a bulk job was loading, and so for that job's turn at `StoreThrottle`. It now loads its own copy. This was found by reading, and its gain is not measured.
+
+## Yielding to the compilers
+
+Long jobs called `sched_yield` every 0.2 ms, for the sake of waking threads. This kernel charges the rest of the time slice for that. In a microbenchmark, a yielding thread at nice 10 got 7% of a core
+beside another at nice 10 that never yields, like C2. On 100 workers, C2 took up to a quarter of the core during the MERGE. A waking thread preempts a lowered one anyway, so lowered jobs no longer yield.
+
+In one pair of local runs, tasks of over 0.2 s held their slot for 2.5 times their CPU time instead of 3.1. The MERGE took 9.3 s instead of 12.5, and dashboard p99 during it was 73 ms instead of 48.
+The second build had another change to the MERGE too.
+
+C2 at nice 19 was rejected unbuilt: a restarted worker under a saturating load would leave it 1.5% of the core.
 
 ## JVM options that gained nothing
 

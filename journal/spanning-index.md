@@ -63,6 +63,6 @@ entry then takes 3 bytes, 6 TB in all, and a delete at most 200 range reads befo
 
 ## Not done
 
-- Probes are not cached, so a repeated lookup reads the store again.
+- Indexes that do not fit on [the coordinator's disk](deadline-order.md#on-100-workers) cost each lookup a store read.
 - A `SELECT` gets a join's keys only if the planner makes a key set, which it does from a million scanned rows.
 - A file of more than 33 million index entries is never covered.

@@ -8,6 +8,7 @@ import io.wharf.protocol.task.ExchangeOutput;
 import io.wharf.protocol.task.RunTask;
 import io.wharf.sql.plan.Exchange;
 import io.wharf.sql.plan.PlanNode;
+import io.wharf.tuning.FastPath;
 import io.wharf.vector.Batch;
 import io.wharf.vector.BatchCodec;
 import io.wharf.vector.BatchSink;
@@ -80,8 +81,12 @@ public final class ExchangeOutputBuilder {
       undividedRows.forEach(writer::accept);
       writer.finish();
     }
+    // A lowered threshold makes readers fetch even small outputs, as they do large ones.
     return buffer.finishExchange(
-        writtenBucketCount, isDivided ? task.inlineBytes() : Integer.MAX_VALUE);
+        writtenBucketCount,
+        isDivided
+            ? (int) FastPath.BULK_REPLY_WINDOW.scaleLimit(task.inlineBytes())
+            : Integer.MAX_VALUE);
   }
 
   /** Returns the pages of each bucket of an output that was left undivided. */

@@ -329,6 +329,7 @@ public final class Membership implements AutoCloseable {
     WorkerState worker = probed;
     if (reply.member().incarnation() != probed.getProcess().incarnation()) {
       probed.suspected = true;
+      transport.discardConnections(probed.getAddress());
       worker = createWorker(toEntry(probed.getAddress(), reply));
       workers.put(worker.getAddress(), worker);
     }

@@ -93,7 +93,15 @@ public final class MembershipAgent implements AutoCloseable {
     recentProbers.add(probe.coordinator());
     Roster offered = probe.roster();
     if (offered != null) {
-      roster.updateAndGet(known -> offered.version() > known.version() ? offered : known);
+      Roster previous =
+          roster.getAndUpdate(known -> offered.version() > known.version() ? offered : known);
+      // The connections of a starting worker are all new.
+      if (offered.version() > previous.version() && !previous.workers().isEmpty()) {
+        Set<Roster.Entry> knownProcesses = Set.copyOf(previous.workers());
+        offered.workers().stream()
+            .filter(entry -> !knownProcesses.contains(entry))
+            .forEach(entry -> transport.discardConnections(entry.address()));
+      }
     }
     Roster newest = getRoster();
     return new Membership.ProbeReply(

@@ -20,6 +20,7 @@ final class OutboundConnection extends FrameHandler {
   private final Map<Long, CompletableFuture<Frame>> pendingCalls = new ConcurrentHashMap<>();
   private final AtomicLong nextCallId = new AtomicLong();
   private volatile @Nullable String failureReason;
+  private volatile boolean closesWhenIdle;
 
   /** For how long calls have been pending without a byte from the peer. */
   private int unresponsiveSeconds;
@@ -30,6 +31,11 @@ final class OutboundConnection extends FrameHandler {
 
   boolean isClosed() {
     return failureReason != null;
+  }
+
+  /** Lets the pending calls end first. */
+  void closeWhenIdle() {
+    closesWhenIdle = true;
   }
 
   /** Returns the reply or failure frame. The future completes on a network thread. */
@@ -73,6 +79,8 @@ final class OutboundConnection extends FrameHandler {
     unresponsiveSeconds = !awaitsPeer ? 0 : isFirst ? 1 : unresponsiveSeconds + 1;
     if (unresponsiveSeconds >= HEARTBEAT_TIMEOUT_SECONDS) {
       fail(context, "no data for " + HEARTBEAT_TIMEOUT_SECONDS + " s");
+    } else if (closesWhenIdle && !awaitsPeer && !isFirst) {
+      fail(context, "the connection was replaced");
     }
   }
 

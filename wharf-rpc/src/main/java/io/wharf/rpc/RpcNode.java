@@ -19,6 +19,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
@@ -199,6 +200,16 @@ public final class RpcNode implements Transport, AutoCloseable {
       getConnection(target, request.isBulk())
           .sendNotification(
               MessageSchema.getLabel(request.getClass()), MessageCodec.encode(request), flushes);
+    }
+  }
+
+  @Override
+  public void discardConnections(NodeAddress target) {
+    for (Route route : List.of(new Route(target, false), new Route(target, true))) {
+      OutboundConnection connection = connections.remove(route);
+      if (connection != null) {
+        connection.closeWhenIdle();
+      }
     }
   }
 

@@ -40,6 +40,12 @@ public interface Transport {
     var _ = callNonBlocking(target, request);
   }
 
+  /**
+   * Makes later calls to {@code target} use new connections. A machine that loses power closes
+   * none, so the first call on each would fail once it has restarted.
+   */
+  default void discardConnections(NodeAddress target) {}
+
   /** Like {@link #notify}, but the request may wait to share a packet with the next message. */
   default void notifyLater(NodeAddress target, Request<?> request) {
     notify(target, request);

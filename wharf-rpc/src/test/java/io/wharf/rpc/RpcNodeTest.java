@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,6 +67,40 @@ class RpcNodeTest {
       long[] values = new Random(length).longs(length).toArray();
       assertThat(client.call(server.getAddress(), new EchoLongs(values)).join()).isEqualTo(values);
     }
+  }
+
+  /** The accepted socket stands for a connection to a process whose machine lost power. */
+  @Test
+  void callsRestartedPeerOnNewConnection() throws IOException {
+    RpcNode client = startNode("");
+    ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+    NodeAddress address = new NodeAddress("127.0.0.1", listener.getLocalPort());
+    try (listener) {
+      listener.setSoTimeout(60_000);
+      client.notify(address, new Divide(1));
+      try (Socket stale = listener.accept()) {
+        client.discardConnections(address);
+        client.notify(address, new Divide(1));
+
+        try (Socket fresh = listener.accept()) {
+          assertThat(fresh.getPort()).isNotEqualTo(stale.getPort());
+        }
+      }
+    }
+  }
+
+  @Test
+  void discardedConnectionCompletesItsPendingCall() throws IOException {
+    RpcNode server = startNode("");
+    CompletableFuture<Integer> quotient = new CompletableFuture<>();
+    server.register(Divide.class, _ -> quotient.join());
+    RpcNode client = startNode("");
+    CompletableFuture<Integer> reply = client.call(server.getAddress(), new Divide(1));
+
+    client.discardConnections(server.getAddress());
+    quotient.complete(7);
+
+    assertThat(reply.join()).isEqualTo(7);
   }
 
   @Test

@@ -34,6 +34,10 @@ final class HedgingPolicy {
   private static final int MAX_HISTORY_FACTOR = 4;
   private static final int COLD_DELAY_FACTOR = 4;
   private static final long MIN_COLD_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** While a zone is down, most files have one holder. Another worker reads a few in this time. */
+  private static final long MIN_SMALL_READ_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private static final long NON_LOCAL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** An older attempt has done too much work to be repeated because its worker is slow. */
@@ -232,16 +236,21 @@ final class HedgingPolicy {
     }
     double medianNanos = times == null ? 0 : times.estimateMedianNanos(task);
     long fileCount = task.getAssignment().files().values().stream().mapToLong(List::size).sum();
-    return Math.max(MIN_COLD_DELAY_NANOS, (long) (COLD_DELAY_FACTOR * medianNanos))
+    long minDelayNanos =
+        times != null && isSmallRead(task) ? MIN_SMALL_READ_DELAY_NANOS : MIN_COLD_DELAY_NANOS;
+    return Math.max(minDelayNanos, (long) (COLD_DELAY_FACTOR * medianNanos))
         + (double) NANOS_PER_COLD_FILE
             * Math.max(0, fileCount - ScanAdmission.MAX_EXEMPT_FILE_COUNT);
   }
 
   /** No other task shows how long such a one should take, and repeating it costs little. */
   private static boolean isSmallLoneRead(Task task) {
+    return task.stage.initialTaskCount == 1 && isSmallRead(task);
+  }
+
+  private static boolean isSmallRead(Task task) {
     Stage stage = task.stage;
-    return stage.initialTaskCount == 1
-        && !stage.fragment.writesTable()
+    return !stage.fragment.writesTable()
         && stage.partitionedScan != null
         && task.getInputSize() <= MAX_LONE_SCAN_ROW_COUNT;
   }

@@ -211,7 +211,8 @@ final class Router implements AutoCloseable {
    * for {@code key} changes only if that worker becomes unavailable, or the roster changes.
    */
   @Nullable WorkerState findSubstitute(long key, Set<NodeAddress> excluded) {
-    WorkerState worker = findSubstitute(key, excluded, Router::isResponsive);
+    WorkerState worker =
+        findSubstitute(key, excluded, other -> !other.isSlow() && !isJoining(other));
     return worker != null ? worker : findSubstitute(key, excluded, _ -> true);
   }
 

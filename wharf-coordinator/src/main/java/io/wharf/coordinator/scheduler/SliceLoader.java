@@ -8,6 +8,8 @@ import io.wharf.exec.morsel.Priority;
 import io.wharf.exec.scan.ScanService;
 import io.wharf.exec.scan.ScanStatistics;
 import io.wharf.protocol.task.StatementContext;
+import io.wharf.rpc.NodeAddress;
+import io.wharf.rpc.WorkerState;
 import io.wharf.schema.Bucketing;
 import io.wharf.schema.Field;
 import io.wharf.sql.plan.EvaluationContext;
@@ -125,7 +127,7 @@ final class SliceLoader {
     if (!fields.contains(layout.key)
         || layout.isTooSkewed()
         || !IntStream.range(0, layout.getBucketCount())
-            .allMatch(bucket -> nodes.takesTasks(layout.getOwner(0, bucket)))) {
+            .allMatch(bucket -> mayLoad(layout.getOwner(0, bucket)))) {
       return false;
     }
     SliceLoadPlanner.Load load =
@@ -159,6 +161,13 @@ final class SliceLoader {
             fetchedCount,
             Math.round(100 * layout.usedFraction));
     return true;
+  }
+
+  /** A joining worker is loading its shards, and every query of slices would wait for it. */
+  private boolean mayLoad(NodeAddress owner) {
+    NodeSelector nodes = scheduler.getNodes();
+    WorkerState worker = nodes.findWorker(owner);
+    return worker != null && worker.isAvailable() && !nodes.getRouter().isJoining(worker);
   }
 
   /** The order of the fields is the same on all coordinators, so that holders share their pages. */

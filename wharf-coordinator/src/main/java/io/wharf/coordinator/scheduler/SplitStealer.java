@@ -147,6 +147,7 @@ final class SplitStealer {
     for (Membership.Member member : nodes.listWorkers()) {
       WorkerState worker = nodes.findWorker(member.address());
       if (worker != null
+          && !nodes.getRouter().isJoining(worker)
           && worker.getRunningTaskCount() <= MAX_IDLE_TASK_COUNT
           && !busyNodes.contains(member.address())) {
         idleWorkers.add(member.address());

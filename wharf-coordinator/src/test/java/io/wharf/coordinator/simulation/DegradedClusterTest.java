@@ -108,6 +108,26 @@ class DegradedClusterTest {
         });
   }
 
+  @Test
+  void stalledOnlyHolderDelaysQueriesByLessThanTwoSeconds() {
+    EventLoop loop = new EventLoop(0);
+    loop.runScenario(
+        () -> {
+          LoadScenario scenario = createScenario(loop, 24, 3, false);
+          scenario.runQueries(10, 5);
+          listFirstZone(scenario).forEach(worker -> worker.process.crash());
+          scenario.cluster.hasWarmReplicas = false;
+          loop.runFor(SECONDS.toNanos(3));
+          // It still answers probes.
+          List.copyOf(scenario.cluster.workers.values()).get(1).tasks.slowdown = 2000;
+
+          scenario.runQueries(1, 5);
+          scenario.awaitQueries();
+
+          assertThat(scenario.getLatencyMillis(1)).isBetween(1000.0, 2000.0);
+        });
+  }
+
   /** The survivors take 20 s to copy their files to the zone, which has restarted without any. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

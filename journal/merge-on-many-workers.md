@@ -39,3 +39,26 @@ The first one after a start costs the process 6 s more, presumably in the JIT co
 | Write in the join's tasks | Not built. The partitions of inserted rows are unknown in advance, and a wrong guess writes one file for each task and partition |
 | **Load a scan's key chunks concurrently** | Chosen. It serves the target's scan and the commit's check |
 | **Give the slowest sixth of the workers no join or writer task** | Chosen from 33 workers on. Those tasks cannot be divided |
+
+## On 100 workers
+
+Each column is one run of `mixed`, on the same machines. Their answers had not been checked when this was written. The builds also differ in the dashboards' and A2's code, so **no change has a figure of its own.**
+The earlier 48 s were on other machines.
+
+| Seconds: half of the tasks; the last | With the options above (37f133fc) | The same MERGE code (4b686e66) |
+|---|--:|--:|
+| Prediction and reservation | 2.2 | 2.2 |
+| Scan of the target | 5.1; 11.4 | 4.7; 7.2 |
+| Join | 2.9; 5.2 | 2.7; 4.0 |
+| Writers | 2.2; 3.8 | 2.0; 3.4 |
+| Warming and deltas | 5.8 | 8.6 |
+| Commit | 0.6 | 1.4 |
+| The MERGE | 29.0 | 26.7 |
+
+| Observation | Change |
+|---|---|
+| One worker's scan took 10 s for 1.2 s of CPU time, and idle workers took over its splits only at twice the median | A change's scan is divided once a third of the workers are idle |
+| A join task waited 1.3 s for pages, and then 1.7 s for the core, because only reading a page started the next fetch | A reply starts the next fetch. The bytes in flight are unchanged |
+| The deltas' scans queued behind the warming of both replicas, and their merge began only afterward | The MERGE waits only for the first replicas |
+| Afterward, each lookup by id ran on 89 workers. Every new file held updated rows and inserted ones, whose ids are far higher | A writer ends a file at such a gap, if both sides have 256 rows |
+| Join tasks held their slot for 4.5 times their CPU time, while the JIT compiler took a fifth of the core. In a test on one core, a thread that yields every 0.2 ms got 7% beside one of equal priority that never does | Lowered threads no longer yield: see [one-core](one-core.md) |

@@ -281,7 +281,7 @@ public final class Scheduler implements AutoCloseable {
   /**
    * Asks all holders of {@code files} to load them, and waits until they have, or fail, or reach a
    * timeout that grows with the change. A change of few rows is cheaper to load on first use, and
-   * is skipped.
+   * is skipped. A bulk change does not wait for the second replicas.
    */
   public void warmFiles(
       long tableId,

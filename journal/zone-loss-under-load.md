@@ -30,6 +30,24 @@ loading their shards and had compiled little, and every wide query waited for th
 A worker now counts as **joining** until most of its shards have been handed over. Direct exchanges and retries avoid it, and the grid leaves out a zone in which most workers are down or joining.
 A grid of the individual live workers was rejected without a trial: each change gives every worker new peers, and a returning zone would change it once for each worker.
 
-**Cost.** Long statements do not use joining workers for their exchanges either. They still steal splits for them.
+**Cost.** Long statements do not use joining workers either.
 
 **Tests.** `DegradedClusterTest.lostZoneAddsFewTasksToLongScan` and `returnedZoneRunsNoTaskUntilItHasItsShards`.
+
+## A run on 100 workers
+
+With the changes above, a zone and its coordinator lost power 87 s before the MERGE, by an error of timing, and their workers were back from 11 to 33 s into it. So the run tested the outage and the return,
+but not the combined tasks. **It failed:** 1,113 reads were shed, single stages took up to 83 s, and the MERGE took 134 s instead of 29. The traces showed these causes:
+
+| Observation | Cause | Change |
+|---|---|---|
+| Stages of bucket slices took 26 to 83 s, nearly all of it queued on a few workers | A task on a worker without the slices had every holder scan whole files for one bucket | Hedges go only to a copy, and a stage without copies runs again as a shuffle |
+| The MERGE's join started three times, and slice loads failed 12 times, with connection resets a minute after the return | A machine without power closes no connection, so each old one failed at its first use. The resets are logged, and that they also restarted the join is inferred | A node discards its connections to a peer that has a new incarnation (`Transport.discardConnections`) |
+| Returned workers got a third of the MERGE's scan tasks, hedges, and an urgent slice load of 39 s | They looked idle | Joining workers take no stolen splits, are the last substitutes, and delay slice loads |
+| Many short stages ended just after 3 s, with a last task of 0.1 to 1.5 s | A file whose only live holder stalled was hedged after the delay for cold tasks | A read of up to 4 million rows is hedged after 1 s. In the simulation, the slowest query fell from 2.9 s to under 2 |
+
+TCP keepalive was rejected for the old connections, because it does not probe one with unacknowledged data, such as pushed pages.
+
+**Not changed.** Hedges of the long scans of A1 and A2 made up to 750 discarded attempts, which read up to a quarter more rows.
+
+**Tests.** `RpcNodeTest.callsRestartedPeerOnNewConnection` and `DegradedClusterTest.stalledOnlyHolderDelaysQueriesByLessThanTwoSeconds`. No test covers stealing or slice loads beside joining workers.

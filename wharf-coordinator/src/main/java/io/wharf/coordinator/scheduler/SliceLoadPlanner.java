@@ -55,7 +55,7 @@ final class SliceLoadPlanner {
 
   private static final int MIN_FILE_COST_RATIO = 16;
 
-  /** It is {@code urgent} if queries shuffle until it ends. */
+  /** It is {@code urgent} if queries shuffle until it ends, or until a later load ends. */
   record Load(int copy, List<FileVersion> files, boolean urgent) {}
 
   private record RankedFile(FileVersion version, double useCount, double score) {
@@ -117,8 +117,21 @@ final class SliceLoadPlanner {
     layout.retainRecords(1, collectFileIds(takeRows(used, 1.5 * capacity / SECOND_COPY_RATIO)));
     layout.usedFraction = countRows(prefetches ? chosen : used) / totalCapacity;
     Load load = selectBatch(0, used, true);
+    if (load != null && copied.stream().anyMatch(this::hasStaleSecondCopy)) {
+      // The most used files regain their hedges before the other files are loaded again.
+      Load first = selectBatch(0, copied, true);
+      Load second = selectBatch(1, copied, true);
+      if ((first == null || !first.urgent()) && second != null && second.urgent()) {
+        return second;
+      }
+    }
     load = load != null ? load : selectBatch(1, copied, false);
     return load != null || !prefetches ? load : selectBatch(0, chosen, false);
+  }
+
+  private boolean hasStaleSecondCopy(RankedFile file) {
+    SliceLayout.LoadRecord record = layout.findRecord(1, file.version(), fields, nowNanos);
+    return record != null && !record.hasVectorsOf(file.version());
   }
 
   private List<RankedFile> rankFiles(List<FileVersion> tableFiles) {

@@ -42,9 +42,36 @@ Bare sockets needed 265 ms for 25 ms of work and two levels of 1.1 MB, and 94 ms
 - **Wide integers are packed by bits.** By calculation a row of D6 and D7 then takes 13.4 bytes instead of 19.2. The ordinary cache keeps whole bytes, because its filters are vectorized.
 - **A frequent key limits the coverage.** The most frequent customer has 0.7% of the rows, so one of 300 workers holds three times the mean. Spreading such keys needs a second plan for them, and a list on which
   all coordinators agree. It was not built.
-- **A slow owner keeps its task** unless the files have second copies. Another worker would first fetch about 10 MB.
+- **A slow owner keeps its task,** which is hedged only to a current second copy. Another worker would first fetch about 10 MB.
 
 Two faults of the first version were found by reading. A task's set of one group could not spill, so large sets are now split by range as in the shuffle. And after one failed fetch every worker read the same file from the store.
+
+## On 100 one-core workers
+
+Each figure is from one run of `mixed`, whose build also had the other changes of its day. The MERGE starts at second 60.
+
+| Milliseconds | Before slices | 37f133fc | 4b686e66 |
+|---|--:|--:|--:|
+| Dashboard p99 before; during; after the MERGE | | 175; 328; 2,970 | 186; 333; 806 |
+| Dashboard p99 of the whole run | 961 | 2,029 | 395 |
+| p50 of D6; D7 in the whole run | 131; 452 | | 71; 124 |
+| D6's stage before the MERGE: half; 90%; all of its tasks | | 20; 26; 43 | 20; 27; 47 |
+| The same of D7 | | 36; 47; 76 | 36; 51; 88 |
+
+Bare sockets on those machines took 54 ms for one round with 25 ms of work, and 67 at p80. A worker sends 0.2 MB/s instead of 5. The whole table has slices, in 93% of the budget.
+**The target of 120 ms is missed.** Half of a stage's time is the wait for its last tenth of tasks, mostly on descheduled machines.
+
+The first version was right in tests on one machine, and made the p99 after the MERGE three times worse than no slices. Its **wrong guesses** were all that a task may fetch what it lacks:
+
+| Guess | What happened | Now |
+|---|---|---|
+| A query can fetch the deleted rows of a large change | Every task waited for the slowest replica, and no hedge could avoid it | Such files are residual until they are loaded |
+| Loads can wait in the background | Queries shuffled meanwhile, which took the CPU from the loads | Loads that queries need have their priority |
+| A slow owner's bucket should move, and a hedge may start cold after 250 ms | The substitute fetched from every replica, which made more workers slow | Only current copies take hedges |
+| After the loss of a zone, substitutes can fetch the lost buckets | Stages took up to 64 s | The stage starts again as a shuffle |
+| Second copies can be refreshed last | One worker at a sixth of its speed held every query for 1 to 2 s, for 4 s after the MERGE | The most used files get both copies first |
+
+The last two changes came after these runs.
 
 ## Hedges
 
@@ -61,3 +88,11 @@ and the budget was 5%. These figures are **simulated**, by `LoadComparison.print
 | No budget and no relays | 55; 78 | 90; 109 | | 5 to 7% |
 
 **Wrong guess:** that hedges start too late. Neither a shorter delay nor a second hedge gained more than a few percent, and both were dropped.
+
+## What remains
+
+- Slices are refreshed after a large change has committed, so queries shuffle for a few seconds: about 27 of them in the last run, in 500 to 900 ms. Loading before the commit, as the cache warming does, would avoid that.
+- A load ends with its slowest worker, and no query uses its files before that.
+- By calculation, the most frequent key leaves a third of the table without slices on 300 workers.
+- The shuffle that queries fall back to is unchanged.
+- No test races a purge with a load of slices.

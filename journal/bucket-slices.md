@@ -59,7 +59,7 @@ Each figure is from one run of `mixed`, whose build also had the other changes o
 | The same of D7 | | 36; 47; 76 | 36; 51; 88 |
 
 Bare sockets on those machines took 54 ms for one round with 25 ms of work, and 67 at p80. A worker sends 0.2 MB/s instead of 5. The whole table has slices, in 93% of the budget.
-**The target of 120 ms is missed.** Half of a stage's time is the wait for its last tenth of tasks, mostly on descheduled machines.
+**The target of 120 ms is missed.** Two fifths of a stage's time are the wait for its last tenth of tasks, and in half of the stages the last one is a hedge.
 
 The first version was right in tests on one machine, and made the p99 after the MERGE three times worse than no slices. Its **wrong guesses** were all that a task may fetch what it lacks:
 

@@ -48,6 +48,8 @@ but not the combined tasks. **It failed:** 1,113 reads were shed, single stages 
 
 TCP keepalive was rejected for the old connections, because it does not probe one with unacknowledged data, such as pushed pages.
 
-**Not changed.** Hedges of the long scans of A1 and A2 made up to 750 discarded attempts, which read up to a quarter more rows.
+**Not changed.** A hedge of a file whose shard a joining worker will get still goes to that worker, which may have loaded it. Hedges of the long scans of A1 and A2 made up to 750 discarded attempts, which read up to a quarter more rows.
 
 **Tests.** `RpcNodeTest.callsRestartedPeerOnNewConnection` and `DegradedClusterTest.stalledOnlyHolderDelaysQueriesByLessThanTwoSeconds`. No test covers stealing or slice loads beside joining workers.
+
+**The target was not met in that run, and these changes have not been measured on many machines.**

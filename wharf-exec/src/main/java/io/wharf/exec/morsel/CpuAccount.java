@@ -37,6 +37,12 @@ public final class CpuAccount {
 
   private static final int MAX_SELECTIVE_ROW_COUNT = 256;
 
+  /**
+   * Beyond this CPU time, a statement's age counts from its arrival at this node. A long statement
+   * may be old when its first task arrives, and would otherwise precede all short ones.
+   */
+  private static final long MAX_AGED_NANOS = 20_000_000;
+
   /** A lookup precedes the statements that are older by up to this time, so that none starves. */
   private static final long LOOKUP_ADVANCE_NANOS = 3_000_000_000L;
 
@@ -55,6 +61,7 @@ public final class CpuAccount {
   private final AtomicLong usedNanos = new AtomicLong();
 
   private final long startNanos;
+  private final long arrivalNanos = System.nanoTime();
   private volatile long deadlineNanos;
   private final AtomicLong lookupLimitNanos = new AtomicLong(MAX_LOOKUP_NANOS);
   private final AtomicLong sourceRowCount = new AtomicLong();
@@ -147,7 +154,9 @@ public final class CpuAccount {
     long nanos = usedNanos.get();
     boolean isLookup = nanos < lookupLimitNanos.get() || isLookupTask(nanos);
     long newNanos =
-        startNanos + DEADLINE_NANOS_PER_CPU_NANO * nanos - (isLookup ? LOOKUP_ADVANCE_NANOS : 0);
+        (nanos < MAX_AGED_NANOS ? startNanos : arrivalNanos)
+            + DEADLINE_NANOS_PER_CPU_NANO * nanos
+            - (isLookup ? LOOKUP_ADVANCE_NANOS : 0);
     if (newNanos - deadlineNanos >= DEADLINE_STEP_NANOS) {
       deadlineNanos = newNanos;
     }

@@ -55,13 +55,6 @@ public final class MorselScheduler implements AutoCloseable {
    */
   private static final long MAX_PAUSE_NANOS = 32_000_000;
 
-  /**
-   * With few slots, a medium statement nearly stops beside short ones, and the slowest task of a
-   * wide query would often become one. So the short lane keeps a statement for this CPU time
-   * divided by the slots, if that is more than its first level. Its deadline protects the others.
-   */
-  private static final long SHORT_LANE_NANOS = 240_000_000;
-
   private static final long MIN_RUN_NANOS = 4_000_000;
   private static final long MAX_CHARGE_NANOS = 10_000_000;
   private static final long CONTENTION_NANOS = 300_000_000;
@@ -260,7 +253,7 @@ public final class MorselScheduler implements AutoCloseable {
    * lower one.
    */
   public boolean isSaturated(CpuAccount account) {
-    int level = getLevel(account);
+    int level = account.getLevel();
     Lane lane = getLane(account, level);
     if (!lane.hasEntries) {
       return false;
@@ -286,14 +279,6 @@ public final class MorselScheduler implements AutoCloseable {
   /** Returns null unless the caller is a pool thread that computes for a bulk job. */
   static @Nullable StoreThrottle findStoreThrottle() {
     return Thread.currentThread() instanceof PoolThread thread ? thread.findStoreThrottle() : null;
-  }
-
-  private int getLevel(CpuAccount account) {
-    return !account.isBulk()
-            && account.getUsedNanos() < SHORT_LANE_NANOS / slotCount
-            && FastPath.DEADLINE_ORDER.isEnabled()
-        ? 0
-        : account.getLevel();
   }
 
   private Lane getLane(CpuAccount account, int level) {
@@ -344,7 +329,7 @@ public final class MorselScheduler implements AutoCloseable {
 
   private void enqueue(Job job, @Nullable PoolThread thread, Position position) {
     job.account().runnableTimer.addActivities(1);
-    int level = getLevel(job.account());
+    int level = job.account().getLevel();
     boolean _ = level == 0 && FastPath.DEADLINE_ORDER.tryUse();
     Entry entry = new Entry(job, level, thread, position);
     Lane lane = getLane(job.account(), level);
@@ -538,7 +523,7 @@ public final class MorselScheduler implements AutoCloseable {
      */
     private boolean isDisplaced(Job current, long elapsedNanos) {
 
-      if (!lane.equals(getLane(current.account(), getLevel(current.account())))
+      if (!lane.equals(getLane(current.account(), current.account().getLevel()))
           || lane.runningCount.get() > getSlotLimit(lane)) {
         return true;
       }

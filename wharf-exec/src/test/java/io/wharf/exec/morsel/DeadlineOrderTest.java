@@ -17,6 +17,9 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class DeadlineOrderTest {
+  /** Every start in these tests is before the arrival of its tasks. */
+  private static final long ORIGIN_NANOS = System.nanoTime() - Duration.ofSeconds(5).toNanos();
+
   private final MorselScheduler scheduler = new MorselScheduler(1, 1);
 
   @AfterEach
@@ -30,8 +33,8 @@ class DeadlineOrderTest {
             listServiceOrder(
                 List.of(
                     Map.entry("third", createAccount(300, 100, 10)),
-                    Map.entry("first", createAccount(100, 100, 30)),
-                    Map.entry("second", createAccount(200, 100, 20)))))
+                    Map.entry("first", createAccount(100, 100, 15)),
+                    Map.entry("second", createAccount(200, 100, 12)))))
         .containsExactly("first", "second", "third");
   }
 
@@ -41,7 +44,7 @@ class DeadlineOrderTest {
             listServiceOrder(
                 List.of(
                     Map.entry("shuffle", createAccount(0, 100, 10)),
-                    Map.entry("narrow lookup", createAccount(1000, 1, 30)),
+                    Map.entry("narrow lookup", createAccount(1000, 1, 15)),
                     Map.entry("wide lookup", createAccount(2000, 100, 1)))))
         .containsExactly("narrow lookup", "wide lookup", "shuffle");
   }
@@ -52,8 +55,8 @@ class DeadlineOrderTest {
             listServiceOrder(
                 List.of(
                     Map.entry("shuffle", createAccount(0, 100, 10)),
-                    Map.entry("selective scan", createAccount(500, 100, 100, 1)),
-                    Map.entry("lookup", createAccount(1000, 100, 20, 1)))))
+                    Map.entry("selective scan", createAccount(500, 100, 60, 1)),
+                    Map.entry("lookup", createAccount(1000, 100, 15, 1)))))
         .containsExactly("lookup", "shuffle", "selective scan");
   }
 
@@ -82,14 +85,13 @@ class DeadlineOrderTest {
   }
 
   @Test
-  void longScanYieldsToNewerStatementsButPrecedesMuchNewerOnes() {
+  void oldStatementLosesItsPrecedenceOnceItIsNotSmall() {
     assertThat(
             listServiceOrder(
                 List.of(
-                    Map.entry("late shuffle", createAccount(1000, 100, 10)),
-                    Map.entry("scan", createAccount(0, 100, 150)),
-                    Map.entry("shuffle", createAccount(100, 100, 10)))))
-        .containsExactly("shuffle", "scan", "late shuffle");
+                    Map.entry("merge", createAccount(0, 100, 30)),
+                    Map.entry("shuffle", createAccount(2000, 100, 10)))))
+        .containsExactly("shuffle", "merge");
   }
 
   @Test
@@ -117,7 +119,10 @@ class DeadlineOrderTest {
       int startMillis, int taskCount, int usedMillis, int rowCount) {
     CpuAccount account =
         new CpuAccount(
-            "dashboard", Priority.INTERACTIVE, Duration.ofMillis(startMillis).toNanos(), _ -> {});
+            "dashboard",
+            Priority.INTERACTIVE,
+            ORIGIN_NANOS + Duration.ofMillis(startMillis).toNanos(),
+            _ -> {});
     account.recordStage(taskCount);
     account.recordSourceRows(rowCount);
     account.charge(Duration.ofMillis(usedMillis).toNanos());

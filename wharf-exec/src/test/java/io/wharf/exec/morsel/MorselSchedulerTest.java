@@ -67,7 +67,7 @@ public class MorselSchedulerTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 100, 300})
+  @ValueSource(ints = {0, 100})
   void bulkJobPausesBesideShorterJobWithoutStarving(int usedMillis) {
     CpuAccount account = new CpuAccount("dashboard", Priority.INTERACTIVE);
     account.charge(TimeUnit.MILLISECONDS.toNanos(usedMillis));

@@ -13,13 +13,15 @@ The slowest 0.3% of D4's tasks took 152 ms, of which 85 ms were that wait. Neith
 A statement's deadline is its start, plus four times its CPU time on this node. It is 3 s earlier while the statement is a lookup, which means that it has used under 3 ms here, or under 250 ms when multiplied by
 its number of tasks, or under 40 ms while its sources here have yielded at most 256 rows. The start comes from the coordinator's clock, so that a worker whose first task belongs to a later stage has the same order. A worker believes an age of at most 2 s.
 
-With one slot, a statement stays in the short lane for 240 ms of CPU time instead of 80. Beyond that it gets a ninth of the core and a lower priority. The deadline now keeps it from delaying newer statements.
-**This was meant for D7's slowest tasks, but only 61 of 148,844 traced ones had used 80 ms.** Its gain is not measured.
+Beyond 20 ms of CPU time, the statement's arrival at the node replaces its start.
+
+**Failed:** keeping a statement in the short lane of a one-core worker for 240 ms instead of 80, with its full age. That was meant for D7's slowest tasks, but only 61 of 148,844 traced ones had used 80 ms.
+On 100 workers, a MERGE was seconds old when its main tasks arrived, and so had the earliest deadline for all 240 ms. Tasks of D6 and D7 queued behind it for 120 to 390 ms.
 
 ## Options
 
 **These figures are simulated.** The model has 100 workers whose speeds differ by 20%, a barrier of 6 ms after each stage, and D4 to D7 with the CPU times of the 100-worker run, scaled to the load. It has no
-hedges, network or long statements. A cell has the p50 and p99 in ms, of three bursts of 10 s.
+hedges, network or long statements, and lacks the rules of 20 and 40 ms. A cell has the p50 and p99 in ms, of three bursts of 10 s.
 
 | Order | D4 at 70% load | D6 | D7 | All queries' p99 | D4 at 100% load | D7 | All queries' p99 |
 |---|--:|--:|--:|--:|--:|--:|--:|
@@ -38,7 +40,7 @@ Two runs on four local workers decided nothing, because the machine's load avera
 
 ## On 100 workers
 
-Each figure is from one traced run, whose build had many other changes.
+Each figure is from one traced run, whose build had many other changes. Over the whole of a later run, D4 had a p99 of 262 ms and D5 of 179 ms, against 1,004 and 745 ms before all of them.
 
 | Observation | Change |
 |---|---|

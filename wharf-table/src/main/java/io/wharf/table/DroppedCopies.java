@@ -5,12 +5,16 @@ import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
 import io.wharf.storage.file.FileVersion;
+import io.wharf.table.TableLineage.Kind;
 import io.wharf.table.model.ErasureBatch;
 import io.wharf.table.model.ErasureGuard.Name;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the purges that had passed when a copy of their table was dropped. {@code CREATE TABLE ...
@@ -43,28 +47,65 @@ final class DroppedCopies {
             .filter(sequence -> sequence != FileVersion.UNASSIGNED)
             .reduce(Long.MAX_VALUE, Math::min);
     LongStream.Builder sequences = LongStream.builder();
-    editor.erasures.forEach(
-        (tableId, batches) -> {
-          TableState source = editor.tables.get(tableId);
-          Field key = source == null ? null : TableKeys.findEraseKey(source.definition);
-          if (source == null || key == null || copy.definition.findField(key.name()) == null) {
-            return;
-          }
-          Name sourceName = TableLineage.getName(source.definition);
-          // A compaction gives the files a new sequence.
-          long firstSequence = editor.lineage.findCopySequence(sourceName, copyName);
-          batches.stream()
-              .filter(
-                  batch ->
-                      !batch.isInLiveFiles()
-                          && Math.min(firstSequence, firstFileSequence) <= batch.lastSequence()
-                          && editor.time.timestampMillis()
-                              < batch.getLatestExpiryMillis(source.definition))
-              .findFirst()
-              .filter(_ -> editor.lineage.hasPath(sourceName, copyName))
-              .ifPresent(batch -> sequences.add(batch.purgeSequence()));
-        });
+    for (Name sourceName : editor.lineage.findSourceNames(copyName)) {
+      // A compaction gives the files a new sequence.
+      long firstSequence =
+          Math.min(firstFileSequence, editor.lineage.findCopySequence(sourceName, copyName));
+      Set<Name> laterNames = editor.lineage.findTargetNames(sourceName, Kind.RENAME);
+      List<TableDefinition> holders = listKeyedTables(laterNames, editor);
+      editor.erasures.forEach(
+          (tableId, batches) -> {
+            boolean isDropped = !editor.tables.containsKey(tableId);
+            // A rebuild has the key and the deadline of its dropped predecessor.
+            TableDefinition source =
+                holders.stream()
+                    .filter(holder -> isDropped || holder.id() == tableId)
+                    .findFirst()
+                    .orElse(null);
+            if (source == null ? !isDropped : !hasKeyColumn(copy.definition, source)) {
+              return;
+            }
+            batches.stream()
+                .filter(batch -> !batch.isInLiveFiles() && firstSequence <= batch.lastSequence())
+                .filter(batch -> precedesDeadline(batch, tableId, source, editor))
+                .filter(
+                    batch ->
+                        !isDropped
+                            || laterNames.stream()
+                                .anyMatch(name -> name.name().equals(batch.tableName())))
+                .findFirst()
+                .ifPresent(batch -> sequences.add(batch.purgeSequence()));
+          });
+    }
     return sequences.build().min();
+  }
+
+  private static List<TableDefinition> listKeyedTables(Set<Name> names, SnapshotEditor editor) {
+    return names.stream()
+        .sorted()
+        .map(name -> new RelationNames.RelationName(name.schemaName(), name.name()))
+        .flatMap(name -> Stream.ofNullable(editor.namespace.tableIds().get(name)))
+        .flatMap(tableId -> Stream.ofNullable(editor.tables.get(tableId)))
+        .map(table -> table.definition)
+        .filter(table -> TableKeys.findEraseKey(table) != null)
+        .toList();
+  }
+
+  private static boolean hasKeyColumn(TableDefinition copy, TableDefinition source) {
+    Field key = TableKeys.findEraseKey(source);
+    return key != null && copy.findField(key.name()) != null;
+  }
+
+  /** {@code source} is null if the table {@code tableId} was dropped without a rebuild. */
+  private static boolean precedesDeadline(
+      ErasureBatch batch, long tableId, @Nullable TableDefinition source, SnapshotEditor editor) {
+    DroppedTables.Entry dropped = editor.droppedTables.findEntry(tableId);
+    long nowMillis = editor.time.timestampMillis();
+    return nowMillis < batch.getLatestExpiryMillis(source)
+        && (dropped == null
+            || dropped.purgeDeadlineDays() == 0
+            || nowMillis + ErasureBatch.EXPIRY_LEAD.toMillis()
+                < batch.getDeadlineMillis(dropped.purgeDeadlineDays()));
   }
 
   /**

@@ -3,6 +3,7 @@ package io.wharf.table;
 import io.wharf.schema.TableDefinition;
 import io.wharf.table.model.ErasureGuard.Name;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.pcollections.TreePMap;
 
 /**
@@ -93,8 +95,9 @@ public record TableLineage(long startSequence, TreePMap<Event, Long> sequencesBy
         : new Name(schemaName, name);
   }
 
+  /** A copy to an earlier table with the name of {@code target} does not count. */
   public boolean hasCopy(TableDefinition source, TableDefinition target) {
-    return sequencesByEvent.containsKey(Event.ofCopy(getName(source), getName(target)));
+    return findCopySequence(getName(source), getName(target)) != Long.MAX_VALUE;
   }
 
   /**
@@ -108,26 +111,40 @@ public record TableLineage(long startSequence, TreePMap<Event, Long> sequencesBy
         : Long.MAX_VALUE;
   }
 
-  /** Returns whether recorded renames and copies lead from {@code source} to {@code target}. */
-  boolean hasPath(Name source, Name target) {
-    if (sequencesByEvent.containsKey(Event.ofCopy(source, target))) {
-      return true;
-    }
+  /** Returns {@code source}, and the names to which events of {@code kinds} lead from it. */
+  public Set<Name> findTargetNames(Name source, Kind... kinds) {
     Set<Name> visited = new HashSet<>(Set.of(source));
     Queue<Name> pending = new ArrayDeque<>(visited);
-    while (!pending.isEmpty() && !visited.contains(target)) {
+    while (!pending.isEmpty()) {
       Name name = pending.remove();
       Event first = new Event(name, Kind.RENAME, new Name("", ""), 0, "");
       for (Event event : sequencesByEvent.tailMap(first).keySet()) {
         if (!event.name.equals(name)) {
           break;
         }
-        if (visited.add(event.target)) {
+        if (Arrays.asList(kinds).contains(event.kind) && visited.add(event.target)) {
           pending.add(event.target);
         }
       }
     }
-    return visited.contains(target);
+    return visited;
+  }
+
+  /** Returns {@code end}, and the names from which renames and copies lead to it. */
+  Set<Name> findSourceNames(Name end) {
+    Map<Name, List<Event>> eventsByTarget =
+        sequencesByEvent.keySet().stream()
+            .filter(event -> event.kind == Kind.RENAME || event.kind == Kind.COPY)
+            .collect(Collectors.groupingBy(Event::target));
+    Set<Name> visited = new HashSet<>(Set.of(end));
+    Queue<Name> pending = new ArrayDeque<>(visited);
+    while (!pending.isEmpty()) {
+      eventsByTarget.getOrDefault(pending.remove(), List.of()).stream()
+          .map(Event::name)
+          .filter(visited::add)
+          .forEach(pending::add);
+    }
+    return visited;
   }
 
   public boolean hasLoad(TableDefinition table) {

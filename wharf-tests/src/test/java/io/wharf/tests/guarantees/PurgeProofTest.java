@@ -269,6 +269,30 @@ class PurgeProofTest {
     assertThat(getStates()).isEqualTo("purged");
   }
 
+  /** The ERASE and its purge run at the bar. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE s AS TABLE t|ALTER TABLE t RENAME TO renamed",
+        "CREATE TABLE s AS TABLE t|CREATE TABLE rebuilt (LIKE t INCLUDING ALL); INSERT INTO rebuilt TABLE t; BEGIN; DROP TABLE t; ALTER TABLE rebuilt RENAME TO t; COMMIT",
+        "CREATE TABLE s AS TABLE t|BEGIN; SET LOCAL wharf.ignore_erasures = on; DROP TABLE t; COMMIT",
+        "CREATE TABLE s AS TABLE t; DROP TABLE s; CREATE TABLE s (LIKE other); INSERT INTO s TABLE t|TRUNCATE s"
+      })
+  void droppedCopyReopensBatchAfterNamesChange(String script) {
+    String[] parts = script.split("\\|", -1);
+    client.execute(parts[0], ERASE);
+    client.execute(PURGE);
+    client.execute(parts[1].split(";"));
+    client.execute("VACUUM DROPPED", "VACUUM");
+    assertThat(getStates()).isEqualTo("purged");
+
+    client.execute("DROP TABLE s");
+
+    assertThat(getStates()).isEqualTo("residual");
+    client.execute("VACUUM DROPPED");
+    assertThat(getStates()).isEqualTo("purged");
+  }
+
   @ParameterizedTest
   @CsvSource({"file, purged", "directory, purged", "volume, residual"})
   void absentOriginalCountsAsDeletedOnlyInItsOwnDirectory(

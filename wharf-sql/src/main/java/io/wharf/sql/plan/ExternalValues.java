@@ -3,6 +3,7 @@ package io.wharf.sql.plan;
 import io.wharf.schema.Field;
 import io.wharf.schema.TableKeys;
 import io.wharf.sql.collection.Lists;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -20,8 +21,8 @@ public final class ExternalValues {
   }
 
   /**
-   * Returns whether {@code write} may give its table's erase key a value that no scan has produced.
-   * Without an erase key any column counts, except a constant one beside scanned columns.
+   * Returns whether {@code write} may give a column a value that no scan has produced. A constant
+   * beside scanned columns counts only in the erase key.
    */
   public static boolean mayLoadRows(LogicalStatement.Modification write) {
     LogicalStatement.RowColumns rows = write.newRows();
@@ -29,11 +30,16 @@ public final class ExternalValues {
       return false;
     }
     Field key = TableKeys.findEraseKey(write.table());
-    ExternalValues values = new ExternalValues(key != null);
-    values.visitPlan(write.root());
-    return key == null
-        ? rows.values().stream().anyMatch(values.externalVariables::contains)
-        : values.externalVariables.contains(rows.values().get(write.table().fields().indexOf(key)));
+    return !Collections.disjoint(findVariables(write.root(), false), rows.values())
+        || (key != null
+            && findVariables(write.root(), true)
+                .contains(rows.values().get(write.table().fields().indexOf(key))));
+  }
+
+  private static Set<Variable> findVariables(PlanNode root, boolean countsAllLiterals) {
+    ExternalValues values = new ExternalValues(countsAllLiterals);
+    values.visitPlan(root);
+    return values.externalVariables;
   }
 
   private void visitPlan(PlanNode node) {

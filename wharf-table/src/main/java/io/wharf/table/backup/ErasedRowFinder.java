@@ -119,6 +119,28 @@ final class ErasedRowFinder {
     return positionDeletes;
   }
 
+  /** Returns the erased keys that live rows of {@code table} have, in a mutable set. */
+  Set<Value> findKeys(ObjectStore store, TableState table) {
+    Set<Value> keys = ConcurrentHashMap.newKeySet();
+    StoreContent.createEnvironment(store)
+        .runInParallel(
+            table.getFiles(),
+            version -> {
+              Predicate<Value> isErased = createKeyPredicate();
+              RoaringBitmap deleted = PuffinFiles.read(store, version.deleted());
+              readColumn(
+                  store,
+                  version.file(),
+                  keyField,
+                  (key, position) -> {
+                    if (!deleted.contains(position) && isErased.test(key)) {
+                      keys.add(key);
+                    }
+                  });
+            });
+    return keys;
+  }
+
   private RoaringBitmap findPositions(ObjectStore store, FileVersion version) {
     long[] rowIds =
         lastKeysByRowId.isEmpty() ? null : readRowIds(store, version.file(), version.firstRowId());
@@ -138,7 +160,7 @@ final class ErasedRowFinder {
   }
 
   /** The result is not thread-safe. */
-  private Predicate<Value> createKeyPredicate() {
+  Predicate<Value> createKeyPredicate() {
     Predicate<Value> isErased =
         sets.stream()
             .<Predicate<Value>>map(

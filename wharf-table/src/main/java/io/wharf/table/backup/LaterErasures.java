@@ -21,6 +21,7 @@ import io.wharf.table.DomainIndex;
 import io.wharf.table.Snapshot;
 import io.wharf.table.SnapshotEditor;
 import io.wharf.table.TableState;
+import io.wharf.table.backup.TableSuccessors.ErasedTarget;
 import io.wharf.table.format.Envelope;
 import io.wharf.table.log.CommitLog;
 import io.wharf.table.log.Corruption;
@@ -30,6 +31,7 @@ import io.wharf.table.log.TailMarker;
 import io.wharf.table.model.Change;
 import io.wharf.table.model.SequenceRanges;
 import io.wharf.table.model.StatementSummary;
+import io.wharf.type.Type;
 import io.wharf.type.Value;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -251,12 +253,25 @@ final class LaterErasures {
         addTombstones(definition, sets, owner);
       }
     }
-    for (TableDefinition owner : successors.listErasedReloadTargets()) {
-      if (mayKeepErasedRows(table, key, sets, owner)) {
+    for (ErasedTarget copy : successors.listErasedCopyTargets()) {
+      boolean isRepeated =
+          key != null
+              && key.name().equals(copy.keyName())
+              && isMember
+              && EraseDomains.listMissingSets(definition, copy.owner()).isEmpty();
+      if (!isRepeated && revivesErasedKeys(table, key, sets, copy, successors.listNameHolders())) {
+        addUnprovenCause(
+            definition,
+            "was rebuilt without keys that were erased from a table that got its rows, \"%s.%s\""
+                .formatted(copy.name().schemaName(), copy.name().name()));
+      }
+    }
+    for (ErasedTarget reload : successors.listErasedReloadTargets()) {
+      if (mayKeepErasedRows(table, key, sets, reload.keyName(), reload.owner())) {
         addUnprovenCause(
             definition,
             "lost its name, and a client may have moved its rows to a table that has erased their keys, \"%s.%s\""
-                .formatted(owner.schemaName(), owner.name()));
+                .formatted(reload.name().schemaName(), reload.name().name()));
       }
     }
     long addedKeyCount =
@@ -304,21 +319,84 @@ final class LaterErasures {
    */
   private boolean mayKeepErasedRows(
       TableState table, @Nullable Field key, List<RestoredSet> sets, TableDefinition owner) {
-    Field ownerKey = requireNonNull(TableKeys.findEraseKey(owner));
-    Field column = table.getDefinition().findField(ownerKey.name());
-    if (column == null || !column.type().equals(ownerKey.type())) {
-      return true;
+    String keyName = requireNonNull(TableKeys.findEraseKey(owner)).name();
+    return mayKeepErasedRows(table, key, sets, keyName, owner);
+  }
+
+  private boolean mayKeepErasedRows(
+      TableState table,
+      @Nullable Field key,
+      List<RestoredSet> sets,
+      String keyName,
+      TableDefinition owner) {
+    Field column = findKeyColumn(table, keyName, owner);
+    return column == null || !findKeptKeys(table, column, key, sets, loadSets(owner)).isEmpty();
+  }
+
+  /**
+   * Returns whether the restored {@code table} keeps a key that {@code copy} has erased, and that
+   * none of its rebuilds, the {@code holders}, still has.
+   */
+  private boolean revivesErasedKeys(
+      TableState table,
+      @Nullable Field key,
+      List<RestoredSet> sets,
+      ErasedTarget copy,
+      List<TableState> holders) {
+    Field column = findKeyColumn(table, copy.keyName(), copy.owner());
+    if (column == null) {
+      return false;
     }
-    List<RestoredSet> repeatedSets = key != null && key.id() == column.id() ? sets : List.of();
-    List<RestoredSet> allSets = new ArrayList<>(repeatedSets);
+    List<RestoredSet> erasedSets = loadSets(copy.owner());
+    Set<Value> keptKeys = findKeptKeys(table, column, key, sets, erasedSets);
+    for (TableState holder : holders) {
+      Field liveColumn = findKeyColumn(holder, copy.keyName(), copy.owner());
+      if (liveColumn != null && !keptKeys.isEmpty()) {
+        try {
+          keptKeys.removeAll(new ErasedRowFinder(liveColumn, erasedSets).findKeys(source, holder));
+        } catch (WharfException | UncheckedIOException _) {
+          // An unreadable table proves no key.
+          return true;
+        }
+      }
+    }
+    return !keptKeys.isEmpty();
+  }
+
+  /** Returns null unless the column {@code name} can hold the erase keys of {@code owner}. */
+  private static @Nullable Field findKeyColumn(
+      TableState table, String name, TableDefinition owner) {
+    Field column = table.getDefinition().findField(name);
+    Type keyType = requireNonNull(TableKeys.findEraseKey(owner)).type();
+    return column != null
+            && (column.type().equals(keyType) || EraseDomains.areCompatible(column.type(), keyType))
+        ? column
+        : null;
+  }
+
+  /** Returns the keys of {@code erasedSets} that the restore leaves in {@code column}. */
+  private Set<Value> findKeptKeys(
+      TableState table,
+      Field column,
+      @Nullable Field key,
+      List<RestoredSet> repeatedSets,
+      List<RestoredSet> erasedSets) {
+    Set<Value> keys = new ErasedRowFinder(column, erasedSets).findKeys(target, table);
+    if (key != null && key.id() == column.id()) {
+      keys.removeIf(new ErasedRowFinder(column, repeatedSets).createKeyPredicate());
+    }
+    return keys;
+  }
+
+  /** Returns all tombstones of {@code owner}, without adding them to the restored warehouse. */
+  private List<RestoredSet> loadSets(TableDefinition owner) {
+    List<RestoredSet> ownerSets = new ArrayList<>();
     for (TombstoneSet set : TableKeys.listTombstoneSets(owner)) {
       RestoredSet ownerSet = new RestoredSet(set, saved, target, newer, source);
       ownerSet.addLaterFiles();
-      allSets.add(ownerSet);
+      ownerSets.add(ownerSet);
     }
-    return !new ErasedRowFinder(column, allSets)
-        .findRows(target, table)
-        .equals(new ErasedRowFinder(column, repeatedSets).findRows(target, table));
+    return ownerSets;
   }
 
   /**

@@ -29,6 +29,13 @@ import java.util.stream.Stream;
  * has lost its name.
  */
 final class TableSuccessors {
+  /**
+   * A table that may have got rows of {@code table}, and has later erasures.
+   *
+   * @param owner has the tombstones: the table, or its domain if it was dropped
+   */
+  record ErasedTarget(Name name, String keyName, TableDefinition owner) {}
+
   private final TableDefinition table;
   private final Snapshot saved;
   private final Snapshot newer;
@@ -156,23 +163,86 @@ final class TableSuccessors {
   }
 
   /**
-   * Returns the live tables with later erasures that have all columns of {@code table}, and to
-   * which a client may have moved its rows. The log cannot tell such rows from any others of a
-   * client.
+   * Returns the tables with later erasures that have all columns of {@code table}, and to which a
+   * client may have moved its rows. The log cannot tell such rows from any others of a client.
    */
-  List<TableDefinition> listErasedReloadTargets() {
-    return streamLiveTables(graph.findReloadNames(Name.of(table)))
+  List<ErasedTarget> listErasedReloadTargets() {
+    return listErasedTargets(
+        graph.findReloadNames(Name.of(table)),
+        other -> table.fields().stream().allMatch(field -> other.findField(field.name()) != null));
+  }
+
+  /** Returns the tables with later erasures that statements filled from a rebuilt {@code table}. */
+  List<ErasedTarget> listErasedCopyTargets() {
+    if (hasKeptName) {
+      return List.of();
+    }
+    Set<Name> targetNames =
+        graph.findCopyTargetNames(
+            Name.of(table),
+            name ->
+                !streamHolders(saved, Set.of(name))
+                    .map(TableState::getDefinition)
+                    .allMatch(
+                        holder ->
+                            streamHolders(newer, Set.of(name))
+                                .anyMatch(live -> live.getDefinition().id() == holder.id())));
+    targetNames.removeAll(successorNames);
+    return listErasedTargets(targetNames, _ -> true);
+  }
+
+  /** Returns the live tables under the name of {@code table}, and under its later names. */
+  List<TableState> listNameHolders() {
+    return streamHolders(newer, graph.findLaterNames(Name.of(table))).toList();
+  }
+
+  /**
+   * Returns one target for each key column of {@code table} and each source of tombstones. A
+   * dropped table with tombstones of its own is refused as a successor of some table.
+   */
+  private List<ErasedTarget> listErasedTargets(
+      Set<Name> tableNames, Predicate<TableDefinition> hasColumns) {
+    Stream<ErasedTarget> liveTargets =
+        streamLiveTables(tableNames)
+            .filter(
+                other ->
+                    getEvents(other.id()).erasureSequence() > saved.getSequence()
+                        || (EraseDomains.isMember(other)
+                            && hasLaterTombstones(EraseDomains.getDomainId(other))))
+            .filter(hasColumns)
+            .map(other -> new ErasedTarget(Name.of(other), getKeyName(other), other));
+    Stream<ErasedTarget> droppedMembers =
+        graph
+            .streamLaterEvents(tableNames, Kind.MEMBERSHIP)
+            .sorted()
+            .filter(event -> hasLaterTombstones(event.domainId()))
+            .filter(event -> mayHaveHadColumns(event.name(), hasColumns))
+            .flatMap(
+                event ->
+                    Stream.ofNullable(newer.findTable(event.domainId()))
+                        .map(
+                            domain ->
+                                new ErasedTarget(
+                                    event.name(), event.keyName(), domain.getDefinition())));
+    Set<List<Object>> knownSources = new HashSet<>();
+    return Stream.concat(liveTargets, droppedMembers)
+        .filter(target -> table.findField(target.keyName()) != null)
         .filter(
-            other ->
-                getEvents(other.id()).erasureSequence() > saved.getSequence()
-                    || (EraseDomains.isMember(other)
-                        && hasLaterTombstones(EraseDomains.getDomainId(other))))
-        .filter(
-            other ->
-                table.findField(getKeyName(other)) != null
-                    && table.fields().stream()
-                        .allMatch(field -> other.findField(field.name()) != null))
+            target ->
+                knownSources.add(
+                    List.of(target.keyName(), TableKeys.listTombstoneSets(target.owner()))))
         .toList();
+  }
+
+  /**
+   * A dropped table's columns are unknown, unless it was one build of a table that still exists.
+   */
+  private boolean mayHaveHadColumns(Name droppedName, Predicate<TableDefinition> hasColumns) {
+    Set<Name> earlierNames = graph.findEarlierNames(droppedName);
+    return streamHolders(newer, earlierNames).findAny().isEmpty()
+        || Stream.concat(streamHolders(saved, earlierNames), streamHolders(newer, earlierNames))
+            .map(TableState::getDefinition)
+            .anyMatch(hasColumns);
   }
 
   /** Returns whether a member that replaced {@code table} had its erase key in another column. */
@@ -247,11 +317,15 @@ final class TableSuccessors {
 
   /** Returns the tables with an erase key under {@code tableNames}, other than {@code table}. */
   private Stream<TableDefinition> streamLiveTables(Set<Name> tableNames) {
-    return tableNames.stream()
-        .sorted()
-        .flatMap(name -> Stream.ofNullable(newer.findTable(name.schemaName(), name.name())))
+    return streamHolders(newer, tableNames)
         .map(TableState::getDefinition)
         .filter(other -> other.id() != table.id() && TableKeys.findEraseKey(other) != null);
+  }
+
+  private static Stream<TableState> streamHolders(Snapshot snapshot, Set<Name> tableNames) {
+    return tableNames.stream()
+        .sorted()
+        .flatMap(name -> Stream.ofNullable(snapshot.findTable(name.schemaName(), name.name())));
   }
 
   private LastEvents getEvents(long tableId) {

@@ -43,6 +43,9 @@ class RestoreLineageTest {
   private static final String SWAP_MEMBER =
       "BEGIN; CREATE TABLE member_tmp AS SELECT member.* FROM member JOIN raw USING (customer); ALTER TABLE member RENAME TO member_old; ALTER TABLE member_tmp RENAME TO member; COMMIT; DROP TABLE member_old;";
 
+  private static final String SWAP_MEMBER_ALONE =
+      "BEGIN; CREATE TABLE member_tmp AS TABLE member; ALTER TABLE member RENAME TO member_old; ALTER TABLE member_tmp RENAME TO member; COMMIT; DROP TABLE member_old;";
+
   @TempDir Path directory;
   private final ObjectStore backup = new MemoryObjectStore();
   private final ObjectStore restored = new MemoryObjectStore();
@@ -174,6 +177,28 @@ class RestoreLineageTest {
     assertRefusal();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE raw RENAME customer TO buyer|INSERT INTO keyed TABLE raw; DELETE FROM raw WHERE buyer = 42;"
+            + SWAP_RAW
+            + ERASE_KEYED,
+        "|INSERT INTO member TABLE raw; BEGIN; DROP TABLE raw; CREATE TABLE raw AS SELECT 7 AS customer; COMMIT;"
+            + ERASE_DOMAIN,
+        "|INSERT INTO member TABLE raw; DELETE FROM raw WHERE customer = 42;"
+            + SWAP_RAW
+            + ERASE_DOMAIN
+            + "DROP TABLE member",
+        "|INSERT INTO member VALUES (42); DROP TABLE raw;" + ERASE_DOMAIN + "DROP TABLE member",
+        "|CREATE TABLE sales WITH (erase_key = 'buyer') AS SELECT * FROM keyed JOIN (VALUES (42::bigint, 'Ann')) v (buyer, name) USING (buyer);"
+            + "DROP TABLE raw; ERASE FROM sales WHERE buyer = 42"
+      })
+  void refusesTableWhoseErasedRowsWereArchivedOrReloaded(String script) throws IOException {
+    runAroundBackup(script);
+
+    assertRefusal();
+  }
+
   @Test
   void acceptsDroppedTableBesideIncrementalModel() throws IOException {
     String increment =
@@ -222,6 +247,17 @@ class RestoreLineageTest {
   @ValueSource(
       strings = {
         "|INSERT INTO member VALUES (8); DROP TABLE raw; ERASE FROM DOMAIN d WHERE VALUE = 8|7, 42",
+        "|INSERT INTO member VALUES (8); DROP TABLE raw; ERASE FROM DOMAIN d WHERE VALUE = 8; DROP TABLE member|7, 42",
+        "|INSERT INTO member TABLE raw; DELETE FROM raw WHERE customer = 7;"
+            + SWAP_RAW
+            + ERASE_DOMAIN
+            + "|7, 42",
+        "ALTER TABLE raw ADD name text|INSERT INTO member VALUES (8);"
+            + SWAP_MEMBER_ALONE
+            + "DROP TABLE raw;"
+            + ERASE_DOMAIN
+            + SWAP_MEMBER_ALONE
+            + "|7 null, 42 null",
         JOIN_RAW + "|INSERT INTO member VALUES (8); DROP TABLE raw;" + ERASE_DOMAIN + "|7",
         JOIN_RAW
             + "|ALTER TABLE raw RENAME customer TO client;"

@@ -95,4 +95,4 @@ and the budget was 5%. These figures are **simulated**, by `LoadComparison.print
 - A load ends with its slowest worker, and no query uses its files before that.
 - By calculation, the most frequent key leaves a third of the table without slices on 300 workers.
 - The shuffle that queries fall back to is unchanged.
-- No test races a purge with a load of slices.
+- A test runs queries beside a purge, but none forces a load to fetch from a replica that the purge has yet to reach.

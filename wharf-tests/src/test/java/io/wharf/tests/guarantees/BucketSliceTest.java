@@ -45,7 +45,7 @@ class BucketSliceTest {
   void createTable() {
     client = cluster.connect(0);
     client.execute(
-        "DROP TABLE IF EXISTS t",
+        "BEGIN; SET LOCAL wharf.ignore_erasures = on; DROP TABLE IF EXISTS t; COMMIT",
         "CREATE TABLE t (id bigint, customer bigint, day integer, level text, amount numeric(9, 2))"
             + " WITH (partitioning = 'day', auto_compaction = false)",
         "INSERT INTO t " + selectRows(1, 400_000),
@@ -169,6 +169,25 @@ class BucketSliceTest {
 
     assertSlicedAnswers(client);
     assertThat(runQueries(client)).isNotEqualTo(changed);
+  }
+
+  @Test
+  void purgeEvictsSlicesOfErasedRows() {
+    client.execute(
+        "ALTER TABLE t SET (erase_key = 'id')",
+        "ERASE FROM t WHERE id IN (SELECT id FROM t WHERE id <= 50000)");
+    SqlClient other = cluster.connect(1);
+    CompletableFuture<String> purge = other.startExecution("OPTIMIZE t PURGE");
+    assertThat(runQueries(client)).isEqualTo(computeExpectedAnswers(client));
+    assertThat(purge.join()).isEqualTo(SqlClient.SUCCESS);
+    assertSlicedAnswers(client);
+
+    // Every worker has slices, and only a few are replicas of other tables' files.
+    String minBytesQuery = "SELECT min(cache_bytes) FROM system.nodes WHERE role = 'worker'";
+    Concurrency.waitUntil(
+        "min(cache_bytes) is positive", () -> client.queryLong(minBytesQuery) > 0);
+    client.execute("TRUNCATE t", "OPTIMIZE t PURGE", "VACUUM t");
+    Concurrency.waitUntil("min(cache_bytes) is 0", () -> client.queryLong(minBytesQuery) == 0);
   }
 
   @Test

@@ -71,10 +71,7 @@ record CsvSample(char delimiter, List<List<String>> records) {
         return null;
       }
       boolean hasHeader = options.header() != CopyOptions.Header.ABSENT;
-      int header =
-          hasHeader
-              ? Math.max(first, sample.skipIndentedTitle(sample.findHeader(), options))
-              : first;
+      int header = hasHeader ? Math.max(first, sample.findHeader()) : first;
       int firstRow = hasHeader ? header + 1 : header;
       if (hasHeader) {
         sample.requireCertainHeader(first, header, options);
@@ -198,36 +195,6 @@ record CsvSample(char delimiter, List<List<String>> records) {
         .orElse(-1);
   }
 
-  /**
-   * A title in a later cell has the form of a header with unnamed columns. Returns the index of the
-   * next record if that has more names than a row plausibly has, and otherwise {@code header}.
-   */
-  private int skipIndentedTitle(int header, CopyOptions options) {
-    if (header < 0 || options.header() == CopyOptions.Header.PRESENT || !hasIndexHeader(header)) {
-      return header;
-    }
-    int next = header;
-    do {
-      next = findValues(next + 1);
-    } while (next >= 0 && RecordLayout.countValues(records.get(next)) == 1);
-    if (next < 0
-        || next >= RecordLayout.MAX_TITLE_RECORD_COUNT
-        || hasTypedValue(header + 1, next)) {
-      return header;
-    }
-    boolean expectsTitle =
-        options.header() == CopyOptions.Header.MATCH || findValues(header + 1) > header + 1;
-    return countNamesAboveTypedValues(next) >= (expectsTitle ? 1 : 2) ? next : header;
-  }
-
-  /** Returns whether a value from record {@code first} to {@code last} is other than text. */
-  private boolean hasTypedValue(int first, int last) {
-    return records.subList(first, last + 1).stream()
-        .flatMap(List::stream)
-        .filter(text -> !text.isBlank())
-        .anyMatch(text -> !InferredTypes.inferType(text).equals(Type.TEXT));
-  }
-
   /** pandas and R leave the columns of the index unnamed, so a header may have only one name. */
   private boolean hasIndexHeader(int index) {
     List<String> names = records.get(index);
@@ -306,7 +273,9 @@ record CsvSample(char delimiter, List<List<String>> records) {
             "the first line could be a title, or the header of a single column: set the option delimiter");
       }
     }
-    if (options.header() == CopyOptions.Header.UNSPECIFIED
+    // A title in a later cell has the form of a header with unnamed columns, and no value tells them apart.
+    if ((options.header() == CopyOptions.Header.UNSPECIFIED
+            || (options.header() == CopyOptions.Header.MATCH && hasIndexHeader(header)))
         && (RecordLayout.countValues(records.get(header)) == 1 || hasUnnamedColumn(header))
         && precedesOtherHeader(header)) {
       throw createError(
@@ -323,19 +292,14 @@ record CsvSample(char delimiter, List<List<String>> records) {
 
   /** Returns whether record {@code index} has a word that the type of the values below it lacks. */
   private boolean hasNameAboveTypedValues(int index) {
-    return countNamesAboveTypedValues(index) > 0;
-  }
-
-  private long countNamesAboveTypedValues(int index) {
     List<String> names = records.get(index);
     return IntStream.range(0, names.size())
-        .filter(
+        .anyMatch(
             field ->
                 names.get(field).strip().codePoints().limit(1).anyMatch(Character::isLetter)
                     && !MISSING_VALUE.matcher(names.get(field).strip()).matches()
                     && !InferredTypes.isExact(
-                        inferType(field, names.size(), index + 1), names.get(field)))
-        .count();
+                        inferType(field, names.size(), index + 1), names.get(field)));
   }
 
   /**
@@ -344,10 +308,11 @@ record CsvSample(char delimiter, List<List<String>> records) {
   private boolean precedesOtherHeader(int header) {
     int end = Math.min(records.size(), RecordLayout.MAX_TITLE_RECORD_COUNT);
     for (int index = header + 1; index < end; index++) {
-      if (hasTypedValue(index, index)) {
+      List<String> values = records.get(index).stream().filter(text -> !text.isBlank()).toList();
+      if (values.stream().anyMatch(text -> !InferredTypes.inferType(text).equals(Type.TEXT))) {
         return false;
       }
-      if (RecordLayout.countValues(records.get(index)) > 0
+      if (!values.isEmpty()
           && ((index > header + 1 && index == findValues(header + 1))
               || hasNameAboveTypedValues(index))) {
         return true;

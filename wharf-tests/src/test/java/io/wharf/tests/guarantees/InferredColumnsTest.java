@@ -155,14 +155,33 @@ class InferredColumnsTest extends ExternalFileTestBase {
       value = {
         "',,Report\nid,city,charge\n1,Oslo,5\n' | ''",
         "',,Report\n,,First quarter\nid,city,charge\n1,Oslo,5\n' | ''",
-        "',,Report\n\nid,city,name\n1,Oslo,x\n' | ''",
-        "',,Report\nid,city,name\n1,Oslo,x\n' | , header => 'match'"
+        "',,Report\n\nid,city,charge\n1,Oslo,x\n' | ''",
+        "',,Report\nid,city,charge\n1,Oslo,x\n' | , header => 'match'"
       })
-  void skipsTitleInLaterCell(String content, String options) throws IOException {
+  void skipsTitleInLaterCellOnlyAboveListedColumns(String content, String options) throws IOException {
     Files.writeString(directory.resolve("a.csv"), content);
+    String query = resolve("SELECT id, city FROM read_csv('$/a.csv'" + options + ")");
 
-    assertThat(client.query(resolve("SELECT id + 1, city FROM read_csv('$/a.csv'" + options + ")")))
-        .isEqualTo("2 Oslo");
+    assertThatThrownBy(() -> client.query(query)).hasMessageContaining("list the columns");
+    assertThat(client.query(query + " AS s (id int, city text, charge text)")).isEqualTo("1 Oslo");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "',weight\na,\nb,\nc,pending\nd,4\ne,5\n' | , header => 'match' | 5",
+        "',weight\n\nc,pending\nd,4\n' | '' | 2",
+        "',,n\nAll,Total,unknown\n1,2,3\n' | '' | 2"
+      })
+  void takesNoRowBelowUnnamedColumnsForTheHeader(String content, String options, String rowCount)
+      throws IOException {
+    Files.writeString(directory.resolve("a.csv"), content);
+    String query = resolve("SELECT count(*) FROM read_csv('$/a.csv'");
+
+    assertThatThrownBy(() -> client.query(query + options + ")"))
+        .hasMessageContaining("add header => true");
+    assertThat(client.query(query + ", header => true)")).isEqualTo(rowCount);
   }
 
   @Test

@@ -31,7 +31,13 @@ public final class AdoptionRule {
   public enum CopiedFiles {
     REFUSE,
     SKIP,
-    ADD;
+    ADD,
+    /** Counts every named file as adopted, whether or not it is suspect. */
+    EXCLUDE;
+
+    public boolean allowsSkipping() {
+      return this == SKIP || this == EXCLUDE;
+    }
 
     /** Returns the value among the {@code options} of ADD FILES, or else that of {@code table}. */
     public static CopiedFiles resolveOption(TableDefinition table, Map<String, String> options) {
@@ -54,7 +60,7 @@ public final class AdoptionRule {
               () ->
                   WharfException.format(
                       SqlState.INVALID_PARAMETER_VALUE,
-                      "invalid value \"%s\" for option \"%s\": expected refuse, skip or add",
+                      "invalid value \"%s\" for option \"%s\": expected refuse, skip, add or exclude",
                       text,
                       name));
     }
@@ -100,10 +106,10 @@ public final class AdoptionRule {
         continue;
       }
       String reason = rule.findRefusalReason(file, variantLister.apply(file));
-      if (reason == null || option == CopiedFiles.ADD) {
+      if (option == CopiedFiles.ADD || (reason == null && option != CopiedFiles.EXCLUDE)) {
         rule.addFile(file);
         added.add(file);
-      } else if (option == CopiedFiles.SKIP) {
+      } else if (reason == null || option.allowsSkipping()) {
         skippedCopies.add(file);
       } else {
         throw createSuspicionError(table, locator.apply(file), reason);

@@ -198,7 +198,7 @@ public final class AdoptionService {
           || file.size() == 0) {
         continue;
       }
-      if (option == AdoptionRule.CopiedFiles.SKIP && file.versionTag() != null) {
+      if (option.allowsSkipping() && file.versionTag() != null) {
         // The content does not matter, and may be unreadable.
         digests.add(LocationAliases.computeDigest(version));
       } else {
@@ -218,7 +218,7 @@ public final class AdoptionService {
               // The upgrade from log formats 1 to 3 could fingerprint only the listed originals.
               boolean hasRecordedContent =
                   originals.contains(realPath) || ledger.hasRecordedContent(table.id(), loaded);
-              if (hasRecordedContent && option != AdoptionRule.CopiedFiles.SKIP) {
+              if (hasRecordedContent && !option.allowsSkipping()) {
                 AdoptionRule.requireKnownContent(
                     ledger,
                     table,

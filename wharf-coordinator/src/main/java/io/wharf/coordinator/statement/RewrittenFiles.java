@@ -6,6 +6,9 @@ import io.wharf.coordinator.adopt.AdoptionService.AdoptionPlan;
 import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.coordinator.scheduler.PlanInputs;
 import io.wharf.coordinator.scheduler.ResultCursor;
+import io.wharf.error.SqlState;
+import io.wharf.error.WharfException;
+import io.wharf.exec.adopt.RowDigest;
 import io.wharf.schema.Field;
 import io.wharf.schema.PartitionField;
 import io.wharf.schema.TableDefinition;
@@ -24,6 +27,7 @@ import io.wharf.table.FileLedger;
 import io.wharf.table.TableState;
 import io.wharf.table.model.Change;
 import io.wharf.vector.Batch;
+import io.wharf.vector.Hashing;
 import io.wharf.vector.LongColumn;
 import io.wharf.worker.LocalInputs;
 import java.util.ArrayList;
@@ -43,6 +47,9 @@ import org.roaringbitmap.RoaringBitmap;
  *
  * <p>A row digest recognizes the rewrite of one adopted file, whatever has since happened to its
  * rows. A sample recognizes live rows of any origin, however they are divided among files.
+ *
+ * <p>Invariant: a file is skipped only for an exact digest, or after the lookup of all its rows. A
+ * sample or an inexact digest can only refuse it.
  */
 record RewrittenFiles(StatementExecutor executor, StatementScope scope, long tableId) {
   private static final int MAX_SAMPLE_ROW_COUNT = 64;
@@ -62,6 +69,7 @@ record RewrittenFiles(StatementExecutor executor, StatementScope scope, long tab
       return plan;
     }
     Map<Long, String> reasons = findKnownDigests(plan);
+    Set<Long> provenIds = plan.files().stream().filter(file -> reasons.containsKey(file.id()) && RowDigest.isExact(file.rowCount())).map(DataFile::id).collect(Collectors.toSet());
     if (reasons.isEmpty() || option == CopiedFiles.SKIP) {
       reasons.putAll(findRepeatedRows(plan.removeFiles(reasons.keySet())));
     }
@@ -75,12 +83,40 @@ record RewrittenFiles(StatementExecutor executor, StatementScope scope, long tab
     if (option == CopiedFiles.REFUSE) {
       throw AdoptionRule.createSuspicionError(getTable(scope).getDefinition(), location, reason);
     }
+    requireAllRowsPresent(
+        plan.removeFiles(
+            plan.files().stream()
+                .map(DataFile::id)
+                .filter(id -> provenIds.contains(id) || !reasons.containsKey(id))
+                .collect(Collectors.toSet())),
+        reasons);
     scope
         .binding()
         .sendNotice(
             "skipped %d files for their rows, such as \"%s\", because %s"
                 .formatted(suspects.size(), location, reason));
     return plan.removeFiles(reasons.keySet());
+  }
+
+  /** Throws 55000 unless each row of the {@code suspects} equals its own row of the table. */
+  private void requireAllRowsPresent(AdoptionPlan suspects, Map<Long, String> reasons) {
+    if (suspects.files().isEmpty()) {
+      return;
+    }
+    Map<Long, Long> repeatedCounts = countRepeatedRows(suspects.files(), scope.withChanges(suspects.changes()));
+    for (DataFile file : suspects.files()) {
+      long repeatedCount = repeatedCounts.getOrDefault(file.id(), 0L);
+      if (repeatedCount < file.rowCount()) {
+        throw WharfException.format(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "cannot skip \"%s\": %s, but only %d of its %d rows each equal exactly one row of table \"%s\": run ADD FILES for that file alone, WITH (copied_files = 'add') to add all its rows, or WITH (copied_files = 'exclude') to add none, after a MERGE from read_parquet has loaded any new ones",
+            file.objectName(),
+            reasons.get(file.id()),
+            repeatedCount,
+            file.rowCount(),
+            getTable(scope).getDefinition().name());
+      }
+    }
   }
 
   private TableState getTable(StatementScope source) {
@@ -95,32 +131,32 @@ record RewrittenFiles(StatementExecutor executor, StatementScope scope, long tab
     for (DataFile file : plan.files()) {
       UUID marker = requireNonNull(plan.rowMarkers().get(file.id()));
       if (ledger.mayHaveLoaded(tableId, marker) || !addedMarkers.add(marker)) {
-        reasons.put(file.id(), "another of its files has the same rows");
+        reasons.put(file.id(), RowDigest.isExact(file.rowCount()) ? "another of its files has the same rows" : "another of its files has the same values in each column");
       }
     }
     return reasons;
   }
 
-  /** Like {@link #findKnownDigests}. A unique key refuses a single repeated row by itself. */
+  /** Like {@link #findKnownDigests}. */
   private Map<Long, String> findRepeatedRows(AdoptionPlan plan) {
     TableState table = getTable(scope);
-    if (table.getLiveRowCount() == 0 || !TableKeys.getUniqueKey(table.getDefinition()).isEmpty()) {
+    if (table.getLiveRowCount() == 0) {
       return Map.of();
     }
     Set<Integer> pruningFieldIds = listPruningFieldIds(table.getDefinition());
-    Set<Long> disjointIds = new HashSet<>();
+    Set<Long> unsampledIds = new HashSet<>();
     for (DataFile file : plan.files()) {
       scope.cancellation().throwIfRequested();
-      if (table.countLiveRows(extractDomains(table.getDefinition(), file, pruningFieldIds))
+      if (hasUniqueKeys(table.getDefinition(), file) || table.countLiveRows(extractDomains(table.getDefinition(), file, pruningFieldIds))
           < MIN_REPEATED_SHARE * file.rowCount()) {
-        disjointIds.add(file.id());
+        unsampledIds.add(file.id());
       }
     }
-    AdoptionPlan candidates = plan.removeFiles(disjointIds);
+    AdoptionPlan candidates = plan.removeFiles(unsampledIds);
     if (candidates.files().isEmpty()) {
       return Map.of();
     }
-    Map<Long, Long> repeatedCounts = countRepeatedRows(candidates, pruningFieldIds);
+    Map<Long, Long> repeatedCounts = countRepeatedRows(candidates.files(), selectSamples(candidates));
     Map<Long, String> reasons = new HashMap<>();
     for (DataFile file : candidates.files()) {
       long repeatedCount = repeatedCounts.getOrDefault(file.id(), 0L);
@@ -132,6 +168,17 @@ record RewrittenFiles(StatementExecutor executor, StatementScope scope, long tab
       }
     }
     return reasons;
+  }
+
+  /** A unique key refuses a single repeated row by itself, unless that has a NULL in the key. */
+  private static boolean hasUniqueKeys(TableDefinition table, DataFile file) {
+    List<Integer> key = TableKeys.getUniqueKey(table).stream().map(Field::id).toList();
+    return !key.isEmpty()
+        && file.statistics().stream()
+            .filter(column -> column.nullCount() == 0)
+            .map(ColumnStatistics::fieldId)
+            .toList()
+            .containsAll(key);
   }
 
   private static Set<Integer> listPruningFieldIds(TableDefinition table) {
@@ -162,12 +209,11 @@ record RewrittenFiles(StatementExecutor executor, StatementScope scope, long tab
     return domains;
   }
 
-  /** Returns, by file id, the number of sampled rows that the table has exactly once. */
-  private Map<Long, Long> countRepeatedRows(AdoptionPlan candidates, Set<Integer> pruningFieldIds) {
-    StatementScope sampled = selectSamples(candidates);
+  /** Returns, by file id, the number of rows in {@code sampled} that the table has exactly once. */
+  private Map<Long, Long> countRepeatedRows(List<DataFile> files, StatementScope sampled) {
     TableDefinition table = getTable(sampled).getDefinition();
-    Set<Integer> nonNullFieldIds = new HashSet<>(pruningFieldIds);
-    candidates.files().stream()
+    Set<Integer> nonNullFieldIds = new HashSet<>(listPruningFieldIds(table));
+    files.stream()
         .flatMap(file -> file.statistics().stream())
         .filter(column -> column.nullCount() != 0)
         .forEach(column -> nonNullFieldIds.remove(column.fieldId()));
@@ -198,14 +244,19 @@ record RewrittenFiles(StatementExecutor executor, StatementScope scope, long tab
     return counts;
   }
 
-  /** Returns a scope in which only evenly spaced rows of the {@code candidates} are live. */
+  /**
+   * Returns a scope in which one row in each equal range of the {@code candidates} is live. Its offset
+   * varies, because a sorted file can have the period of the ranges.
+   */
   private StatementScope selectSamples(AdoptionPlan candidates) {
     Map<Long, DeletionVector> omittedRows = new HashMap<>();
     for (DataFile file : candidates.files()) {
       if (file.rowCount() > MAX_SAMPLE_ROW_COUNT) {
         RoaringBitmap positions = RoaringBitmap.bitmapOfRange(0, file.rowCount());
         for (long index = 0; index < MAX_SAMPLE_ROW_COUNT; index++) {
-          positions.remove((int) (index * file.rowCount() / MAX_SAMPLE_ROW_COUNT));
+          int start = (int) (index * file.rowCount() / MAX_SAMPLE_ROW_COUNT);
+          int end = (int) ((index + 1) * file.rowCount() / MAX_SAMPLE_ROW_COUNT);
+          positions.remove(start + Hashing.toBucket(Hashing.mix(end), end - start));
         }
         omittedRows.put(file.id(), DeletionVector.of(positions));
       }

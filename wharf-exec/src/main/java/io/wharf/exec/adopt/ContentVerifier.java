@@ -24,6 +24,9 @@ final class ContentVerifier {
   /** A reader may buffer a whole column chunk, so few large files are read at once. */
   private static final int CONCURRENT_LARGE_FILE_COUNT = 2;
 
+  /** A {@link RowDigest} takes eight bytes for each row, however well the file is compressed. */
+  private static final int MAX_SMALL_FILE_ROW_COUNT = 1 << 16;
+
   private final Semaphore largeFilePermits = new Semaphore(CONCURRENT_LARGE_FILE_COUNT);
   private final Executor executor;
   private final TaskContext task;
@@ -39,7 +42,7 @@ final class ContentVerifier {
       List<ParquetColumn> columns,
       Map<ParquetColumn, BatchCheck> checksByColumn) {
     boolean isLoaded = input instanceof RangeReader.LoadedObject;
-    int permitCount = isLoaded ? 0 : 1;
+    int permitCount = isLoaded && footer.getRowCount() <= MAX_SMALL_FILE_ROW_COUNT ? 0 : 1;
     ChunkVerifier verifier =
         new ChunkVerifier(
             isLoaded ? input : new BlockingReader(input),

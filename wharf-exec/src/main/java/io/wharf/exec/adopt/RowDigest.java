@@ -14,6 +14,7 @@ import io.wharf.vector.Hashing;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Hashes the rows of one file while its columns are read one after another. Not thread-safe.
@@ -21,21 +22,34 @@ import java.util.UUID;
  * <p>Invariant: the digest does not depend on the file's encoding, or on the order of its rows or
  * columns. The file ledger stores it, so it never changes.
  */
-final class RowDigest {
+public final class RowDigest {
   /**
    * A larger file has one sum for all rows, so that the memory is bounded. Its digest then does not
    * depend on which values share a row.
    */
-  private static final int MAX_SUM_COUNT = 1 << 16;
+  private static final int MAX_SUM_COUNT = 1 << 20;
 
   private final long rowCount;
-  private final long[] sums;
   private final long[] hashes;
+
+  /** Allocated at first use, because {@link ContentVerifier} makes large files wait. */
+  private long @Nullable [] allocatedSums;
 
   RowDigest(long rowCount) {
     this.rowCount = rowCount;
-    sums = new long[rowCount > MAX_SUM_COUNT ? 1 : (int) rowCount];
     hashes = new long[(int) Math.min(rowCount, Batch.MAX_ROWS)];
+  }
+
+  /** Returns whether files of {@code rowCount} rows with equal digests have equal rows. */
+  public static boolean isExact(long rowCount) {
+    return rowCount <= MAX_SUM_COUNT;
+  }
+
+  private long[] getSums() {
+    if (allocatedSums == null) {
+      allocatedSums = new long[isExact(rowCount) ? (int) rowCount : 1];
+    }
+    return allocatedSums;
   }
 
   /** Returns the consumer of all batches of a column, which must arrive in the file's order. */
@@ -46,6 +60,7 @@ final class RowDigest {
       @Override
       public void checkBatch(ColumnVector values, int count, ColumnStatistics measured) {
         hashValues(fieldId, storedType, values, count);
+        long[] sums = getSums();
         if (sums.length == 1) {
           sums[0] += Arrays.stream(hashes, 0, count).sum();
           return;
@@ -63,6 +78,7 @@ final class RowDigest {
     ColumnBuilder column = new ColumnBuilder(field.type());
     column.appendValue(value);
     hashValues(field.id(), field.type(), column.getView(), 1);
+    long[] sums = getSums();
     long term = hashes[0] * (rowCount / sums.length);
     Arrays.setAll(sums, index -> sums[index] + term);
   }
@@ -81,7 +97,7 @@ final class RowDigest {
   }
 
   UUID computeDigest() {
-    long sum = Arrays.stream(sums).map(Hashing::mix).sum();
+    long sum = Arrays.stream(getSums()).map(Hashing::mix).sum();
     return UUID.nameUUIDFromBytes(("rows " + rowCount + " " + sum).getBytes(UTF_8));
   }
 }

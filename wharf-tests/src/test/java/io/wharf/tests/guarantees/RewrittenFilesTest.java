@@ -1,6 +1,7 @@
 package io.wharf.tests.guarantees;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -62,7 +63,7 @@ class RewrittenFilesTest extends ExternalFileTestBase {
   void skipsCompactedFilesAndAddsNewOne(int outputCount) throws IOException {
     writeFile("a.parquet", selectRows(0, 4_000));
     writeFile("b.parquet", selectRows(4_000, 9_000));
-    client.execute(CREATE_TABLE, formatAddFiles(""), "UPDATE t SET name = '' WHERE id % 100 = 1");
+    client.execute(CREATE_TABLE, formatAddFiles(""));
     for (int index = 0; index < outputCount; index++) {
       writeFile(
           "compacted" + index + ".parquet",
@@ -71,6 +72,96 @@ class RewrittenFilesTest extends ExternalFileTestBase {
     writeFile("new.parquet", selectRows(9_000, 9_500));
 
     assertSkippedOrRefused("", "9500 9500");
+  }
+
+  @Test
+  void excludesCompactedFileWhoseRowsHaveChanged() throws IOException {
+    writeFile("a.parquet", selectRows(0, 4_000));
+    writeFile("b.parquet", selectRows(4_000, 9_000));
+    client.execute(CREATE_TABLE, formatAddFiles(""), "UPDATE t SET name = '' WHERE id % 100 = 1");
+    writeFile("compacted.parquet", selectRows(0, 9_000));
+    writeFile("new.parquet", selectRows(9_000, 9_500));
+    assertRefusedDespiteSkip();
+
+    client.execute(formatAddFiles("compacted.parquet", "exclude"), formatAddFiles(""));
+
+    assertThat(client.query(COUNTS)).isEqualTo("9500 9500");
+  }
+
+  private void assertRefusedDespiteSkip() {
+    assertThat(client.tryExecute(formatAddFiles(""))).isEqualTo("55000");
+    assertThatThrownBy(() -> client.execute(formatAddFiles("", "skip")))
+        .hasMessageContaining("copied_files = 'exclude'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 900})
+  void skipsNoFileWithNewRows(int newRowCount) throws IOException {
+    writeFile("a.parquet", selectRows(0, 9_000));
+    client.execute(CREATE_TABLE, formatAddFiles(""));
+    writeFile("b.parquet", selectRows(0, 9_000 + newRowCount));
+    assertRefusedDespiteSkip();
+
+    client.execute(
+        "MERGE INTO t USING read_parquet('%s/b.parquet') s ON s.id = t.id WHEN NOT MATCHED THEN INSERT VALUES (s.id, s.name)"
+            .formatted(directory));
+
+    assertSkippedOrRefused("", "%1$d %1$d".formatted(9_000 + newRowCount));
+  }
+
+  private void writeOtherPairing(int rowCount) throws IOException {
+    String query = "SELECT id, ((id + %d) %% %d)::int AS hub FROM range(%2$d) r (id)";
+    writeFile("a.parquet", query.formatted(0, rowCount));
+    client.execute(CREATE_TABLE, formatAddFiles(""));
+    writeFile("b.parquet", query.formatted(1, rowCount));
+  }
+
+  @Test
+  void addsLargeFileThatDiffersOnlyInPairing() throws IOException {
+    writeOtherPairing(70_000);
+
+    client.execute(formatAddFiles("", "skip"));
+
+    assertThat(client.query(COUNTS)).isEqualTo("140000 70000");
+  }
+
+  @Test
+  void skipsNoFileForInexactDigest() throws IOException {
+    writeOtherPairing(1_100_000);
+
+    assertRefusedDespiteSkip();
+  }
+
+  @Test
+  void refusesSortedFileWhoseGroupsStartWithNewRows() throws IOException {
+    writeFile("a.parquet", selectRows(0, 6_400) + " WHERE id % 10 > 0");
+    client.execute(CREATE_TABLE, formatAddFiles(""));
+    writeFile("b.parquet", selectRows(0, 6_400));
+
+    assertRefusedDespiteSkip();
+  }
+
+  @Test
+  void addsSortedFileWhoseGroupsStartWithPresentRows() throws IOException {
+    // The negative ids keep the bounds from ruling out a repetition.
+    writeFile("a.parquet", selectRows(-6_400, 6_400) + " WHERE id % 10 = 0 OR id < 0");
+    client.execute(CREATE_TABLE, formatAddFiles(""));
+    writeFile("b.parquet", selectRows(0, 6_400));
+
+    client.execute(formatAddFiles("", "skip"));
+
+    assertThat(client.query("SELECT count(DISTINCT id) FROM t")).isEqualTo("12800");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT *", "SELECT *, NULL::int AS hub"})
+  void refusesCompactedFileWithNullKeys(String selectList) throws IOException {
+    writeFile("a.parquet", selectRows(0, 150));
+    writeFile("b.parquet", selectRows(150, 300));
+    client.execute(CREATE_TABLE + " WITH (unique_key = 'id, hub')", formatAddFiles(""));
+    writeFile("compacted.parquet", "%s FROM (%s)".formatted(selectList, selectRows(0, 300)));
+
+    assertSkippedOrRefused("", "300 300");
   }
 
   @Test

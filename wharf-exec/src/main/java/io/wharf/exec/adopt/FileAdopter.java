@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.wharf.error.WharfException;
 import io.wharf.exec.pipeline.TaskContext;
+import io.wharf.schema.NameMapping;
 import io.wharf.schema.TableDefinition;
 import io.wharf.storage.ExternalFiles;
 import io.wharf.storage.ObjectNames;
@@ -18,6 +19,7 @@ import io.wharf.storage.parquet.ParquetColumn;
 import io.wharf.storage.parquet.ParquetFooter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +28,7 @@ import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Describes one batch of other writers' files as data files of a table. */
@@ -114,7 +117,10 @@ public final class FileAdopter {
               : matcher.matchByFieldId(
                   footer, source.partitionFieldIds(), entry.remappedFieldIds());
       FooterChecker checker = new FooterChecker(table, source, footer, fieldIds);
-      List<ParquetColumn> columns = checker.listAdoptedColumns();
+      List<ParquetColumn> columns = new ArrayList<>(checker.listAdoptedColumns());
+      if (entry == null) {
+ columns.addAll(listDroppedColumns(footer, fieldIds));
+ }
       Map<ParquetColumn, BatchCheck> checks =
           entry == null
               ? new HashMap<>()
@@ -151,6 +157,15 @@ public final class FileAdopter {
           "cannot adopt file \"%s\": %s".formatted(source.file().location(), failure.getMessage()),
           e);
     }
+  }
+
+  /** They are read too, because the cache decodes them, and DROP COLUMN must not change a digest. */
+  private List<ParquetColumn> listDroppedColumns(ParquetFooter footer, List<Integer> fieldIds) {
+    return IntStream.range(0, fieldIds.size())
+        .filter(index -> fieldIds.get(index) != NameMapping.NO_FIELD && !table.hasField(fieldIds.get(index)))
+        .mapToObj(footer.getColumns()::get)
+        .filter(ParquetColumn::isSupported)
+        .toList();
   }
 
   private RangeReader openFile(ExternalFiles.ExternalFile file) throws IOException {

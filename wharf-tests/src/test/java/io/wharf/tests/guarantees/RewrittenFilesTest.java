@@ -50,6 +50,27 @@ class RewrittenFilesTest extends ExternalFileTestBase {
   }
 
   @Test
+  void rewrittenFileRevivesNoRowAfterDropColumn() throws IOException {
+    writeFile("a.parquet", selectRows(0, 300));
+    client.execute(
+        CREATE_TABLE, formatAddFiles(""), "DELETE FROM t WHERE id < 150", "ALTER TABLE t DROP COLUMN name");
+    writeFile("b.parquet", selectRows(0, 300) + " ORDER BY id DESC");
+
+    assertSkippedOrRefused("", "150 150");
+  }
+
+  @Test
+  void refusesFileWithInvalidValueInDroppedColumn() throws IOException {
+    writeFile("a.parquet", "SELECT 1 AS id, DATE '2026-01-01' AS day");
+    client.execute(
+        "CREATE TABLE t (id int, day date)", formatAddFiles(""), "ALTER TABLE t DROP COLUMN day");
+    writeFile("b.parquet", "SELECT 2 AS id, DATE 'infinity' AS day");
+
+    assertThat(client.tryExecute(formatAddFiles(""))).isEqualTo("22003");
+    assertThat(client.query(COUNTS)).isEqualTo("1 1");
+  }
+
+  @Test
   void addsOneOfTwoFilesWithEqualRows() throws IOException {
     writeFile("hub=1/a.parquet", selectRows(0, 10));
     writeFile("flat.parquet", "SELECT *, 1 AS hub FROM (%s)".formatted(selectRows(0, 10)));

@@ -100,7 +100,7 @@ CREATE FUNCTION wharf_has_privilege(login name, object_key text, privileges text
       WHEN 'schema' THEN 'schema ' || s.oid ELSE 'relation ' || r.oid END
     FROM system.privileges p
       JOIN (SELECT role_name, member_name FROM system.role_members
-        UNION ALL SELECT 'public', name FROM system.roles) m ON p.grantee = m.role_name
+        UNION ALL SELECT 'public', name FROM system.roles UNION ALL SELECT 'public', 'public') m ON p.grantee = m.role_name
       LEFT JOIN system.schemas s ON s.name = p.schema_name
       LEFT JOIN system.relations r ON (r.schema_name, r.name) = (p.schema_name, p.name)
     WHERE p.kind <> 'future_relations' AND p.privilege = ANY (string_to_array(
@@ -129,7 +129,7 @@ CREATE FUNCTION wharf_has_column_grant(login name, object oid, attribute text, p
     SELECT m.member_name || '/' || p.relation_oid || '/' || CASE WHEN is_named THEN p.column_name ELSE '' END
     FROM system.column_privileges p
       JOIN (SELECT role_name, member_name FROM system.role_members
-        UNION ALL SELECT 'public', name FROM system.roles) m ON p.grantee = m.role_name,
+        UNION ALL SELECT 'public', name FROM system.roles UNION ALL SELECT 'public', 'public') m ON p.grantee = m.role_name,
       (VALUES (true), (false)) v (is_named)
     WHERE p.privilege = ANY (string_to_array(replace(upper(privileges), ' ', ''), ',')));
 CREATE FUNCTION has_any_column_privilege(login name, object regclass, privileges text) RETURN

@@ -100,6 +100,18 @@ class AccessTest extends InProcessClusterTest {
   }
 
   @Test
+  void reportsPrivilegesOfPublic() {
+    run("GRANT SELECT, UPDATE (v) ON t TO PUBLIC; GRANT DELETE ON t TO :user");
+
+    assertThat(
+            first.query(
+                """
+                SELECT has_table_privilege('public', 't', 'SELECT'),
+                  has_column_privilege('public', 't', 'v', 'UPDATE'), has_table_privilege('public', 't', 'DELETE')"""))
+        .isEqualTo("t t f");
+  }
+
+  @Test
   void privilegesOnRowsAllowNoDefinitionOrAdministration(@TempDir Path directory) {
     run("CREATE VIEW w AS TABLE t; GRANT ALL ON ALL TABLES IN SCHEMA :schema TO PUBLIC");
     for (String sql :

@@ -50,7 +50,8 @@ final class ArrayOperands {
       if (text != null) {
         text.observeLiteral(value, literal, elements.size());
       }
-      elements.add(new Expression.Constant(Type.UNKNOWN, value));
+      Expression bound = new Expression.Constant(Type.UNKNOWN, value);
+      elements.add(element == null ? bound : state.getInt96Columns().adjustBinding(new Expr.Literal(literal.kind(), element, literal.position()), bound));
     }
     return elements;
   }

@@ -89,7 +89,7 @@ public final class Binder {
         laterPass.requireRowPresence();
       }
       Int96Columns columns = laterPass.getInt96Columns();
-      columns.omitZone(omitsZone);
+      columns.omitZone(omitsZone, firstPass.getInt96Columns());
       BoundStatement rebound = columns.restoreInstants(bindStatement(statement, laterPass));
       if (columns.findShiftedNames(rebound, context).isEmpty()) {
         return rebound;

@@ -2,6 +2,7 @@ package io.wharf.sql.binder;
 
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
+import io.wharf.sql.ast.Expr;
 import io.wharf.sql.collection.Lists;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
@@ -10,6 +11,7 @@ import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.Variable;
 import io.wharf.sql.resolution.Coercions;
 import io.wharf.sql.resolution.FunctionCatalog;
+import io.wharf.text.TextCodec;
 import io.wharf.type.Type;
 import io.wharf.type.TypeKind;
 import java.time.ZoneOffset;
@@ -39,11 +41,21 @@ final class Int96Columns {
 
   private final Set<String> shiftedNames = new HashSet<>();
   private final Int96Instants instants = new Int96Instants();
+  private final InstantOperands instantOperands = new InstantOperands();
+  private final List<Expression.Cast> instantCasts = new ArrayList<>();
   private Predicate<String> omitsZone = _ -> false;
 
   /** Gives the top-level columns of later sources the type {@code timestamp}, by their names. */
-  void omitZone(Predicate<String> nameFilter) {
+  void omitZone(Predicate<String> nameFilter, Int96Columns firstPass) {
     omitsZone = nameFilter;
+    if (!firstPass.shiftedNames.isEmpty()) {
+      instantOperands.inheritTypes(firstPass.instantOperands);
+    }
+  }
+
+  /** See {@link InstantOperands#adjustBinding}. */
+  Expression adjustBinding(Expr expression, Expression bound) {
+    return instantOperands.adjustBinding(expression, bound);
   }
 
   /** Returns the values of the {@code columns} of a source, whose INT96 has {@code int96Names}. */
@@ -84,6 +96,9 @@ final class Int96Columns {
     if (!originsByVariable.isEmpty()
         && !context.getConventions().timeZone().normalized().equals(ZoneOffset.UTC)) {
       collectShifts(statement);
+    }
+    if (!shiftedNames.isEmpty()) {
+      instantOperands.observeCasts(instantCasts, new TextCodec(ZoneOffset.UTC, context.getConventions().dateOrder()));
     }
     return shiftedNames;
   }
@@ -148,6 +163,10 @@ final class Int96Columns {
   private void collectShifts(Expression expression) {
     if (expression instanceof Expression.Subquery subquery) {
       collectShifts(subquery.plan());
+    }
+    if (expression instanceof Expression.Cast cast
+        && (cast.type().kind() == TypeKind.TIMESTAMPTZ || cast.type().kind() == TypeKind.TIMESTAMPTZ_ARRAY)) {
+      instantCasts.add(cast);
     }
     List<Expression> operands = Expressions.getChildren(expression);
     operands.forEach(this::collectShifts);

@@ -271,6 +271,52 @@ class InferredColumnsTest extends ExternalFileTestBase {
         .isEqualTo("2026-01-15 12:00:00 2026-01-15 13:00:00+01");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "v FROM s WHERE v = '2026-01-15 08:00-04'",
+        "v FROM s WHERE v = '2026-01-15 21:00 Asia/Tokyo'",
+        "v FROM s WHERE v = '2026-01-15 12:00'",
+        "v FROM s WHERE v BETWEEN '2026-01-15 11:30' AND '2026-01-15 08:30-04'",
+        "v FROM s WHERE v IN ('2026-01-15 08:00-04', '2026-01-15 09:00-04')",
+        "v FROM s WHERE v = ANY ('{2026-01-15 08:00-04, NULL}')",
+        "v FROM s WHERE '2026-01-15 08:00-04' IN (SELECT v FROM s)",
+        "v FROM s WHERE v = '2026-01-15 08:00-04' AND '2026-01-15 08:00-04' LIKE '%-04'",
+        "coalesce(v, '2026-01-01 00:00Z') FROM s",
+        "v FROM s WHERE extract(hour FROM v AT TIME ZONE 'Asia/Tokyo') = 21",
+        "v FROM s WHERE extract(hour FROM v AT TIME ZONE 'UTC') = 12",
+        "v FROM s WHERE v AT TIME ZONE 'UTC' = timestamptz '2026-01-15 12:00Z'"
+      })
+  void keepsOffsetsAndZonesBesideInt96InTimestampColumn(String query) throws IOException {
+    writeInt96();
+    client.execute(
+        "CREATE TABLE t (v timestamp)",
+        "BEGIN",
+        "SET LOCAL TimeZone = 'Europe/Oslo'");
+
+    client.execute(
+        resolve("WITH s AS (SELECT v FROM read_parquet('$/a.parquet')) INSERT INTO t SELECT " + query));
+
+    assertThat(client.query("SELECT v::text FROM t")).isEqualTo("2026-01-15 12:00:00");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "v - interval '1 hour' = '2026-01-15 07:00-04'",
+        "extract(hour FROM date_trunc('hour', v) AT TIME ZONE 'Asia/Tokyo') = 21",
+        "ARRAY[v] = '{2026-01-15 08:00-04}'"
+      })
+  void refusesValueComputedFromInt96AsInstant(String condition) throws IOException {
+    writeInt96();
+    client.execute("CREATE TABLE t (v timestamp)", "BEGIN", "SET LOCAL TimeZone = 'Europe/Oslo'");
+
+    assertThat(
+            client.tryExecute(
+                resolve("INSERT INTO t SELECT v FROM read_parquet('$/a.parquet') WHERE " + condition)))
+        .isEqualTo("42804");
+  }
+
   @Test
   void storedInt96HasNoInstantInReturning() throws IOException {
     writeInt96();

@@ -69,7 +69,11 @@ record RewrittenFiles(StatementExecutor executor, StatementScope scope, long tab
       return plan;
     }
     Map<Long, String> reasons = findKnownDigests(plan);
-    Set<Long> provenIds = plan.files().stream().filter(file -> reasons.containsKey(file.id()) && RowDigest.isExact(file.rowCount())).map(DataFile::id).collect(Collectors.toSet());
+    Set<Long> provenIds =
+        plan.files().stream()
+            .filter(file -> reasons.containsKey(file.id()) && RowDigest.isExact(file.rowCount()))
+            .map(DataFile::id)
+            .collect(Collectors.toSet());
     if (reasons.isEmpty() || option == CopiedFiles.SKIP) {
       reasons.putAll(findRepeatedRows(plan.removeFiles(reasons.keySet())));
     }
@@ -103,7 +107,8 @@ record RewrittenFiles(StatementExecutor executor, StatementScope scope, long tab
     if (suspects.files().isEmpty()) {
       return;
     }
-    Map<Long, Long> repeatedCounts = countRepeatedRows(suspects.files(), scope.withChanges(suspects.changes()));
+    Map<Long, Long> repeatedCounts =
+        countRepeatedRows(suspects.files(), scope.withChanges(suspects.changes()));
     for (DataFile file : suspects.files()) {
       long repeatedCount = repeatedCounts.getOrDefault(file.id(), 0L);
       if (repeatedCount < file.rowCount()) {
@@ -131,7 +136,11 @@ record RewrittenFiles(StatementExecutor executor, StatementScope scope, long tab
     for (DataFile file : plan.files()) {
       UUID marker = requireNonNull(plan.rowMarkers().get(file.id()));
       if (ledger.mayHaveLoaded(tableId, marker) || !addedMarkers.add(marker)) {
-        reasons.put(file.id(), RowDigest.isExact(file.rowCount()) ? "another of its files has the same rows" : "another of its files has the same values in each column");
+        reasons.put(
+            file.id(),
+            RowDigest.isExact(file.rowCount())
+                ? "another of its files has the same rows"
+                : "another of its files has the same values in each column");
       }
     }
     return reasons;
@@ -147,8 +156,9 @@ record RewrittenFiles(StatementExecutor executor, StatementScope scope, long tab
     Set<Long> unsampledIds = new HashSet<>();
     for (DataFile file : plan.files()) {
       scope.cancellation().throwIfRequested();
-      if (hasUniqueKeys(table.getDefinition(), file) || table.countLiveRows(extractDomains(table.getDefinition(), file, pruningFieldIds))
-          < MIN_REPEATED_SHARE * file.rowCount()) {
+      if (hasUniqueKeys(table.getDefinition(), file)
+          || table.countLiveRows(extractDomains(table.getDefinition(), file, pruningFieldIds))
+              < MIN_REPEATED_SHARE * file.rowCount()) {
         unsampledIds.add(file.id());
       }
     }
@@ -156,7 +166,8 @@ record RewrittenFiles(StatementExecutor executor, StatementScope scope, long tab
     if (candidates.files().isEmpty()) {
       return Map.of();
     }
-    Map<Long, Long> repeatedCounts = countRepeatedRows(candidates.files(), selectSamples(candidates));
+    Map<Long, Long> repeatedCounts =
+        countRepeatedRows(candidates.files(), selectSamples(candidates));
     Map<Long, String> reasons = new HashMap<>();
     for (DataFile file : candidates.files()) {
       long repeatedCount = repeatedCounts.getOrDefault(file.id(), 0L);
@@ -245,8 +256,8 @@ record RewrittenFiles(StatementExecutor executor, StatementScope scope, long tab
   }
 
   /**
-   * Returns a scope in which one row in each equal range of the {@code candidates} is live. Its offset
-   * varies, because a sorted file can have the period of the ranges.
+   * Returns a scope in which one row in each equal range of the {@code candidates} is live. Its
+   * offset varies, because a sorted file can have the period of the ranges.
    */
   private StatementScope selectSamples(AdoptionPlan candidates) {
     Map<Long, DeletionVector> omittedRows = new HashMap<>();

@@ -119,8 +119,8 @@ public final class FileAdopter {
       FooterChecker checker = new FooterChecker(table, source, footer, fieldIds);
       List<ParquetColumn> columns = new ArrayList<>(checker.listAdoptedColumns());
       if (entry == null) {
- columns.addAll(listDroppedColumns(footer, fieldIds));
- }
+        columns.addAll(listDroppedColumns(footer, fieldIds));
+      }
       Map<ParquetColumn, BatchCheck> checks =
           entry == null
               ? new HashMap<>()
@@ -159,10 +159,14 @@ public final class FileAdopter {
     }
   }
 
-  /** They are read too, because the cache decodes them, and DROP COLUMN must not change a digest. */
+  /**
+   * They are read too, because the cache decodes them, and DROP COLUMN must not change a digest.
+   */
   private List<ParquetColumn> listDroppedColumns(ParquetFooter footer, List<Integer> fieldIds) {
     return IntStream.range(0, fieldIds.size())
-        .filter(index -> fieldIds.get(index) != NameMapping.NO_FIELD && !table.hasField(fieldIds.get(index)))
+        .filter(
+            index ->
+                fieldIds.get(index) != NameMapping.NO_FIELD && !table.hasField(fieldIds.get(index)))
         .mapToObj(footer.getColumns()::get)
         .filter(ParquetColumn::isSupported)
         .toList();

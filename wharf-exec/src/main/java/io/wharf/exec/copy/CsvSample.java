@@ -273,7 +273,8 @@ record CsvSample(char delimiter, List<List<String>> records) {
             "the first line could be a title, or the header of a single column: set the option delimiter");
       }
     }
-    // A title in a later cell has the form of a header with unnamed columns, and no value tells them apart.
+    // A title in a later cell has the form of a header with unnamed columns, and no value tells
+    // them apart.
     if ((options.header() == CopyOptions.Header.UNSPECIFIED
             || (options.header() == CopyOptions.Header.MATCH && hasIndexHeader(header)))
         && (RecordLayout.countValues(records.get(header)) == 1 || hasUnnamedColumn(header))

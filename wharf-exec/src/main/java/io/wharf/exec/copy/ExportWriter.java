@@ -31,11 +31,14 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -138,10 +141,37 @@ public final class ExportWriter implements AutoCloseable {
       openFiles.add(new OpenFile(List.of()));
     }
     List<StagedFile> files = new ArrayList<>(stagedFiles);
-    List.copyOf(openFiles).stream()
-        .gather(Gatherers.mapConcurrent(MAX_PARALLEL_WRITE_COUNT, OpenFile::stage))
-        .forEach(files::add);
+    files.addAll(stageConcurrently(List.copyOf(openFiles), OpenFile::stage));
     return files;
+  }
+
+  /**
+   * After a failure, starts no other file, but awaits those that have started. An interrupt would
+   * leave their uploads and marker objects in a finished export.
+   */
+  static <T, R> List<R> stageConcurrently(List<T> files, Function<T, R> stager) {
+    AtomicReference<@Nullable RuntimeException> firstFailure = new AtomicReference<>();
+    List<R> results =
+        files.stream()
+            .filter(_ -> firstFailure.get() == null)
+            .gather(
+                Gatherers.mapConcurrent(
+                    MAX_PARALLEL_WRITE_COUNT,
+                    file -> {
+                      try {
+                        return Optional.of(stager.apply(file));
+                      } catch (RuntimeException e) {
+                        firstFailure.compareAndSet(null, e);
+                        return Optional.<R>empty();
+                      }
+                    }))
+            .flatMap(Optional::stream)
+            .toList();
+    RuntimeException failure = firstFailure.get();
+    if (failure != null) {
+      throw failure;
+    }
+    return results;
   }
 
   @Override

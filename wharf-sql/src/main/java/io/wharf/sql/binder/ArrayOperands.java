@@ -51,7 +51,13 @@ final class ArrayOperands {
         text.observeLiteral(value, literal, elements.size());
       }
       Expression bound = new Expression.Constant(Type.UNKNOWN, value);
-      elements.add(element == null ? bound : state.getInt96Columns().adjustBinding(new Expr.Literal(literal.kind(), element, literal.position()), bound));
+      elements.add(
+          element == null
+              ? bound
+              : state
+                  .getInt96Columns()
+                  .adjustBinding(
+                      new Expr.Literal(literal.kind(), element, literal.position()), bound));
     }
     return elements;
   }

@@ -38,7 +38,8 @@ final class ExpressionBinder {
     BindState state = scope.state();
     try {
       state.addDepth(1);
-      Expression bound = state.getInt96Columns().adjustBinding(expression, bindNode(expression, scope));
+      Expression bound =
+          state.getInt96Columns().adjustBinding(expression, bindNode(expression, scope));
       state.addDepth(-1);
       state.getParameters().inferFrom(bound);
       if (scope.calls() != null) {

@@ -19,7 +19,8 @@ import java.util.Map;
 
 /**
  * The operands whose meaning would change without a cast if an INT96 column became a {@code
- * timestamp}: a literal would lose its offset, and AT TIME ZONE would convert in the other direction.
+ * timestamp}: a literal would lose its offset, and AT TIME ZONE would convert in the other
+ * direction.
  *
  * <p>Invariant: those that the first pass of {@link Binder} read as instants remain instants. The
  * casts that this needs are left to {@link Int96Instants}. Not thread-safe.
@@ -65,7 +66,9 @@ final class InstantOperands {
     return bound;
   }
 
-  /** Records the literals that {@code casts} read as other values than a {@code timestamp} would. */
+  /**
+   * Records the literals that {@code casts} read as other values than a {@code timestamp} would.
+   */
   void observeCasts(List<Expression.Cast> casts, TextCodec utcCodec) {
     // A conversion keeps the literal's Value object, which so identifies it.
     IdentityHashMap<Value, Type> typesByValue = new IdentityHashMap<>();
@@ -86,7 +89,8 @@ final class InstantOperands {
     if (Coercions.isRelativeDate(text)) {
       return text.strip().equalsIgnoreCase("now");
     }
-    Type localType = type.equals(Type.TIMESTAMPTZ) ? Type.TIMESTAMP : Type.of(TypeKind.TIMESTAMP_ARRAY);
+    Type localType =
+        type.equals(Type.TIMESTAMPTZ) ? Type.TIMESTAMP : Type.of(TypeKind.TIMESTAMP_ARRAY);
     return !utcCodec.parse(type, text).equals(utcCodec.parse(localType, text));
   }
 }

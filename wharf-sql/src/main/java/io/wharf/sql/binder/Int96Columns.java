@@ -98,7 +98,8 @@ final class Int96Columns {
       collectShifts(statement);
     }
     if (!shiftedNames.isEmpty()) {
-      instantOperands.observeCasts(instantCasts, new TextCodec(ZoneOffset.UTC, context.getConventions().dateOrder()));
+      instantOperands.observeCasts(
+          instantCasts, new TextCodec(ZoneOffset.UTC, context.getConventions().dateOrder()));
     }
     return shiftedNames;
   }
@@ -165,7 +166,8 @@ final class Int96Columns {
       collectShifts(subquery.plan());
     }
     if (expression instanceof Expression.Cast cast
-        && (cast.type().kind() == TypeKind.TIMESTAMPTZ || cast.type().kind() == TypeKind.TIMESTAMPTZ_ARRAY)) {
+        && (cast.type().kind() == TypeKind.TIMESTAMPTZ
+            || cast.type().kind() == TypeKind.TIMESTAMPTZ_ARRAY)) {
       instantCasts.add(cast);
     }
     List<Expression> operands = Expressions.getChildren(expression);

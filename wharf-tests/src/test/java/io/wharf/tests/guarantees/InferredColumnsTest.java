@@ -158,7 +158,8 @@ class InferredColumnsTest extends ExternalFileTestBase {
         "',,Report\n\nid,city,charge\n1,Oslo,x\n' | ''",
         "',,Report\nid,city,charge\n1,Oslo,x\n' | , header => 'match'"
       })
-  void skipsTitleInLaterCellOnlyAboveListedColumns(String content, String options) throws IOException {
+  void skipsTitleInLaterCellOnlyAboveListedColumns(String content, String options)
+      throws IOException {
     Files.writeString(directory.resolve("a.csv"), content);
     String query = resolve("SELECT id, city FROM read_csv('$/a.csv'" + options + ")");
 
@@ -289,13 +290,11 @@ class InferredColumnsTest extends ExternalFileTestBase {
       })
   void keepsOffsetsAndZonesBesideInt96InTimestampColumn(String query) throws IOException {
     writeInt96();
-    client.execute(
-        "CREATE TABLE t (v timestamp)",
-        "BEGIN",
-        "SET LOCAL TimeZone = 'Europe/Oslo'");
+    client.execute("CREATE TABLE t (v timestamp)", "BEGIN", "SET LOCAL TimeZone = 'Europe/Oslo'");
 
     client.execute(
-        resolve("WITH s AS (SELECT v FROM read_parquet('$/a.parquet')) INSERT INTO t SELECT " + query));
+        resolve(
+            "WITH s AS (SELECT v FROM read_parquet('$/a.parquet')) INSERT INTO t SELECT " + query));
 
     assertThat(client.query("SELECT v::text FROM t")).isEqualTo("2026-01-15 12:00:00");
   }
@@ -313,7 +312,8 @@ class InferredColumnsTest extends ExternalFileTestBase {
 
     assertThat(
             client.tryExecute(
-                resolve("INSERT INTO t SELECT v FROM read_parquet('$/a.parquet') WHERE " + condition)))
+                resolve(
+                    "INSERT INTO t SELECT v FROM read_parquet('$/a.parquet') WHERE " + condition)))
         .isEqualTo("42804");
   }
 

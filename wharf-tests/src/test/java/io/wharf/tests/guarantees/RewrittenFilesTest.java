@@ -53,7 +53,10 @@ class RewrittenFilesTest extends ExternalFileTestBase {
   void rewrittenFileRevivesNoRowAfterDropColumn() throws IOException {
     writeFile("a.parquet", selectRows(0, 300));
     client.execute(
-        CREATE_TABLE, formatAddFiles(""), "DELETE FROM t WHERE id < 150", "ALTER TABLE t DROP COLUMN name");
+        CREATE_TABLE,
+        formatAddFiles(""),
+        "DELETE FROM t WHERE id < 150",
+        "ALTER TABLE t DROP COLUMN name");
     writeFile("b.parquet", selectRows(0, 300) + " ORDER BY id DESC");
 
     assertSkippedOrRefused("", "150 150");

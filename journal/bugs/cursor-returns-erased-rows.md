@@ -20,6 +20,6 @@ Omitting a row whose nullable side was erased: that would silently lose the othe
 **Cost.** A query that is never suspended pays nothing. A fetch from a table with an erase key needs a read barrier, so it fails on a cut-off coordinator. After an ERASE, each remaining row costs one HMAC on the coordinator.
 A cursor without the key scans the key column after each ERASE, and fails at a match unless it runs in `REPEATABLE READ`. None of this was measured.
 
-**Left.** A coordinator that has not yet applied the statement that gave a table its erase key takes no barrier. A row that got an erased key only after the cursor's snapshot is returned with its earlier key.
+**Left.** A coordinator that has not yet applied the statement that gave a table its erase key takes no barrier. [Four more cases](cursor-misses-erasures.md) and [a regression](flush-after-bind-fails-query.md) were fixed later.
 
 **Test.** `ErasedCursorTest` and `cursor_returns_erased_rows.py`.

@@ -2,14 +2,12 @@ package io.wharf.coordinator.statement;
 
 import static java.util.Objects.requireNonNull;
 
-import io.wharf.coordinator.client.MemoryAccount;
 import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.coordinator.transaction.TransactionController;
 import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.schema.EraseDomains;
 import io.wharf.schema.Field;
-import io.wharf.schema.KeyedHash;
 import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableKeys;
 import io.wharf.schema.TableKind;
@@ -20,14 +18,18 @@ import io.wharf.sql.plan.LogicalStatement;
 import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.ResultKeys;
+import io.wharf.sql.plan.ScanVersion;
 import io.wharf.sql.plan.Variable;
 import io.wharf.table.DomainIndex;
 import io.wharf.table.Snapshot;
+import io.wharf.table.TableLineage;
 import io.wharf.table.TableState;
 import io.wharf.table.commit.Transaction;
+import io.wharf.table.model.Change;
 import io.wharf.type.Value;
 import io.wharf.vector.Batch;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -50,8 +52,6 @@ final class CursorErasures implements AutoCloseable {
   /** The most tombstones that one fetch loads from one set, which is the limit of one ERASE. */
   private static final int MAX_HASH_COUNT = 100_000;
 
-  private static final int BYTES_PER_HASH = 96;
-
   /** A table of the query, as its scans read it. */
   private record ScannedTable(TableDefinition definition, List<PlanNode.Scan> scans) {}
 
@@ -60,9 +60,6 @@ final class CursorErasures implements AutoCloseable {
 
   /** The state of a set when its tombstones were last applied. */
   private record SetPosition(long sequence, long nextRowId) {}
-
-  /** The hashes under {@code secret} of the erased values of one result column. */
-  private record KeyFilter(int columnIndex, String secret, KeyedHash hasher, Set<Value> hashes) {}
 
   private final StatementExecutor executor;
   private final StatementScope scope;
@@ -76,14 +73,18 @@ final class CursorErasures implements AutoCloseable {
   private final @Nullable Transaction pinningTransaction;
 
   private final Map<SetUse, SetPosition> positions = new HashMap<>();
-  private final List<KeyFilter> filters = new ArrayList<>();
+  private final ErasedKeyFilter committedKeys = new ErasedKeyFilter();
+
+  /** The keys that the session's open transaction has erased, which a rollback brings back. */
+  private final ErasedKeyFilter uncommittedKeys = new ErasedKeyFilter();
+
+  /** The transaction's writes of tombstones that {@link #uncommittedKeys} reflects. */
+  private List<Change.WriteRows> appliedWrites = List.of();
+
   private long appliedSequence;
 
   /** Null until the first fetch, so that a query which is never suspended pays nothing. */
   private @Nullable List<ScannedTable> tables;
-
-  /** Null until a tombstone is loaded. */
-  private @Nullable MemoryAccount memory;
 
   /** {@code plan} is that of the bound query {@code root}. */
   CursorErasures(
@@ -108,13 +109,16 @@ final class CursorErasures implements AutoCloseable {
     if (tables == null) {
       tables = listTables();
     }
+    applyUncommittedErasures(tables, transactions.getTransaction().listChanges());
     Snapshot known = transactions.getNewestSnapshot(false);
     // Only a table with an erase key makes a fetch wait for a read barrier.
     if (tables.stream()
         .map(ScannedTable::definition)
         .allMatch(
             table ->
-                listOwners(table, known).isEmpty() && known.getErasures(table.id()).isEmpty())) {
+                listOwners(table, known).isEmpty()
+                    && listRenamedRebuilds(table, known).isEmpty()
+                    && known.getErasures(table.id()).isEmpty())) {
       return;
     }
     Snapshot newest = transactions.getNewestSnapshot(true);
@@ -125,21 +129,13 @@ final class CursorErasures implements AutoCloseable {
   }
 
   boolean isErased(Batch batch, int row) {
-    for (int index = 0; index < filters.size(); index++) {
-      KeyFilter filter = filters.get(index);
-      Value key = batch.getColumn(filter.columnIndex()).getValue(row);
-      if (!key.isNull() && filter.hashes().contains(filter.hasher().hashKey(key))) {
-        return true;
-      }
-    }
-    return false;
+    return committedKeys.isErased(batch, row) || uncommittedKeys.isErased(batch, row);
   }
 
   @Override
   public void close() {
-    if (memory != null) {
-      memory.close();
-    }
+    committedKeys.clear();
+    uncommittedKeys.clear();
   }
 
   private List<ScannedTable> listTables() {
@@ -185,6 +181,42 @@ final class CursorErasures implements AutoCloseable {
         .toList();
   }
 
+  /** Returns the tables with other names and an erase key that continue a dropped {@code table}. */
+  private static List<TableDefinition> listRenamedRebuilds(
+      TableDefinition table, Snapshot snapshot) {
+    if (snapshot.findTable(table.id()) != null) {
+      return List.of();
+    }
+    boolean isNameUnused = snapshot.findTable(table.schemaName(), table.name()) == null;
+    return snapshot
+        .getLineage()
+        .findTargetNames(
+            TableLineage.getName(table), TableLineage.Kind.RENAME, TableLineage.Kind.COPY)
+        .stream()
+        .flatMap(name -> Stream.ofNullable(snapshot.findTable(name.schemaName(), name.name())))
+        .map(TableState::getDefinition)
+        .filter(
+            other -> {
+              Field key = TableKeys.findEraseKey(other);
+              Field column = key == null ? null : table.findField(key.name());
+              return key != null
+                  && (TableKeys.listTombstoneSets(other).stream()
+                          .anyMatch(set -> hasSecret(table, set))
+                      || (isNameUnused && column != null && hasKeyType(column, key)));
+            })
+        .toList();
+  }
+
+  private static boolean hasSecret(TableDefinition table, TombstoneSet set) {
+    return TableKeys.listTombstoneSets(table).stream()
+        .anyMatch(own -> own.secret().equals(set.secret()));
+  }
+
+  private static boolean hasKeyType(Field column, Field key) {
+    return column.type().equals(key.type())
+        || EraseDomains.areCompatible(column.type(), key.type());
+  }
+
   private static SetPosition getPosition(Snapshot snapshot, TombstoneSet set) {
     TableState tombstones = snapshot.findTable(set.describeTable().id());
     return new SetPosition(
@@ -199,86 +231,173 @@ final class CursorErasures implements AutoCloseable {
             .anyMatch(batch -> batch.lastSequence() > appliedSequence)) {
       throw createError(table, "the table was then dropped with its tombstones");
     }
-    for (TableDefinition owner : owners) {
+    List<TableDefinition> rebuilds = listRenamedRebuilds(table, newest);
+    for (TableDefinition owner : Stream.concat(owners.stream(), rebuilds.stream()).toList()) {
       for (TombstoneSet set : TableKeys.listTombstoneSets(owner)) {
         SetPosition end = getPosition(newest, set);
-        SetPosition start = positions.put(new SetUse(table.id(), set.id()), end);
-        if (end.nextRowId() > (start == null ? 0 : start.nextRowId())) {
-          applyTombstones(
-              scanned,
-              owner,
-              new LaterTombstones(set, start == null ? 0 : start.sequence(), end.sequence()));
+        SetPosition known = positions.put(new SetUse(table.id(), set.id()), end);
+        // What a copy had erased before the query began does not concern the query's table.
+        SetPosition start =
+            known != null
+                ? known
+                : owners.contains(owner) ? new SetPosition(0, 0) : getPosition(committed, set);
+        if (end.nextRowId() > start.nextRowId()) {
+          LaterTombstones tombstones =
+              new LaterTombstones(set, start.sequence(), new ScanVersion.Past(end.sequence()));
+          Field key = findKeyColumn(table, owner, set);
+          if (applyTombstones(scanned, owner, key, tombstones, List.of(), committedKeys)) {
+            checkReassignedRows(scanned, key, tombstones, newest);
+          }
         }
       }
     }
   }
 
-  private void applyTombstones(
-      ScannedTable scanned, TableDefinition owner, LaterTombstones tombstones) {
-    TableDefinition table = scanned.definition();
-    Field ownerKey = requireNonNull(TableKeys.findEraseKey(owner));
-    boolean isSameTable = owner.id() == table.id();
-    boolean sharesSecret =
-        TableKeys.listTombstoneSets(table).stream()
-            .anyMatch(set -> set.secret().equals(tombstones.set().secret()));
-    Field key =
-        isSameTable && table.hasField(ownerKey.id())
-            ? table.getField(ownerKey.id())
-            : sharesSecret || EraseDomains.isDomain(owner)
-                ? TableKeys.findEraseKey(table)
-                : table.findField(ownerKey.name());
-    if (key == null
-        || !(key.type().equals(ownerKey.type())
-            || EraseDomains.areCompatible(key.type(), ownerKey.type()))) {
-      throw createError(table, "that version lacks the column of the erase key");
+  /**
+   * Applies the tombstones that the session's open transaction has written since the query began.
+   */
+  private void applyUncommittedErasures(List<ScannedTable> scannedTables, List<Change> changes) {
+    Snapshot snapshot = scope.catalog().getSnapshot();
+    Set<Long> setTableIds = new HashSet<>();
+    for (ScannedTable scanned : scannedTables) {
+      TableDefinition table = scanned.definition();
+      TableKeys.listTombstoneSets(table).forEach(set -> setTableIds.add(set.describeTable().id()));
+      if (TableKeys.findEraseKey(table) == null
+          && snapshot.getErasures(table.id()).isEmpty()
+          && hasErasure(changes, table.id())) {
+        throw createError(table, "that version has no erase key");
+      }
     }
-    Set<Variable> outputs = ResultKeys.findKeyOutputs(root, table.id(), key.id());
-    if (outputs == null) {
-      return;
+    List<Change.WriteRows> writes = new ArrayList<>();
+    for (Change change : changes) {
+      if (change instanceof Change.WriteRows write && setTableIds.contains(write.tableId())) {
+        TableState tombstones = snapshot.findTable(write.tableId());
+        if (tombstones != null
+            && write.addedFiles().stream()
+                .anyMatch(file -> tombstones.findFile(file.id()) == null)) {
+          writes.add(write);
+        }
+      }
     }
-    // Another table with the name may be unrelated, so its keys never omit a row silently.
-    if ((isSameTable || sharesSecret || EraseDomains.isDomain(owner))
-        && !outputs.isEmpty()
-        && tryAddFilter(root.outputs().indexOf(outputs.iterator().next()), tombstones)) {
-      return;
+    if (Collections.indexOfSubList(writes, appliedWrites) != 0) {
+      uncommittedKeys.clear();
+      appliedWrites = List.of();
     }
-    for (PlanNode.Scan scan : scanned.scans()) {
-      if (matchesErasedRow(scan, key, tombstones)) {
-        throw createError(
-            table, "its result rows cannot be identified by column \"%s\"".formatted(key.name()));
+    List<Change> newWrites = List.copyOf(writes.subList(appliedWrites.size(), writes.size()));
+    Set<Long> changedTableIds = new HashSet<>();
+    writes.stream()
+        .skip(appliedWrites.size())
+        .forEach(write -> changedTableIds.add(write.tableId()));
+    appliedWrites = writes;
+    for (ScannedTable scanned : scannedTables) {
+      TableDefinition table = scanned.definition();
+      for (TombstoneSet set : TableKeys.listTombstoneSets(table)) {
+        if (changedTableIds.contains(set.describeTable().id())
+            && applyTombstones(
+                scanned,
+                table,
+                findKeyColumn(table, table, set),
+                new LaterTombstones(set, 0, new ScanVersion.Written()),
+                newWrites,
+                uncommittedKeys)
+            && changes.contains(new Change.ReassignEraseKey(table.id()))) {
+          throw createError(table, "this transaction has also changed erase keys");
+        }
       }
     }
   }
 
-  /** Returns false if there are too many {@code tombstones}. */
-  private boolean tryAddFilter(int columnIndex, LaterTombstones tombstones) {
-    List<Value> hashes = runQuery(tombstones.bindHashes(MAX_HASH_COUNT + 1, scope.binding()));
-    if (hashes.size() > MAX_HASH_COUNT) {
+  static boolean hasErasure(List<Change> changes, long tableId) {
+    return changes.stream()
+        .anyMatch(change -> change instanceof Change.Erase erase && erase.tableId() == tableId);
+  }
+
+  /** Returns the column of {@code table} that holds the keys of {@code owner}'s {@code set}. */
+  private Field findKeyColumn(TableDefinition table, TableDefinition owner, TombstoneSet set) {
+    Field ownerKey = requireNonNull(TableKeys.findEraseKey(owner));
+    Field key =
+        owner.id() == table.id() && table.hasField(ownerKey.id())
+            ? table.getField(ownerKey.id())
+            : hasSecret(table, set) || EraseDomains.isDomain(owner)
+                ? TableKeys.findEraseKey(table)
+                : table.findField(ownerKey.name());
+    if (key == null || !hasKeyType(key, ownerKey)) {
+      throw createError(table, "that version lacks the column of the erase key");
+    }
+    return key;
+  }
+
+  /**
+   * Returns false if the table gives the result no values.
+   *
+   * @param writes the uncommitted writes that {@code tombstones} reads
+   */
+  private boolean applyTombstones(
+      ScannedTable scanned,
+      TableDefinition owner,
+      Field key,
+      LaterTombstones tombstones,
+      List<Change> writes,
+      ErasedKeyFilter filter) {
+    TableDefinition table = scanned.definition();
+    Set<Variable> outputs = ResultKeys.findKeyOutputs(root, table.id(), key.id());
+    if (outputs == null) {
       return false;
     }
-    String secret = tombstones.set().secret();
-    KeyFilter filter =
-        filters.stream()
-            .filter(known -> known.columnIndex() == columnIndex && known.secret().equals(secret))
-            .findFirst()
-            .orElse(null);
-    if (filter == null) {
-      filter = new KeyFilter(columnIndex, secret, new KeyedHash(secret), new HashSet<>());
-      filters.add(filter);
+    // Another table with the name may be unrelated, so its keys never omit a row silently.
+    if ((owner.id() == table.id()
+            || hasSecret(table, tombstones.set())
+            || EraseDomains.isDomain(owner))
+        && !outputs.isEmpty()) {
+      List<Value> hashes =
+          runQuery(tombstones.bindHashes(MAX_HASH_COUNT + 1, scope.binding()), writes);
+      if (hashes.size() <= MAX_HASH_COUNT) {
+        filter.addHashes(
+            root.outputs().indexOf(outputs.iterator().next()),
+            tombstones.set().secret(),
+            hashes,
+            scope.session().channel());
+        return true;
+      }
     }
-    if (memory == null) {
-      memory = new MemoryAccount(scope.session().channel());
+    for (PlanNode.Scan scan : scanned.scans()) {
+      if (mayReturnRow(tombstones.bindMatch(scan, key, scope.binding()), writes)) {
+        throw createError(
+            table, "its result rows cannot be identified by column \"%s\"".formatted(key.name()));
+      }
     }
-    hashes.removeIf(filter.hashes()::contains);
-    memory.addBytes((long) BYTES_PER_HASH * hashes.size());
-    filter.hashes().addAll(hashes);
     return true;
   }
 
+  /** The result shows a row's earlier key, so no filter can omit a row that got an erased one. */
+  private void checkReassignedRows(
+      ScannedTable scanned, Field key, LaterTombstones tombstones, Snapshot newest) {
+    TableDefinition table = scanned.definition();
+    TableState present = newest.findTable(table.id());
+    if (present == null
+        || !TableKeys.listTombstoneSets(present.getDefinition()).contains(tombstones.set())) {
+      return;
+    }
+    for (PlanNode.Scan scan : scanned.scans()) {
+      ScanVersion.Past start =
+          scan.version() instanceof ScanVersion.Past past
+              ? past
+              : new ScanVersion.Past(committed.getSequence());
+      ScanVersion.Reassigned range = new ScanVersion.Reassigned(start, tombstones.end());
+      if (!newest.getKeyReassignments(table.id(), start.sequence()).bounds().isEmpty()
+          && mayReturnRow(
+              tombstones.bindReassignedMatch(
+                  scan, key, present.getDefinition(), range, scope.binding()),
+              List.of())) {
+        throw createError(table, "one of its rows has got an erased key since");
+      }
+    }
+  }
+
   /** A file that a purge has deleted, or a filter that fails, proves no absence. */
-  private boolean matchesErasedRow(PlanNode.Scan scan, Field key, LaterTombstones tombstones) {
+  private boolean mayReturnRow(LogicalStatement.Query query, List<Change> writes) {
     try {
-      return !runQuery(tombstones.bindMatch(scan, key, scope.binding())).isEmpty();
+      return !runQuery(query, writes).isEmpty();
     } catch (WharfException e) {
       if (e.getSqlState() == SqlState.UNDEFINED_FILE || e.getSqlState().isExpressionFailure()) {
         return true;
@@ -290,8 +409,8 @@ final class CursorErasures implements AutoCloseable {
   /**
    * Returns the only column. The query's own catalog would retain each snapshot that this reads.
    */
-  private List<Value> runQuery(LogicalStatement.Query query) {
-    StatementScope ownScope = scope.withChanges(List.of());
+  private List<Value> runQuery(LogicalStatement.Query query, List<Change> writes) {
+    StatementScope ownScope = scope.withChanges(writes);
     List<Value> values = new ArrayList<>();
     try (Execution execution = executor.executeQuery(ownScope, ownScope.plan(query))) {
       Results.ofExecution(List.of(), execution, _ -> "")

@@ -226,6 +226,9 @@ public final class ModificationRunner {
       WriteResult result = kind.createResult(finishWrite(write, execution, capture).rowCount());
       if (!write.modification().returning().isEmpty()) {
         return Results.ofExecution(statement.resultColumns(), execution, _ -> result.commandTag())
+            .withErasureCheck(
+                ReturningErasures.createCheck(
+                    scope.transactions(), List.of(write.modification().table().id())))
             .withWrite(result);
       }
       execution.close();

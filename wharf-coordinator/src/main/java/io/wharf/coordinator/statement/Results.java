@@ -28,6 +28,7 @@ public final class Results implements StatementResult {
   private final List<Runnable> suspendActions = new ArrayList<>();
   private Runnable fetchAction = () -> {};
   private Runnable missingFileCheck = () -> {};
+  private Runnable erasureCheck = () -> {};
   private long rowCount;
   private long retainedBytes;
 
@@ -116,7 +117,13 @@ public final class Results implements StatementResult {
 
   Results withErasures(CursorErasures queryErasures) {
     erasures = queryErasures;
-    return onClose(queryErasures::close);
+    return withErasureCheck(queryErasures::applyNewErasures).onClose(queryErasures::close);
+  }
+
+  /** Runs {@code check}, which may block or throw, before each fetch after a suspension. */
+  Results withErasureCheck(Runnable check) {
+    erasureCheck = check;
+    return this;
   }
 
   Results withWrite(@Nullable WriteResult result) {
@@ -160,9 +167,7 @@ public final class Results implements StatementResult {
   @Override
   public void resume() {
     resumeFirstRequest();
-    if (erasures != null) {
-      runOrClose(erasures::applyNewErasures);
-    }
+    runOrClose(erasureCheck);
   }
 
   @Override

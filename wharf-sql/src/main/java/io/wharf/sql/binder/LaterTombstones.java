@@ -1,6 +1,10 @@
 package io.wharf.sql.binder;
 
+import static java.util.Objects.requireNonNull;
+
 import io.wharf.schema.Field;
+import io.wharf.schema.TableDefinition;
+import io.wharf.schema.TableKeys;
 import io.wharf.schema.TombstoneSet;
 import io.wharf.sql.collection.Lists;
 import io.wharf.sql.plan.ComparisonOperator;
@@ -17,8 +21,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The tombstones that {@code set} got after {@code startSequence}, up to {@code endSequence}. */
-public record LaterTombstones(TombstoneSet set, long startSequence, long endSequence) {
+/**
+ * The tombstones that {@code set} got after {@code startSequence}, up to the past version {@code
+ * end}. If {@code end} is {@link ScanVersion.Written}, they are all those in its files.
+ */
+public record LaterTombstones(TombstoneSet set, long startSequence, ScanVersion end) {
   /** Returns the query for up to {@code maxCount} of the hashes. */
   public LogicalStatement.Query bindHashes(long maxCount, BindContext context) {
     BindState state = new BindState(context, new ParameterTypes(List.of()));
@@ -30,6 +37,56 @@ public record LaterTombstones(TombstoneSet set, long startSequence, long endSequ
    */
   public LogicalStatement.Query bindMatch(PlanNode.Scan scan, Field key, BindContext context) {
     BindState state = new BindState(context, new ParameterTypes(List.of()));
+    PlanNode keys = PlanBuilders.removeDuplicates(copyScan(scan, List.of(key), state));
+    return createQuery(selectErasedRows(keys, keys.outputs().getFirst(), state), 1, state);
+  }
+
+  /**
+   * Returns the query for one row that passes {@code scan}'s filter, and whose {@code key} a write
+   * in {@code range} has replaced by one with a tombstone.
+   *
+   * @param present the table's definition at the end of {@code range}
+   */
+  public LogicalStatement.Query bindReassignedMatch(
+      PlanNode.Scan scan,
+      Field key,
+      TableDefinition present,
+      ScanVersion.Reassigned range,
+      BindContext context) {
+    BindState state = new BindState(context, new ParameterTypes(List.of()));
+    PlanNode rows = copyScan(scan, List.of(Field.ROW_ID, key), state);
+    PlanNode.Scan assigned =
+        RelationBinder.createScan(present, range, List.of(Field.ROW_ID), state);
+    Variable newKey =
+        KeyLookups.getColumn(assigned, requireNonNull(TableKeys.findEraseKey(present)));
+    Variable rowId = rows.outputs().getFirst();
+    Expression keepsKey =
+        KeyLookups.equate(
+            KeyLookups.hashKey(set, rows.outputs().getLast()), KeyLookups.hashKey(set, newKey));
+    Expression condition =
+        Expressions.combineConjuncts(
+            List.of(
+                KeyLookups.equate(rowId, KeyLookups.getColumn(assigned, Field.ROW_ID)),
+                new Expression.Not(
+                    new Expression.Coalesce(List.of(keepsKey, Expression.FALSE), Type.BOOLEAN))));
+    Projection projection =
+        new Projection(
+            KeyLookups.filterByMatch(
+                PlanNode.JoinKind.SEMI, rows, selectErasedRows(assigned, newKey, state), condition),
+            state);
+    projection.append(rowId.name(), rowId);
+    return createQuery(projection.build(), 1, state);
+  }
+
+  private PlanNode selectErasedRows(PlanNode rows, Variable key, BindState state) {
+    PlanNode hashes = scanHashes(state);
+    Expression condition =
+        KeyLookups.equate(KeyLookups.hashKey(set, key), hashes.outputs().getFirst());
+    return KeyLookups.filterByMatch(PlanNode.JoinKind.SEMI, rows, hashes, condition);
+  }
+
+  /** Returns the {@code fields} of the rows that pass {@code scan}'s filter. */
+  private static PlanNode copyScan(PlanNode.Scan scan, List<Field> fields, BindState state) {
     Map<Variable, Variable> renaming = new HashMap<>();
     List<PlanNode.ScanColumn> columns = new ArrayList<>();
     for (PlanNode.ScanColumn column : scan.columns()) {
@@ -49,28 +106,26 @@ public record LaterTombstones(TombstoneSet set, long startSequence, long endSequ
             false,
             Lists.mapAll(columns, PlanNode.ScanColumn::variable),
             /* buckets= */ null);
-    if (columns.stream().noneMatch(column -> column.field().id() == key.id())) {
-      copy = RelationBinder.addColumns(copy, List.of(key), state);
+    for (Field field : fields) {
+      if (columns.stream().noneMatch(column -> column.field().id() == field.id())) {
+        copy = RelationBinder.addColumns(copy, List.of(field), state);
+      }
     }
     Projection projection =
         new Projection(new PlanNode.Filter(copy, renameVariables(scan.filter(), renaming)), state);
-    projection.append(key.name(), KeyLookups.getColumn(copy, key));
-    PlanNode keys = PlanBuilders.removeDuplicates(projection.build());
-    PlanNode hashes = scanHashes(state);
-    Expression condition =
-        KeyLookups.equate(
-            KeyLookups.hashKey(set, keys.outputs().getFirst()), hashes.outputs().getFirst());
-    return createQuery(
-        KeyLookups.filterByMatch(PlanNode.JoinKind.SEMI, keys, hashes, condition), 1, state);
+    for (Field field : fields) {
+      projection.append(field.name(), KeyLookups.getColumn(copy, field));
+    }
+    return projection.build();
   }
 
   private PlanNode scanHashes(BindState state) {
+    if (end instanceof ScanVersion.Written) {
+      return KeyLookups.scanTombstones(set, end, state);
+    }
     PlanNode.Scan scan =
         RelationBinder.createScan(
-            set.describeTable(),
-            new ScanVersion.Past(endSequence),
-            List.of(Field.LAST_UPDATED_SEQUENCE),
-            state);
+            set.describeTable(), end, List.of(Field.LAST_UPDATED_SEQUENCE), state);
     Expression isLater =
         new Expression.Comparison(
             ComparisonOperator.GREATER,

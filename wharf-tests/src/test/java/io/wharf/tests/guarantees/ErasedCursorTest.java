@@ -154,6 +154,98 @@ class ErasedCursorTest extends InProcessClusterTest {
     assertThat(first.query("FETCH ALL FROM c")).isEqualTo("2, 4, 5");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", ", erase_domain = 'own'"})
+  void omitsOwnErasuresUntilTheirRollback(String domainOption) {
+    if (!domainOption.isEmpty()) {
+      first.execute("CREATE ERASE DOMAIN own AS integer");
+    }
+    String target = domainOption.isEmpty() ? "t WHERE id" : "DOMAIN own WHERE VALUE";
+    first.execute(
+        "ALTER TABLE t SET (erase_key = 'id'%s)".formatted(domainOption),
+        "BEGIN",
+        "DECLARE c CURSOR WITH HOLD FOR " + QUERY,
+        "ERASE FROM %s = 1".formatted(target),
+        "ERASE FROM %s = 5".formatted(target));
+    assertThat(first.query("FETCH 1 FROM c")).isEqualTo("2");
+    first.execute("SAVEPOINT s", "ERASE FROM %s = 4".formatted(target));
+    assertThat(first.query("FETCH 1 FROM c")).isEqualTo("3");
+
+    first.execute("ROLLBACK TO s");
+    assertThat(first.query("FETCH 1 FROM c")).isEqualTo("4");
+    first.execute("COMMIT");
+
+    assertThat(first.queryRows("FETCH ALL FROM c")).isEmpty();
+  }
+
+  @Test
+  void omitsOwnErasuresOnBothSidesOfDeclare() {
+    first.execute(SET_KEY, "BEGIN", "ERASE FROM t WHERE id = 1", "DECLARE c CURSOR FOR " + QUERY);
+
+    first.execute(ERASE);
+    assertThat(first.query("FETCH 2 FROM c")).isEqualTo("2, 4");
+    first.execute("ERASE FROM t WHERE id = 5");
+
+    assertThat(first.queryRows("FETCH ALL FROM c")).isEmpty();
+    first.execute("COMMIT");
+  }
+
+  @Test
+  void failsFetchWithoutKeyOnlyAfterMatchingOwnErasure() {
+    first.execute(
+        SET_KEY, "BEGIN", "DECLARE c CURSOR FOR " + KEYLESS_QUERY, "ERASE FROM t WHERE id = 9");
+    assertThat(first.query("FETCH 1 FROM c")).isEqualTo("10");
+
+    first.execute(ERASE);
+
+    assertThat(first.tryExecute("FETCH ALL FROM c")).isEqualTo("72000");
+    first.execute("ROLLBACK");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failsFetchAfterOwnErasureWithNewKeys(boolean hadEraseKey) {
+    if (hadEraseKey) {
+      first.execute(SET_KEY);
+    }
+    first.execute("BEGIN", "DECLARE c CURSOR FOR " + QUERY);
+
+    first.execute(
+        hadEraseKey ? "UPDATE t SET id = 9 WHERE id = 2" : SET_KEY,
+        "ERASE FROM t WHERE id IN (3, 9)");
+
+    assertThat(first.tryExecute("FETCH ALL FROM c")).isEqualTo("72000");
+    first.execute("ROLLBACK");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"4", "NULL"})
+  void failsFetchOnlyIfRowGotErasedKey(String earlierKey) {
+    first.execute(
+        SET_KEY,
+        "UPDATE t SET id = %s WHERE amount = 40".formatted(earlierKey),
+        "DECLARE c CURSOR WITH HOLD FOR SELECT id FROM t ORDER BY amount");
+    second.execute(
+        "UPDATE t SET id = CASE amount WHEN 40 THEN 9 ELSE id END", "ERASE FROM t WHERE id = 1");
+    assertThat(first.query("FETCH 1 FROM c")).isEqualTo("2");
+
+    second.execute("ERASE FROM t WHERE id = 9");
+
+    assertThat(first.tryExecute("FETCH ALL FROM c")).isEqualTo("72000");
+  }
+
+  @Test
+  void followsRebuildUnderAnotherName() {
+    first.execute(SET_KEY, "DECLARE c CURSOR WITH HOLD FOR " + QUERY);
+    second.execute("CREATE TABLE v2 (LIKE t INCLUDING ALL)", "INSERT INTO v2 TABLE t");
+    second.execute("ERASE FROM v2 WHERE id = 1");
+    assertThat(first.query("FETCH 1 FROM c")).isEqualTo("1");
+
+    second.execute("DROP TABLE t", "ERASE FROM v2 WHERE id = 3");
+
+    assertThat(first.query("FETCH ALL FROM c")).isEqualTo("2, 4, 5");
+  }
+
   @Test
   void pastVersionOmitsErasedRows() {
     first.execute(SET_KEY);

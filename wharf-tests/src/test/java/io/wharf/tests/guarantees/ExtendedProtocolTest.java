@@ -59,6 +59,35 @@ class ExtendedProtocolTest extends WireProtocolTest {
     assertThat(executePortal("p", rowLimit)).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "DELETE FROM t RETURNING v | 2 | false | 40001",
+        "UPDATE t SET v = 1 RETURNING v | 2 | false | 40001",
+        "INSERT INTO t VALUES (8, 0), (9, 0) RETURNING v | 9 | false | 40001",
+        "WITH d AS (DELETE FROM t RETURNING v) TABLE d | 2 | false | 40001",
+        "DELETE FROM t RETURNING v | 2 | true | 72000",
+        "DELETE FROM t WHERE id < 3 RETURNING v | 3 | false | 0, DELETE 2"
+      })
+  void returningPortalFailsAfterErasureOfItsRows(
+      String write, int key, boolean isOwnErasure, String expected) throws IOException {
+    runQuery("ALTER TABLE t SET (erase_key = 'id')");
+    runQuery("BEGIN");
+    bindPortal("p", write);
+    executePortal("p", 1);
+
+    String erase = "ERASE FROM t WHERE id = " + key;
+    if (isOwnErasure) {
+      runQuery(erase);
+    } else {
+      second.execute(erase);
+    }
+
+    assertThat(executePortal("p", 0)).isEqualTo(expected);
+    assertThat(runQuery("COMMIT")).isEqualTo(expected.contains("DELETE") ? "COMMIT" : "ROLLBACK");
+  }
+
   @Test
   void bindHasNoEffectAndLeavesErrorsToExecute() throws IOException {
     runQuery("BEGIN");

@@ -8,6 +8,6 @@
 
 **Fix.** Any number of unnamed columns may precede the only name. `NA`, `null` and the like prove nothing.
 
-**Cost.** A padded title that is not in the first column needed its columns listed, until [a later fix](title-in-later-cell.md).
+**Cost.** A padded title that is not in the first column [needs its columns listed](title-in-later-cell.md).
 
 **Test.** `InferredColumnsTest.keepsFirstRowBelowSeveralUnnamedColumns` and `refusesUncertainHeader`.

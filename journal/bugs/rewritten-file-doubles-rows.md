@@ -6,12 +6,12 @@
 
 **Cause.** The ledger knew only bytes and paths. [An earlier entry](moved-file-doubles-rows.md) concluded that no rule can tell such rows from legitimate duplicates. That holds for skipping them, but not for refusing them.
 
-**Fix.** `RewrittenFiles` makes a file suspect in two more cases, and `copied_files` decides as before.
+**Fix.** `RewrittenFiles` makes a file suspect in two more cases, and `copied_files` decides, but [skips only on proof](guess-skips-new-rows.md).
 
 | Evidence | It finds | It misses |
 |---|---|---|
 | The table's ledger has the file's `RowDigest`, which the check of its statistics computes | One adopted file in another encoding or order, even after its rows were deleted, and in the same or a concurrent statement | Merged and divided files, and those of earlier releases |
-| Two thirds of 64 evenly spaced rows each equal exactly one live row | Any compaction, and rows of any origin | Files whose rows are mostly new, changed, deleted or repeated |
+| Two thirds of 64 sampled rows each equal exactly one live row | Any compaction, and rows of any origin | Files whose rows are mostly new, changed, deleted or repeated |
 
 "Exactly one" protects tables without an identifying column. If rows repeat by chance, that share averages at most 1/e at any density, whereas "at least one" tends to 1.
 
@@ -31,6 +31,16 @@ in three alternating runs on a loaded machine.
 |---|--:|--:|
 | Overlap no file of the table | 2.02-2.08 | 2.23-2.30 |
 | Overlap 4 million rows, of which none is equal | 2.07-2.10 | 5.16-5.49 |
+
+An empty table takes no sample, so it pays only for the digest. This is an ADD FILES of 32 local files of 500,000 rows and 14 columns, 570 MB in all, on one warm worker, in three alternating runs:
+
+| Build | Worker's CPU seconds | Megabytes read | Bytes added to the store |
+|---|--:|--:|--:|
+| Without a digest | 15.5-15.7 | 572 | 26,600 |
+| One sum for each file | 17.1-18.0 | 572 | 27,240 |
+| One sum for each row, as today | 17.8-18.2 | 572 | 27,250 |
+
+In one run, the store grew by 8,100 bytes less under each of the first two builds. The digest costs 15%: 0.07 CPU seconds and 20 stored bytes for each file. Extrapolated to 12,000 files, that is 9 seconds on 100 cores, and 240 kB.
 
 **Left.** A file in which under two thirds of the rows are live in the table is added, unless it equals one adopted file. New files are compared with each other only by digest.
 

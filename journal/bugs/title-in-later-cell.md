@@ -6,8 +6,8 @@
 
 **Cause.** Since [an earlier fix](missing-value-proves-header.md), that line has the form of a header with unnamed index columns.
 
-**Fix.** It is a title if the next line has only words, and two of them are above typed columns. One suffices after an empty line, or with `header => 'match'`. One word alone could be a row such as `Total`, so that case is still refused.
+**Failed fix.** It counted as a title if the next line had only words above typed columns. That [dropped rows](row-becomes-csv-header.md), and was undone.
 
-**Cost.** A first row with words in two numeric columns, below unnamed columns, is taken for the header with a notice. `header => true` keeps it.
+**Fix.** The file is ambiguous, so `header => 'match'` refuses it too. It loads if the columns are listed.
 
-**Test.** `InferredColumnsTest.skipsTitleInLaterCell`.
+**Test.** `InferredColumnsTest.skipsTitleInLaterCellOnlyAboveListedColumns`.

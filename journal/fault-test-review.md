@@ -126,3 +126,11 @@ A last change was read separately:
 | Test and change | Commit | Verdict | Now |
 |---|---|---|---|
 | `RestoreSequenceTest`: a key that a table loses to the domain's earlier erasures counts as a later erasure | 5759dd7d | Corrected: seed 19 required a restore that revived a customer. A refusal is now allowed in those steps, also after a rebuild by a join with a member, and a success must omit the key | Kept |
+
+Three more changes of that release were read after its last test run:
+
+| Test and change | Verdict |
+|---|---|
+| `Mechanism` has four more mechanisms | Stricter |
+| `vacuum_needs_free_space.py` shares `_full_store.py`, whose quota no longer counts `.temporary` files | The assertions are the same |
+| `expected.tsv` | Expected failures were only removed or narrowed, or are of new scripts |

@@ -8,3 +8,69 @@ One machine cannot give 300 workers a core and 20 million rows each, or put a ne
 2. What do a bare scatter and gather, and a bare shuffle of D7's bytes, take on the same machines?
 3. On 100 workers, the smallest size with the two-level exchange and all of the tails: what does each change gain, and do the limits S1 and S3 to S5 remain?
 4. On 300 again: how do the old and the new build compare when they alternate?
+
+## Method
+
+Every worker was a virtual machine with one core, 4 GiB and 20 million adopted rows. There were 48 one-core servers of the cloud store, and 4 coordinators of 8 cores, or 3 beside 100 workers. The machines differ in speed,
+share their hosts, and talk through tunnels that use their own cores. A script kept the tunnels to the store and the coordinators open. Nodes had default options, and `TRACE=true`, whose cost was not measured.
+
+`mixed` ran at 40 queries/s with `--writers 200 --warm-up 45 --after-merge 60`. The driver then needs about another minute to open its connections, so background work had about 100 s before the first timed query.
+Compared runs started from one copy of the store and of the nodes' disks, with new processes and three warming scans. "Old" is c79f1518, which is the code before this work with the trace added.
+
+[`time_report.py`](../docs/scaling.md#finding-where-the-time-goes) makes the tables of stages. In them:
+
+| Term | Meaning |
+|---|---|
+| Computing | The task's threads used the CPU |
+| Descheduled | The task held a slot of the pool, but the kernel or the host ran something else: the compiler, the collector, the tunnel, a shorter task or another machine |
+| Queued | It waited for a slot |
+| Store; input | It waited for the store, or for the pages of an exchange. A scan's wait for the store is its unexplained time, if it read from the store |
+| Messages | The coordinator's time for the task less the worker's: the network, the RPC queues, and a relay's wait for the rest of its group |
+| Second attempt | The last task was a hedge, a retry or a stolen share |
+
+## The limit
+
+`ExchangeProbe` uses only sockets, with the engine's tree and grid, and no hedges. It ran 32 rounds one after another on the idle machines.
+
+| p50; p80, ms | 100 workers | 300 workers |
+|---|--:|--:|
+| Scatter and gather, without work | 28; 40 | 47; 64, and 60; 100 in a second series |
+| With 25 ms of work on each worker | 54; 67 | 82; 106 |
+| With that work and D7's 1.1 MB in two levels | 117; 176 | 226; 302 |
+| 1.1 MB from every worker to all others | Not run | 586; 777, in 24 rounds beside the idle nodes |
+
+D7 is 5% of the queries, so its 80th percentile is the dashboards' p99. **The limit is therefore 302 ms on 300 workers with D7's shuffle, and 106 ms for a design without it.** On 100 workers it is 176 and 67 ms.
+Some virtual machine is always descheduled: the hosts took 12% of the 300 workers' time. So the number of rounds matters more than the work in them.
+
+## Before: 300 workers
+
+One run, with the MERGE at 70 s. Dashboards had a p50 of 38 ms and **a p99 of 1,291 ms, which is 4.3 times the limit of their design.** The MERGE took **115 s.** Its tasks used 1,478 CPU-s, which is 4.9 s on all cores, and about 11 s on the 45% that the dashboards leave.
+
+| Requests, ms | D1 to D3 | D4 | D5 | D6 | D7 | A2 | A privacy DELETE |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Typical | 15 to 22 | 104 | 59 | 276 | 744 | 37,400 | 339 |
+| Slowest 1% | 104 to 162 | 654 | 325 | 1,424 | 2,558 | 55,700 | 109,000, behind the MERGE |
+
+| Workers' cores | Operators | Collector; compiler | Handlers, RPC, other threads | Kernel and tunnels | Taken by the host | Disk wait | Idle | Sent by each |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Before the MERGE | 12% | 2%; 3% | 9% | 16% | 12% | 0% | 45% | 7.8 MB/s |
+| During it | 18% | 4%; 4% | 11% | 19% | 12% | 0% | 31% | 9.0 MB/s |
+
+| Stage, in the median run | Half; 90%; the last machine, ms | Its tasks up to the 90% | Why the last was last |
+|---|--:|---|---|
+| D4's scan | 15; 28; 49 | Messages 81%, computing 6%, descheduled 6% | Second attempt 29%, messages 25%, descheduled 21%, queued 16% |
+| D6's first scan | 33; 55; 132 | Messages 76%, computing 7%, queued 7%, descheduled 7% | Second attempt 36%, queued 31%, descheduled 16% |
+| D6's second scan | 25; 40; 100 | Messages 81%, queued 6%, descheduled 5%, computing 5% | Second attempt 34%, queued 30%, messages 17% |
+| D7's scan | 95; 130; 322 | Messages 58%, descheduled 14%, computing 14%, queued 8% | Descheduled 38%, queued 36%, second attempt 21% |
+| D7's first merge | 62; 91; 208 | Messages 65%, descheduled 11%, computing 9%, queued 9% | Second attempt 56%, queued 21% |
+| D7's second merge | 37; 54; 132 | Messages 76%, computing 9%, descheduled 6% | Second attempt 53%, queued 19% |
+| A2's scan, which sends 54 GB | 2,375; 4,865; 9,870 | Computing 44%, descheduled 38%, queued 13% | Descheduled 50% |
+| A2's join | 14,466; 19,324; 31,242 | Descheduled 36%, input 36%, queued 19%, computing 9% | Descheduled 75% |
+| MERGE: scan the source | 1,235; 2,912; 4,722 | Descheduled 59%, computing 31% | Descheduled |
+| MERGE: scan the target | 42,324; 46,203; 48,889 | Store 37%, descheduled 22%, unexplained 20%, computing 9% | A stolen share, one of 1,193 tasks |
+| MERGE: join | 7,233; 9,118; 11,877 | Descheduled 41%, input 39%, computing 10% | Descheduled |
+| MERGE: write files, beside the marking of rows | 4,595; 6,162; 12,589 | Descheduled 61%, computing 15%, input 10% | Descheduled |
+
+Outside these stages, the MERGE spent 9.9 s on its prediction, 19.8 s on warming, 6.4 s on the views' deltas and 5.5 s on its commit.
+
+So the dashboards waited for rounds, and each round's tail was longer than its first 90%. The MERGE waited for the store's request limit. A2 kept the cores and the network busy.

@@ -180,9 +180,9 @@ final class SkippedJoinInputTest {
   void conflictsWithRowsThatAnEmptyHavingDependsOn(
       String table, String rows, String expectedState) {
     String insert =
-        "INSERT INTO audit SELECT m FROM (SELECT id FROM target GROUP BY id HAVING count(*) > 1) e JOIN %s USING (id)";
-    assertThat(commitAfterInsert(insert.formatted(SKEWED_SOURCE), table, rows))
-        .isEqualTo(expectedState);
+        "INSERT INTO audit SELECT m FROM (SELECT id FROM target GROUP BY id HAVING count(*) > 1) e JOIN %s USING (id)"
+            .formatted(SKEWED_SOURCE);
+    assertThat(commitAfterInsert(insert, table, rows)).isEqualTo(expectedState);
   }
 
   @Test

@@ -280,7 +280,8 @@ class PurgeProofTest {
       })
   void droppedCopyReopensBatchAfterNamesChange(String script) {
     String[] parts = script.split("\\|", -1);
-    client.execute(parts[0], ERASE);
+    client.execute(parts[0].split(";"));
+    client.execute(ERASE);
     client.execute(PURGE);
     client.execute(parts[1].split(";"));
     client.execute("VACUUM DROPPED", "VACUUM");

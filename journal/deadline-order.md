@@ -54,6 +54,24 @@ Each figure is from one traced run, whose build had many other changes. Over the
 
 Each poll of the short lane compares all its entries under the scheduler's lock. So deadlines change only in steps of 16 ms, and a queue of over 512 entries is served by position.
 
+## The burst, and what stands in the way
+
+**The target of 1 s and no refusal is missed.** These are single runs of 10 s at 400 queries/s, on the same 100 workers:
+
+| Build | p99 in the burst, ms | Refusals |
+|---|--:|--:|
+| Before all speed work (c79f1518) | 2,718 | 965 |
+| With deadlines and bucket slices (810ae3ae), after the MERGE | 2,900 | 705 |
+
+In the burst's first three seconds, the mean worker was 83% busy and lost 8% to its host. Operators had 39 points, request handlers 12, the network thread 4, and the collector and compilers 4 and 5.
+The other workers' idle time does not help the slowest: each D6 and D7 needs every bucket, and a bucket has two workers. D6's median task took 8 ms, but the slowest 0.3% took 2.6 s, of which they computed for 6 ms.
+Nearly all of those ran on three workers. Two of the three coordinators also lost up to two thirds of their cores to the host.
+
+Lookups by id asked many workers too, presumably because the MERGE's files had wide ranges of ids. On the saturated workers they waited over 1 s for admission, where every new statement had counted as a lookup.
+At least 105 of the refusals were of other queries than D6 and D7. A task whose plan aggregates or joins now queues without a lookup's advance. That change was not measured.
+
+A burst therefore needs cheaper tasks for D7, or buckets that move from slow workers to fast ones.
+
 ## Not built
 
 - **Longer kernel time slices for background threads,** so that Linux's EEVDF scheduler preempts them sooner. A waking thread already preempted one at nice 10 within 0.09 ms at p99.

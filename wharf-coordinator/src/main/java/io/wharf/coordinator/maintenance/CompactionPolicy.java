@@ -1,10 +1,17 @@
 package io.wharf.coordinator.maintenance;
 
+import io.wharf.schema.Field;
+import io.wharf.schema.TableDefinition;
 import io.wharf.schema.TableProperty;
+import io.wharf.statistics.ColumnStatistics;
+import io.wharf.statistics.KeyGap;
 import io.wharf.storage.file.DataFile;
 import io.wharf.storage.file.FileVersion;
 import io.wharf.table.TableState;
+import io.wharf.table.format.PackedStatistics;
+import io.wharf.type.Value;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -45,7 +52,7 @@ final class CompactionPolicy {
     int targetRows = table.getDefinition().getProperty(TableProperty.TARGET_FILE_ROWS);
     boolean merges = table.getDefinition().getProperty(TableProperty.AUTO_COMPACTION);
     List<List<FileVersion>> groups = new ArrayList<>();
-    for (List<FileVersion> partition : listPartitions(table.getFiles())) {
+    for (List<FileVersion> partition : listKeyClusters(table, table.getFiles())) {
       List<FileVersion> tier = selectSmallestTier(partition, targetRows);
       boolean isIdle = tier.stream().allMatch(version -> version.dataSequence() <= idleSequence);
       int mergedCount =
@@ -94,7 +101,7 @@ final class CompactionPolicy {
   /** Returns the smallest tier of each partition of {@code files} that has many such files. */
   static List<List<FileVersion>> chooseCrowdedTiers(TableState table, List<FileVersion> files) {
     int targetRows = table.getDefinition().getProperty(TableProperty.TARGET_FILE_ROWS);
-    return listPartitions(files).stream()
+    return listKeyClusters(table, files).stream()
         .map(partition -> selectSmallestTier(partition, targetRows))
         .filter(tier -> tier.size() >= MIN_FILES_IN_BUSY_PARTITION)
         .toList();
@@ -130,6 +137,49 @@ final class CompactionPolicy {
         .sorted(Comparator.comparingInt(FileVersion::getLiveRowCount))
         .collect(Collectors.groupingBy(version -> version.file().getPartitionKey()))
         .values();
+  }
+
+  /** Like {@link #listPartitions}, but divides those with files to merge at a {@link KeyGap}. */
+  private static List<List<FileVersion>> listKeyClusters(
+      TableState table, List<FileVersion> files) {
+    TableDefinition definition = table.getDefinition();
+    int targetRows = definition.getProperty(TableProperty.TARGET_FILE_ROWS);
+    List<List<FileVersion>> clusters = new ArrayList<>();
+    for (List<FileVersion> partition : listPartitions(files)) {
+      if (definition.sortFieldIds().isEmpty()
+          || selectSmallestTier(partition, targetRows).size() < 2) {
+        clusters.add(partition);
+      } else {
+        clusters.addAll(
+            divideAtKeyGap(partition, definition.getField(definition.sortFieldIds().getFirst())));
+      }
+    }
+    return clusters;
+  }
+
+  private static Collection<List<FileVersion>> divideAtKeyGap(List<FileVersion> files, Field key) {
+    long[] lows = new long[files.size()];
+    long[] highs = new long[files.size()];
+    for (int index = 0; index < lows.length; index++) {
+      ColumnStatistics statistics = PackedStatistics.find(files.get(index).file(), key);
+      if (statistics == null
+          || !(statistics.minimum() instanceof Value.LongValue(long low))
+          || !(statistics.maximum() instanceof Value.LongValue(long high))) {
+        return List.of(files);
+      }
+      lows[index] = low;
+      highs[index] = high;
+    }
+    KeyGap gap =
+        new KeyGap(
+            Arrays.stream(lows).min().orElseThrow(), Arrays.stream(highs).max().orElseThrow());
+    List<FileVersion> lowerFiles = new ArrayList<>();
+    List<FileVersion> upperFiles = new ArrayList<>();
+    for (int index = 0; index < lows.length; index++) {
+      gap.addRows(lows[index], highs[index], files.get(index).getLiveRowCount());
+      (gap.isLower(lows[index]) ? lowerFiles : upperFiles).add(files.get(index));
+    }
+    return gap.isWide() ? List.of(lowerFiles, upperFiles) : List.of(files);
   }
 
   /**

@@ -6,6 +6,7 @@ import io.wharf.exec.sort.RowSorter;
 import io.wharf.exec.sort.SortColumn;
 import io.wharf.schema.Field;
 import io.wharf.schema.TableDefinition;
+import io.wharf.statistics.KeyGap;
 import io.wharf.storage.parquet.ParquetWriter;
 import io.wharf.type.PhysicalType;
 import io.wharf.type.Type;
@@ -42,8 +43,6 @@ final class RowBuffer {
   /** One job encodes this many rows and the rest of a chunk, which fit one row group. */
   private static final int MAX_PART_ROWS = ParquetWriter.ROW_GROUP_ROWS - 2 * Batch.MAX_ROWS;
 
-  private static final int MIN_ROWS_BESIDE_GAP = 256;
-  private static final int MIN_GAP_RATIO = 8;
   private static final int OBJECT_BYTES_PER_COLUMN = 256;
 
   /** Encoded rows; those of one {@code producerIndex} are written consecutively. */
@@ -216,10 +215,7 @@ final class RowBuffer {
     return isInOrder;
   }
 
-  /**
-   * Returns the number of rows below a gap in the first sort key that is far wider than the keys on
-   * its two sides, if each side has enough rows for a file. It ends the input.
-   */
+  /** Ends the input, and returns the number of rows below a wide gap in the first sort key. */
   OptionalInt countRowsBeforeKeyGap() {
     if (layout.sortKeys.isEmpty()
         || layout.sortKeys.getFirst().type().getPhysicalType() != PhysicalType.LONG) {
@@ -230,16 +226,9 @@ final class RowBuffer {
     if (!tryVisitKeys(all)) {
       return OptionalInt.empty();
     }
-    long middle = all.getMin() / 2 + all.getMax() / 2;
-    LongSummaryStatistics low = new LongSummaryStatistics();
-    LongSummaryStatistics high = new LongSummaryStatistics();
-    boolean _ = tryVisitKeys(key -> (key < middle ? low : high).accept(key));
-    double gap = (double) high.getMin() - (double) low.getMax();
-    double span = (double) all.getMax() - (double) all.getMin();
-    return Math.min(low.getCount(), high.getCount()) >= MIN_ROWS_BESIDE_GAP
-            && gap > MIN_GAP_RATIO * Math.max(span - gap, chunkRowCount)
-        ? OptionalInt.of((int) low.getCount())
-        : OptionalInt.empty();
+    KeyGap gap = new KeyGap(all.getMin(), all.getMax());
+    boolean _ = tryVisitKeys(key -> gap.addRows(key, key, 1));
+    return gap.isWide() ? OptionalInt.of((int) gap.getLowerRowCount()) : OptionalInt.empty();
   }
 
   /** Passes the values of the first sort key to {@code consumer}, or returns false at a NULL. */

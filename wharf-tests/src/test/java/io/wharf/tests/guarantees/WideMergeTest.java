@@ -1,7 +1,9 @@
 package io.wharf.tests.guarantees;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wharf.table.TableState;
 import io.wharf.tuning.FastPath;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -103,6 +105,24 @@ class WideMergeTest {
     Concurrency.waitUntil(
         "two workers have read most of the 10 new files",
         () -> readersByFile.values().stream().filter(readers -> readers.size() >= 2).count() > 5);
+  }
+
+  @Test
+  void lookupScansOnlyItsPartitionAfterInsertsOfHighKeysAndCompaction() {
+    client.execute(
+        "DROP TABLE t, s",
+        "CREATE TABLE t (id bigint, part integer, revision integer) WITH (partitioning = 'part', sorted_by = 'id')",
+        "INSERT INTO t SELECT id, id / 10000, 0 FROM generate_series(0, 399999) id",
+        "CREATE TABLE s AS SELECT id + CASE WHEN id % 2 = 0 THEN 9000000 ELSE 0 END AS id, part FROM t WHERE id % 5 = 0",
+        """
+        MERGE INTO t USING s ON t.id = s.id WHEN MATCHED THEN UPDATE SET revision = 1
+        WHEN NOT MATCHED THEN INSERT VALUES (s.id, s.part, 7)""");
+    TableState table =
+        requireNonNull(cluster.getCommits().getFreshSnapshot().findTable("public", "t"));
+    cluster.getCompactor().compactTable(table, Long.MAX_VALUE, System::currentTimeMillis);
+
+    assertThat(client.query("EXPLAIN ANALYZE SELECT * FROM t WHERE id = 395005"))
+        .contains("scanned files: 2,");
   }
 
   @Test

@@ -95,6 +95,7 @@ The reviews and independent tests that the entries mention were run by models.
 - [bucket-slices](bucket-slices.md): caching columns by the hash of a key, so that repeated aggregations need no shuffle.
 - [sparse-dimensions](sparse-dimensions.md): replicating 30 million sparse keys in 94 MB instead of shuffling billions of rows.
 - [bulk-replies](bulk-replies.md): how the shuffles of long statements yield on the network.
+- [one-machine-after-scaling](one-machine-after-scaling.md): whether the work on many workers slowed one machine.
 - [two-level-exchange](two-level-exchange.md): fewer connections in a shuffle of hundreds of workers.
 - [distributed-execution](distributed-execution.md): avoiding collapse on hundreds of workers.
 - [many-machines](many-machines.md): the first runs on hundreds of machines.

@@ -42,23 +42,35 @@ The first one after a start costs the process 6 s more, presumably in the JIT co
 
 ## On 100 workers
 
-Each column is one run of `mixed`, on the same machines. Their answers had not been checked when this was written. The builds also differ in the dashboards' and A2's code, so **no change has a figure of its own.**
-The earlier 48 s were on other machines.
+Each column is one run of `mixed`, on the same machines. The builds also differ in the dashboards' and A2's code, so **no change has a figure of its own,** and the two switches were not compared.
+None of the second run's 9,095 answers was wrong. Those of the others had not been checked when this was written.
 
-| Seconds: half of the tasks; the last | With the options above (37f133fc) | The same MERGE code (4b686e66) |
-|---|--:|--:|
-| Prediction and reservation | 2.2 | 2.2 |
-| Scan of the target | 5.1; 11.4 | 4.7; 7.2 |
-| Join | 2.9; 5.2 | 2.7; 4.0 |
-| Writers | 2.2; 3.8 | 2.0; 3.4 |
-| Warming and deltas | 5.8 | 8.6 |
-| Commit | 0.6 | 1.4 |
-| The MERGE | 29.0 | 26.7 |
+| Seconds; for a stage, half of its tasks and the last | Before (c79f1518) | The options above (37f133fc) | The same MERGE code (4b686e66) | And the changes below (810ae3ae) |
+|---|--:|--:|--:|--:|
+| Prediction and reservation | 4.5 | 2.2 | 2.2 | 2.3 |
+| Scan of the target | 11.6; 21.8 | 5.1; 11.4 | 4.7; 7.2 | 5.2; 7.8 |
+| Join | 2.7; 12.0 | 2.9; 5.2 | 2.7; 4.0 | 2.4; 3.3 |
+| Writers | 3.4; 8.8 | 2.2; 3.8 | 2.0; 3.4 | 2.4; 4.7 |
+| Warming and deltas | 8.2 | 5.8 | 8.6 | 6.2 |
+| Commit | 2.3 | 0.6 | 1.4 | 0.9 |
+| The MERGE | 57.7 | 29.0 | 26.7 | 25.1 |
+
+The second and third columns show the noise, which is as large as the gain of the last.
 
 | Observation | Change |
 |---|---|
-| One worker's scan took 10 s for 1.2 s of CPU time, and idle workers took over its splits only at twice the median | A change's scan is divided once a third of the workers are idle |
-| A join task waited 1.3 s for pages, and then 1.7 s for the core, because only reading a page started the next fetch | A reply starts the next fetch. The bytes in flight are unchanged |
-| The deltas' scans queued behind the warming of both replicas, and their merge began only afterward | The MERGE waits only for the first replicas |
-| Afterward, each lookup by id ran on 89 workers. Every new file held updated rows and inserted ones, whose ids are far higher | A writer ends a file at such a gap, if both sides have 256 rows |
-| Join tasks held their slot for 4.5 times their CPU time, while the JIT compiler took a fifth of the core. In a test on one core, a thread that yields every 0.2 ms got 7% beside one of equal priority that never does | Lowered threads no longer yield: see [one-core](one-core.md) |
+| One worker's scan took 10 s for 1.2 s of CPU time, and idle workers took over its splits only at twice the median | A change's scan is divided once a third of the workers are idle. The last run had no such worker, and its 37 helpers did not shorten the stage |
+| A join task waited 1.3 s for pages, and then 1.7 s for the core, because only reading a page started the next fetch | A reply starts the next fetch. The bytes in flight are unchanged. The wait fell to 0.6 s |
+| The deltas' scans queued behind the warming of both replicas, and their merge began only afterward | The MERGE waits only for the first replicas: 2.7 s instead of 3.7 to 4.5. But the deltas then set the time, so the phase gained nothing measurable |
+| Afterward, each lookup by id ran on 89 workers. Every new file held updated rows and inserted ones, whose ids are far higher | A writer ends a file at such a gap, if both sides have 256 rows (`KeyGap`). Lookups then ran on 2 workers, but on 50 after 6 s. By inference from the files' sizes, compaction had merged the inserted rows with those of point updates. It now respects the gap too, which only `WideMergeTest` has checked |
+| Join tasks held their slot for 4.5 times their CPU time, while the JIT compiler took a fifth of the core. In a test on one core, a thread that yields every 0.2 ms got 7% beside one of equal priority that never does | Lowered threads no longer yield: see [one-core](one-core.md). The ratio was still 4.4 in the last run |
+
+## What stands in the way of 15 s
+
+| Cost in the last run | Measurement |
+|---|---|
+| Decompressing copied columns | The scan takes 2.3 s of CPU time on a worker, which is fully busy for 3 s of it. Every page has a match, so only files that replace single columns would avoid that |
+| Compiling code that runs once a night | The JIT compiler used 3.4 s of each core during the MERGE. In the join and the writers it took up to 31%, more than all operators |
+| Seven barriers | Over the whole MERGE, the workers were about 40% idle. The last task of a stage ends at 1.4 to 2 times the median, and at 3 times in the deltas' scans. Writing in the join's tasks and aggregating the deltas there would remove three barriers |
+
+A MERGE into a bucketed table was not examined at this size. On one machine, with 4 buckets and 60 million rows, it took 4.5 and 5.8 s, which is like the plain layout.

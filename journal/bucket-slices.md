@@ -50,13 +50,15 @@ Two faults of the first version were found by reading. A task's set of one group
 
 Each figure is from one run of `mixed`, whose build also had the other changes of its day. The MERGE starts at second 60.
 
-| Milliseconds | Before slices | 37f133fc | 4b686e66 |
-|---|--:|--:|--:|
-| Dashboard p99 before; during; after the MERGE | | 175; 328; 2,970 | 186; 333; 806 |
-| Dashboard p99 of the whole run | 961 | 2,029 | 395 |
-| p50 of D6; D7 in the whole run | 131; 452 | | 71; 124 |
-| D6's stage before the MERGE: half; 90%; all of its tasks | | 20; 26; 43 | 20; 27; 47 |
-| The same of D7 | | 36; 47; 76 | 36; 51; 88 |
+| Milliseconds | c79f1518, no slices | 37f133fc | 4b686e66 | 810ae3ae |
+|---|--:|--:|--:|--:|
+| Dashboard p99 before; during the MERGE | 655; 765 | 175; 328 | 186; 333 | 190; 221 |
+| After the MERGE | | 2,970 | 806 | 316 |
+| The whole run, without its burst | 653 | 2,029 | 395 | 218 |
+| A burst of 400 queries a second | 2,718 | | | 2,900 |
+| p50 of D6; D7, with the burst if there was one | 133; 406 | | 71; 124 | 85; 133 |
+| D6's stage before the MERGE: half; 90%; all of its tasks | | 20; 26; 43 | 20; 27; 47 | |
+| The same of D7 | | 36; 47; 76 | 36; 51; 88 | |
 
 Bare sockets on those machines took 54 ms for one round with 25 ms of work, and 67 at p80. A worker sends 0.2 MB/s instead of 5. The whole table has slices, in 93% of the budget.
 **The target of 120 ms is missed.** Two fifths of a stage's time are the wait for its last tenth of tasks, and in half of the stages the last one is a hedge.
@@ -71,7 +73,7 @@ The first version was right in tests on one machine, and made the p99 after the 
 | After the loss of a zone, substitutes can fetch the lost buckets | Stages took up to 64 s | The stage starts again as a shuffle |
 | Second copies can be refreshed last | One worker at a sixth of its speed held every query for 1 to 2 s, for 4 s after the MERGE | The most used files get both copies first |
 
-The last two changes came after these runs.
+Only 810ae3ae has the last two changes.
 
 ## Hedges
 
@@ -91,8 +93,10 @@ and the budget was 5%. These figures are **simulated**, by `LoadComparison.print
 
 ## What remains
 
-- Slices are refreshed after a large change has committed, so queries shuffle for a few seconds: about 27 of them in the last run, in 500 to 900 ms. Loading before the commit, as the cache warming does, would avoid that.
+- Slices are refreshed after a large change has committed, so queries shuffle for a few seconds: about 27 of them with 4b686e66, in 500 to 900 ms. Loading before the commit, as the cache warming does, would avoid that.
 - A load ends with its slowest worker, and no query uses its files before that.
 - By calculation, the most frequent key leaves a third of the table without slices on 300 workers.
-- The shuffle that queries fall back to is unchanged.
+- The shuffle that queries fall back to is unchanged. The burst gained nothing.
+- A key has one set of hot columns. Queries of further columns can make its files too large to divide, and then all of its queries shuffle.
+- A query counts toward a load even if a view answers it, so such slices take cache and are not read. No automatic view is built for a plan that reads slices.
 - A test runs queries beside a purge, but none forces a load to fetch from a replica that the purge has yet to reach.

@@ -78,8 +78,30 @@ public final class QueryRunner {
 
   /** Returns a plan that is valid only on the snapshot of {@code scope}. */
   private DistributedPlan planQuery(StatementScope scope, BoundStatement.Select select) {
+    DistributedPlan plan = planQuery(scope, select.query(), /* allowsSlices= */ true);
+    if (!mayUseViews(scope) || !mayLoseViewToSlices(plan)) {
+      return plan;
+    }
+    DistributedPlan unsliced = planQuery(scope, select.query(), /* allowsSlices= */ false);
+    return matchViews(scope, unsliced).query().usesView() ? unsliced : plan;
+  }
+
+  private DistributedPlan planQuery(
+      StatementScope scope, LogicalStatement.Query query, boolean allowsSlices) {
     return scope.plan(
-        select.query(), new QueryStatistics(scope, executor, coordinatorScans, joinHistory));
+        query, new QueryStatistics(scope, executor, coordinatorScans, joinHistory, allowsSlices));
+  }
+
+  /** No view matches a scan of slices. {@link #tryCanonicalPlan} covers a query's only scan. */
+  private boolean mayLoseViewToSlices(DistributedPlan plan) {
+    List<PlanNode.Scan> scans =
+        plan.fragments().stream()
+            .flatMap(fragment -> PlanNodes.collect(fragment.root(), PlanNode.Scan.class).stream())
+            .filter(scan -> !scan.isSliceResidual())
+            .toList();
+    return scans.size() > 1
+        && scans.stream()
+            .anyMatch(scan -> scan.readsSlices() && views.hasDeclaredView(scan.tableId()));
   }
 
   Results runSelect(StatementScope scope, BoundStatement.Select select) {

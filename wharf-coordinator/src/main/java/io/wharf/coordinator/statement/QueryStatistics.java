@@ -40,13 +40,16 @@ final class QueryStatistics implements Statistics {
   private final StatementExecutor executor;
   private final CoordinatorScans coordinatorScans;
   private final JoinHistory joinHistory;
+  private final boolean allowsSlices;
   private final Map<Long, Long> budgetsByTableId = new HashMap<>();
 
   QueryStatistics(
       StatementScope scope,
       StatementExecutor executor,
       CoordinatorScans coordinatorScans,
-      JoinHistory joinHistory) {
+      JoinHistory joinHistory,
+      boolean allowsSlices) {
+    this.allowsSlices = allowsSlices;
     this.coordinatorScans = coordinatorScans;
     this.scope = scope;
     this.executor = executor;
@@ -71,7 +74,7 @@ final class QueryStatistics implements Statistics {
   @Override
   public @Nullable Bucketing findSliceBuckets(
       PlanNode.Scan scan, Map<Integer, Domain> domains, Field key) {
-    return scope.transactions().getTransaction().hasChanges()
+    return !allowsSlices || scope.transactions().getTransaction().hasChanges()
         ? null
         : executor
             .getSlices()

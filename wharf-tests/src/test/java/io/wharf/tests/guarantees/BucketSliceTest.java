@@ -172,6 +172,28 @@ class BucketSliceTest {
   }
 
   @Test
+  void declaredViewServesAggregationBesideAnotherScan() {
+    // A view is only used if it has far fewer groups than its table has rows.
+    String aggregation =
+        "SELECT customer, sum(amount) AS total FROM t WHERE customer < -350000000 GROUP BY 1";
+    String query =
+        "SELECT max(total), (SELECT max(amount) FROM t) FROM (%s) a".formatted(aggregation);
+    String expected = client.query(query);
+    try {
+      FastPath.BUCKET_SLICES.setThreshold(2);
+      assertThat(client.query("EXPLAIN " + query)).contains(SLICED_SCAN);
+      client.execute(
+          "CREATE MATERIALIZED VIEW totals AS " + aggregation, "REFRESH MATERIALIZED VIEW totals");
+
+      assertThat(client.query("EXPLAIN " + query)).contains("view public.totals covers");
+      assertThat(client.query(query)).isEqualTo(expected);
+    } finally {
+      FastPath.BUCKET_SLICES.setThreshold(FastPath.BUCKET_SLICES.getDefaultThreshold());
+      client.execute("DROP MATERIALIZED VIEW IF EXISTS totals");
+    }
+  }
+
+  @Test
   void purgeEvictsSlicesOfErasedRows() {
     client.execute(
         "ALTER TABLE t SET (erase_key = 'id')",

@@ -70,7 +70,7 @@ The second and third columns show the noise, which is as large as the gain of th
 | Cost in the last run | Measurement |
 |---|---|
 | Decompressing copied columns | The scan takes 2.3 s of CPU time on a worker, which is fully busy for 3 s of it. Every page has a match, so only files that replace single columns would avoid that |
-| Compiling code that runs once a night | The JIT compiler used 3.4 s of each core during the MERGE. In the join and the writers it took up to 31%, more than all operators |
+| Compiling code that runs once a night | The JIT compiler used 3.1 s of each core during the MERGE. In the join and the writers it took up to 31%, more than all operators |
 | Seven barriers | Over the whole MERGE, the workers were about 40% idle. The last task of a stage ends at 1.4 to 2 times the median, and at 3 times in the deltas' scans. Writing in the join's tasks and aggregating the deltas there would remove three barriers |
 
 A MERGE into a bucketed table was not examined at this size. On one machine, with 4 buckets and 60 million rows, it took 4.5 and 5.8 s, which is like the plain layout.

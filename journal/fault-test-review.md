@@ -134,3 +134,26 @@ Three more changes of that release were read after its last test run:
 | `Mechanism` has four more mechanisms | Stricter |
 | `vacuum_needs_free_space.py` shares `_full_store.py`, whose quota no longer counts `.temporary` files | The assertions are the same |
 | `expected.tsv` | Expected failures were only removed or narrowed, or are of new scripts |
+
+## The work on many workers
+
+This is a second model-run reading, of every changed or removed line of an existing test, checker, simulator or benchmark driver from e702b01c to d3a77d54. No test was run for it.
+
+| Test and change | Verdict |
+|---|---|
+| `SkippedJoinInputTest`: the fixture creates `skewed` | **Broken:** `skipsInputOfRepeatedQuery` creates a table of that name too, and so cannot reach its assertion |
+| `changed_file_is_not_recognized.py`: ADD FILES may fail with 55000, and is then repeated with `'skip'` | Follows the new refusal, and requires the same rows. **Its control is loosened:** it accepts that refusal without a rewritten file |
+| `InferredColumnsTest`: the refused INSERT has `date_trunc('day', v)` instead of `v` | Follows a wider promise: a new case requires the former statement to store both values exactly |
+| `PurgeTest`: files in `statements-` need not belong to a clean object | Follows the new spool of the query history. They are searched for the erased values, like those in `audit-` |
+| `ArchitectureTest`: `CpuAccounts` and `IndexPrefetcher` may have caches that no purge reaches, and `TaskService` may not | As strict: they hold only CPU times and counts of probes |
+| Benchmark `Session`: keepalive, a socket timeout of 60 s and progress notices | Stricter: silence is now an error. `RecordingSession` turns the notices off, and keeps its 30 s |
+| `ShardedStore`, `ShardRouter`: listings and deletions ask all shards concurrently, and listings start at any server | Corrected: a real store lists in one round trip. No latency or request limit changed. But [VACUUM times](bugs/simulated-store-lists-on-one-server.md) from before and after do not compare |
+| `RestoreLineageTest`: one more table in the fixture | As strict: a refusal must still name `raw` |
+| `ThreadPriorityTest` checks the collector, and `LostTailMaintenanceTest` the lost sequence | Stricter |
+| `expected.tsv`: nine expected failures now pass, and three are new | Stricter. The new ones are the remaining cases of three fixes, and the README names each |
+| `RewrittenFilesTest`, itself new: `'skip'` of a compacted file no longer follows an UPDATE | **Narrower, as is the promise:** [it needs proof](bugs/guess-skips-new-rows.md). Another case requires the refusal, and then `'exclude'` |
+| `DeadlineOrderTest`, itself new: other CPU times, and a long scan no longer precedes much newer statements | Follows [a changed policy](deadline-order.md#design). The orders are still exact |
+| `CombinationTest` is unchanged, but varies six more fast paths | Wider, and each new path must run. In about two thirds of the seeds, divided exchange outputs are now fetched instead of returned in replies |
+| `ManyWorkersTest` and `FewBytesTest` are unchanged, on 40 workers | As strict: the files that they aggregate repeatedly are too small for bucket slices, so those queries still shuffle |
+| The history checker is unchanged | Limit: `Mechanism` requires none of the new paths, and the runs in CI have too few workers for slices, range exchanges or the peer cache |
+| All other files only add cases, follow signatures, move shared code or change a comment | No assertion changed |

@@ -92,6 +92,7 @@ The reviews and independent tests that the entries mention were run by models.
 - [fused-stages](fused-stages.md): one task for a short query, which gained nothing and was removed.
 - [short-query-cost](short-query-cost.md): the fixed cost of a short query.
 - [few-bytes](few-bytes.md): moving fewer bytes between workers.
+- [where-the-time-goes](where-the-time-goes.md): what tasks wait for on 300 workers, and what bare sockets take there.
 - [bucket-slices](bucket-slices.md): caching columns by the hash of a key, so that repeated aggregations need no shuffle.
 - [sparse-dimensions](sparse-dimensions.md): replicating 30 million sparse keys in 94 MB instead of shuffling billions of rows.
 - [bulk-replies](bulk-replies.md): how the shuffles of long statements yield on the network.

@@ -12,7 +12,7 @@ Between 33 and 66 consumers each fetched from 300 producers, which took 600 to 1
 | One stage whose tasks exchange twice among themselves | Not built. It saves two dispatches, estimated at 40 ms, but no task can be hedged, so one paused worker stops all |
 | Consumers that start with the producers and wait for their pages | Not built. A consumer would be tied to attempts that may not be accepted |
 | **An intermediate stage on a square grid, and pushes as a prefetch** | Chosen. The scheduler's retries and hedges apply unchanged, and a lost push costs one fetch |
-| A cache of the table by the hash of the distinct column | [Built later](bucket-slices.md), and not at first. By calculation a worker would need about 10 ms for D7 instead of 35, in one stage. But every worker would hold a part of every file and would have to follow every delete, each range update would invalidate a partition, and after the MERGE all partitions would be shuffled again, at about 75 ms of every worker's core for each |
+| A cache of the table by the hash of the distinct column | Rejected here, and [built later](bucket-slices.md). By calculation a worker would need about 10 ms for D7 instead of 35, in one stage. But every worker would hold a part of every file and would have to follow every delete, each range update would invalidate a partition, and after the MERGE all partitions would be shuffled again, at about 75 ms of every worker's core for each |
 
 ## Measurements
 

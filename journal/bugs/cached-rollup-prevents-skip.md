@@ -6,4 +6,4 @@
 - **Fix:** a cached aggregation without groups does not replace a scan that could make a join unnecessary.
 - **Failed attempts:** the first fix exempted an aggregation with a joined table, which an independent model-run test showed to time out in the same way. Rejected, not built: a restart that reads the cached states again, because the probe would still lack its scan.
 - **Cost:** such an aggregation is computed in each run, even if the join is fast; not measured.
-- **Test:** `SkippedJoinInputTest.skipsInputBesideEmptyRollup` and `skipsInputBesideEmptyRollupWithJoinedTable`.
+- **Test:** `SkippedJoinInputTest.skipsInputBesideEmptyView` and `skipsInputBesideEmptyViewWithJoinedTable`.

@@ -11,4 +11,4 @@ The rewrite includes the query for erased keys, which must select the same rows.
 
 **Cost.** A statement is bound up to three times. `coalesce(a, now())` into a `timestamp` is still refused, since its operands need different conversions. `localtimestamp` works there.
 
-**Test.** `InferredColumnsTest.keepsInstantBesideInt96InTimestampColumn` and the two tests after it. `refusesInt96ThatEitherTypeWouldShift` now uses `date_trunc`, because its former statement succeeds.
+**Test.** `InferredColumnsTest.keepsInstantBesideInt96InTimestampColumn`, `storedInt96HasNoInstantInReturning` and `skipsErasedKeyOfRowThatItsInstantSelects`. `refusesInt96ThatEitherTypeWouldShift` now uses `date_trunc`, because its former statement succeeds.

@@ -80,3 +80,15 @@ CREATE TABLE large AS SELECT id FROM generate_series(1, 300000) id;
 CREATE TABLE small AS SELECT -id AS id FROM generate_series(1, 10) id;
 SELECT min(n), max(n) FROM (SELECT id, row_number() OVER () AS n FROM (SELECT id FROM large UNION ALL SELECT id FROM small UNION ALL SELECT id FROM large) u) s WHERE id < 0; -- rows: 300001|300010
 SELECT n FROM (SELECT id, row_number() OVER () AS n FROM (SELECT id FROM small UNION ALL SELECT 0 UNION ALL SELECT id FROM large) u) s WHERE id = 0; -- rows: 11
+
+-- case: LIMIT keeps the first row numbers
+CREATE TABLE large AS SELECT id FROM generate_series(1, 300000) id;
+CREATE TABLE small AS SELECT -id AS id FROM generate_series(1, 3) id;
+SELECT row_number() OVER () FROM large LIMIT 3; -- rows: 1 2 3
+SELECT row_number() OVER () FROM large LIMIT 3 OFFSET 100000; -- rows: 100001 100002 100003
+SELECT row_number() OVER () FROM large OFFSET 299998; -- rows: 299999 300000
+SELECT id < 0, row_number() OVER () FROM (SELECT id FROM small UNION ALL SELECT id FROM large) u LIMIT 3 OFFSET 1; -- rows: t|2 t|3 f|4
+SELECT id, row_number() OVER () FROM (SELECT id FROM large ORDER BY id DESC) s LIMIT 2 OFFSET 1; -- rows: 299999|2 299998|3
+SELECT row_number() OVER () AS n FROM large ORDER BY n DESC LIMIT 2; -- rows: 300000 299999
+SELECT row_number() OVER (), count(*) OVER () FROM large ORDER BY 1 LIMIT 2; -- rows: 1|300000 2|300000
+SELECT n FROM (SELECT row_number() OVER () AS n FROM large) s WHERE n > 5 ORDER BY n LIMIT 2; -- rows: 6 7

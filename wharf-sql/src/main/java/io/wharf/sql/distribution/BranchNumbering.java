@@ -1,11 +1,9 @@
 package io.wharf.sql.distribution;
 
-import io.wharf.sql.function.WindowFunction;
 import io.wharf.sql.optimizer.Plans;
 import io.wharf.sql.plan.Expression.Constant;
 import io.wharf.sql.plan.PlanNode.Window;
 import io.wharf.sql.plan.SortKey;
-import io.wharf.sql.plan.WindowCall;
 import io.wharf.type.Value;
 import java.util.List;
 
@@ -20,19 +18,12 @@ final class BranchNumbering {
    * Returns {@code window} without its tie breaker if gathering {@code inputs} yields that order.
    */
   static Window removeSort(Window window, List<Branch> inputs) {
-    return window.partitionKeys().isEmpty()
-            && window.ordering().isEmpty()
+    return window.isPlainNumbering()
             && window.tieBreakers().size() == 1
-            && window.calls().stream().allMatch(BranchNumbering::isRowNumber)
             && ascendsByBranch(window.tieBreakers().getFirst(), inputs)
         ? new Window(
             window.input(), List.of(), List.of(), List.of(), window.calls(), window.rankLimit())
         : window;
-  }
-
-  private static boolean isRowNumber(WindowCall call) {
-    return call instanceof WindowCall.Builtin builtin
-        && builtin.function() == WindowFunction.ROW_NUMBER;
   }
 
   private static boolean ascendsByBranch(SortKey key, List<Branch> inputs) {

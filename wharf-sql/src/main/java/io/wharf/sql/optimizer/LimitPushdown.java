@@ -18,6 +18,7 @@ import io.wharf.sql.plan.PlanNode.Window;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.Variable;
+import io.wharf.sql.plan.WindowCall;
 import java.util.List;
 
 /**
@@ -132,8 +133,8 @@ final class LimitPushdown {
   }
 
   /**
-   * Limits the preserved input of a join, of which the first {@code rowCount} rows yield at least
-   * as many.
+   * Limits the preserved input of a join and the input of {@code row_number() OVER ()}, of which
+   * the first {@code rowCount} rows yield at least as many.
    */
   private static PlanNode boundInputs(PlanNode node, List<SortKey> keys, long rowCount) {
     List<Variable> keyColumns = mapAll(keys, SortKey::variable);
@@ -148,6 +149,11 @@ final class LimitPushdown {
           join.withInputs(
               RowLimit.keepFirstRows(boundInputs(join.left(), keys, rowCount), keys, rowCount),
               join.right());
+      case Window window when ascendsByRowNumber(window, keys) ->
+          RowLimit.keepFirstRows(window.input(), window.getRowOrder(), rowCount)
+                  instanceof Limit limit
+              ? PlanNodes.mapChildren(window, _ -> pushLimit(limit.input(), limit))
+              : window;
       case PlanNode.Scan _,
           PlanNode.ExternalInput _,
           PlanNode.Values _,
@@ -169,5 +175,12 @@ final class LimitPushdown {
           PlanNode.ExchangeInput _ ->
           node;
     };
+  }
+
+  private static boolean ascendsByRowNumber(Window window, List<SortKey> keys) {
+    return window.isPlainNumbering()
+        && !keys.isEmpty()
+        && !keys.getFirst().descending()
+        && mapAll(window.calls(), WindowCall::output).contains(keys.getFirst().variable());
   }
 }

@@ -9,7 +9,9 @@ import io.wharf.sql.plan.PlanNode.Aggregate;
 import io.wharf.sql.plan.PlanNode.Limit;
 import io.wharf.sql.plan.PlanNode.Window;
 import io.wharf.sql.plan.PlanNodes;
+import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.WindowCall;
+import java.util.List;
 
 /**
  * Gives {@link OrderKeys} to each consumer that observes the order of its input.
@@ -31,7 +33,11 @@ final class OrderEnforcer {
     return switch (PlanVariables.mapSubplans(original, this::rewrite)) {
       case Limit limit when !arrivesInOrder(limit.input(), true) ->
           new Limit(
-              sortRows(limit.input(), isCorrelated(limit.input())), limit.count(), limit.offset());
+              isCorrelated(limit.input())
+                  ? sortRows(limit.input(), true)
+                  : sortRows(sortByRowNumber(limit.input()), false),
+              limit.count(),
+              limit.offset());
       case Aggregate aggregate
           when aggregate.calls().stream().anyMatch(OrderEnforcer::observesOrder)
               && !arrivesInOrder(aggregate.input(), aggregate.keys().isEmpty()) -> {
@@ -83,6 +89,20 @@ final class OrderEnforcer {
   PlanNode sortRows(PlanNode node, boolean readsAllRows) {
     OrderedPlan ordered = OrderKeys.derive(node, readsAllRows, context);
     return Plans.selectColumns(ordered.restoreOrder(ordered.plan()), node.outputs());
+  }
+
+  /**
+   * Threads number their batches in any order, so a Limit must select the rows by their numbers.
+   * {@link LimitPushdown} then bounds the window's input.
+   */
+  private static PlanNode sortByRowNumber(PlanNode node) {
+    return switch (node) {
+      case PlanNode.Project _ -> PlanNodes.mapChildren(node, OrderEnforcer::sortByRowNumber);
+      case Window window when window.isPlainNumbering() ->
+          new PlanNode.Sort(
+              window, List.of(new SortKey(window.calls().getFirst().output(), false, false)));
+      default -> node;
+    };
   }
 
   private static boolean observesOrder(AggregateCall call) {

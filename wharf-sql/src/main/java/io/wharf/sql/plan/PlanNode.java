@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.wharf.schema.Bucketing;
 import io.wharf.schema.Field;
+import io.wharf.sql.function.WindowFunction;
 import io.wharf.type.Value;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -473,6 +474,18 @@ public sealed interface PlanNode {
     /** Returns the node that drops input rows whose rank in this window exceeds {@code limit}. */
     public Window toRankFilter(int limit) {
       return new Window(input, partitionKeys, ordering, List.of(), List.of(), limit);
+    }
+
+    /** Returns whether all calls are {@code row_number() OVER ()}. */
+    public boolean isPlainNumbering() {
+      return partitionKeys.isEmpty()
+          && ordering.isEmpty()
+          && !calls.isEmpty()
+          && calls.stream()
+              .allMatch(
+                  call ->
+                      call instanceof WindowCall.Builtin builtin
+                          && builtin.function() == WindowFunction.ROW_NUMBER);
     }
 
     /** Returns the order of the rows within a partition. */

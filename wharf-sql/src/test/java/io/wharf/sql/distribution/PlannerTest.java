@@ -82,6 +82,16 @@ class PlannerTest {
   }
 
   @Test
+  void limitsRowsBeforeNumberingThem() {
+    for (String source :
+        List.of("shipments", "(SELECT id FROM shipments UNION ALL SELECT id FROM corrections) u")) {
+      assertThat(explain("SELECT id, row_number() OVER () FROM " + source + " LIMIT 3 OFFSET 4"))
+          .containsSequence("Limit 3 offset 4", "Sort: row_number")
+          .containsSubsequence("Limit 7", "Window: row_number := row_number()", "Limit 7");
+    }
+  }
+
+  @Test
   void joinsOnInSubqueryWhoseSelectListReadsOuterRow() {
     List<String> lines =
         explain(

@@ -22,7 +22,7 @@ final class SkippedJoinInputTest {
 
   /** The planner takes its keys to be uniform, so only its running time shows that it is huge. */
   private static final String SKEWED_SOURCE =
-      "(SELECT a.id % 1000 AS id, max(a.id # b.id) AS m FROM skewed a JOIN skewed b USING (k) GROUP BY 1) s";
+      "(SELECT a.id % 1000 AS id, max(a.id # b.id) AS m FROM skewed_source a JOIN skewed_source b USING (k) GROUP BY 1) s";
 
   private static InProcessCluster cluster;
   private SqlClient client;
@@ -34,7 +34,7 @@ final class SkippedJoinInputTest {
       owner.execute(
           "CREATE TABLE few AS SELECT id, id % 2 AS k FROM generate_series(1, 1000) id",
           "CREATE TABLE target AS SELECT id, md5(id::text) AS note FROM generate_series(1, 100) id",
-          "CREATE TABLE skewed AS SELECT id, CASE WHEN id % 3 = 0 THEN id ELSE 0 END AS k FROM generate_series(10001, 910000) id",
+          "CREATE TABLE skewed_source AS SELECT id, CASE WHEN id % 3 = 0 THEN id ELSE 0 END AS k FROM generate_series(10001, 910000) id",
           "CREATE TABLE audit (id integer)");
     }
   }
@@ -176,7 +176,7 @@ final class SkippedJoinInputTest {
 
   /** The inserted row repeats an id, so it would pass HAVING. */
   @ParameterizedTest
-  @CsvSource({"target, '(5000, ''a''), (5000, ''b'')', 40001", "skewed, '(5000, 7)', 00000"})
+  @CsvSource({"target, '(5000, ''a''), (5000, ''b'')', 40001", "skewed_source, '(5000, 7)', 00000"})
   void conflictsWithRowsThatAnEmptyHavingDependsOn(
       String table, String rows, String expectedState) {
     String insert =

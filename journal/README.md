@@ -99,7 +99,6 @@ The reviews and independent tests that the entries mention were run by models.
 - [one-machine-after-scaling](one-machine-after-scaling.md): whether the work on many workers slowed one machine.
 - [two-level-exchange](two-level-exchange.md): fewer connections in a shuffle of hundreds of workers.
 - [distributed-execution](distributed-execution.md): avoiding collapse on hundreds of workers.
-- [where-the-time-goes](where-the-time-goes.md): the main job on 100 and 300 workers beside its limit, and what each task waits for.
 - [many-machines](many-machines.md): the first runs on hundreds of machines.
 - [buckets-on-many-machines](buckets-on-many-machines.md): what buckets gain on many machines.
 - [deadline-order](deadline-order.md): the order of a worker's short tasks.

@@ -68,7 +68,7 @@ The other workers' idle time does not help the slowest: each D6 and D7 needs eve
 Nearly all of those ran on three workers. Two of the three coordinators also lost up to two thirds of their cores to the host.
 
 Lookups by id asked many workers too, presumably because the MERGE's files had wide ranges of ids. On the saturated workers they waited over 1 s for admission, where every new statement had counted as a lookup.
-At least 105 of the refusals were of other queries than D6 and D7. A task whose plan aggregates or joins now queues without a lookup's advance. That change was not measured.
+At least 105 of the refusals were of other queries than D6 and D7. **Failed and undone (7b6130c1):** admitting a task that aggregates or joins without a lookup's advance. An independent model-run test found that `count(*)` of one row then took over 3 s beside 100 clients of lookups, instead of 1 s.
 
 A burst therefore needs cheaper tasks for D7, or buckets that move from slow workers to fast ones.
 

@@ -191,7 +191,7 @@ final class TaskAdmission {
     // Long statements, and the tasks that wait for memory, are served in order of arrival.
     long deadlineNanos =
         queue.equals(allTasks) && !account.isLong() && FastPath.DEADLINE_ORDER.isEnabled()
-            ? estimateDeadlineNanos(task, account)
+            ? account.getDeadlineNanos()
             : System.nanoTime();
     try (TaskQueue.Ticket ticket =
         queue.enqueueTask(
@@ -199,15 +199,6 @@ final class TaskAdmission {
       awaitAdmission(ticket.getAdmission(), task);
       return action.get();
     }
-  }
-
-  /** By its CPU time, every new statement is a lookup. Only its plan tells them apart. */
-  private static long estimateDeadlineNanos(RunTask task, CpuAccount account) {
-    return PlanNodes.containsMatch(
-            task.fragment().root(),
-            node -> node instanceof PlanNode.Aggregate || node instanceof PlanNode.Join)
-        ? account.getDeadlineWithoutAdvanceNanos()
-        : account.getDeadlineNanos();
   }
 
   private void awaitAdmission(Future<Boolean> admission, RunTask task) {

@@ -149,11 +149,6 @@ public final class CpuAccount {
     return deadlineNanos;
   }
 
-  /** Like {@link #getDeadlineNanos}, for a task that is no lookup although it has yet to run. */
-  public long getDeadlineWithoutAdvanceNanos() {
-    return Math.max(deadlineNanos - startNanos, 0) + startNanos;
-  }
-
   /** After a race between two updates, the next charge corrects the deadline. */
   private void updateDeadline() {
     long nanos = usedNanos.get();

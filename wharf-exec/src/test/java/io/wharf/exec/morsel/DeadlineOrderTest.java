@@ -75,15 +75,6 @@ class DeadlineOrderTest {
   }
 
   @Test
-  void newLookupIsAdmittedBeforeAnOlderAggregationThatHasNotRun() {
-    CpuAccount aggregation = createAccount(0, 100, 0);
-    CpuAccount lookup = createAccount(1000, 100, 0);
-
-    assertThat(lookup.getDeadlineNanos() - aggregation.getDeadlineWithoutAdvanceNanos())
-        .isNegative();
-  }
-
-  @Test
   void lookupsCannotStarveAnOldStatement() {
     assertThat(
             listServiceOrder(

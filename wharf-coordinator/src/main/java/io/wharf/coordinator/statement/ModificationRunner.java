@@ -226,9 +226,7 @@ public final class ModificationRunner {
       WriteResult result = kind.createResult(finishWrite(write, execution, capture).rowCount());
       if (!write.modification().returning().isEmpty()) {
         return Results.ofExecution(statement.resultColumns(), execution, _ -> result.commandTag())
-            .withErasureCheck(
-                ReturningErasures.createCheck(
-                    scope.transactions(), List.of(write.modification().table().id())))
+            .withErasureCheck(ReturningErasures.createCheck(write))
             .withWrite(result);
       }
       execution.close();

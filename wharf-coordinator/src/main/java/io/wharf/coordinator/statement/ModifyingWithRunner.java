@@ -67,7 +67,7 @@ final class ModifyingWithRunner {
       return (returnsRows
               ? Results.ofBatches(statement.resultColumns(), batches, commandTag)
               : Results.ofTag(commandTag))
-          .withErasureCheck(ReturningErasures.createCheck(scope.transactions(), modifiedIds))
+          .withErasureCheck(ReturningErasures.createCheck(scope.transactions(), _ -> true))
           .withWrite(write)
           .onClose(memory::close);
     } catch (RuntimeException | Error e) {

@@ -6,7 +6,11 @@ import io.wharf.error.WharfException;
 import io.wharf.table.Snapshot;
 import io.wharf.table.commit.Transaction;
 import io.wharf.table.model.Change;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 
 /**
  * Keeps erased rows out of the later fetches of a write's result. Another session's ERASE of a row
@@ -16,16 +20,26 @@ import java.util.List;
 final class ReturningErasures {
   private ReturningErasures() {}
 
-  /** Returns the check for each later fetch, after a write of the tables {@code tableIds}. */
-  static Runnable createCheck(TransactionController transactions, List<Long> tableIds) {
+  /** Returns the check for each later fetch from {@code write}. */
+  static Runnable createCheck(PlannedWrite write) {
+    Set<Long> tableIds =
+        RowSources.streamScannedIds(write).collect(Collectors.toCollection(HashSet::new));
+    tableIds.add(write.modification().table().id());
+    return createCheck(write.scope().transactions(), tableIds::contains);
+  }
+
+  /** {@code isSource} accepts the id of each table whose values the result may contain. */
+  static Runnable createCheck(TransactionController transactions, LongPredicate isSource) {
     Transaction transaction = transactions.getTransaction();
     int changeCount = transaction.getChangeCount();
     return () -> {
       if (transaction.pinsSnapshot()) {
         return;
       }
-      List<Change> changes = transaction.listChanges().stream().skip(changeCount).toList();
-      if (tableIds.stream().anyMatch(tableId -> CursorErasures.hasErasure(changes, tableId))) {
+      if (transaction.listChanges().stream()
+          .skip(changeCount)
+          .anyMatch(
+              change -> change instanceof Change.Erase erase && isSource.test(erase.tableId()))) {
         throw new WharfException(
             SqlState.SNAPSHOT_TOO_OLD,
             "snapshot too old: this transaction has erased rows of a table since the write that returns these rows: fetch all rows before the ERASE");

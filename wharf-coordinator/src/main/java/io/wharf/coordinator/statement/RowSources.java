@@ -17,6 +17,14 @@ final class RowSources {
   private RowSources() {}
 
   /** The logical plan has the tables that a materialized view replaces in the fragments. */
+  static Stream<Long> streamScannedIds(PlannedWrite planned) {
+    return Stream.concat(
+            Stream.of(planned.modification().root()),
+            planned.plan().fragments().stream().map(Fragment::root))
+        .flatMap(root -> PlanNodes.collect(root, PlanNode.Scan.class).stream())
+        .map(PlanNode.Scan::tableId);
+  }
+
   static List<Change> planCopy(PlannedWrite planned, ExecutedWrite write) {
     boolean hasRows = !write.rows().files().isEmpty();
     boolean isCommitted = isCommitted(write.scope(), write.table().id());
@@ -29,15 +37,7 @@ final class RowSources {
             && !(isCommitted
                 && write.scope().catalog().getSnapshot().getLineage().hasLoad(write.table()))
             && !ExternalValues.mayLoadRows(planned.modification());
-    return planCopy(
-        write.scope(),
-        write.table(),
-        Stream.concat(
-                Stream.of(planned.modification().root()),
-                planned.plan().fragments().stream().map(Fragment::root))
-            .flatMap(root -> PlanNodes.collect(root, PlanNode.Scan.class).stream())
-            .map(PlanNode.Scan::tableId),
-        isExhaustive);
+    return planCopy(write.scope(), write.table(), streamScannedIds(planned), isExhaustive);
   }
 
   /** Omits the copies that the lineage has, so that a recurring MERGE logs no more. */

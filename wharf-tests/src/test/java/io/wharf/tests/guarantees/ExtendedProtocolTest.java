@@ -88,6 +88,28 @@ class ExtendedProtocolTest extends WireProtocolTest {
     assertThat(runQuery("COMMIT")).isEqualTo(expected.contains("DELETE") ? "COMMIT" : "ROLLBACK");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "DELETE FROM queue USING t WHERE t.id = queue.id RETURNING t.v | 72000",
+        "DELETE FROM queue RETURNING (SELECT v FROM t WHERE t.id = queue.id) | 72000",
+        "WITH d AS (DELETE FROM queue RETURNING id) SELECT v FROM d JOIN t USING (id) | 72000",
+        "DELETE FROM queue RETURNING 0 | 0, DELETE 2"
+      })
+  void returningPortalFailsAfterOwnErasureOfItsSource(String write, String expected)
+      throws IOException {
+    runQuery("ALTER TABLE t SET (erase_key = 'id')");
+    runQuery("BEGIN; CREATE TABLE queue AS SELECT id FROM t WHERE id < 3");
+    bindPortal("p", write);
+    executePortal("p", 1);
+
+    runQuery("ERASE FROM t WHERE id = 2");
+
+    assertThat(executePortal("p", 0)).isEqualTo(expected);
+    runQuery("ROLLBACK");
+  }
+
   @Test
   void bindHasNoEffectAndLeavesErrorsToExecute() throws IOException {
     runQuery("BEGIN");

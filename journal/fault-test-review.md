@@ -142,7 +142,7 @@ This is a second model-run reading, of every changed or removed line of an exist
 | Test and change | Verdict |
 |---|---|
 | `SkippedJoinInputTest`: the fixture creates `skewed` | Broken: `skipsInputOfRepeatedQuery` creates a table of that name too, and so could not reach its assertion. **Restored** by 0eedb558, which renames only the new table |
-| `changed_file_is_not_recognized.py`: ADD FILES may fail with 55000, and is then repeated with `'skip'` | Follows the new refusal, and requires the same rows. **Its control is loosened:** it accepts that refusal without a rewritten file |
+| `changed_file_is_not_recognized.py`: ADD FILES may fail with 55000, and is then repeated with `'skip'` | Follows the new refusal, and requires the same rows. Its control was loosened to accept that refusal without a rewritten file, and is **restored** |
 | `InferredColumnsTest`: the refused INSERT has `date_trunc('day', v)` instead of `v` | Follows a wider promise: a new case requires the former statement to store both values exactly |
 | `PurgeTest`: files in `statements-` need not belong to a clean object | Follows the new spool of the query history. They are searched for the erased values, like those in `audit-` |
 | `ArchitectureTest`: `CpuAccounts` and `IndexPrefetcher` may have caches that no purge reaches, and `TaskService` may not | As strict: they hold only CPU times and counts of probes |

@@ -19,6 +19,8 @@ def check_rewritten_file() -> None:
         try:
             connection.execute(add_files)
         except psycopg.errors.ObjectNotInPrerequisiteState:
+            if IS_CONTROL:
+                raise
             connection.execute(add_files + " WITH (copied_files = 'skip')")
             connection.execute(add_files)
         expect_equal([row[0] for row in connection.execute("SELECT id FROM t ORDER BY id")], [1, 2], "ids after ADD FILES")

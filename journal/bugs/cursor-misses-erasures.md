@@ -17,6 +17,6 @@
 After a reassignment, each fetch that follows an ERASE scans the row ids and keys of the cursor's table. None of this was measured.
 
 **Left,** from reading the code. A fetch misses a key that was reassigned inside a rebuild, and an ERASE in a rebuild that is uncommitted, or was dropped before the fetch.
-`RETURNING` misses its own transaction's ERASE on a table that the write has only read.
+[A later test](open-cursor-misses-erasures-beside-rebuild.md) showed more cases.
 
 **Test.** `ErasedCursorTest` and `ExtendedProtocolTest.returningPortalFailsAfterErasureOfItsRows`. `cursor_misses_erasure_in_rebuild.py` is expected to fail.

@@ -43,7 +43,7 @@ The first one after a start costs the process 6 s more, presumably in the JIT co
 ## On 100 workers
 
 Each column is one run of `mixed`, on the same machines. The builds also differ in the dashboards' and A2's code, so **no change has a figure of its own,** and the two switches were not compared.
-None of the second run's 9,095 answers was wrong. Those of the others had not been checked when this was written.
+All answers of the four runs were checked, and none was wrong.
 
 | Seconds; for a stage, half of its tasks and the last | Before (c79f1518) | The options above (37f133fc) | The same MERGE code (4b686e66) | And the changes below (810ae3ae) |
 |---|--:|--:|--:|--:|

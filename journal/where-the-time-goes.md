@@ -74,3 +74,33 @@ One run, with the MERGE at 70 s. Dashboards had a p50 of 38 ms and **a p99 of 1,
 Outside these stages, the MERGE spent 9.9 s on its prediction, 19.8 s on warming, 6.4 s on the views' deltas and 5.5 s on its commit.
 
 So the dashboards waited for rounds, and each round's tail was longer than its first 90%. The MERGE waited for the store's request limit. A2 kept the cores and the network busy.
+
+None of that run's 13,510 answers was wrong.
+
+## What was changed
+
+| Finding | Change | Entry |
+|---|---|---|
+| D6 and D7 wait for two and three rounds | Workers cache hot columns by the key's bucket, so each takes one round | [bucket-slices](bucket-slices.md) |
+| A2 shuffles 54 GB | Every worker keeps a packed table of the dimension | [sparse-dimensions](sparse-dimensions.md) |
+| Short tasks queue behind each other and behind bulk pages | Deadlines, and a window for bulk replies | [deadline-order](deadline-order.md), [bulk-replies](bulk-replies.md) |
+| The MERGE waits for the store's request limit, and for two shuffles among all workers | Workers serve its small objects, and it joins by key ranges | [merge-on-many-workers](merge-on-many-workers.md) |
+
+## On 100 workers
+
+These are single runs on the same machines, in the order of the rows, with the MERGE at 60 s. A run took 7 minutes, so there was no time for three alternating pairs, and **no switch was compared by itself.**
+The columns still separate some gains: the median of D6 and D7 is that of the slices, and the times of A2 and the MERGE are those of their changes.
+
+| Build | p99 outside a burst: whole run; before, during and after the MERGE, ms | Median of D4; D5; D6; D7, ms | A2: median, s | MERGE, s | Burst: p99, ms; refusals | Answers checked; wrong |
+|---|--:|--:|--:|--:|--:|--:|
+| 37f133fc | 2,029; 175, 328, 2,970 | 66; 37; 75; 128 | 11.1 | 29.1 | Not run | 9,095; 0 |
+| 4b686e66 | 395; 186, 333, 806 | 65; 36; 71; 124 | 7.9 | 26.8 | Not run | 8,984; 0 |
+| **Old** | **653;** 655, 765, not separable | 84; 53; 133; 406 | 27.3 | **57.9** | 2,718; 965 | 13,667; 0 |
+| **810ae3ae** | **218;** 190, 221, 316 | 65; 48; 85; 133 | 5.3 | **25.2** | 2,900; 705 | 12,796; 0 |
+
+The medians of the last two rows include their burst. The first version of the slices was three times worse than the old code, because queries fetched the MERGE's deleted rows themselves.
+A [run with the loss of a zone](zone-loss-under-load.md) shed 1,113 reads, and none of its 15,233 answers was wrong.
+
+## After: 300 workers
+
+One run of ab0674df, on other machines of the same kind, with the MERGE at 60 s. Dashboards had a p50 of 44 ms and a p99 of 943 ms, and the MERGE took 67 s.

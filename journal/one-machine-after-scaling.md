@@ -24,3 +24,26 @@ wharf-bench/scripts/compare.py --cloud --scale standard --timeout 400 wharf:mixe
 
 The medians of the dashboards and of the small writes lie within the release's range. The MERGE is about 0.6 s faster, and the p99 during it may be a few milliseconds worse, which rests on about 160 queries in each run.
 The later commit's third run was its worst in nearly every row. The machine's processors waited 12 s for the host in it, against about 1 s in the four runs before.
+
+## The `dense` scale
+
+The later commit is cf8501d4. The command was [that of the manual](../docs/performance.md#production-density), but the store and the nodes' directories were in `/dev/shm`, and the generated files on disk.
+**The first run of each commit has no figures:** its driver was killed after the workload, before it had checked the answers. The cause was not examined, and may be that the machine ran out of memory.
+The other four runs had 3,501 to 3,503 checked answers, none of them wrong.
+
+| | f031c429 | cf8501d4 |
+|---|--:|--:|
+| Dashboard p99, ms | 232, 219 | 213, 227 |
+| Dashboard p50, ms | 5.9, 6.2 | 6.5, 6.3 |
+| Dashboard p99 during the MERGE, ms | 80, 83 | 574, 604 |
+| D6 p50, ms | 22.0, 22.1 | 23.8, 23.4 |
+| D7 p50, ms | 119, 118 | 125, 129 |
+| D7 p99, ms | 524, 571 | 633, 604 |
+| MERGE, s | 3.3, 3.2 | 3.5, 3.5 |
+| W1 p50, ms | 81, 81 | 82, 79 |
+| W2 p50, ms | 69, 68 | 73, 70 |
+| A2, s | 6.4, 8.5 | 3.8, 5.3 |
+| Load, s | 87, 67 | 71, 67 |
+
+The whole run's p99 is unchanged, and A2 is faster. **D6, D7 and the MERGE were 5 to 12% slower in both runs, and the p99 during the MERGE was seven times as high.** No cause was found, and no run isolated a change.
+That last figure rests on about 130 queries, and is near D7's p99 in all four runs. So the slightly longer MERGE may only have included the slowest D7s, but the timelines were not kept to check that.

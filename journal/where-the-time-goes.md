@@ -103,4 +103,46 @@ A [run with the loss of a zone](zone-loss-under-load.md) shed 1,113 reads, and n
 
 ## After: 300 workers
 
-One run of ab0674df, on other machines of the same kind, with the MERGE at 60 s. Dashboards had a p50 of 44 ms and a p99 of 943 ms, and the MERGE took 67 s.
+These ran in the order of the rows, on a second set of 300 machines, with the MERGE at 60 s. There was no time for three alternating pairs, or to repeat the bare exchange on these machines.
+
+| Build; warm-up | p99: whole run; before, during and after the MERGE, ms | Median of D4; D5; D6; D7, ms | A2: median; slowest, s | MERGE, s | Answers checked; wrong |
+|---|--:|--:|--:|--:|--:|
+| ab0674df; 45 s | **943;** 680, 1,106, 1,058 | 68; 57; 236; 532 | 7.4; 67.5 | **67** | 10,838; 0 |
+| Old; 45 s | **1,110;** 1,310, 1,163, 892 | 89; 51; 201; 586 | 31.5; 47.4 | **102** | 12,438; 0 |
+| 56957ec4; 200 s | **552;** 291, 505, 708 | 46; 39; 119; 256 | 1.3; 47.2 | **48** | The check had not ended when this was written |
+
+No statement failed. **With equal warm-ups p99 fell by only 15%, which may be noise, and the MERGE's time by a third.** The old build did not run with the longer warm-up, which also gives the compiler more time.
+The best p99 is 5.2 times the limit of 106 ms, and the best MERGE 4.3 times its limit of 11 s. Just after the first run, 55 s of unchecked dashboards without writes had a p99 of 323 ms.
+
+The remaining tables are of the first row. Its slices loaded until after the run, and a third of the D7 queries used them.
+
+| Workers' cores | Operators | Collector; compiler | Handlers, RPC, other threads | Kernel and tunnels | Taken by the host | Disk wait | Idle | Sent by each |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Before the MERGE | 16% | 3%; 6% | 8% | 16% | 6% | 0% | 45% | 3.8 MB/s |
+| During it | 15% | 3%; 7% | 9% | 17% | 9% | 0% | 39% | 3.9 MB/s |
+
+| Stage, in the median run | Half; 90%; the last machine, ms | Its tasks up to the 90% | Why the last was last |
+|---|--:|---|---|
+| D4's scan | 14; 26; 40 | Messages 87%, computing 4%, descheduled 4% | Second attempt 34%, messages 32% |
+| D6 on slices | 38; 55; 229 | Messages 64%, input 14%, computing 9% | Queued 55%, descheduled 29% |
+| D7 on slices | 58; 85; 350 | Messages 52%, input 17%, computing 16%, descheduled 9% | Queued 56%, descheduled 31% |
+| D7's two merges, without slices | 50; 73; 153, and 33; 46; 109 | Messages 71 and 81% | Second attempt 63 and 52% |
+| A2 | 1,092; 4,031; 7,183 | Store 63%, computing 15%, descheduled 12% | Queued 67% |
+| MERGE: scan the source | 1,871; 3,634; 6,843 | Descheduled 58%, computing 32% | Descheduled |
+| MERGE: scan the target | 12,012; 13,860; 16,707 | Descheduled 37%, computing 24%, store 14%, descriptors and key sets 14% | Second attempt |
+| MERGE: join | 6,527; 7,485; 13,910 | Input 52%, descheduled 34%, computing 8% | Queued |
+| MERGE: write files | 3,221; 4,791; 9,009 | Descheduled 54%, computing 15%, queued 10%, store 9% | The store |
+
+Outside these stages, the MERGE spent 5.1 s on its prediction, 11.8 s on warming, 8.1 s on the views' deltas and 2.2 s on its commit.
+
+## What stands in the way
+
+| Obstacle | Measurement | Next step |
+|---|---|---|
+| A sliced stage cannot avoid a slow worker until the second copies are loaded | 90% of D7's machines ended after 85 ms, and the last after 350. It had 303 attempts for 300 tasks. The first second copy was logged 6 minutes after the first load | Load both copies of the hottest files first |
+| Slices load slowly on many workers | A batch of 600 files took 6 to 33 s, with 30,000 or more fetches | Load them in two levels, and keep them on disk across restarts |
+| Queries shuffle although their slices exist | Even for D7, half of whose windows are the newest, a third used slices. By reading, one unavailable owner without a second copy is enough. Not confirmed | Count the reasons |
+| The most frequent key | The largest bucket has 2.8 times the mean rows | Spread such keys |
+| The first A2 makes every worker read the dimension | 47 to 68 s, mostly waiting for the store | Build the table once, and copy it |
+| The MERGE's barriers, and code that runs once | Workers were 39% idle, and its join waited for input for 52% of its time | See [its entry](merge-on-many-workers.md#what-stands-in-the-way-of-15-s) |
+| The hosts | A bare round takes 82 ms in the median for 25 ms of work | Fewer, larger workers |

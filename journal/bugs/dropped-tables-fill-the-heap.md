@@ -11,6 +11,6 @@
 **Rejected.** Forgetting a temporary or empty table at its drop. A purge needs its entry to find rows and orphans that were copied from an erased table, and the replay of existing logs would change.
 
 **Cost.** This is a limit, and not an eviction: with 4 GiB, one owner can drop about 370,000 tables in 7 days. Only `VACUUM RETAIN` of the warehouse frees them earlier.
-The log records no owner of a temporary table, so all count as one owner, and one user can block the temporary tables of all others.
+Temporary tables at first counted as one owner's, which [blocked other users](temporary-tables-block-other-users.md).
 
 **Test.** `CatalogLimitsTest`, `ManyTablesTest`, and the script.

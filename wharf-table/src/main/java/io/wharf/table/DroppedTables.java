@@ -38,6 +38,9 @@ public record DroppedTables(
 
   static final int FIRST_VERSION_WITH_DEADLINES = 5;
 
+  /** Precedes the digest of the session's user at the end of a temporary schema's name. */
+  public static final String TEMPORARY_USER_SEPARATOR = "_user_";
+
   /** The id of the entry that stands for all tables that log formats 1 and 2 did not record. */
   public static final long UNRECORDED_ID = -1;
 
@@ -68,11 +71,17 @@ public record DroppedTables(
     }
   }
 
-  /** The log records no owner of a temporary table, so all of them count as one owner's. */
+  /**
+   * The log records no owner of a temporary table, so it counts for the digest of the user in its
+   * schema's name. The schemas of earlier releases have none, and count as one user's.
+   */
   public static String getAccountedOwner(String schemaName, String ownerName) {
-    return TableDefinition.isTemporarySchema(schemaName)
-        ? TableDefinition.TEMPORARY_SCHEMA_PREFIX
-        : ownerName;
+    if (!TableDefinition.isTemporarySchema(schemaName)) {
+      return ownerName;
+    }
+    int userIndex = schemaName.lastIndexOf(TEMPORARY_USER_SEPARATOR);
+    return TableDefinition.TEMPORARY_SCHEMA_PREFIX
+        + (userIndex < 0 ? "" : schemaName.substring(userIndex));
   }
 
   public Collection<Entry> listEntries() {

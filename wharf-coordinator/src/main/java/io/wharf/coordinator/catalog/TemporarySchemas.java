@@ -6,6 +6,7 @@ import io.wharf.coordinator.commit.CommitService;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.PeriodicTask;
 import io.wharf.schema.TableDefinition;
+import io.wharf.table.DroppedTables;
 import io.wharf.table.Snapshot;
 import io.wharf.table.commit.CommitRequest;
 import io.wharf.table.model.Change;
@@ -42,10 +43,13 @@ public final class TemporarySchemas {
     return PeriodicTask.start("temporary-tables", SWEEP_INTERVAL, this::dropOrphanedRelations);
   }
 
-  public String allocateSchemaName() {
+  /** The name ends with a digest of {@code userName}, to whom its dropped tables are accounted. */
+  public String allocateSchemaName(String userName) {
     String name =
         ownPrefix
-            + Long.toUnsignedString(ThreadLocalRandom.current().nextLong(), Character.MAX_RADIX);
+            + Long.toUnsignedString(ThreadLocalRandom.current().nextLong(), Character.MAX_RADIX)
+            + DroppedTables.TEMPORARY_USER_SEPARATOR
+            + computeDigest(userName);
     liveSchemaNames.add(name);
     return name;
   }
@@ -78,9 +82,11 @@ public final class TemporarySchemas {
   }
 
   private static String getPrefix(String address) {
-    UUID digest = UUID.nameUUIDFromBytes(address.getBytes(UTF_8));
-    return TableDefinition.TEMPORARY_SCHEMA_PREFIX
-        + Long.toUnsignedString(digest.getMostSignificantBits(), Character.MAX_RADIX)
-        + "_";
+    return TableDefinition.TEMPORARY_SCHEMA_PREFIX + computeDigest(address) + "_";
+  }
+
+  private static String computeDigest(String text) {
+    UUID digest = UUID.nameUUIDFromBytes(text.getBytes(UTF_8));
+    return Long.toUnsignedString(digest.getMostSignificantBits(), Character.MAX_RADIX);
   }
 }

@@ -85,7 +85,7 @@ public final class SessionFactory {
             key.processId(),
             user,
             transactions,
-            new SessionObjects(temporarySchemas, channel),
+            new SessionObjects(temporarySchemas, userName, channel),
             channel,
             new SessionHistory(
                 history,

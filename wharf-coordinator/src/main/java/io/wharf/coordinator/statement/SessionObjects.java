@@ -26,6 +26,7 @@ public final class SessionObjects implements AutoCloseable {
   private static final int COLUMN_BYTES = 64;
 
   private final TemporarySchemas temporarySchemas;
+  private final String userName;
   private final ClientChannel channel;
   private final Map<String, Prepared> preparedByName = new HashMap<>();
   private final MemoryAccount statementMemory;
@@ -34,13 +35,14 @@ public final class SessionObjects implements AutoCloseable {
   private TemporaryRelations temporaryRelations;
   private List<RejectedRow> rejectedRows = List.of();
 
-  public SessionObjects(TemporarySchemas temporarySchemas, ClientChannel channel) {
+  public SessionObjects(TemporarySchemas temporarySchemas, String userName, ClientChannel channel) {
+    this.userName = userName;
     this.channel = channel;
     this.statementMemory = new MemoryAccount(channel);
     this.rejectedRowMemory = new MemoryAccount(channel);
     this.viewMemory = new ViewMemory(channel);
     this.temporarySchemas = temporarySchemas;
-    this.temporaryRelations = new TemporaryRelations(temporarySchemas.allocateSchemaName());
+    this.temporaryRelations = new TemporaryRelations(temporarySchemas.allocateSchemaName(userName));
   }
 
   /** Returns the memory that is released when the current statement has its first rows. */
@@ -129,7 +131,7 @@ public final class SessionObjects implements AutoCloseable {
   public void discardTemporaryData() {
     setRejectedRows(List.of());
     temporarySchemas.releaseSchemaName(getTemporarySchemaName());
-    temporaryRelations = new TemporaryRelations(temporarySchemas.allocateSchemaName());
+    temporaryRelations = new TemporaryRelations(temporarySchemas.allocateSchemaName(userName));
   }
 
   @Override

@@ -131,34 +131,50 @@ class CatalogLimitsTest {
     assertThrows(
         SqlState.PROGRAM_LIMIT_EXCEEDED,
         () -> DroppedTableLimit.requireSpace(dropped, CREATION, byteCount));
+    DroppedTableLimit.requireSpace(dropped, otherOwner, byteCount / 2);
+    DroppedTables ofTwoOwners =
+        snapshot
+            .overlay(createTemporaryTable("pg_temp_1"))
+            .overlay(List.of(new Change.DropTable(100), new Change.DropTable(TestNode.TABLE_ID)))
+            .getDroppedTables();
     assertThrows(
         SqlState.PROGRAM_LIMIT_EXCEEDED,
-        () -> DroppedTableLimit.requireSpace(dropped, otherOwner, byteCount - 1));
+        () -> DroppedTableLimit.requireSpace(ofTwoOwners, otherOwner, ofTwoOwners.byteCount() - 1));
   }
 
   @Test
-  void droppedTemporaryTablesDoNotBlockPermanentOnes() {
-    List<Change> temporary =
-        List.of(
-            new Change.CreateTable(
-                new TableDefinition(
-                    100,
-                    "pg_temp_1",
-                    "t",
-                    1,
-                    List.of(),
-                    0,
-                    PartitionSpecs.UNPARTITIONED,
-                    List.of(),
-                    List.of(),
-                    Map.of())));
+  void droppedTemporaryTablesBlockOnlyTheirUsersTemporaryTables() {
     DroppedTables dropped =
-        snapshot.overlay(temporary).overlay(List.of(new Change.DropTable(100))).getDroppedTables();
+        snapshot
+            .overlay(createTemporaryTable("pg_temp_c_1_user_ann"))
+            .overlay(List.of(new Change.DropTable(100)))
+            .getDroppedTables();
+    long byteCount = dropped.byteCount();
 
-    DroppedTableLimit.requireSpace(dropped, CREATION, dropped.byteCount());
+    DroppedTableLimit.requireSpace(dropped, CREATION, byteCount);
+    DroppedTableLimit.requireSpace(
+        dropped, createTemporaryTable("pg_temp_c_2_user_bob"), byteCount);
     assertThrows(
         SqlState.PROGRAM_LIMIT_EXCEEDED,
-        () -> DroppedTableLimit.requireSpace(dropped, temporary, dropped.byteCount()));
+        () ->
+            DroppedTableLimit.requireSpace(
+                dropped, createTemporaryTable("pg_temp_c_3_user_ann"), byteCount));
+  }
+
+  private static List<Change> createTemporaryTable(String schemaName) {
+    return List.of(
+        new Change.CreateTable(
+            new TableDefinition(
+                100,
+                schemaName,
+                "t",
+                1,
+                List.of(),
+                0,
+                PartitionSpecs.UNPARTITIONED,
+                List.of(),
+                List.of(),
+                Map.of())));
   }
 
   /** Applies changes until one is refused, and returns their count. */

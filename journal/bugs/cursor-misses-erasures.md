@@ -16,7 +16,6 @@
 **Cost.** A later fetch from `RETURNING` takes a read barrier, and can report an unrelated conflict that its COMMIT would have reported. Each fetch reads the list of its transaction's changes.
 After a reassignment, each fetch that follows an ERASE scans the row ids and keys of the cursor's table. None of this was measured.
 
-**Left,** from reading the code. A fetch misses a key that was reassigned inside a rebuild, and an ERASE in a rebuild that is uncommitted, or was dropped before the fetch.
-[A later test](open-cursor-misses-erasures-beside-rebuild.md) showed more cases.
+**Left.** The cases beside a rebuild, which [one rule](cursor-misses-erasures-beside-rebuild.md) closed later. It replaced the second fix above.
 
-**Test.** `ErasedCursorTest` and `ExtendedProtocolTest.returningPortalFailsAfterErasureOfItsRows`. `cursor_misses_erasure_in_rebuild.py` is expected to fail.
+**Test.** `ErasedCursorTest` and `ExtendedProtocolTest.returningPortalFailsAfterErasureOfItsRows`.

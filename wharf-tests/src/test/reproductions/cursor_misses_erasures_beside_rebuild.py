@@ -1,4 +1,4 @@
-"""Portals return an erased row beside a rebuild of their table. The last case, an ERASE on the source of RETURNING, is fixed.
+"""Portals return an erased row beside a rebuild of their table, or after an ERASE on the source of RETURNING.
 
 Control: no table is rebuilt, and the ERASE is on the written table.
 """

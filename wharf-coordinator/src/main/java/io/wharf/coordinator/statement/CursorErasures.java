@@ -22,7 +22,6 @@ import io.wharf.sql.plan.ScanVersion;
 import io.wharf.sql.plan.Variable;
 import io.wharf.table.DomainIndex;
 import io.wharf.table.Snapshot;
-import io.wharf.table.TableLineage;
 import io.wharf.table.TableState;
 import io.wharf.table.commit.Transaction;
 import io.wharf.table.model.Change;
@@ -46,7 +45,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: a fetch that starts after an ERASE returns no value of an erased row, unless the
  * query's transaction has pinned its snapshot and is still open. Result rows that show their key
- * are omitted. Without the key, the fetch fails if a scan of the query matches an erased row.
+ * are omitted. Without the key, the fetch fails if a scan of the query matches an erased row. It
+ * also fails after an ERASE that cannot be tested, which {@link RebuildErasures} finds.
  */
 final class CursorErasures implements AutoCloseable {
   /** The most tombstones that one fetch loads from one set, which is the limit of one ERASE. */
@@ -109,22 +109,35 @@ final class CursorErasures implements AutoCloseable {
     if (tables == null) {
       tables = listTables();
     }
-    applyUncommittedErasures(tables, transactions.getTransaction().listChanges());
+    Transaction transaction = transactions.getTransaction();
+    List<Change> changes = transaction.listChanges();
     Snapshot known = transactions.getNewestSnapshot(false);
-    // Only a table with an erase key makes a fetch wait for a read barrier.
-    if (tables.stream()
-        .map(ScannedTable::definition)
-        .allMatch(
-            table ->
-                listOwners(table, known).isEmpty()
-                    && listRenamedRebuilds(table, known).isEmpty()
-                    && known.getErasures(table.id()).isEmpty())) {
-      return;
-    }
-    Snapshot newest = transactions.getNewestSnapshot(true);
-    if (newest.getSequence() > appliedSequence) {
+    boolean needsBarrier =
+        tables.stream().anyMatch(table -> hasEraseKey(table.definition(), known));
+    Snapshot newest = needsBarrier ? transactions.getNewestSnapshot(true) : known;
+    tables.forEach(table -> checkRebuild(table.definition(), newest, transaction, changes));
+    applyUncommittedErasures(tables, changes);
+    if (needsBarrier && newest.getSequence() > appliedSequence) {
       tables.forEach(table -> applyErasures(table, newest));
       appliedSequence = newest.getSequence();
+    }
+  }
+
+  /** Returns whether an ERASE that follows {@code known} may concern {@code table}. */
+  private boolean hasEraseKey(TableDefinition table, Snapshot known) {
+    RebuildErasures rebuild = new RebuildErasures(table, committed);
+    return !listOwners(table, known).isEmpty()
+        || !known.getErasures(table.id()).isEmpty()
+        || (rebuild.isReplaced(known) && !rebuild.listSuccessors(known).isEmpty());
+  }
+
+  private void checkRebuild(
+      TableDefinition table, Snapshot newest, Transaction transaction, List<Change> changes) {
+    Snapshot visible =
+        changes.isEmpty() ? newest : transaction.beginStatement(transaction.getBase());
+    if (new RebuildErasures(table, committed).hasErasure(newest, visible, changes)
+        && ResultKeys.hasValues(root, table.id())) {
+      throw createError(table, "the table was dropped or renamed, so its rows cannot be tested");
     }
   }
 
@@ -181,32 +194,6 @@ final class CursorErasures implements AutoCloseable {
         .toList();
   }
 
-  /** Returns the tables with other names and an erase key that continue a dropped {@code table}. */
-  private static List<TableDefinition> listRenamedRebuilds(
-      TableDefinition table, Snapshot snapshot) {
-    if (snapshot.findTable(table.id()) != null) {
-      return List.of();
-    }
-    boolean isNameUnused = snapshot.findTable(table.schemaName(), table.name()) == null;
-    return snapshot
-        .getLineage()
-        .findTargetNames(
-            TableLineage.getName(table), TableLineage.Kind.RENAME, TableLineage.Kind.COPY)
-        .stream()
-        .flatMap(name -> Stream.ofNullable(snapshot.findTable(name.schemaName(), name.name())))
-        .map(TableState::getDefinition)
-        .filter(
-            other -> {
-              Field key = TableKeys.findEraseKey(other);
-              Field column = key == null ? null : table.findField(key.name());
-              return key != null
-                  && (TableKeys.listTombstoneSets(other).stream()
-                          .anyMatch(set -> hasSecret(table, set))
-                      || (isNameUnused && column != null && hasKeyType(column, key)));
-            })
-        .toList();
-  }
-
   private static boolean hasSecret(TableDefinition table, TombstoneSet set) {
     return TableKeys.listTombstoneSets(table).stream()
         .anyMatch(own -> own.secret().equals(set.secret()));
@@ -225,22 +212,11 @@ final class CursorErasures implements AutoCloseable {
 
   private void applyErasures(ScannedTable scanned, Snapshot newest) {
     TableDefinition table = scanned.definition();
-    List<TableDefinition> owners = listOwners(table, newest);
-    if (owners.isEmpty()
-        && newest.getErasures(table.id()).stream()
-            .anyMatch(batch -> batch.lastSequence() > appliedSequence)) {
-      throw createError(table, "the table was then dropped with its tombstones");
-    }
-    List<TableDefinition> rebuilds = listRenamedRebuilds(table, newest);
-    for (TableDefinition owner : Stream.concat(owners.stream(), rebuilds.stream()).toList()) {
+    for (TableDefinition owner : listOwners(table, newest)) {
       for (TombstoneSet set : TableKeys.listTombstoneSets(owner)) {
         SetPosition end = getPosition(newest, set);
         SetPosition known = positions.put(new SetUse(table.id(), set.id()), end);
-        // What a copy had erased before the query began does not concern the query's table.
-        SetPosition start =
-            known != null
-                ? known
-                : owners.contains(owner) ? new SetPosition(0, 0) : getPosition(committed, set);
+        SetPosition start = known != null ? known : new SetPosition(0, 0);
         if (end.nextRowId() > start.nextRowId()) {
           LaterTombstones tombstones =
               new LaterTombstones(set, start.sequence(), new ScanVersion.Past(end.sequence()));

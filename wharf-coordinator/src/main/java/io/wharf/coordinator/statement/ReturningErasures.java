@@ -36,10 +36,7 @@ final class ReturningErasures {
       if (transaction.pinsSnapshot()) {
         return;
       }
-      if (transaction.listChanges().stream()
-          .skip(changeCount)
-          .anyMatch(
-              change -> change instanceof Change.Erase erase && isSource.test(erase.tableId()))) {
+      if (hasErasure(transaction.listChanges().stream().skip(changeCount).toList(), isSource)) {
         throw new WharfException(
             SqlState.SNAPSHOT_TOO_OLD,
             "snapshot too old: this transaction has erased rows of a table since the write that returns these rows: fetch all rows before the ERASE");
@@ -51,5 +48,21 @@ final class ReturningErasures {
         Snapshot _ = transactions.beginStatement(false);
       }
     };
+  }
+
+  /** Any table may have the rows of a source that {@code changes} have dropped or renamed. */
+  private static boolean hasErasure(List<Change> changes, LongPredicate isSource) {
+    boolean mayHaveRebuilt =
+        changes.stream()
+            .anyMatch(
+                change ->
+                    (change instanceof Change.AlterTable || change instanceof Change.DropTable)
+                        && isSource.test(((Change.TableChange) change).tableId()));
+    return changes.stream()
+        .anyMatch(
+            change ->
+                change instanceof Change.Erase erase
+                    && (isSource.test(erase.tableId())
+                        || (mayHaveRebuilt && erase.keyCount() > 0)));
   }
 }

@@ -1,5 +1,6 @@
 package io.wharf.sql.plan;
 
+import io.wharf.schema.Field;
 import io.wharf.sql.collection.Lists;
 import java.util.Collections;
 import java.util.HashMap;
@@ -27,6 +28,11 @@ public final class ResultKeys {
    */
   public static @Nullable Set<Variable> findKeyOutputs(PlanNode root, long tableId, int fieldId) {
     return new ResultKeys(tableId, fieldId).findKeys(root);
+  }
+
+  /** Returns whether rows of the table give values to the result of {@code root}. */
+  public static boolean hasValues(PlanNode root, long tableId) {
+    return findKeyOutputs(root, tableId, Field.ROW_ID.id()) != null;
   }
 
   private @Nullable Set<Variable> findKeys(PlanNode node) {

@@ -108,7 +108,7 @@ class ErasedCursorTest extends InProcessClusterTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"", ", erase_domain = 'd'"})
-  void rebuildEndsNoCursorAndPassesErasuresOn(String domainOption) {
+  void rebuildEndsCursorsOnlyWithLaterErasure(String domainOption) {
     if (!domainOption.isEmpty()) {
       first.execute("CREATE ERASE DOMAIN d AS integer");
     }
@@ -120,13 +120,78 @@ class ErasedCursorTest extends InProcessClusterTest {
         "DECLARE keyless CURSOR WITH HOLD FOR " + KEYLESS_QUERY);
 
     second.execute(REBUILD.split(";"));
+    // The commit of this rebuild deletes the erased key again.
+    second.execute(
+        REBUILD.replace("AS TABLE t", "AS TABLE t; INSERT INTO t_tmp VALUES (2, 20)").split(";"));
     assertThat(first.query("FETCH 1 FROM keyed")).isEqualTo("1");
     assertThat(first.query("FETCH 1 FROM keyless")).isEqualTo("10");
     second.execute("ERASE FROM %s = 3".formatted(target));
     second.execute(REBUILD.split(";"));
 
-    assertThat(first.query("FETCH ALL FROM keyed")).isEqualTo("4, 5");
+    assertThat(first.tryExecute("FETCH ALL FROM keyed")).isEqualTo("72000");
     assertThat(first.tryExecute("FETCH ALL FROM keyless")).isEqualTo("72000");
+  }
+
+  /** The steps with a leading {@code >} run in the cursor's transaction. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "COPY; DROP TABLE t; ALTER TABLE v2 RENAME TO t; ERASE FROM t WHERE id = 13",
+        "COPY; DROP TABLE t; ERASE FROM v2 WHERE id = 13",
+        "COPY; ERASE FROM v2 WHERE id = 13; ALTER TABLE t RENAME TO t_old",
+        "COPY; DROP TABLE t; ERASE FROM v2 WHERE id = 13; SET wharf.ignore_erasures = on; DROP TABLE v2",
+        "COPY; DROP TABLE t; >ERASE FROM v2 WHERE id = 13",
+        ">COPY; >DROP TABLE t; >ALTER TABLE v2 RENAME TO t; >ERASE FROM t WHERE id = 13",
+        "COPY; ERASE FROM v2 WHERE id = 13; >DROP TABLE t",
+        "COPY; ERASE FROM t WHERE id = 13; BEGIN; ERASE FROM v2 LIKE t; DROP TABLE t; COMMIT",
+        "UPDATE t SET id = 9 WHERE id = 3; ERASE FROM t WHERE id = 9; " + REBUILD,
+        "CREATE TABLE v2 AS TABLE t; DROP TABLE t; CREATE ERASE DOMAIN later AS integer; ALTER TABLE v2 SET (erase_key = 'amount', erase_domain = 'later'); ERASE FROM DOMAIN later WHERE VALUE = 30; DROP TABLE v2"
+      })
+  void failsFetchAfterErasureBesideRebuild(String steps) {
+    first.execute(SET_KEY, "BEGIN", "DECLARE c CURSOR FOR " + QUERY);
+
+    for (String step : steps.split("; ")) {
+      String text =
+          step.replace(">", "")
+              .replace(
+                  "COPY",
+                  "CREATE TABLE v2 (LIKE t INCLUDING ALL); INSERT INTO v2 SELECT id + 10, amount FROM t");
+      (step.startsWith(">") ? first : second).execute(text.split(";"));
+    }
+
+    assertThat(first.tryExecute("FETCH ALL FROM c")).isEqualTo("72000");
+    first.execute("ROLLBACK");
+    second.execute("RESET wharf.ignore_erasures");
+  }
+
+  @Test
+  void continuesBesideErasuresOfTablesThatWereNotRebuilt() {
+    first.execute(
+        SET_KEY,
+        "INSERT INTO t SELECT id + 5, 0 FROM other WHERE id = 1",
+        "BEGIN",
+        "CREATE TABLE own AS TABLE other",
+        "DECLARE c CURSOR FOR SELECT t.id FROM t JOIN other USING (id) JOIN own USING (id) ORDER BY 1");
+
+    second.execute(
+        "BEGIN",
+        "CREATE TABLE other_tmp AS TABLE other",
+        "DROP TABLE other",
+        "ALTER TABLE other_tmp RENAME TO other",
+        "COMMIT",
+        ERASE);
+
+    assertThat(first.query("FETCH ALL FROM c")).isEqualTo("1, 2, 4, 5");
+    first.execute("ROLLBACK");
+  }
+
+  @Test
+  void omitsErasedRowsOfRenamedTable() {
+    first.execute(SET_KEY, "DECLARE c CURSOR WITH HOLD FOR " + QUERY);
+
+    second.execute("ALTER TABLE t RENAME TO renamed", "ERASE FROM renamed WHERE id = 3");
+
+    assertThat(first.query("FETCH ALL FROM c")).isEqualTo("1, 2, 4, 5");
   }
 
   @ParameterizedTest
@@ -235,15 +300,15 @@ class ErasedCursorTest extends InProcessClusterTest {
   }
 
   @Test
-  void followsRebuildUnderAnotherName() {
+  void erasureOfCopyCountsOnlyAfterDropOfTable() {
     first.execute(SET_KEY, "DECLARE c CURSOR WITH HOLD FOR " + QUERY);
     second.execute("CREATE TABLE v2 (LIKE t INCLUDING ALL)", "INSERT INTO v2 TABLE t");
     second.execute("ERASE FROM v2 WHERE id = 1");
     assertThat(first.query("FETCH 1 FROM c")).isEqualTo("1");
 
-    second.execute("DROP TABLE t", "ERASE FROM v2 WHERE id = 3");
+    second.execute("DROP TABLE t");
 
-    assertThat(first.query("FETCH ALL FROM c")).isEqualTo("2, 4, 5");
+    assertThat(first.tryExecute("FETCH ALL FROM c")).isEqualTo("72000");
   }
 
   @Test

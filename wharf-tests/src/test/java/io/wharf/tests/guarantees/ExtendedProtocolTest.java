@@ -111,6 +111,20 @@ class ExtendedProtocolTest extends WireProtocolTest {
   }
 
   @Test
+  void returningPortalFailsAfterOwnErasureOfRebuiltSource() throws IOException {
+    runQuery("ALTER TABLE t SET (erase_key = 'id')");
+    runQuery("BEGIN; CREATE TABLE queue AS SELECT id FROM t WHERE id < 3");
+    bindPortal("p", "DELETE FROM queue USING t WHERE t.id = queue.id RETURNING t.v");
+    executePortal("p", 1);
+
+    runQuery("CREATE TABLE v2 (LIKE t INCLUDING ALL); INSERT INTO v2 TABLE t; DROP TABLE t");
+    runQuery("ERASE FROM v2 WHERE id = 2");
+
+    assertThat(executePortal("p", 0)).isEqualTo("72000");
+    runQuery("ROLLBACK");
+  }
+
+  @Test
   void bindHasNoEffectAndLeavesErrorsToExecute() throws IOException {
     runQuery("BEGIN");
     bindPortal("write", "DELETE FROM t RETURNING id");

@@ -52,6 +52,7 @@ final class LogFollower {
   private final UUID incarnationId;
   private final boolean isProbeOnly;
   private final RequestCoalescer storeProbes;
+  private final RequestCoalescer listingProbes;
   private final Map<String, Integer> missedHeartbeats = new ConcurrentHashMap<>();
   private final Map<String, Health> healthByPeer = new ConcurrentHashMap<>();
   private final StallMonitor stallMonitor;
@@ -79,6 +80,11 @@ final class LogFollower {
             () ->
                 CompletableFuture.runAsync(
                     () -> StoreCalls.run(log::probeTail), runtime.executor()));
+    listingProbes =
+        new RequestCoalescer(
+            () ->
+                CompletableFuture.runAsync(
+                    () -> StoreCalls.run(log::probeTailByListing), runtime.executor()));
   }
 
   void registerHandlers() {
@@ -180,6 +186,11 @@ final class LogFollower {
   /** Completes once the store has shown, after this call, that the local log is at its tail. */
   CompletableFuture<Void> probeStore() {
     return storeProbes.requestRound();
+  }
+
+  /** Like {@link #probeStore}. See {@link CommitLog#probeTailByListing}. */
+  CompletableFuture<Void> probeStoreByListing() {
+    return listingProbes.requestRound();
   }
 
   /**

@@ -188,6 +188,10 @@ final class ReadBarrier {
     if (reports != null) {
       confirmations.add(reports);
     }
+    // A silent peer may be stalled within its write of the next slot, which MinIO then locks.
+    if (log.getEnvironment().store().isRemote() && !isStoreResponsive() && !peers.isEmpty()) {
+      confirmations.add(follower.probeStoreByListing());
+    }
     if ((prefersReports || !peers.isEmpty())
         && awaitConfirmation(confirmations, peerReports.requestRound(), BARRIER_TIMEOUT_NANOS)) {
       return Phase.BARRIER_REPORTS;

@@ -206,6 +206,22 @@ public final class CommitLog {
     }
   }
 
+  /**
+   * Like {@link #probeTail} in a remote store, but throws 57P03 instead of reading a further entry.
+   * A store may make the read of a slot wait for an unfinished write of it, which a listing omits.
+   */
+  public void probeTailByListing() throws IOException {
+    requireVerifiedTail();
+    CompletableFuture<Void> firstEntryCheck = startFirstEntryCheck();
+    long nextSequence = latest.getSequence() + 1;
+    boolean isAtTail = slots.isAbsentInListing(nextSequence);
+    Environment.awaitAction(firstEntryCheck);
+    if (!isAtTail) {
+      throw WharfException.format(
+          SqlState.CANNOT_CONNECT_NOW, "log entry %d exists, but was not read", nextSequence);
+    }
+  }
+
   private boolean isNewestEntryStored() throws IOException {
     LogPosition newest = position;
     try {

@@ -92,6 +92,13 @@ public final class LogSlots {
     return resolveSlot(sequence, bytes);
   }
 
+  /** Returns whether {@link #readSlot} would return null, by a listing instead of a read. */
+  boolean isAbsentInListing(long sequence) throws IOException {
+    boolean isListed = !store.list(names.getName(sequence)).isEmpty();
+    refreshFloor(sequence);
+    return !isListed && !isImplicitStub(sequence);
+  }
+
   /** Reads {@code count} filled slots in parallel. */
   byte[][] readSlots(long first, int count) {
     AtomicReferenceArray<byte @Nullable []> objects = new AtomicReferenceArray<>(count);

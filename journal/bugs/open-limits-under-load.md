@@ -21,5 +21,4 @@
 
 | Symptom | Suspected cause | Script |
 |---|---|---|
-| An idle cursor makes a drain last until its timeout | `SpoolingCursor` releases a task's attempt only once the client has read its spool | `idle_cursor_blocks_drain.py` |
 | A LIMIT sorts all of a large series that a subquery filters or VALUES feeds. A regression | `OrderEnforcer.isStreamedInOrder` is false for both | `manual/limit_sorts_whole_series.py` |

@@ -1,4 +1,4 @@
-"""An idle cursor on a plain scan keeps a worker from draining, whatever the drain's timeout.
+"""An idle cursor on a plain scan must not keep a worker from draining.
 
 Control: the cursor is closed before the drain.
 """

@@ -174,7 +174,8 @@ public final class Coordinator implements SessionService, AutoCloseable {
     TemporarySchemas temporarySchemas = new TemporarySchemas(commits, node.rpc().getAddress());
     this.temporaryTableSweep = temporarySchemas.startSweeping();
     StatementExecutor executor =
-        new StatementExecutor(scheduler, fileFinder, readPredicates, systemTables);
+        new StatementExecutor(
+            scheduler, fileFinder, readPredicates, systemTables, node.tasks()::createSpoolFile);
     KeyConstraints keyConstraints = new KeyConstraints(executor);
     ModificationRunner modifications =
         new ModificationRunner(executor, keyConstraints, scheduler, views);
@@ -191,8 +192,7 @@ public final class Coordinator implements SessionService, AutoCloseable {
                 executor,
                 views,
                 new ExportFiles(node.externalFiles(), configuration.storeUri()),
-                node.tasks().getMemoryPool(),
-                node.tasks()::createSpoolFile),
+                node.tasks().getMemoryPool()),
             modifications,
             new EraseRunner(executor, modifications),
             new DefinitionRunner(adoptions, ledgerUpgrade, keyConstraints, executor),

@@ -191,6 +191,11 @@ final class Attempt implements TaskContext {
     exchangeInputs.forEach(ExchangeSource::close);
   }
 
+  /** Returns whether the attempt only holds output until that is fetched. */
+  boolean isIdle() {
+    return hasRun || results.isFull();
+  }
+
   /**
    * Returns whether the attempt holds much memory, or has long been running or waiting for its
    * client.

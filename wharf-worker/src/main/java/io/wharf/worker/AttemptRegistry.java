@@ -7,6 +7,7 @@ import io.wharf.error.WharfException;
 import io.wharf.protocol.task.AttemptId;
 import io.wharf.protocol.task.FetchScanProgress;
 import io.wharf.protocol.task.FindEndedStatements;
+import io.wharf.protocol.task.FindIdleStatements;
 import io.wharf.protocol.task.StatementContext;
 import io.wharf.rpc.NodeAddress;
 import io.wharf.rpc.PeriodicTask;
@@ -22,6 +23,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -35,6 +37,7 @@ final class AttemptRegistry implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(AttemptRegistry.class);
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(5);
   private static final int MAX_FAILED_CHECK_COUNT = 3;
+  private static final long IDLE_CHECK_TIMEOUT_MILLIS = 1000;
 
   private final RpcNode rpc;
   private final Map<AttemptId, Attempt> attempts = new ConcurrentHashMap<>();
@@ -76,11 +79,40 @@ final class AttemptRegistry implements AutoCloseable {
     }
   }
 
-  /** Refuses new attempts, and returns the number that remain after {@code timeout}. */
+  /** Refuses new attempts, and returns the number that are still needed after {@code timeout}. */
   int drain(Duration timeout) throws InterruptedException {
     refusesAttempts = true;
-    Polling.waitUntil(timeout, attempts::isEmpty);
-    return attempts.size();
+    return Polling.waitUntil(timeout, () -> countNeededAttempts() == 0) ? 0 : countNeededAttempts();
+  }
+
+  /** An idle cursor may never fetch again. If it does, its coordinator repeats the lost tasks. */
+  private int countNeededAttempts() {
+    List<Attempt> remaining = listAttempts();
+    if (!remaining.stream().allMatch(Attempt::isIdle)) {
+      return remaining.size();
+    }
+    Set<UUID> idleIds = new HashSet<>();
+    groupStatementIds(remaining)
+        .forEach(
+            (coordinator, ids) ->
+                idleIds.addAll(
+                    rpc.call(coordinator, new FindIdleStatements(ids))
+                        .orTimeout(IDLE_CHECK_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                        .exceptionally(_ -> List.of())
+                        .join()));
+    return (int)
+        remaining.stream()
+            .filter(attempt -> !idleIds.contains(attempt.getStatement().statementId()))
+            .count();
+  }
+
+  private static Map<NodeAddress, List<UUID>> groupStatementIds(List<Attempt> attempts) {
+    return attempts.stream()
+        .map(Attempt::getStatement)
+        .collect(
+            Collectors.groupingBy(
+                StatementContext::coordinator,
+                Collectors.mapping(StatementContext::statementId, Collectors.toList())));
   }
 
   Attempt get(AttemptId id) {
@@ -160,13 +192,7 @@ final class AttemptRegistry implements AutoCloseable {
   }
 
   private void releaseAbandonedAttempts() {
-    Map<NodeAddress, List<UUID>> statementIds =
-        attempts.values().stream()
-            .map(Attempt::getStatement)
-            .collect(
-                Collectors.groupingBy(
-                    StatementContext::coordinator,
-                    Collectors.mapping(StatementContext::statementId, Collectors.toList())));
+    Map<NodeAddress, List<UUID>> statementIds = groupStatementIds(listAttempts());
     failedCheckCounts.keySet().retainAll(statementIds.keySet());
     Set<UUID> ended = new HashSet<>();
     statementIds.forEach(

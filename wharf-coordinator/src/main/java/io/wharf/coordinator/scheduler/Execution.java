@@ -21,6 +21,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -43,6 +44,7 @@ public final class Execution implements AutoCloseable {
   private static final long MIN_SLOW_JOIN_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final Scheduler scheduler;
+  private final UUID statementId;
   private final ScanAdmission.Ticket ticket;
   private final List<Stage> stages;
   private final Map<Integer, MergedKeySet> knownKeySets;
@@ -79,6 +81,7 @@ public final class Execution implements AutoCloseable {
       ScanAdmission.Ticket ticket,
       Cancellation cancellation) {
     this.scheduler = scheduler;
+    this.statementId = context.statementId();
     this.ticket = ticket;
     this.clock = scheduler.getClock();
     this.transport = scheduler.getTransport();
@@ -130,21 +133,31 @@ public final class Execution implements AutoCloseable {
   }
 
   /**
-   * Like {@link #openCursor}, but the rows of a query survive the loss of workers. A result that
-   * came whole in the tasks' replies, or that needs no worker any more, is not spooled.
+   * Like {@link #openCursor}, but the rows survive the loss of workers. A result that came whole in
+   * the tasks' replies, or that needs no worker any more, is not spooled.
+   *
+   * <p>In a plan with other final fragments, such a loss can replace their outputs too. The call
+   * then returns only once all rows are spooled, and the caller must read those outputs afterward.
    */
   public ResultCursor openSpoolingCursor(Supplier<SpoolOptions> optionsSupplier) {
-    if (!SpoolingCursor.dependsOnWorkers(stages.getLast(), scheduler.getNodes())
-        || stages.stream().filter(stage -> stage.consumers.isEmpty()).count() > 1) {
+    Stage stage = stages.getLast();
+    if (!(stage.fragment.destination() instanceof Fragment.ToClient)) {
+      return openCursor();
+    }
+    if (!SpoolingCursor.dependsOnWorkers(stage, scheduler.getNodes())) {
+      scheduler.setIdleCheck(statementId, () -> true);
       return openCursor();
     }
     SpoolOptions options = optionsSupplier.get();
     if (options.limitBytes() == 0) {
       return openCursor();
     }
-    spoolingCursor =
+    SpoolingCursor cursor =
         new SpoolingCursor(this, stateMachine, scheduler, stages, options, cancellation);
-    return spoolingCursor;
+    spoolingCursor = cursor;
+    cursor.awaitFinalOutputs();
+    scheduler.setIdleCheck(statementId, cursor::isIdleAndRecoverable);
+    return cursor;
   }
 
   /** Returns the rows for the client. They can be read once, until this execution is closed. */

@@ -6,6 +6,7 @@ import io.wharf.exec.morsel.Priority;
 import io.wharf.exec.scan.ScanStatistics;
 import io.wharf.memory.HeapShare;
 import io.wharf.protocol.task.FindEndedStatements;
+import io.wharf.protocol.task.FindIdleStatements;
 import io.wharf.protocol.task.RunTask;
 import io.wharf.protocol.task.StatementContext;
 import io.wharf.protocol.task.TaskReply;
@@ -38,6 +39,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +75,10 @@ public final class Scheduler implements AutoCloseable {
   private final CacheWarmer warmer;
   private final BucketSlices slices;
   private final Set<UUID> liveStatementIds = ConcurrentHashMap.newKeySet();
+
+  /** By statement id, the answer to {@link FindIdleStatements}. */
+  private final Map<UUID, BooleanSupplier> idleChecks = new ConcurrentHashMap<>();
+
   private final ScanAdmission admission =
       new ScanAdmission(HeapShare.HEAP_BYTES / HEAP_BYTES_PER_SCANNED_FILE, ADMISSION_TIMEOUT);
 
@@ -106,6 +112,12 @@ public final class Scheduler implements AutoCloseable {
         FindEndedStatements.class,
         request ->
             request.statementIds().stream().filter(id -> !liveStatementIds.contains(id)).toList());
+    transport.register(
+        FindIdleStatements.class,
+        request ->
+            request.statementIds().stream()
+                .filter(id -> idleChecks.getOrDefault(id, () -> false).getAsBoolean())
+                .toList());
   }
 
   /** The log is opened after this scheduler, which evaluates the predicates of its commits. */
@@ -395,7 +407,13 @@ public final class Scheduler implements AutoCloseable {
     return fileLists;
   }
 
+  /** {@code check} must be thread-safe. It is used until {@link #endStatement}. */
+  void setIdleCheck(UUID statementId, BooleanSupplier check) {
+    idleChecks.put(statementId, check);
+  }
+
   void endStatement(UUID statementId) {
+    idleChecks.remove(statementId);
     liveStatementIds.remove(statementId);
   }
 }

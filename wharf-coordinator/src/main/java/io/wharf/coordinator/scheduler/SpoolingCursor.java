@@ -11,6 +11,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,9 @@ final class SpoolingCursor implements ResultCursor {
   /** A scan's statistics include the segments that its threads have only begun. */
   private static final long MAX_UNFINISHED_ROW_COUNT = 32L * CachedFile.MAX_SEGMENT_ROWS;
 
+  /** A draining worker waits for a client that asks for pages more often than this. */
+  private static final long MIN_IDLE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /** The splits of a task that have yet to become parts. */
   private record UnreadScan(Task task, Deque<SplitAssignment.Split> splits) {}
 
@@ -49,9 +53,12 @@ final class SpoolingCursor implements ResultCursor {
   private final long maxRetainedBytes;
   private final long partBytes;
 
+  /** Whether other final stages, such as writers, read the same input as this one. */
+  private final boolean hasOtherFinalStages;
+
   /**
-   * Whether the rerun of an earlier stage may give other rows. That replaces all tasks of this
-   * stage, so none is published before all are complete.
+   * Whether the rerun of an earlier stage may replace all tasks of the final stages. Then none is
+   * published before all are complete.
    */
   private final boolean awaitsAllTasks;
 
@@ -66,7 +73,10 @@ final class SpoolingCursor implements ResultCursor {
 
   private long partRowCount = Long.MAX_VALUE;
 
-  /** The last of {@code stages} is the only final one, and is complete. Others may lack output. */
+  /** Null while the client waits for a page, or a published spool needs its worker. */
+  private volatile @Nullable Long idleStartNanos;
+
+  /** The last of {@code stages} has the client's rows. Only final stages need to be complete. */
   SpoolingCursor(
       Execution execution,
       QueryStateMachine stateMachine,
@@ -84,11 +94,15 @@ final class SpoolingCursor implements ResultCursor {
         stage.tasks.stream()
             .mapToLong(task -> StreamingCursor.estimateRetainedBytes(task.getResult()))
             .sum();
+    this.hasOtherFinalStages =
+        stages.stream().filter(other -> other.consumers.isEmpty()).count() > 1;
     this.awaitsAllTasks =
-        stages.subList(0, stages.size() - 1).stream()
-            .anyMatch(
-                producer ->
-                    producer.hasRetainedOutput() && !Repeatability.isRepeatable(producer.fragment));
+        hasOtherFinalStages
+            || stages.subList(0, stages.size() - 1).stream()
+                .anyMatch(
+                    producer ->
+                        producer.hasRetainedOutput()
+                            && !Repeatability.isRepeatable(producer.fragment));
     // Each part builds its broadcast joins again.
     this.partBytes =
         Math.max(
@@ -98,6 +112,7 @@ final class SpoolingCursor implements ResultCursor {
                 : PART_SIZE_FACTOR * stage.sumInputBytes(0, 1));
     stage.isDelivering = !awaitsAllTasks;
     List.copyOf(stage.tasks).forEach(this::divideIfLarge);
+    recordIdleStart();
   }
 
   /** Returns whether the rest of the result of the complete {@code stage} needs any worker. */
@@ -127,8 +142,35 @@ final class SpoolingCursor implements ResultCursor {
     return maxRetainedBytes;
   }
 
+  /** Returns once no loss of a worker can replace the outputs of the other final stages. */
+  void awaitFinalOutputs() {
+    if (hasOtherFinalStages) {
+      boolean _ = awaitSpool();
+      recordIdleStart();
+    }
+  }
+
+  /** Returns whether the client has stopped reading, and any worker may exit. Thread-safe. */
+  boolean isIdleAndRecoverable() {
+    Long startNanos = idleStartNanos;
+    return startNanos != null && scheduler.getClock().getNanos() - startNanos >= MIN_IDLE_NANOS;
+  }
+
+  private void recordIdleStart() {
+    boolean isRecoverable =
+        publishedSpools.stream().allMatch(spool -> spool.getStop().results().finished());
+    idleStartNanos = isRecoverable ? scheduler.getClock().getNanos() : null;
+  }
+
   @Override
   public byte @Nullable [] nextPage() {
+    idleStartNanos = null;
+    byte[] page = awaitPage();
+    recordIdleStart();
+    return page;
+  }
+
+  private byte @Nullable [] awaitPage() {
     while (true) {
       if (publishedSpools.isEmpty() && !awaitSpool()) {
         return null;
@@ -255,7 +297,9 @@ final class SpoolingCursor implements ResultCursor {
   private void publishSpools() {
     List<ResultSpool> stopped =
         unpublishedSpools.values().stream().filter(this::isPublishable).toList();
-    if (stopped.isEmpty() || (awaitsAllTasks && stopped.size() < stage.tasks.size())) {
+    if (stopped.isEmpty()
+        || (awaitsAllTasks && stopped.size() < stage.tasks.size())
+        || (hasOtherFinalStages && !stateMachine.advance())) {
       return;
     }
     stage.isDelivering = true;

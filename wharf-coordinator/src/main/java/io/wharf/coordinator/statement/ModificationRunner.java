@@ -5,6 +5,7 @@ import io.wharf.coordinator.progress.WritePhase;
 import io.wharf.coordinator.scheduler.Cancellation;
 import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.coordinator.scheduler.PlanInputs;
+import io.wharf.coordinator.scheduler.ResultCursor;
 import io.wharf.coordinator.scheduler.Scheduler;
 import io.wharf.coordinator.transaction.WriteResult;
 import io.wharf.coordinator.view.MaterializedViews;
@@ -141,7 +142,12 @@ public final class ModificationRunner {
             : firstScope;
     try {
       Execution execution = executor.executeQuery(scope, plan);
-      try (Results results = Results.ofExecution(select.resultColumns(), execution, _ -> "")) {
+      try (Results results =
+          Results.ofCursor(
+              select.resultColumns(),
+              execution,
+              executor.openSpoolingCursor(scope, execution),
+              _ -> "")) {
         long rowCount = results.drain(sink);
         scope
             .transactions()
@@ -220,12 +226,19 @@ public final class ModificationRunner {
       capture = null;
       execution = runner.apply(write.plan().fragments());
     }
+    Execution finished = execution;
     try {
       observer.accept(write.plan(), execution);
+      ResultCursor returnedRows =
+          write.modification().returning().isEmpty()
+              ? null
+              : StatementProgress.callInPhase(
+                  WritePhase.EXECUTION, () -> executor.openSpoolingCursor(scope, finished));
       kind.reportInput(execution);
       WriteResult result = kind.createResult(finishWrite(write, execution, capture).rowCount());
-      if (!write.modification().returning().isEmpty()) {
-        return Results.ofExecution(statement.resultColumns(), execution, _ -> result.commandTag())
+      if (returnedRows != null) {
+        return Results.ofCursor(
+                statement.resultColumns(), execution, returnedRows, _ -> result.commandTag())
             .withErasureCheck(ReturningErasures.createCheck(write))
             .withWrite(result);
       }

@@ -1,9 +1,7 @@
 package io.wharf.coordinator.statement;
 
 import io.wharf.coordinator.scheduler.Execution;
-import io.wharf.coordinator.scheduler.SpoolOptions;
 import io.wharf.coordinator.settings.Setting;
-import io.wharf.coordinator.settings.Settings;
 import io.wharf.coordinator.view.CanonicalStatistics;
 import io.wharf.coordinator.view.MaterializedViews;
 import io.wharf.coordinator.view.PlanRunner;
@@ -13,7 +11,6 @@ import io.wharf.error.SqlState;
 import io.wharf.error.WharfException;
 import io.wharf.exec.copy.CopyOptions;
 import io.wharf.exec.copy.CopyWriter;
-import io.wharf.exec.spill.SpillFile;
 import io.wharf.memory.MemoryPool;
 import io.wharf.memory.MemoryReservation;
 import io.wharf.sql.binder.BoundStatement;
@@ -28,7 +25,6 @@ import io.wharf.sql.plan.PlanNode;
 import io.wharf.sql.plan.PlanNodes;
 import io.wharf.storage.ExportFiles;
 import io.wharf.table.commit.Transaction;
-import io.wharf.tuning.FastPath;
 import io.wharf.type.Value;
 import io.wharf.vector.BatchSink;
 import java.io.IOException;
@@ -38,14 +34,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the statements that only read: SELECT, COPY TO and calls of set_config. Thread-safe. */
 public final class QueryRunner {
-  /** Larger parts of a scan delay its first row, and smaller ones cost more tasks. */
-  private static final long RESULT_PART_BYTES = 16 << 20;
-
   /** A running query, and the figures of its fragments for EXPLAIN ANALYZE. */
   record StartedQuery(
       DistributedPlan plan,
@@ -58,7 +50,6 @@ public final class QueryRunner {
   private final MaterializedViews views;
   private final ExportFiles exportFiles;
   private final MemoryPool memory;
-  private final Supplier<SpillFile> spoolFiles;
   private final CoordinatorScans coordinatorScans;
   private final JoinHistory joinHistory = new JoinHistory();
 
@@ -66,9 +57,7 @@ public final class QueryRunner {
       StatementExecutor executor,
       MaterializedViews views,
       ExportFiles exportFiles,
-      MemoryPool memory,
-      Supplier<SpillFile> spoolFiles) {
-    this.spoolFiles = spoolFiles;
+      MemoryPool memory) {
     this.executor = executor;
     this.coordinatorScans = new CoordinatorScans(executor);
     this.views = views;
@@ -111,19 +100,9 @@ public final class QueryRunner {
     return Results.ofCursor(
             select.resultColumns(),
             execution,
-            execution.openSpoolingCursor(
-                () -> createSpoolOptions(scope.transactions().getSettings())),
+            executor.openSpoolingCursor(scope, execution),
             rowCount -> "SELECT " + rowCount)
         .withErasures(erasures);
-  }
-
-  private SpoolOptions createSpoolOptions(Settings settings) {
-    return new SpoolOptions(
-        Math.min(
-            Setting.parseSizeLimit(settings.get(Setting.RESULT_SPOOL_LIMIT)),
-            Setting.parseSizeLimit(settings.get(Setting.TEMP_FILE_LIMIT))),
-        FastPath.STREAMED_RESULT.scaleLimit(RESULT_PART_BYTES),
-        spoolFiles);
   }
 
   StartedQuery startQuery(StatementScope scope, BoundStatement.Select select) {

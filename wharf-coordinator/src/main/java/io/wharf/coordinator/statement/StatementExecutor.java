@@ -5,13 +5,17 @@ import io.wharf.coordinator.scheduler.BucketSlices;
 import io.wharf.coordinator.scheduler.Execution;
 import io.wharf.coordinator.scheduler.FileFinder;
 import io.wharf.coordinator.scheduler.PlanInputs;
+import io.wharf.coordinator.scheduler.ResultCursor;
 import io.wharf.coordinator.scheduler.Scheduler;
+import io.wharf.coordinator.scheduler.SpoolOptions;
 import io.wharf.coordinator.settings.Setting;
+import io.wharf.coordinator.settings.Settings;
 import io.wharf.coordinator.system.SystemTables;
 import io.wharf.coordinator.validation.ReadPredicates;
 import io.wharf.coordinator.workload.RoleLimits;
 import io.wharf.exec.morsel.Priority;
 import io.wharf.exec.scan.KeySet;
+import io.wharf.exec.spill.SpillFile;
 import io.wharf.protocol.task.StatementContext;
 import io.wharf.schema.Field;
 import io.wharf.schema.TableKeys;
@@ -29,24 +33,46 @@ import io.wharf.tuning.FastPath;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the plans of statements on the cluster, and describes what they read. Thread-safe. */
 public final class StatementExecutor {
+  /** Larger parts of a scan delay its first row, and smaller ones cost more tasks. */
+  private static final long RESULT_PART_BYTES = 16 << 20;
+
   private final Scheduler scheduler;
   private final FileFinder fileFinder;
   private final ReadPredicates readPredicates;
   private final SystemTables systemTables;
+  private final Supplier<SpillFile> spoolFiles;
 
   public StatementExecutor(
       Scheduler scheduler,
       FileFinder fileFinder,
       ReadPredicates readPredicates,
-      SystemTables systemTables) {
+      SystemTables systemTables,
+      Supplier<SpillFile> spoolFiles) {
     this.scheduler = scheduler;
     this.fileFinder = fileFinder;
     this.readPredicates = readPredicates;
     this.systemTables = systemTables;
+    this.spoolFiles = spoolFiles;
+  }
+
+  /** See {@link Execution#openSpoolingCursor}. */
+  ResultCursor openSpoolingCursor(StatementScope scope, Execution execution) {
+    return execution.openSpoolingCursor(
+        () -> createSpoolOptions(scope.transactions().getSettings()));
+  }
+
+  private SpoolOptions createSpoolOptions(Settings settings) {
+    return new SpoolOptions(
+        Math.min(
+            Setting.parseSizeLimit(settings.get(Setting.RESULT_SPOOL_LIMIT)),
+            Setting.parseSizeLimit(settings.get(Setting.TEMP_FILE_LIMIT))),
+        FastPath.STREAMED_RESULT.scaleLimit(RESULT_PART_BYTES),
+        spoolFiles);
   }
 
   /** See {@link Scheduler#getMinWorkerCacheBytes}. */

@@ -53,6 +53,20 @@ final class PlanGenerator {
     return new Plan(generator.fragments, 1);
   }
 
+  /** Returns an unrepeatable scan whose rows go to the client, and to a stand-in for writers. */
+  static Plan createReturningWrite(EventLoop loop) {
+    PlanGenerator generator = new PlanGenerator(loop, 1);
+    List<PlanNode> inputs =
+        generator.addExchanges(generator.createScan(), Exchange.Kind.ARBITRARY, 2);
+    generator.fragments.add(
+        new Fragment(
+            generator.nextId++,
+            inputs.getFirst(),
+            Fragment.Distribution.EXCHANGE,
+            Fragment.ToExchanges.ROW_COUNT));
+    return generator.finishPlan(inputs.getLast(), false, 1);
+  }
+
   static Plan createRandom(EventLoop loop) {
     return new PlanGenerator(loop, loop.drawElement(List.of(0.0, 0.3, 0.8))).drawPlan();
   }

@@ -16,6 +16,11 @@ record Row(long segmentId, long scanVersion, long key, long buildDigest) {
     return fileId * 1000 + segmentIndex;
   }
 
+  /** Differs between the outputs of two attempts of an unrepeatable scan. */
+  static long sumScanVersions(List<Row> rows) {
+    return rows.stream().mapToLong(Row::scanVersion).sum();
+  }
+
   static byte[] encodePage(List<Row> rows) {
     ByteBuffer page = ByteBuffer.allocate(4 * Long.BYTES * rows.size());
     rows.forEach(

@@ -190,7 +190,16 @@ final class SimulatedCluster {
             WharfException failure = null;
             try (Execution execution =
                 scheduler.execute(query.plan().fragments(), inputs, context, cancellation)) {
-              query.checkResult(loop, Row.decodePages(readPages(execution)));
+              ResultCursor cursor =
+                  spoolOptions == null
+                      ? execution.openCursor()
+                      : execution.openSpoolingCursor(() -> spoolOptions);
+              long writtenVersionSum = execution.sumRowCounts(_ -> true);
+              List<Row> rows = Row.decodePages(readPages(cursor));
+              query.checkResult(loop, rows);
+              loop.checkInvariant(
+                  writtenVersionSum == 0 || writtenVersionSum == Row.sumScanVersions(rows),
+                  "the writers and the client have the rows of different attempts");
             } catch (WharfException e) {
               failure = e;
             }
@@ -200,11 +209,7 @@ final class SimulatedCluster {
     }
 
     /** The client sometimes stops reading, so that faults also meet an idle cursor. */
-    private List<byte[]> readPages(Execution execution) {
-      ResultCursor cursor =
-          spoolOptions == null
-              ? execution.openCursor()
-              : execution.openSpoolingCursor(() -> spoolOptions);
+    private List<byte[]> readPages(ResultCursor cursor) {
       List<byte[]> pages = new ArrayList<>();
       for (byte[] page = cursor.nextPage(); page != null; page = cursor.nextPage()) {
         pages.add(page);

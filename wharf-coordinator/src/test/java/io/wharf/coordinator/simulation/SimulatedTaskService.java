@@ -410,6 +410,9 @@ final class SimulatedTaskService {
         Collections.shuffle(resultPages, loop.getRandom());
         return selectResults(0);
       }
+      if (destination.equals(Fragment.ToExchanges.ROW_COUNT)) {
+        return new TaskOutput.Exchanged(Map.of(), Map.of(), Row.sumScanVersions(rows));
+      }
       Map<Integer, ExchangeOutput> outputs = new HashMap<>();
       for (Exchange exchange : destination.exchanges()) {
         pages.put(exchange.id(), new ArrayList<>());

@@ -12,6 +12,7 @@ import io.wharf.exec.spill.SpillQuota;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,10 +38,24 @@ class SpooledResultSimulationTest {
   /** Unlike the scenario with many faults, this allows no error. */
   @Test
   void crashOrPauseOfOneWorkerFailsNoResult() {
-    Seeds.assertAllPass(400, this::runQueryWithLostWorker, "ResultFetch", "StreamInputLost");
+    Seeds.assertAllPass(
+        400,
+        loop -> runQueryWithLostWorker(loop, PlanGenerator::createRandom),
+        "ResultFetch",
+        "StreamInputLost");
   }
 
-  private void runQueryWithLostWorker(EventLoop loop) {
+  @Test
+  void writeReturnsTheRowsThatItsWritersGotDespiteLostWorker() {
+    Seeds.assertAllPass(
+        400,
+        loop -> runQueryWithLostWorker(loop, PlanGenerator::createReturningWrite),
+        "ResultFetch",
+        "StreamInputLost");
+  }
+
+  private void runQueryWithLostWorker(
+      EventLoop loop, Function<EventLoop, PlanGenerator.Plan> planFactory) {
     SimulatedCluster cluster =
         new SimulatedCluster(loop, SchedulerBug.NONE, 1, loop.getRandom().nextInt(2, 8));
     cluster.spoolOptions =
@@ -57,7 +72,7 @@ class SpooledResultSimulationTest {
         .getFirstCoordinator()
         .startQuery(
             new SimulatedQuery(
-                PlanGenerator.createRandom(loop),
+                planFactory.apply(loop),
                 LongStream.rangeClosed(1, 12)
                     .mapToObj(id -> SimulatedQuery.createFile(id, 5))
                     .toList(),

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -21,6 +22,7 @@ import org.postgresql.copy.CopyOut;
 class LargeResultRecoveryTest extends InProcessClusterTest {
   private static final int ROW_COUNT = 600_000;
   private static final String PADDING = "repeat(md5(id::text), 8)";
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(30);
 
   private final BitSet receivedIds = new BitSet();
 
@@ -58,6 +60,53 @@ class LargeResultRecoveryTest extends InProcessClusterTest {
     }
 
     assertAllIdsReceived();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE t SET part = part + 30 RETURNING id, :padding",
+        "DELETE FROM t RETURNING id, :padding",
+        "INSERT INTO t SELECT id, 30 FROM t RETURNING id, :padding"
+      })
+  void writeReturnsEveryRowOnce(String write) throws SQLException {
+    portalReturnsEveryRowOnce(write);
+    first.getConnection().commit();
+
+    assertThat(second.queryLong("SELECT count(DISTINCT id) FROM t WHERE part >= 30"))
+        .isEqualTo(write.startsWith("DELETE") ? 0 : ROW_COUNT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id, :padding FROM t",
+        "SELECT id, :padding FROM t GROUP BY id",
+        "SELECT id, :padding, sum(part::float8) FROM t GROUP BY id",
+        "SELECT id, :padding FROM t ORDER BY id"
+      })
+  void idleCursorDelaysNoDrain(String query) throws IOException {
+    first.execute("BEGIN", "DECLARE c CURSOR FOR " + query.replace(":padding", PADDING));
+    fetchIds(1);
+
+    for (int index = 0; index < InProcessCluster.WORKER_COUNT; index++) {
+      assertThat(cluster.drainNode("worker-" + index, Duration.ZERO, DRAIN_TIMEOUT)).isZero();
+      cluster.restartNodes();
+    }
+
+    while (fetchIds(50_000) > 0) {}
+    assertAllIdsReceived();
+  }
+
+  @Test
+  void drainWaitsForCursorWithRowsBeyondSpoolLimit() {
+    first.execute(
+        "SET wharf.result_spool_limit = '3MB'",
+        "BEGIN",
+        "DECLARE c CURSOR FOR SELECT id, %s FROM t GROUP BY id".formatted(PADDING));
+    fetchIds(1);
+
+    assertThat(cluster.drainNode("worker-0", Duration.ZERO, Duration.ofSeconds(2))).isPositive();
   }
 
   @Test

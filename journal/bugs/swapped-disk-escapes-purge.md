@@ -1,18 +1,22 @@
-# A purge misses a disk that was swapped under the same path (open)
+# A purge missed a disk that was swapped under the same path
 
 **Found by** the project's list of known limits.
 
-**Symptom.** A batch is `purged`, although a node's earlier disk may hold the rows in its cache.
+**Symptom.** A batch was `purged`, although a node's earlier disk could hold the rows in its cache.
 
-**Cause.** A local directory is identified by its path and its node's address.
+**Cause.** A local directory was identified by its path and its node's address.
 
-**Not fixed, and no fix was built.** A node that starts on an empty directory observes the same whether the earlier disk was wiped or set aside, so no id can tell those apart.
-A [random id for each disk](coordinator-old-disk-keeps-purged-rows.md) would treat both as a residual copy. Every restart on an ephemeral disk would then keep all purges from completing until an administrator acts.
-If the earlier disk returns to the cluster, its rows are evicted.
+**Fix.** `DiskRegistration` gives each directory a random id, and stores it in the registration with a digest of the volume. If a node finds another id or none, the earlier disk gets a registration of its own,
+for which no node answers, so every purge lists it. The exception needs evidence of a wipe: the volume is the same, and no sibling directory has the id. A disk that returns deletes its cache files, and then that registration.
 
-The identity of the file system does not help either: a cloud machine's ephemeral disk is formatted anew at each start, just like a replacement.
+| Option | Result |
+|---|---|
+| [An id alone](coordinator-old-disk-keeps-purged-rows.md) | Not built. Every wiped directory would keep all purges from completing |
+| The device number as the volume's identity | Not built. A replacement gets the same number. The root's creation time differs, and `/etc/machine-id` separates machines from one image |
+| Encrypt the cache under a key that a new disk replaces | Not built. It needs no operator, but adds decryption to every read, and no test could search a disk for erased values |
 
-**Left to try.** Encrypt the disk cache under a key in the directory's registration, which a start on an empty directory replaces. The earlier disk is then unreadable, whether it was wiped or not.
-That adds decryption to every read of the cache, and has not been built.
+**Cost.** A disk that is formatted at each start looks replaced, so its operator must run `forget-node --keep-directory`. A first start lists the registrations.
 
-**Test.** `purge_misses_swapped_disk.py`, which is expected to fail.
+**Left.** A directory that is moved elsewhere in its volume counts as wiped. A registration from an earlier release or a restore has no id, so a swap before the next start is missed.
+
+**Test.** `PurgeProofTest.replacedDiskStaysResidualUntilItReturns`, `wipedDiskDelaysNoPurge` and `purge_misses_swapped_disk.py`.

@@ -8,8 +8,7 @@
 
 **Fix.** ADD FILES and each check of residual copies record the inodes of the directories above an original, up to its mount
 point. An absent file counts as deleted only under a recorded directory. Applying that to the links that early formats stored kept
-a moved link listed forever, so those rely on their recorded targets. A move within a volume cannot be seen. Only requiring
-`FORGET FILES` for every original would cover it, which would break the documented procedure.
+a moved link listed forever, so those rely on their recorded targets. A move within a volume needed [a later fix](moved-original-counts-as-deleted.md).
 
 The first version left these records out of backups, so a restored warehouse kept every deleted original `residual`. `BackupTest` caught that.
 

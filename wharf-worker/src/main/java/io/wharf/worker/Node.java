@@ -20,7 +20,6 @@ import io.wharf.thread.BackgroundThreads;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,12 +54,12 @@ public record Node(
     UUID warehouseId = storedId == null ? UUID.randomUUID() : storedId;
     LocalDirectoryId directoryId =
         LocalDirectoryId.of(configuration.address(), configuration.localDirectory());
+    DiskCacheSweeper sweeper =
+        new DiskCacheSweeper(configuration.localDirectory().resolve("cache"));
+    DiskRegistration disk = DiskRegistration.open(configuration.localDirectory());
     if (storedId != null) {
       FormerNodes.registerClusterOf(directStore, directoryId.getObjectName());
-    }
-    // The check lets a registered node restart on a full store.
-    if (storedId != null && directStore.get(directoryId.getObjectName()) == null) {
-      directStore.put(directoryId.getObjectName(), List.of());
+      disk.register(directStore, directoryId, sweeper);
     }
     RpcNode rpc =
         new RpcNode(
@@ -75,10 +74,6 @@ public record Node(
         isRemote
             ? new RelayingObjectStore(meteredStore, rpc, configuration.coordinators())
             : meteredStore;
-    Files.write(
-        Files.createDirectories(configuration.localDirectory())
-            .resolve(LocalDirectoryId.MARKER_FILE_NAME),
-        new byte[0]);
     Path spillDirectory =
         LocalFiles.createPrivateDirectory(configuration.localDirectory().resolve("spill"));
     try (Stream<Path> staleFiles = Files.list(spillDirectory)) {
@@ -91,8 +86,6 @@ public record Node(
     PeerCachingObjectStore peerStore =
         new PeerCachingObjectStore(store, rpc, configuration.queryMemoryBytes() / 32);
     ObjectStore scannedStore = new AdoptingObjectStore(peerStore, externalFiles);
-    DiskCacheSweeper sweeper =
-        new DiskCacheSweeper(configuration.localDirectory().resolve("cache"));
     if (configuration.diskCacheBytes() == 0) {
       deleteCacheFiles(sweeper);
     }

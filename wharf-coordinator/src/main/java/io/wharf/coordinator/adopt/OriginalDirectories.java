@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -19,7 +20,7 @@ import java.util.stream.Gatherers;
  * store has an empty object for each path and inode of a directory that has held an original.
  *
  * <p>Invariant: a local original counts as deleted only if the nearest directory of its path that
- * still exists is such a directory.
+ * still exists is such a directory, and {@link MovedOriginals} does not find it.
  */
 public record OriginalDirectories(ObjectStore store) {
   private static final int MAX_PARALLEL_WRITE_COUNT = 16;
@@ -29,12 +30,19 @@ public record OriginalDirectories(ObjectStore store) {
    */
   public void recordDirectories(List<String> locations) {
     Set<Path> directories = new HashSet<>();
+    Map<Path, List<Path>> filesByDirectory = new HashMap<>();
     try {
       for (String location : locations) {
         if (!isLocal(location) || !Files.exists(Path.of(location))) {
           continue;
         }
         Path directory = Path.of(location).getParent();
+        // The target of a link is a residual copy of its own.
+        if (directory != null && !LinkHistory.isLink(location)) {
+          filesByDirectory
+              .computeIfAbsent(directory, _ -> new ArrayList<>())
+              .add(Path.of(location));
+        }
         while (directory != null && directories.add(directory) && !isMountPoint(directory)) {
           directory = directory.getParent();
         }
@@ -46,17 +54,33 @@ public record OriginalDirectories(ObjectStore store) {
         directories.stream()
             .gather(Gatherers.mapConcurrent(MAX_PARALLEL_WRITE_COUNT, this::recordDirectory))
             .count();
+    MovedOriginals identities = new MovedOriginals(store);
+    long _ =
+        filesByDirectory.entrySet().stream()
+            .gather(
+                Gatherers.mapConcurrent(
+                    MAX_PARALLEL_WRITE_COUNT,
+                    group -> identities.recordFiles(group.getKey(), group.getValue())))
+            .count();
   }
 
   /** Returns those of {@code absentLocations} that are not local, or are known to be deleted. */
   public List<String> selectDeleted(List<String> absentLocations) {
     Map<Path, Boolean> recordsByDirectory = new HashMap<>();
-    return absentLocations.stream()
-        .filter(
-            location ->
-                !isLocal(location)
-                    || recordsByDirectory.computeIfAbsent(
-                        findExistingAncestor(Path.of(location)), this::provesDeletion))
+    List<String> locations =
+        absentLocations.stream()
+            .filter(
+                location ->
+                    !isLocal(location)
+                        || recordsByDirectory.computeIfAbsent(
+                            findExistingAncestor(Path.of(location)), this::provesDeletion))
+            .toList();
+    Set<Path> movedFiles =
+        new MovedOriginals(store)
+            .findMovedFiles(
+                locations.stream().filter(OriginalDirectories::isLocal).map(Path::of).toList());
+    return locations.stream()
+        .filter(location -> !isLocal(location) || !movedFiles.contains(Path.of(location)))
         .toList();
   }
 
@@ -69,12 +93,12 @@ public record OriginalDirectories(ObjectStore store) {
     return location.startsWith("/") && !LocationAliases.isAlias(location);
   }
 
-  private static Path findExistingAncestor(Path path) {
+  static Path findExistingAncestor(Path path) {
     Path parent = path.getParent();
     return parent != null && Files.notExists(path) ? findExistingAncestor(parent) : path;
   }
 
-  private static boolean isMountPoint(Path directory) throws IOException {
+  static boolean isMountPoint(Path directory) throws IOException {
     Path parent = directory.getParent();
     return parent == null
         || !Files.getAttribute(directory, "unix:dev")

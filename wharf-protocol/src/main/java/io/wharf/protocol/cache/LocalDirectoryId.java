@@ -16,10 +16,11 @@ import java.util.regex.Pattern;
  * Identifies a node's local directory. A node registers it in the store before it reads a row, so
  * that a purge also knows the directories of nodes that are down.
  *
- * @param pathDigest distinguishes the directories that were used at one address
+ * @param pathDigest distinguishes the directories that were used at one address. For a disk that
+ *     was replaced under its path, it is the id of that disk
  */
 public record LocalDirectoryId(NodeAddress address, UUID pathDigest) {
-  /** An empty file in each local directory, by which location grants exclude it. */
+  /** The file with the id of a local directory, by which location grants also exclude it. */
   public static final String MARKER_FILE_NAME = ".wharf-node";
 
   private static final String OBJECT_PREFIX = "nodes/";
@@ -51,7 +52,7 @@ public record LocalDirectoryId(NodeAddress address, UUID pathDigest) {
         .toList();
   }
 
-  /** Returns the name of the empty object that registers the directory. */
+  /** Returns the name of the object that registers the directory. */
   public String getObjectName() {
     return OBJECT_PREFIX + URLEncoder.encode(address.toString(), UTF_8) + "_" + pathDigest;
   }

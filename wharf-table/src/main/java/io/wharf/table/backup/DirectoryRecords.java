@@ -1,5 +1,7 @@
 package io.wharf.table.backup;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.wharf.storage.ObjectStore;
 import java.io.IOException;
 import java.util.HashSet;
@@ -7,8 +9,8 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * The empty objects that identify the directories of adopted originals. Without them, a restored
- * warehouse could not prove that an original is deleted.
+ * The immutable objects that identify adopted originals and their directories. Without them, a
+ * restored warehouse could not prove that an original is deleted.
  */
 public final class DirectoryRecords {
   public static final String PREFIX = "gc/directories/";
@@ -20,6 +22,8 @@ public final class DirectoryRecords {
     source.list(PREFIX).forEach(object -> names.add(object.name()));
     target.list(PREFIX).forEach(object -> names.remove(object.name()));
     StoreContent.createEnvironment(target)
-        .runInParallel(List.copyOf(names), name -> target.put(name, List.of()));
+        .runInParallel(
+            List.copyOf(names),
+            name -> target.putIfAbsent(name, requireNonNullElse(source.get(name), new byte[0])));
   }
 }

@@ -2,6 +2,7 @@ package io.wharf.tests.guarantees;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
 import io.wharf.coordinator.system.ErasuresTable;
 import io.wharf.protocol.admin.QueryStatus;
 import io.wharf.protocol.cache.HasMissedPurge;
@@ -39,11 +40,13 @@ class PurgeProofTest {
     "BEGIN", "ALTER TABLE t RENAME TO old", "ALTER TABLE s RENAME TO t", "COMMIT", "DROP TABLE old"
   };
 
+  private Path clusterDirectory;
   private InProcessCluster cluster;
   private SqlClient client;
 
   @BeforeEach
   void createTables(@TempDir Path directory) throws IOException {
+    clusterDirectory = directory;
     cluster = new InProcessCluster(directory);
     client = cluster.connect(0);
     client.execute(
@@ -321,6 +324,74 @@ class PurgeProofTest {
     client.execute("VACUUM s");
 
     assertThat(getStates()).isEqualTo(expectedStates);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "shipments/day=1/a.parquet, shipments/day=1/.a",
+    "shipments/day=1/a.parquet, archive/a.parquet",
+    "shipments/day=1, archive/old",
+    "shipments, archive/old"
+  })
+  void movedOriginalStaysResidual(String source, String target, @TempDir Path lake)
+      throws IOException {
+    Path original = Files.createDirectories(lake.resolve("shipments/day=1")).resolve("a.parquet");
+    Files.createDirectory(lake.resolve("archive"));
+    try (SqlClient duckDb = new SqlClient("jdbc:duckdb:")) {
+      duckDb.execute("COPY (SELECT * FROM range(100) r(id)) TO '%s'".formatted(original));
+    }
+    client.execute(
+        "CREATE TABLE s (id bigint, day integer) WITH (erase_key = 'id', partitioning = 'day')",
+        "ALTER TABLE s ADD FILES '%s'".formatted(original),
+        "ERASE FROM s WHERE id = 42",
+        "OPTIMIZE s PURGE");
+
+    Files.move(lake.resolve(source), lake.resolve(target));
+    client.execute("VACUUM s");
+    assertThat(getStates()).isEqualTo("residual");
+
+    Files.delete(lake.resolve(target).resolve(lake.resolve(source).relativize(original)));
+    client.execute("VACUUM s");
+    assertThat(getStates()).isEqualTo("purged");
+  }
+
+  @Test
+  void replacedDiskStaysResidualUntilItReturns() throws IOException {
+    Path disk = clusterDirectory.resolve("worker-0");
+    cluster.killNode("worker-0");
+    Path replacedDisk = Files.move(disk, clusterDirectory.resolve("unmounted"));
+    Path cacheFile =
+        Files.createDirectories(replacedDisk.resolve("cache")).resolve("0".repeat(16) + "-0");
+    Files.createFile(cacheFile);
+    cluster.restartNodes();
+
+    client.execute(ERASE);
+    client.execute(PURGE);
+    assertThat(getStates()).isEqualTo("residual");
+    assertThat(client.query("SELECT DISTINCT kind FROM system.residual_copies"))
+        .isEqualTo("local_directory");
+
+    cluster.killNode("worker-0");
+    MoreFiles.deleteRecursively(disk);
+    Files.move(replacedDisk, disk);
+    cluster.restartNodes();
+    client.execute("VACUUM t");
+    assertThat(getStates()).isEqualTo("purged");
+    assertThat(disk.resolve("cache")).isEmptyDirectory();
+  }
+
+  @Test
+  void wipedDiskDelaysNoPurge() throws IOException {
+    for (int index = 0; index < 2; index++) {
+      cluster.killNode("worker-0");
+      MoreFiles.deleteRecursively(clusterDirectory.resolve("worker-0"));
+      cluster.restartNodes();
+    }
+
+    client.execute(ERASE);
+    client.execute(PURGE);
+
+    assertThat(getStates()).isEqualTo("purged");
   }
 
   @Test

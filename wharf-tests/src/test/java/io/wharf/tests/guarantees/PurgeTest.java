@@ -1059,7 +1059,8 @@ class PurgeTest {
         .extracting(ResidualCopy::location)
         .containsExactly(original.toString());
     log.getLogStore().writeCheckpoint(log.getLatest());
-    Path moved = Files.move(original, lake.resolve("_moved"));
+    byte[] content = Files.readAllBytes(original);
+    Files.delete(original);
 
     client.execute("VACUUM t");
 
@@ -1071,7 +1072,7 @@ class PurgeTest {
     cluster.restartNodes();
     client = cluster.connect(0);
     assertThat(client.query("SELECT state FROM system.erasures")).isEqualTo("purged");
-    Files.move(moved, original);
+    Files.write(original, content);
     assertThat(client.execute(addFiles))
         .as("the rows of a location that was adopted before")
         .isZero();

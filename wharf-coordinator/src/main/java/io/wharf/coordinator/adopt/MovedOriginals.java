@@ -1,0 +1,177 @@
+package io.wharf.coordinator.adopt;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.wharf.storage.ObjectStore;
+import io.wharf.table.backup.DirectoryRecords;
+import io.wharf.table.model.LocationAliases;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/**
+ * Tells a deleted local original from a renamed one, which keeps its inode, size and modification
+ * time. The store has records of those, each with a line for some files of one directory.
+ */
+record MovedOriginals(ObjectStore store) {
+  private static final int MAX_VISITED_COUNT = 1_000_000;
+
+  /** The name of a partition's directory, such as {@code day=1} or {@code 2026-03}. */
+  private static final Pattern PARTITION_NAME = Pattern.compile(".*=.*|[0-9_-]+");
+
+  /** Records the identities of {@code files}, which are in {@code directory}. */
+  boolean recordFiles(Path directory, List<Path> files) {
+    Set<String> lines = new TreeSet<>();
+    try {
+      for (Path file : files) {
+        try {
+          lines.add(
+              computeDigest(file)
+                  + " "
+                  + formatIdentity(file, Files.readAttributes(file, BasicFileAttributes.class)));
+        } catch (NoSuchFileException _) {
+          // It was deleted since the caller saw it.
+        }
+      }
+      byte[] content = String.join("\n", lines).getBytes(UTF_8);
+      String name = getPrefix(directory) + UUID.nameUUIDFromBytes(content);
+      return store.get(name) != null || store.putIfAbsent(name, content);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns those of {@code absentFiles} that exist under another path near their directory. */
+  Set<Path> findMovedFiles(List<Path> absentFiles) {
+    Map<Path, Map<String, Set<Path>>> identitiesByRoot = new HashMap<>();
+    Set<Path> movedFiles = new HashSet<>();
+    try {
+      for (Map.Entry<Path, List<Path>> group :
+          absentFiles.stream().collect(Collectors.groupingBy(Path::getParent)).entrySet()) {
+        readIdentities(
+            group.getKey(),
+            group.getValue(),
+            identitiesByRoot.computeIfAbsent(findSearchRoot(group.getKey()), _ -> new HashMap<>()));
+      }
+      for (Map.Entry<Path, Map<String, Set<Path>>> search : identitiesByRoot.entrySet()) {
+        if (!search.getValue().isEmpty()) {
+          movedFiles.addAll(searchTree(search.getKey(), search.getValue()));
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return movedFiles;
+  }
+
+  private void readIdentities(
+      Path directory, List<Path> files, Map<String, Set<Path>> filesByIdentity) throws IOException {
+    Map<String, Path> filesByDigest = new HashMap<>();
+    files.forEach(file -> filesByDigest.put(computeDigest(file), file));
+    for (ObjectStore.ObjectInfo object : store.list(getPrefix(directory))) {
+      byte[] content = store.get(object.name());
+      for (String line :
+          content == null ? List.<String>of() : new String(content, UTF_8).lines().toList()) {
+        String[] parts = line.split(" ", 2);
+        Path file = filesByDigest.get(parts[0]);
+        if (file != null && parts.length == 2) {
+          filesByIdentity.computeIfAbsent(parts[1], _ -> new HashSet<>()).add(file);
+        }
+      }
+    }
+  }
+
+  /** Returns the parent of the table's directory, but stays below "/" and within the volume. */
+  private static Path findSearchRoot(Path directory) throws IOException {
+    Path root = OriginalDirectories.findExistingAncestor(directory).toRealPath();
+    boolean isInTable = true;
+    for (Path parent = root.getParent();
+        isInTable
+            && parent != null
+            && parent.getParent() != null
+            && !OriginalDirectories.isMountPoint(root);
+        parent = root.getParent()) {
+      isInTable = PARTITION_NAME.matcher(root.getFileName().toString()).matches();
+      root = parent;
+    }
+    return root;
+  }
+
+  /** Follows no link, and skips other volumes and what it cannot read. */
+  private static Set<Path> searchTree(Path root, Map<String, Set<Path>> filesByIdentity)
+      throws IOException {
+    Set<Path> movedFiles = new HashSet<>();
+    Files.walkFileTree(
+        root,
+        new SimpleFileVisitor<>() {
+          private int visitedCount;
+
+          @Override
+          public FileVisitResult preVisitDirectory(Path directory, BasicFileAttributes attributes) {
+            try {
+              return directory.equals(root) || !OriginalDirectories.isMountPoint(directory)
+                  ? countVisit()
+                  : FileVisitResult.SKIP_SUBTREE;
+            } catch (IOException _) {
+              return FileVisitResult.SKIP_SUBTREE;
+            }
+          }
+
+          @Override
+          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+            try {
+              if (attributes.isRegularFile()) {
+                movedFiles.addAll(
+                    filesByIdentity.getOrDefault(formatIdentity(file, attributes), Set.of()));
+              }
+            } catch (IOException _) {
+              // It was deleted since the listing.
+            }
+            return countVisit();
+          }
+
+          @Override
+          public FileVisitResult visitFileFailed(Path file, IOException failure) {
+            return countVisit();
+          }
+
+          private FileVisitResult countVisit() {
+            return ++visitedCount < MAX_VISITED_COUNT
+                ? FileVisitResult.CONTINUE
+                : FileVisitResult.TERMINATE;
+          }
+        });
+    return movedFiles;
+  }
+
+  /** The size and the time rule out a new file that has got a deleted one's inode. */
+  private static String formatIdentity(Path file, BasicFileAttributes attributes)
+      throws IOException {
+    return "%s %d %s"
+        .formatted(
+            Files.getAttribute(file, "unix:ino"), attributes.size(), attributes.lastModifiedTime());
+  }
+
+  /** A path can hold an erased key. */
+  private static String computeDigest(Path path) {
+    return LocationAliases.computeDigest(path.toString()).toString();
+  }
+
+  private static String getPrefix(Path directory) {
+    return DirectoryRecords.PREFIX + computeDigest(directory) + "/";
+  }
+}

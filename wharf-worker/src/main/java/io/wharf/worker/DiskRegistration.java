@@ -1,0 +1,181 @@
+package io.wharf.worker;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.wharf.exec.cache.DiskCacheSweeper;
+import io.wharf.protocol.cache.LocalDirectoryId;
+import io.wharf.storage.ObjectStore;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Registers a node's local directory in the store, together with the disk that holds it.
+ *
+ * <p>Invariant: a directory that was replaced under its path stays registered, unless its volume
+ * shows that it was wiped. No node confirms an eviction for it, so purges list it as residual.
+ */
+final class DiskRegistration {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DiskRegistration.class);
+  private static final Path MACHINE_ID_FILE = Path.of("/etc/machine-id");
+  private static final int UUID_BYTES = 16;
+
+  /**
+   * The content of a registration.
+   *
+   * @param id the one in the directory's marker file
+   * @param volumeDigest see {@link #computeVolumeDigest}
+   */
+  private record Disk(UUID id, UUID volumeDigest) {}
+
+  private final Path directory;
+
+  /** Null if the directory is new or wiped, or was last used by an earlier release. */
+  private final @Nullable UUID markedId;
+
+  private DiskRegistration(Path directory) {
+    this.directory = directory;
+    markedId = readMarkedId(directory);
+  }
+
+  /** Creates {@code localDirectory} and its marker file if they are missing. */
+  static DiskRegistration open(Path localDirectory) throws IOException {
+    Path directory = Files.createDirectories(localDirectory).toRealPath();
+    Path marker = directory.resolve(LocalDirectoryId.MARKER_FILE_NAME);
+    if (Files.notExists(marker)) {
+      Files.write(marker, new byte[0]);
+    }
+    return new DiskRegistration(directory);
+  }
+
+  /** Writes to {@code store} only for a new disk, so that a node can restart on a full store. */
+  void register(ObjectStore store, LocalDirectoryId directoryId, DiskCacheSweeper sweeper)
+      throws IOException {
+    byte[] stored = store.get(directoryId.getObjectName());
+    Disk previous = stored == null || stored.length != 2 * UUID_BYTES ? null : parseDisk(stored);
+    UUID volumeDigest = computeVolumeDigest();
+    boolean isReplaced =
+        previous != null && !previous.id().equals(markedId) && !isWiped(previous, volumeDigest);
+    UUID id =
+        markedId != null
+            ? markedId
+            : previous == null || isReplaced ? UUID.randomUUID() : previous.id();
+    Disk current = new Disk(id, volumeDigest);
+    if (previous != null && isReplaced) {
+      store.put(
+          new LocalDirectoryId(directoryId.address(), previous.id()).getObjectName(), List.of());
+      LOGGER.warn(
+          "{} is not the disk that this node last used: purges wait for that one until it returns, or until 'wharf forget-node {} --keep-directory {}'",
+          directory,
+          directoryId.address(),
+          directory);
+    }
+    if (markedId == null) {
+      writeMarkedId(id);
+    }
+    if (current.equals(previous)) {
+      return;
+    }
+    if (markedId != null) {
+      removeReplacedRegistrations(store, markedId, sweeper);
+    }
+    try {
+      store.put(directoryId.getObjectName(), List.of(encodeIds(current.id(), volumeDigest)));
+    } catch (IOException e) {
+      if (stored == null || isReplaced) {
+        throw e;
+      }
+      LOGGER.warn("could not update the registration of {}: {}", directory, e.toString());
+    }
+  }
+
+  /** A disk that has returned may have missed purges, which end with its registration. */
+  private static void removeReplacedRegistrations(
+      ObjectStore store, UUID id, DiskCacheSweeper sweeper) throws IOException {
+    for (LocalDirectoryId registered : LocalDirectoryId.listRegistered(store)) {
+      if (registered.pathDigest().equals(id)) {
+        sweeper.retainObjects(_ -> false);
+        store.delete(registered.getObjectName());
+      }
+    }
+  }
+
+  /** Returns whether the volume of {@code previous} is still here, without that directory. */
+  private boolean isWiped(Disk previous, UUID volumeDigest) {
+    if (!previous.volumeDigest().equals(volumeDigest)) {
+      return false;
+    }
+    Path parent = directory.getParent();
+    try (Stream<Path> siblings = parent == null ? Stream.empty() : Files.list(parent)) {
+      return siblings.noneMatch(sibling -> previous.id().equals(readMarkedId(sibling)));
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /**
+   * Identifies the directory's real path on its file system. A device number would be that of the
+   * next disk too, and machines from one image have equal root directories.
+   */
+  private UUID computeVolumeDigest() throws IOException {
+    Object device = Files.getAttribute(directory, "unix:dev");
+    Path mountPoint = directory;
+    while (mountPoint.getParent() != null
+        && Files.getAttribute(mountPoint.getParent(), "unix:dev").equals(device)) {
+      mountPoint = mountPoint.getParent();
+    }
+    BasicFileAttributes root = Files.readAttributes(mountPoint, BasicFileAttributes.class);
+    // Java reports the modification time if the file system has no creation time.
+    boolean hasCreationTime = !root.creationTime().equals(root.lastModifiedTime());
+    String identity =
+        String.join(
+            "\n",
+            directory.toString(),
+            Files.getAttribute(mountPoint, "unix:ino").toString(),
+            (hasCreationTime ? root.creationTime() : device).toString(),
+            Files.isReadable(MACHINE_ID_FILE) ? Files.readString(MACHINE_ID_FILE) : "");
+    return UUID.nameUUIDFromBytes(identity.getBytes(UTF_8));
+  }
+
+  /**
+   * Without its id, the directory counts as wiped at the next start, so a full disk is no error.
+   */
+  private void writeMarkedId(UUID id) {
+    try {
+      Files.writeString(directory.resolve(LocalDirectoryId.MARKER_FILE_NAME), id.toString());
+    } catch (IOException e) {
+      LOGGER.warn("could not write the id of {}: {}", directory, e.toString());
+    }
+  }
+
+  private static @Nullable UUID readMarkedId(Path directory) {
+    try {
+      return UUID.fromString(
+          Files.readString(directory.resolve(LocalDirectoryId.MARKER_FILE_NAME)));
+    } catch (IOException | IllegalArgumentException _) {
+      return null;
+    }
+  }
+
+  private static ByteBuffer encodeIds(UUID... ids) {
+    ByteBuffer buffer = ByteBuffer.allocate(ids.length * UUID_BYTES);
+    for (UUID id : ids) {
+      buffer.putLong(id.getMostSignificantBits()).putLong(id.getLeastSignificantBits());
+    }
+    return buffer.flip();
+  }
+
+  private static Disk parseDisk(byte[] content) {
+    ByteBuffer buffer = ByteBuffer.wrap(content);
+    return new Disk(
+        new UUID(buffer.getLong(), buffer.getLong()), new UUID(buffer.getLong(), buffer.getLong()));
+  }
+}
